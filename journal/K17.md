@@ -27,7 +27,12 @@ do not show it either. At a site with one, only a third site's records show the 
 **Failed attempts.**
 
 - Letting misses in flows that both stages list count beside rewriting, however few the suspected samples, mended none of five such mixes.
+- Reaching back before the first miss until the tap is shown sound, as is done after the last, changed none of 28 mixes with false loss. A packet's loss wait already reaches 2 s further.
 
-**Not built.** Reading third sites. Any of them may hold the evidence, so every row with a loss would wait for every site, and one branch that is down would stop them all.
+**Reading third sites: tried, and not kept.** A trial ran `analyze` twice, and gave the second run every miss that the first had seen, on any lane and at any time. It mended 25 of those 28, and all of `mixes/k17-*`.
+So the captures do hold the evidence. But any site may hold it, so in a cluster every row with a loss would wait for every site, and one branch that is down would stop them all.
+In `analyze` alone it would break the promise that both give the same rows. What it hides was not measured.
+
+**Hop samples run short.** On three busy mixes with 12 flows and two stages, they held at most one of the leaky probe's misses. Each probe lists 16 a slot each way, from all of its lanes.
 
 **Tests.** `mixes/k17-*`, `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss`.

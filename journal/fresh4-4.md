@@ -6,4 +6,4 @@ A model tester found it. A later mend of [wires-8](wires-8.md) let any burst of 
 
 **Fix.** That mend is undone, since false loss is worse than the loss that it showed.
 
-**Test.** The tester's script holds. The project has no test of its own for it.
+**Test.** `test_a_burst_of_vpn_traffic_does_not_clear_a_tap_that_leaks_just_then`, which fails with that mend put back.

@@ -14,4 +14,7 @@ Found by a model tester. Hand-offs that see the WAN's GRE opened someone else's 
 so only the matcher could tell, and records would have to say that they came in a mirror. That was not built.
 Shutting such a mirror at a standby of its destination alone would be worse: the source's standby cannot tell it from a documented feed, and its copies would then be lost.
 
+**Failed attempt.** Shutting it at every tap that has a partner, unless it is addressed to the live interface. The known test then passed. But a documented feed from another site's address,
+at a tap with a partner, had all 1,000 packets unknown where it had 16 lost and 4 unknown. Doing so on live interfaces alone was not tried: a standby that reads a stream would then lose the flow that the other end counts.
+
 **Test.** `test_every_tap_takes_anothers_mirror_between_sites_for_a_flow`.

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from frames import ARP, plain
+from frames import ARP, Packet, plain
 from players import analyze
 from taps import MS, S, T0, US, World
 from test_odd_captures import totals, wrapped
@@ -94,3 +94,17 @@ def test_a_feed_in_a_plain_tunnel_that_stops_is_no_loss_in_a_file(tmp_path, kind
         far.hear(T0 + n * 10 * MS + 15 * MS, far.wire(replace(world.packet("b", "a"), dst="203.0.113.5")))
     far.frames += [(T0 + n * 50 * MS, ARP) for n in range(400)]
     assert totals(analyze(world, tmp_path)) == {"sent": 2000, "lost": 14, "unknown": 500}
+
+
+def test_a_burst_of_vpn_traffic_does_not_clear_a_tap_that_leaks_just_then(tmp_path):
+    """For a second it misses a fifth of the arrivals, and the whole of one flow that leaves."""
+    world = World({"a": "h1", "b": "h1"})
+    far = world.taps["b-h1"]
+    for n in range(5000):
+        time, is_missed = T0 + n * 2 * MS, n % 5 == 0 and 2500 <= n < 3000
+        far.wire = (lambda packet: []) if is_missed else plain
+        world.send(time, "a", "b", world.packet("a", "b", src_port=7000 + n % 7))
+        world.send(time, "b", "a", world.packet("b", "a", src_port=7000 + n % 5))
+        far.hear(time, plain(Packet("203.0.113.5", "10.2.0.77", 50, payload=b"%40d" % n)) * is_missed)
+    world.chatter(T0 - S, T0 + 14 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 5000, "lost": 0, "unknown": 100}
