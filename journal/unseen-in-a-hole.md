@@ -9,3 +9,6 @@ A model tester's checker found it, under random faults. The answer named the sha
 **Fix.** They are not. **Cost.** Such an answer names no tunnel in those seconds.
 
 **Test.** `Unseen.IsNothingWhoseRowOfWanMayBeInABlockThatTheReplicaLacks`.
+
+**Also.** Another run's matrix gave one packet in 4,900 as unseen, in a period that ended just before its site's probes were killed. Pages already pass over shares under 1%, and the matrix now does too.
+So it names no tunnel that small, though its packets still widen the range of loss. A report still gives such a share. The test is `Routes.CallNoPacketUnseenInTheMatrixThatMayHavePassedTheHandOffAfterItsEnd`.

@@ -429,6 +429,20 @@ TEST(Routes, ShareOneMatrixAndShowTheWorstCarrier) {
   EXPECT_EQ(rig.service.queries.size(), 1);
 }
 
+TEST(Routes, CallNoPacketUnseenInTheMatrixThatMayHavePassedTheHandOffAfterItsEnd) {
+  for (const auto& [untimed, share] : {std::pair(1, ",0,0,null]"), {1000, ",0.2,0,null]"}}) {
+    Rig rig;
+    rig.service.answer.rows = {path_row(990, "north-e1"), path_row(990, "north-h1")};
+    rig.service.answer.rows[0].segment = results::Segment::egress;
+    for (results::Row& row : rig.service.answer.rows) {
+      row.delivered = 4000;
+      row.delay = {.count = 4000, .error_bound = 50};
+    }
+    rig.service.answer.rows[0].delivered += untimed;
+    EXPECT_THAT(*rig.get("/api/v1/matrix").body, HasSubstr(fmt::format("{},4000{}", 4000 + untimed, share)));
+  }
+}
+
 TEST(Routes, KeepGreedyReadersFromTheClusterAndFromOtherReaders) {
   Rig rig;
   rig.service.latency = 1s;

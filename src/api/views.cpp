@@ -132,6 +132,7 @@ struct Cell {
     sum.add_unseen(packets);
     if (static_cast<double>(sum.missed) >= results::notable_unseen * static_cast<double>(sum.packets.sent()))
       flags |= partly_unknown;
+    if (sum.unseen_share() < results::notable_unseen) sum.unseen = 0;
   }
 };
 
