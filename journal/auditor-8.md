@@ -6,7 +6,7 @@ A model tester found it, with a real Prometheus.
 
 **Cause.** The time in outages was counted for `wan` alone, and the few packets that were lost stayed under 1%.
 
-**Fix.** Every segment counts it, and so does the recount. `end_to_end` answers for what it has beyond twice the other segments' time, since two edge probes may each count one outage.
+**Fix.** Every segment counts it, and so does the recount. `end_to_end` answers for what it has beyond 8 times the other segments' time, since several edge probes may each count one outage.
 
 **Cost.** One more series, and a short timeline in memory, for each other segment of a path. With an old `rules.yml`, an outage raises the alert for `end_to_end` too.
 

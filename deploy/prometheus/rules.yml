@@ -138,11 +138,11 @@ groups:
       - record: path:sojourn_recounted:bool
         expr: max by (kind, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch=""})
 
-      # end_to_end answers only for outages that no other segment shows. Two edge probes may each count one.
+      # end_to_end answers only for outages that no other segment shows. Up to 8 edge probes may each count one.
       - record: path:sojourn_own_outage_seconds:increase5m
         expr: >
           path:sojourn_unavailable_seconds:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
-            2 * sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
+            8 * sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
           or path:sojourn_unavailable_seconds:increase5m
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool

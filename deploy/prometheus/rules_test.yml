@@ -254,7 +254,7 @@ tests:
       - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="ingress"}', values: 0x7 13x3}
       - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 7x3}
       - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1000x10}
-      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 26x3}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 39x3}
       - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="egress"}', values: 0x7 7x3}
       - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="egress"}', values: 0+1000x10}
       - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="egress"}', values: 0x7 0x3}

@@ -282,7 +282,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
     const Parts others = series.segment == Segment::end_to_end ? parts[{series.src_site, series.dst_site}] : Parts();
     const bool has_own = !watch.empty() || series.segment != Segment::end_to_end;
     const std::optional<double> own = has_own ? sla.max_loss_percent : std::nullopt;
-    const uint64_t unavailable = sum.unavailable - std::min(sum.unavailable, 2 * others.unavailable);
+    const uint64_t unavailable = sum.unavailable - std::min(sum.unavailable, 8 * others.unavailable);
     const double max_loss = own.value_or(others.max_loss_percent.value_or(usual_max_loss_percent)) / 100;
     const auto lost = static_cast<double>(sum.packets.lost - std::min(sum.packets.lost, others.lost));
     add_if((sum.lost >= (watch.empty() ? least_lost_on_a_path : least_on_a_watch) &&

@@ -172,6 +172,9 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
     Rig rig;
     rig.service.state.oldest_unfinished = oldest;
     rig.service.state.holdups = holdups;
+    std::string text = test_network()->text;
+    text.insert(text.find(R"({name = "ops-h1")"), R"({name = "ops-e1", site = "ops", position = "edge"}, )");
+    rig.service.use(or_throw(config::parse_network(text, "test")));
     rig.service.answer = {{path_row(0)}};
     rig.service.answer.rows[0].episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
     return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;
@@ -180,6 +183,7 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
   EXPECT_TRUE(is_ongoing(900, {{"ops", "south", 900}, {"ops", "north", 1320}}));
   EXPECT_FALSE(is_ongoing(1320, {{"ops", "south", 1320}}));
   EXPECT_FALSE(is_ongoing(1500, {{"ops", "north", 1500}}));
+  EXPECT_FALSE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}));
   EXPECT_FALSE(is_ongoing(std::nullopt, {}));
 }
 

@@ -195,6 +195,14 @@ def test_a_window_takes_the_minutes_in_which_a_path_was_on_its_carrier(start_clu
     assert lost_outside_reds_window(start_cluster, stories) == {"leaves": 120, "joins": 0, "visits": 0, "both": 120}
 
 
+def test_strays_in_an_outage_do_not_change_whose_it_is(start_cluster):
+    def story(on_red):
+        return lambda at: (not on_red, 0) if at in (350, 410) else (on_red, 4 * (290 <= at < 700))
+
+    lost = lost_outside_reds_window(start_cluster, {"blue": story(False), "red": story(True)})
+    assert lost["blue"] >= 4 * 408 and lost["red"] == 0
+
+
 def test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders(start_cluster):
     stories = {"red": lambda at: (0, 4 * (550 <= at < 580)), "green": lambda at: (1, 4 * (550 <= at < 580))}
     assert lost_outside_reds_window(start_cluster, stories, far="h2 h3") == {"red": 0, "green": 120}

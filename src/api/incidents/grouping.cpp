@@ -280,8 +280,10 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
   for (const Item* part : parts) {
     const Episode& cause = *part->episode;
     if (!part->taken || !overlap(cause, own)) continue;
-    if (could_account_for(cause, own, 1)) seconds |= time_of(cause);
-    if (cause.start >= own.start - slack && cause.end <= own.end + slack) lost_in_parts += cause.lost;
+    const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
+    // One edge probe's outage may be a small share of what the hand-off sees.
+    if (could_account_for(cause, own, 1) || (is_inside && 2 * cause.lost >= own.lost)) seconds |= time_of(cause);
+    if (is_inside) lost_in_parts += cause.lost;
   }
   // Diluted by a second carrier's packets, brief trouble can run on into the background.
   if (own.trouble == Trouble::loss && lost_in_parts > 0 && 2 * lost_in_parts >= own.lost) return true;

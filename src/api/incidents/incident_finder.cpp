@@ -47,12 +47,21 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
 }
 
 /// Whether the final seconds of one of its paths end in it, so that it is not known to be over.
-bool is_cut_short(const Incident& incident, const cluster::Status& status) {
+bool is_cut_short(const Incident& incident, const Overview& overview) {
+  const cluster::Status& status = overview.status;
   constexpr Second slack = 3;
   const auto is_inside = [&](Second time) { return time >= incident.start - slack && time <= incident.end + slack; };
   bool is_oldest_listed = false;
   for (const cluster::Holdup& holdup : status.holdups) {
     is_oldest_listed |= holdup.since == status.oldest_unfinished;
+    const auto is_an_edge = [&](const std::string& name) {
+      const config::Probe* probe = overview.network->probe(config::id_of(name));
+      return probe != nullptr && probe->position == config::Position::edge;
+    };
+    // Between hand-offs, `wan` turns final without the edges.
+    if (incident.segment == results::Segment::wan && !holdup.waiting_for.empty() &&
+        std::ranges::all_of(holdup.waiting_for, is_an_edge))
+      continue;
     const auto is_held_up = [&](const PathHit& path) {
       return std::minmax(path.src_site, path.dst_site) == std::minmax(holdup.site, holdup.other_site);
     };
@@ -173,7 +182,7 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
     if (std::ranges::any_of(rows->rows, is_old))
       list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
     for (Incident& incident : list.incidents)
-      incident.ongoing = incident.end >= lately || is_cut_short(incident, overview->status);
+      incident.ongoing = incident.end >= lately || is_cut_short(incident, *overview);
     return std::make_shared<const IncidentList>(std::move(list));
   };
   loop_.compute(Pool::read, group, done);

@@ -144,6 +144,7 @@ TEST(Incidents, ATunnelsTroubleIsLeftOutOnlyIfAnotherSegmentsCouldBeAllOfIt) {
     return group_incidents(rows, {}).size();
   };
   const results::Episode heavy{.start = 100, .end = 700, .sent = 6000, .lost = 3000};
+  EXPECT_EQ(count_beside(outage(100, 700), "ah", {.start = 100, .end = 700, .sent = 24'000, .lost = 6000}), 1);
   const results::Episode mild{.start = 50, .end = 900, .sent = 85'000, .lost = 850};
   for (const char* path : {"ah", "ch"}) {
     for (const results::Episode& tunnel : {outage(100, 700), heavy}) {
