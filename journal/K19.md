@@ -31,6 +31,20 @@ Samples that read as lost, in model-made captures of 5,000 packets a second at 1
 
 **Cost.** The third and fourth lines (`test_k19_a_lone_loss_on_a_busy_lane_that_reorders_is_found`).
 
+**Tried against that cost, and not kept.** The average's error comes from the few marks, so a batch of up to 2,048 records gave up to 64 counts a slice in place of 8. A stricter limit on the error was tried too.
+Each cell gives real losses hidden, then rewritten samples read as lost, both of 30.
+
+| Jitter | As it is | Error of at most 0.25 | More counts |
+|---|---|---|---|
+| 1 ms | 0, 0 | 0, 0 | 0, 0 |
+| 5 ms | 9, 5 | 0, 30 | 0, 0 |
+| 10 ms | 0, 29 | 0, 30 | 2, 2 |
+| 20 ms | 0, 30 | 0, 30 | 7, 5 |
+
+The stricter limit brings the false loss back. More counts pass the lone loss's test and remove most false loss, but the hidden loss moves to heavier jitter. They also hid a few more real losses in 4 of 300 mixes,
+with six wrong rows in mix 31000267. That flow has matches, so it is the exact rule that went wrong on marks so close together. They would take a byte a record from the allowance that sizes need too.
+A next try should give the extra counts to the average alone, and only from what the sizes leave.
+
 **Why it stays open.** The counts say nothing where packets overtake each other by much more than that, where others are lost within about 2 s, or where one near tap feeds several far ones.
 Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
 

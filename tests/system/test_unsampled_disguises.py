@@ -59,8 +59,10 @@ def test_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss(tmp_p
     for n in range(100):
         world.send(T0 + 10_300 * MS + n * 4 * MS, "a", "b", world.packet("a", "b", proto=6, src_port=n + 1), reach=1)
     with_rare_rewriting(world, wan=lambda: world.random.randrange(20 * MS, 25 * MS))
-    rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["segment"] == "wan"]
+    all_rows = analyze(world, tmp_path)
+    rows = [row for row in all_rows if row["flow"] and row["segment"] == "wan"]
     rewritten = [row for row in rows if row["flow"]["src_port"] >= 7050]
     lost = [row for row in rows if row["flow"]["src_port"] <= 100]
     assert rewritten and all(row["unknown"] == row["sent"] for row in rewritten)
     assert lost and all(row["lost"] == row["sent"] for row in lost)
+    assert totals(all_rows)["lost"] == sum(row["sent"] for row in lost)
