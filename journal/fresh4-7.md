@@ -28,3 +28,6 @@ Samples that read as lost, in six model-made captures of 60 s for each line:
 **Left.** A proxied flow that loses over a quarter of its packets still has false loss beside the real one, if the port also has other senders or the lane lists only some packets.
 
 **Tests.** `test_real_loss_makes_no_false_loss_of_a_thin_proxied_flow`, `test_a_proxied_flow_with_many_witnesses_and_few_samples_is_not_loss`. Left: `test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging`.
+
+**Also open, and no fix tried (fresh9-3).** A model tester sent 30 packets a second through a full proxy at 1 in 16, beside only 30 others. Nothing was lost, but 24 of 319 samples read as lost, where 42 did before the fix.
+Beside 400 other packets a second none did. By the tester's reading, `may_be_local` wants a far record within a few slots, which so quiet a lane often lacks.
