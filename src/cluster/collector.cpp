@@ -108,7 +108,10 @@ class Node final : public Collector {
   [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override {
     return peers_.clock_vote().confirms(steady_now, wall_now);
   }
-  [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return agreement_->milestone(); }
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const override {
+    // With one, probes would give up their newer network file for this cluster's.
+    return recovery_.awaits_a_lost_file() ? std::nullopt : agreement_->milestone();
+  }
 
   void query(results::Query query, std::function<void(results::Answer)> done) override {
     const Nanos wait = duty_.crew().note_query(query);
@@ -164,6 +167,10 @@ class Node final : public Collector {
   [[nodiscard]] Result<> admit(config::ProbeId probe, Slot slot) const {
     if (!was_listed(probe, slot))
       return fail("the cluster's network file does not have this probe; add it and run `sojourn apply`");
+    if (recovery_.awaits_a_lost_file()) {
+      return fail(
+          "this cluster is new and the probes follow a later network file; it waits a minute for `sojourn recover`");
+    }
     if (intake_.can_make_copies() && !carries_history())
       return fail("no collector in reach has the newest results; mount their disks, or run `sojourn recover`");
     return {};

@@ -377,7 +377,7 @@ TEST(Restore, WithNoBackupEarlierTimeIsNotTakenForNoTraffic) {
   EXPECT_TRUE(!answer.rows.empty() || !answer.unavailable.empty());
 }
 
-TEST(Restore, DISABLED_WithNoBackupEarlierTimeIsNamedAndGetsNoNewRows) {
+TEST(Restore, WithNoBackupEarlierTimeIsNamedAndGetsNoNewRows) {
   const results::Answer answer = after_losing_everything();
   EXPECT_THAT(answer.rows, IsEmpty());
   EXPECT_THAT(answer.unavailable, testing::Not(IsEmpty()));

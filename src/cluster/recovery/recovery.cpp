@@ -28,6 +28,10 @@ constexpr Nanos status_lasts = 3s;
 constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
 constexpr Nanos generation_lags = 2s;
+/// Time for `recover` to follow the collectors' start. A new cluster that is given old probe folders waits it out.
+constexpr Nanos lost_file_awaited = 60s;
+constexpr std::string_view file_is_taken =
+    "They lacked the newest network file, so the one given is in force for all that was spooled.";
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
 TakeStock::Reply with_archive(TakeStock::Reply stocks, const store::Archive& archive) {
@@ -192,7 +196,9 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   // One that has stayed up may have been cut off.
   if (restored == Restored::doubtful && !hears_all_at_work(*attempt)) return write_heads(attempt, Memory::outdated);
-  const Look look = look_for_input(*attempt);
+  const RangeSet earlier_loss = time_of_loss({}, attempt->stocks);
+  const Look look =
+      look_for_input(*attempt, earlier_loss.empty() ? earliest_slot : first_slot_of(earlier_loss.hull().end));
   if (look.lost.empty()) return write_heads(attempt, stayed_up > 0 ? Memory::living : Memory::saved);
   const std::optional<Look> confirmed = look_twice(look);
   if (confirmed && !confirmed->awaited.empty()) return write_heads(attempt, Memory::outdated);
@@ -233,8 +239,7 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
     if (!restored) return attempt->reply({Kind::try_another, restored.error().message});
     deeds_.emplace_back("etcd is restored from the collectors.");
     if (takes_file) {
-      deeds_.emplace_back(
-          "They lacked the newest network file, so the one given is in force for all that was spooled.");
+      deeds_.emplace_back(file_is_taken);
       probes_awaited_since_ = the_.loop.steady_now();  // It may have more of them.
     }
     look_for_losses(attempt);
@@ -366,7 +371,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   return *all;
 }
 
-Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
+Recovery::Look Recovery::look_for_input(const Attempt& attempt, Slot explained_before) const {
   Look look{the_.loop.steady_now()};
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
     const auto owed = attempt.owed.find(probe.id);
@@ -376,7 +381,9 @@ Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
       for (const Stock& stock : attempt.stocks[shard]) {
         if (stock.needed.contains(probe.site)) needed |= stock.needed.at(probe.site);
       }
-      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, owed->second.from, shard).lost_slots;
+      RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, owed->second.from, shard).lost_slots;
+      // A probe that is still behind that time may have lost the same slots just now.
+      if (!lost.empty() && owed->second.from > explained_before) lost -= SlotRange{earliest_slot, explained_before};
       if ((lost & needed).empty()) continue;
       look.lost[probe.id] |= lost;
       look.awaited |= lost & needed;
@@ -419,6 +426,17 @@ std::optional<uint64_t> Recovery::newest_lost_version() const {
 }
 
 bool Recovery::hears_of_a_lost_file() const { return newest_lost_version().has_value(); }
+
+bool Recovery::is_unused() const {
+  return blocks_in(the_.agreement.records()) == 0 && the_.intake.newest_slot() == earliest_slot &&
+         the_.intake.known_through() == earliest_slot;
+}
+
+bool Recovery::awaits_a_lost_file() const {
+  return the_.agreement.charter().version == 1 &&
+         the_.loop.steady_now() - the_.agreement.placed_at() < lost_file_awaited && is_unused() &&
+         hears_of_a_lost_file();
+}
 
 bool Recovery::must_make_up_for_a_file(const Attempt& attempt) const {
   // Whoever has been at work has deleted the input of lanes that it did not know, which would read as loss.
@@ -470,6 +488,8 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Aftermath found = aftermath(attempt, shard);
     if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
+    // None of this cluster's own blocks is lost then, so what they left open stays so.
+    if (attempt.records[shard].head.hash == former_cluster) found.span -= span_at({}, attempt.stocks[shard]);
     if (attempt.unfinished.contains(shard)) found.unfinished = attempt.unfinished.at(shard);
     found.unlisted = unlisted;
     for (const auto& [probe, slots] : attempt.inherited) {
@@ -489,6 +509,8 @@ void Recovery::write_off(const AttemptPtr& attempt) {
   });
   if (!planned) return attempt->reply({Kind::refused, planned.error().message});
   const std::vector<Bridge>& bridges = *planned;
+  if (auto heads = former_heads(*attempt, bridges); !heads.empty())
+    return succeed_former_cluster(attempt, std::move(heads));
   if (!bridges.empty() || has_lost_the_ledger(*attempt)) recall_terms(*attempt);
   if (bridges.empty()) return give_up_input(attempt);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
@@ -505,6 +527,68 @@ void Recovery::write_off(const AttemptPtr& attempt) {
       commit(attempt, bridges, unstaged);
     });
   });
+}
+
+/// Reports that were acknowledged before a shard's first final second, and that left no trace, went to a cluster that
+/// was lost whole. Its results are given a head that nobody holds, and are then written off like any others.
+std::vector<Agreement::Change> Recovery::former_heads(const Attempt& attempt, std::span<const Bridge> bridges) const {
+  const auto is_own_loss = [](const Bridge& bridge) { return bridge.block.header.parent != former_cluster; };
+  if (std::ranges::any_of(bridges, is_own_loss) || !time_of_loss({}, attempt.stocks).empty() ||
+      !has_lost_the_ledger(attempt))
+    return {};
+  Slot began = latest_slot;
+  for (const auto& [probe, owed] : attempt.owed) {
+    if (owed.folder_began > earliest_slot && !owed.undated_until) began = std::min(began, owed.folder_began);
+  }
+  if (began == latest_slot) return {};
+  std::vector<Agreement::Change> heads;
+  bool names_any = false;
+  const Nanos now = the_.peers.wall_now();
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    const ShardRecord& record = attempt.records[shard];
+    RangeSet span = span_at(record.head, attempt.stocks[shard]);
+    if (attempt.spans.contains(shard)) span |= attempt.spans.at(shard);
+    RangeSet lives;
+    for (const auto& [lane, life] : the_.agreement.atlas()->lanes(shard)) lives |= life;
+    const SlotRange before{second_of(began) + 1, span.empty() ? second_of(latest_slot) : span.hull().begin};
+    const RangeSet former = seconds_of(aftermath(attempt, shard).lost_slots) & lives & before;
+    // One with no lane may have had some in a lost network file.
+    if (former.empty() && (!lives.empty() || record.head.height > 0)) continue;
+    names_any |= !former.empty();
+    const Head head{height_after_loss(record.head.height, now), former_cluster};
+    heads.push_back({shard, record, {head, record.placement}, span | former});
+  }
+  return names_any ? heads : std::vector<Agreement::Change>();
+}
+
+/// The charter goes first, as after any restore: it takes the lost file if there is still time, and skips versions.
+void Recovery::succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agreement::Change> heads) {
+  if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  const auto go_on = [attempt](const auto& outcome) {
+    attempt->reply(outcome ? Outcome{Kind::under_way, "Writing off what no collector holds."}
+                           : Outcome{Kind::try_another, outcome.error().message});
+  };
+  if (last_loss_before(the_.agreement.charter().version) != 0)
+    return the_.agreement.swap(std::move(heads), the_.agreement.charter().version, go_on);
+  const auto takes_file = std::make_shared<bool>(false);
+  const auto edit = [this, attempt, takes_file](Charter& charter) -> Result<bool> {
+    const Nanos now = the_.peers.wall_now();
+    *takes_file = charter.version == 1 && is_unused() && hears_of_a_lost_file();
+    charter.version = version_after_loss(charter.version, now) - 1;  // Amending adds one.
+    if (*takes_file) {
+      SOJOURN_TRY(make_up_for_lost_file(charter, attempt->network, newest_lost_version(), second_of(earliest_slot),
+                                        second_of(slot_at(now))));
+    }
+    return true;
+  };
+  const auto done = [this, takes_file, go_on](const Result<>& amended) {
+    if (amended && *takes_file) {
+      deeds_.emplace_back(file_is_taken);
+      probes_awaited_since_ = the_.loop.steady_now();
+    }
+    go_on(amended);
+  };
+  the_.agreement.amend(edit, done, is_unused() ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 
 /// A folder's first report accounts for all earlier time.

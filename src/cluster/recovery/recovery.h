@@ -30,6 +30,8 @@ class Recovery {
   void carry_out(const order::RecoverWithFile& order, const Reply& reply);
   /// Some probe follows a version of the network file that is newer than the charter's.
   [[nodiscard]] bool hears_of_a_lost_file() const;
+  /// That is so in a cluster that has just been founded. Its first input would tie the spools to its own file.
+  [[nodiscard]] bool awaits_a_lost_file() const;
 
  private:
   /// What a probe's status says of its reports.
@@ -80,6 +82,10 @@ class Recovery {
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   [[nodiscard]] Result<std::vector<Bridge>> plan_bridges(const Attempt& attempt, const RangeSet& unlisted) const;
   void write_off(const AttemptPtr& attempt);
+  [[nodiscard]] bool is_unused() const;
+  [[nodiscard]] std::vector<Agreement::Change> former_heads(const Attempt& attempt,
+                                                            std::span<const Bridge> bridges) const;
+  void succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agreement::Change> heads);
   [[nodiscard]] bool has_lost_the_ledger(const Attempt& attempt) const;
   void recall_terms(const Attempt& attempt) const;
   [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
@@ -96,7 +102,8 @@ class Recovery {
   [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const;
   /// Of all those of the shard's probes.
   [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;
-  [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
+  /// Slots that are `explained_before` went with an earlier loss, and are left out.
+  [[nodiscard]] Look look_for_input(const Attempt& attempt, Slot explained_before = earliest_slot) const;
   /// What was lost at an earlier look too. Nothing until enough time has passed since that.
   [[nodiscard]] std::optional<Look> look_twice(Look look);
   [[nodiscard]] bool must_make_up_for_a_file(const Attempt& attempt) const;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/record_file.h"
+#include "batch/roster.h"
 #include "cluster/keeper.h"
 #include "cluster/rig_test.h"
 
@@ -187,8 +188,30 @@ TEST(RestoredDisk, NewFoldersThatWereMadeUnderASlowClockVouchForNoPause) {
   }
 }
 
+/// The probe is away for the first `recover`, so rows still wait for its lost reports at the second.
+TEST(RestoredDisk, ReportsThatAnEarlierRestoreLostDoNotMakeSoundDisksSeemOld) {
+  Restoring rig;
+  rig.probes["s0-h"].cut = true;
+  rig.world.run_for(4s);
+  const auto backup = rig.backup();
+  rig.world.run_for(6s);
+  for (auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    server.disk = backup->clone();
+  }
+  rig.start_all();
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.probes["s0-h"].cut = false;
+  rig.world.run_for(25s);
+  const Second lost_at = rig.now();
+  rig.lose_etcd_and_power();
+  rig.start_all();
+  or_throw(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", lost_at - 4, lost_at + 4, 20s), "");
+}
+
 /// Every disk is lost with no backup, and the collectors start again on a file that lacks the newest site.
-size_t rows_spooled_for_a_newer_site(bool etcd_survives) {
+results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after) {
   Restoring rig;
   const order::Apply four{"four.toml", network_text(4)};
   or_throw(rig.order(four));
@@ -196,6 +219,11 @@ size_t rows_spooled_for_a_newer_site(bool etcd_survives) {
   for (const char* name : {"s3-e", "s3-h"}) {
     rig.probes[name] = {3, name[3] == 'e'};
     rig.go_live(name);
+  }
+  rig.world.run_for(3s);
+  for (auto& [name, probe] : rig.probes) {
+    probe.network_version = 2;
+    probe.origin = probe.incarnation = (probe.started = rig.world.now()) / 1ms;
   }
   rig.world.run_for(15s);
   for (const auto& [name, server] : rig.servers) {
@@ -206,20 +234,58 @@ size_t rows_spooled_for_a_newer_site(bool etcd_survives) {
   const Second spooled = rig.now() + 10;
   rig.world.run_for(20s);
   rig.start_all();
-  rig.world.run_for(3s);
+  rig.world.run_for(recover_after);
   or_throw(rig.order(order::RecoverWithFile{.network = four.text}));
   or_throw(rig.order(four));
   rig.world.run_for(20s);
+  return rig.paths("c1", spooled, spooled + 5);
+}
+
+size_t rows_spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after = 3s) {
   const auto is_measured = [](const results::Row& row) {
     return row.state == results::State::final && row.src_site == "s3" && row.delivered > 0;
   };
-  return std::ranges::count_if(rig.paths("c1", spooled, spooled + 5).rows, is_measured);
+  return std::ranges::count_if(spooled_for_a_newer_site(etcd_survives, recover_after).rows, is_measured);
 }
 
 TEST(EmptyDisks, KeepANewerSitesSpoolIfEtcdSurvives) { EXPECT_EQ(rows_spooled_for_a_newer_site(true), 15U); }
 
+TEST(EmptyDisks, KeepANewerSitesSpoolIfRecoverComesSoon) { EXPECT_EQ(rows_spooled_for_a_newer_site(false), 15U); }
+
+TEST(EmptyDisks, NameTheLostTimeToItsEndAndNoneOfTheirOwn) {
+  Restoring rig;
+  for (auto& [name, probe] : rig.probes) probe.origin = probe.incarnation = (probe.started = rig.world.now()) / 1ms;
+  rig.world.run_for(20s);
+  const Second lost_at = rig.now();
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+  }
+  rig.world.etcd().entries.clear();
+  rig.start_all();
+  rig.world.run_for(20s);
+  or_throw(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", lost_at + 3, rig.now() + 3, 20s), "");
+  EXPECT_EQ(rig.paths("c1", lost_at - 10, lost_at - 1).rows.size(), 0U);
+}
+
+TEST(EmptyDisks, NameANewerSitesSpoolIfRecoverComesLate) {
+  EXPECT_THAT(spooled_for_a_newer_site(false, 70s).unavailable, Contains(HasSubstr("has lost the results")));
+}
+
 TEST(KnownIssue, DISABLED_AClusterFoundedOnAnOlderFileKeepsANewerSitesSpool) {
-  EXPECT_EQ(rows_spooled_for_a_newer_site(false), 15U);
+  EXPECT_EQ(rows_spooled_for_a_newer_site(false, 70s), 15U);
+}
+
+TEST(EmptyDisks, TakeTheSpoolsOfAnotherClustersProbesWithNoOrder) {
+  Rig rig(1, 3, 2);
+  for (auto& [name, probe] : rig.probes) {
+    probe.network_version = 5;
+    probe.roster = batch::roster_of(*rig.servers["c1"].collector->network(), config::id_of(name.substr(0, 2)));
+  }
+  const Second begin = rig.now() + 2;
+  rig.all_go_live();
+  EXPECT_EQ(rig.await_final("c1", begin, begin + 5, 80s), "");
 }
 
 TEST(RestoredDisk, NamesNothingThatWasMeasuredBetweenAnOldPauseAndTheBackup) {

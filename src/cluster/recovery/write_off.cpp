@@ -197,7 +197,7 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
         write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
     const bool was_skipped = head.hash == results::Hash{} || head.hash == store::skip_after_a_fork;
     if (was_skipped) write_off.hole.seconds |= close_inherited(atlas.lanes(shard), aftermath, *final);
-    if (was_skipped && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
+    if ((was_skipped || head.hash == former_cluster) && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
       write_off = {{heights, aftermath.unlisted, hole.parent}, aftermath.unlisted.hull().end};
     }
     named = write_off.hole.seconds;

@@ -29,6 +29,9 @@ struct Aftermath {
   std::map<config::SiteId, RangeSet> inherited;
 };
 
+/// The hash of a head that stands for the blocks of a cluster which was lost whole before this one was founded.
+inline constexpr results::Hash former_cluster{2};
+
 /// Those that any of `slots` lies in.
 [[nodiscard]] RangeSet seconds_of(const RangeSet& slots);
 
