@@ -1,13 +1,18 @@
 # stale-founding: a cluster that is founded anew on an older network file drops a newer site's spool
 
-State: open.
+State: open. It is fixed if `recover` comes within a minute. After that the spool is dropped, but named.
 
 A model tester found it, on real processes, as the second half of steward-5. Every disk and etcd are lost, there is no backup, and the collectors start on the file that they were installed with.
-What was spooled on the lanes of a site that was applied later has no row.
+What was spooled on the lanes of a site that was applied later had no row.
 
-**Cause.** The collectors found a cluster at once, acknowledge the other sites' batches and delete the slices of lanes that they do not know. `recover` and `apply` come too late.
+**Cause.** The collectors found a cluster at once, acknowledge the other sites' batches and delete the slices of lanes that they do not know.
 
-**Considered, and not built.** A cluster with nothing final could refuse probes that follow a newer version than its own, since `apply` then counts from the beginning. But that also stops every new cluster that is given old probe folders, and an `apply` of the unchanged file would not release them.
-Refusing only batches with a slice for an unknown site is not enough: any other batch ends the time in which `apply` is dated back.
+**Fix.** A new cluster that has taken no input, and hears of a later version than its own, refuses reports and gives no milestone for a minute. `recover` then puts the given file in force for all that was spooled, as in [keeper-1](keeper-1.md).
+An `apply` that changes the file ends the wait too.
 
-**Test.** `test_stale_founding_a_newer_sites_spool_is_kept`. `EmptyDisks.KeepANewerSitesSpoolIfEtcdSurvives` is its control.
+**Cost.** A new cluster that is given old probe folders, whose file had been changed, has its first rows a minute later. Nothing is lost, and no order is needed.
+
+**Left.** Such a cluster must start unasked, and it gets the same input as one whose operator is late. So a longer wait only moves the edge. Keeping the slices of unknown lanes would need a version that is dated back over final seconds, and was not built.
+Refusing only batches with such a slice is not enough: any other batch ends the time in which a version can be dated back.
+
+**Tests.** `EmptyDisks.*`. What is left: `test_stale_founding_a_newer_sites_spool_is_kept`.

@@ -5,7 +5,3 @@ from test_disabled_units import passes
 
 def test_steward_2_no_lost_version_passes_for_the_given_file_though_no_probe_is_heard():
     assert passes("cluster_test", "NoOtherLostVersion")
-
-
-def test_steward_5_time_before_a_total_loss_is_named_and_gets_no_new_rows():
-    assert passes("cluster_test", "WithNoBackupEarlierTime")

@@ -335,7 +335,11 @@ Aftermath Recovery::aftermath(config::ProbeId probe, Slot owed_from, Shard shard
     for (const auto& [incarnation, run] : page->runs) {
       for (const auto& [reason, slots] : run.gaps) {
         if (slots.contains(earliest_slot)) found.forgotten_slots |= missing & *slots.begin();
-        found.lost_slots -= slots;
+        // The slot that recall_terms() marks may close nothing, and must then be given up like its neighbours.
+        const bool may_be_marks = incarnation == earlier_runs && reason == Reason::spool_lost;
+        for (const SlotRange range : slots) {
+          if (!may_be_marks || range.end - range.begin > 1) found.lost_slots -= range;
+        }
       }
     }
   }
