@@ -27,21 +27,6 @@ bool may_be_private_tunnel(const IpPacket& packet) {
          !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
 }
 
-/// Whether a datagram begins with an RTCP sender or receiver report, bare or in a TURN channel. Encryption leaves that
-/// header alone.
-bool is_call_report(const IpPacket& packet) {
-  constexpr uint32_t udp_header = 8;
-  constexpr uint32_t word = 4;
-  constexpr uint8_t sender_report = 200;
-  constexpr uint8_t receiver_report = 201;
-  const bool is_in_channel = packet.held > udp_header && packet.transport[udp_header] >> 6 == 1;
-  const uint32_t start = udp_header + (is_in_channel ? word : 0);
-  if (packet.held < start + word) return false;
-  const uint8_t* report = packet.transport + start;
-  return report[0] >> 6 == 2 && (report[1] == sender_report || report[1] == receiver_report) &&
-         start + word * (load_be16(report + 2) + 1U) <= packet.length;
-}
-
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -208,11 +193,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
   if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) {
     // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.
     if (!is_encrypted(flow) && (port::is_for_calls(flow.src_port) || port::is_for_calls(flow.dst_port))) {
-      const Conversation call = between_hosts(flow);
-      if (is_call_report(packet)) reported_calls_->note(call, stamp, std::nullopt);
-      const bool has_listener = reported_calls_->is_answered(call, stamp);
-      unanswered_calls_->note(call, stamp,
-                              has_listener ? std::nullopt : std::optional(OutsideFrame{stamp, hidden_end}));
+      unanswered_calls_->note(between_hosts(flow), stamp, OutsideFrame{stamp, hidden_end});
     } else {
       out.outside_frames.push_back({stamp, hidden_end});
     }

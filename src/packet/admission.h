@@ -112,7 +112,6 @@ class Admission {
     one_way_ = earlier.one_way_;
     unanswered_locals_ = earlier.unanswered_locals_;
     unanswered_calls_ = earlier.unanswered_calls_;
-    reported_calls_ = earlier.reported_calls_;
   }
   /// Call after each chunk, with its last stamp.
   void end_chunk(Nanos stamp, Sampled& out) {
@@ -167,10 +166,8 @@ class Admission {
   std::shared_ptr<OneWayTraffic> one_way_ = std::make_shared<OneWayTraffic>();
   // For a client's first frames, before one_way_ can tell.
   std::shared_ptr<Unanswered> unanswered_locals_ = std::make_shared<Unanswered>(10min, 150ms);
-  // No longer, or a tunnel's keepalives would make it a call.
+  // Even the silent end of a call reports back more often.
   std::shared_ptr<Unanswered> unanswered_calls_ = std::make_shared<Unanswered>(1500ms, 150ms);
-  // A listener may report only every 5 s, give or take a half, and one report may be lost.
-  std::shared_ptr<Unanswered> reported_calls_ = std::make_shared<Unanswered>(15s, 0s);
   std::vector<const Frame*> only_mirrored_;
   uint64_t last_foreign_ = 0;
   Census census_{network_};

@@ -40,13 +40,21 @@ def beside_a_stream(world, answer):
 RTCP_REPORT = bytes.fromhex("81c90007") + bytes(28)
 
 
-@pytest.mark.parametrize("channel", [b"", bytes.fromhex("40000020")], ids=["bare", "in a TURN channel"])
-def test_a_webinars_listener_hides_no_loss_of_a_subnet_that_is_cut_off(tmp_path, channel):
-    world = World({"a": "h1", "b": "h1"})
-    beside_a_stream(world, channel + RTCP_REPORT)
-    # Until then too little of the capture lies behind a verdict to show that the subnet gives no answer.
-    rows = [row for row in analyze(world, tmp_path) if row["time"] >= T0 // S + 6]
-    assert totals(rows) == {"sent": 2090, "lost": 190, "unknown": 0}
+def test_a_translated_stream_whose_listener_reports_is_not_loss(tmp_path):
+    world = World({"a": "e1", "b": "h1"})
+    steady(world, 25)
+    for n in range(2500):
+        time, own = T0 + n * 10 * MS + MS, world.packet("a", "b", src_port=50_000, dst_port=5004)
+        own = replace(own, src="10.1.0.50", dst="10.2.0.50")
+        public = replace(own, src="198.51.100.1", dst="203.0.113.9")
+        world.taps["a-e1"].hear(time, plain(own))
+        world.taps["b-h1"].hear(time + 20 * MS, plain(public))
+        if n % 500 == 100:
+            for tap, one, later in (("b-h1", public, 25 * MS), ("a-e1", own, 45 * MS)):
+                report = Packet(one.dst, one.src, src_port=5004, dst_port=50_000, payload=RTCP_REPORT + b"%4d" % n)
+                world.taps[tap].hear(time + later, plain(report))
+    found = totals(analyze(world, tmp_path), "end_to_end")
+    assert found["lost"] == 0 and found["unknown"] >= 2500, found
 
 
 def test_a_tunnel_on_a_conferencing_port_is_no_call_for_its_keepalives(tmp_path):
