@@ -214,6 +214,21 @@ TEST(Incidents, HeavyLossOnOneThinPathIsOneThoughSomeSecondsLoseAll) {
   EXPECT_GE(whole, 195);
 }
 
+TEST(Incidents, LoneTriesAfterAnOutageNeitherStretchItNorMakeItABurst) {
+  results::Trace trace;
+  results::Timeline timeline;
+  for (Second time = 0; time < 6000; ++time) {
+    const uint64_t sent = time < 2400 || time >= 5400 ? 5 : time % 150 == 149 ? 1 : 0;
+    const uint64_t lost = time >= 1800 && time < 5400 ? sent : 0;
+    if (sent > 0) trace.add_counts(time, sent, lost, 1);
+    timeline.add(time, {sent, sent - lost, lost});
+  }
+  const std::vector<results::Episode> episodes = results::find_episodes(trace, timeline);
+  ASSERT_EQ(episodes.size(), 1);
+  EXPECT_EQ(std::tuple(episodes[0].trouble, episodes[0].start, episodes[0].end),
+            std::tuple(Trouble::outage, 1800, 2400));
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sojourn::results {
 namespace {
@@ -11,16 +12,33 @@ constexpr uint64_t least_lost_in_an_outage = 4;
 /// A tap shows its fault only in seconds with a missing packet, and a clock only in those with a timed one.
 constexpr Second longest_lull = 10;
 
+Episode episode_of(const Outage& outage, const Trace& trace) {
+  Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
+  for (auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
+       loss != trace.losses.end() && loss->time < outage.end; ++loss) {
+    episode.sent += loss->sent;
+    episode.lost += loss->lost;
+  }
+  return episode;
+}
+
 void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episode>& episodes) {
-  for (const Outage& outage : timeline.shown_outages()) {
-    Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
-    auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
+  for (const Outage& outage : timeline.outages()) {
+    const auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
     if (outage.may_be_chance && loss != trace.losses.end() && loss->one_in != 1) continue;
-    for (; loss != trace.losses.end() && loss->time < outage.end; ++loss) {
-      episode.sent += loss->sent;
-      episode.lost += loss->lost;
-    }
-    if (episode.lost >= least_lost_in_an_outage) episodes.push_back(episode);
+    if (const Episode episode = episode_of(outage, trace); episode.lost >= least_lost_in_an_outage)
+      episodes.push_back(episode);
+  }
+}
+
+/// Only after bursts have been sought, or the lone tries between an outage's parts would pass for one.
+void keep_shown_parts(const Trace& trace, const Timeline& timeline, std::vector<Episode>& outages) {
+  RangeSet whole;
+  for (const Episode& outage : std::exchange(outages, {})) whole |= SlotRange{outage.start, outage.end};
+  if (whole.empty()) return;
+  for (const Outage& part : timeline.shown_outages()) {
+    if (const Episode episode = episode_of(part, trace); whole.contains(part.begin) && episode.lost > 0)
+      outages.push_back(episode);
   }
 }
 
@@ -187,6 +205,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   add_outages(trace, timeline, episodes);
   drop_outages_of_bursts(trace, volumes, episodes);
   const std::vector<Episode> bursts = find_loss_bursts(losses_outside(episodes, trace), volumes, trace);
+  keep_shown_parts(trace, timeline, episodes);
   std::ranges::remove_copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   for (Episode& episode : episodes) episode.loss_share = weighed_loss(episode, trace);
   add_edges(trace, episodes);
