@@ -6,6 +6,8 @@ A model tester found it, on real processes. A subnet that was moved later was fi
 
 **Cause.** A probe drops a directory that is older than the newest it has had, and the new cluster counts from 1.
 
-**Fix.** The probe keeps such a directory, and follows it once an acknowledgement's milestone shows another cluster.
+**Fix.** If a probe is heard to follow a later version, `apply` numbers its file by the Unix time, as it does after a restore.
 
-**Test.** `OrdersTest.ARunningProbeFollowsTheLowerVersionsOfAClusterThatWasFoundedAnew`.
+**Failed attempt.** The probe followed a lower version once a milestone showed another cluster. That was [fresh7-3](fresh7-3.md), and was undone.
+
+**Test.** `Restore.AClusterThatWasFoundedAnewNumbersItsFilesPastThoseThatProbesFollow`.

@@ -50,20 +50,19 @@ Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own
 
 void Orders::receive(const batch::Directory& directory) {
   if (directory.revisions.empty()) return;
+  doubted_ = directory.charter_version < saved_charter_ ? std::optional(directory) : std::nullopt;
+  if (doubted_) return;
   // A collector that lags must not undo what another has said.
   const std::pair versions(directory.revisions.back().version, directory.charter_version);
-  const bool is_older = directory.charter_version < saved_charter_ || versions < newest_received_;
-  doubted_ = is_older ? std::optional(directory) : std::nullopt;
-  if (doubted_) return;
+  if (versions < newest_received_) return;
   newest_received_ = versions;
   adopt(directory);
   unsaved_ = pack(directory_format, directory);
   save();
 }
 
-bool Orders::trust(bool is_new) {
-  if (is_new) newest_received_ = {};
-  if (std::exchange(saved_charter_, 0) == 0 && !is_new) return false;
+bool Orders::trust() {
+  saved_charter_ = 0;
   const auto doubted = std::exchange(doubted_, std::nullopt);
   if (doubted) receive(*doubted);
   return doubted.has_value();

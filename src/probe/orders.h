@@ -28,8 +28,7 @@ class Orders {
   void receive(const batch::Directory& directory);
   /// One that is older than the saved one may be from a collector that is cut off, or from a cluster that was founded
   /// anew. It is followed only after this call, which says that a collector is at work. True if there was one.
-  /// A cluster that `is_new` counts its versions afresh.
-  bool trust(bool is_new);
+  bool trust();
 
   /// The order last handed out. The first is there from the start.
   [[nodiscard]] const Order& current() const { return current_; }

@@ -71,22 +71,6 @@ TEST_F(OrdersTest, ARestartFollowsAnOlderDirectoryOnlyFromACollectorThatIsAtWork
   EXPECT_EQ(from(probe).status.network_version, 3U);
 }
 
-TEST_F(OrdersTest, ARunningProbeFollowsTheLowerVersionsOfAClusterThatWasFoundedAnew) {
-  TestProbe& probe = add_probe();
-  const auto reach = [&](batch::Milestone milestone) {
-    for (auto& [name, collector] : collectors) collector->reached = milestone;
-    world.run_for(5s);
-  };
-  publish({{{5, 0, network_text(2)}}, {}, 9});
-  probe.boot();
-  reach({1, 1, 1});
-  publish({{{1, 0, network_text(4)}}, {}, 1});
-  reach({1, 2, 2});
-  EXPECT_EQ(from(probe).status.network_version, 5U) << "they may only lag";
-  reach({2, 1, 3});
-  EXPECT_EQ(from(probe).status.network_version, 1U);
-}
-
 TEST_F(OrdersTest, AListedCollectorThatRefusesEverythingIsLeftForAGivenOne) {
   TestProbe& probe = add_probe();
   publish({{{1, 0, network_text()}}, {{"c1", {"h", 1}}}, 1});

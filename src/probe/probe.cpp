@@ -162,8 +162,7 @@ class Probe::State {
             .on_directory =
                 [this](const batch::Directory& directory) {
                   orders_.receive(directory);
-                  if (settings_.capture == CaptureKind::file)
-                    orders_.trust(false);  // It has no report until it has orders.
+                  if (settings_.capture == CaptureKind::file) orders_.trust();  // It has no report until it has orders.
                   follow_orders();
                   awaits_directory_ = false;
                 },
@@ -172,10 +171,7 @@ class Probe::State {
                   saved_by_ = collector.name;
                   // A cluster that was put back gives none before `recover`, which learns from the probes of lost
                   // files.
-                  const batch::Milestone& given = outbox_.milestone();
-                  const batch::Milestone last = std::exchange(last_milestone_, given);
-                  if (given.seal != last.seal && orders_.trust(last.seal != 0 && given.cluster != last.cluster))
-                    follow_orders();
+                  if (outbox_.milestone().seal != first_seal_ && orders_.trust()) follow_orders();
                   notice_progress();
                 },
             .on_distrust =
@@ -428,7 +424,7 @@ class Probe::State {
   uint64_t generation_ = 0;
   Handover handover_;
   Outbox outbox_;
-  batch::Milestone last_milestone_ = outbox_.milestone();
+  uint64_t first_seal_ = outbox_.milestone().seal;
   Uplink uplink_;
 
   std::atomic<bool> awaits_directory_ = true;

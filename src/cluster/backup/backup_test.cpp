@@ -475,6 +475,18 @@ TEST(Restore, AnUnchangedFileGetsANewVersionForProbesThatFollowALostOne) {
   EXPECT_THAT(or_throw(rig.order(unchanged)), HasSubstr("unchanged"));
 }
 
+TEST(Restore, AClusterThatWasFoundedAnewNumbersItsFilesPastThoseThatProbesFollow) {
+  Saved rig;
+  for (auto& [name, probe] : rig.probes) probe.network_version = 5;
+  rig.lose_all(0, true);
+  rig.world.run_for(10s);
+  const order::Apply unchanged{"same.toml", rig.servers["c1"].collector->network()->text};
+  ASSERT_TRUE(rig.order(unchanged));
+  rig.world.run_for(4s);
+  EXPECT_GT(rig.status("c1").network_version, 5U);
+  EXPECT_THAT(or_throw(rig.order(unchanged)), HasSubstr("unchanged"));
+}
+
 TEST(Restore, ARetirementInTheBackupDoesNotCostTheProbesNextSpool) {
   Saved rig;
   rig.probes["s1-h"].cut = true;

@@ -189,13 +189,15 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     *edited = charter.version;
     const std::string& text = network->text;
     auto& revisions = charter.revisions;
-    // Probes that follow a version which was lost take only a newer one.
-    *changed = revisions.back().text != text ||
-               (recovery_.hears_of_a_lost_file() &&
-                next_file_version(revisions.back().version, charter.version) > revisions.back().version + 1);
+    // Probes that follow a version which was lost take only a newer one. A cluster that was founded anew has skipped
+    // no numbers yet.
+    const bool skips = recovery_.hears_of_a_lost_file();
+    *changed = revisions.back().text != text || skips;
     if (!*changed) return false;
-    const config::Revision next{next_file_version(revisions.back().version, charter.version),
-                                first_second_of_revision(*network), text};
+    const uint64_t epoch =
+        skips ? std::max(charter.version, version_after_loss(0, peers_.wall_now())) : charter.version;
+    const config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network),
+                                text};
     // One that a fast clock dated far ahead must not hold up its successors.
     for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {
       if (charter.withdrawn.size() >= most_revisions) charter.withdrawn.erase(charter.withdrawn.begin());
