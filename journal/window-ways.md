@@ -14,7 +14,7 @@ Found by reading the fixes of [fresh6-1](fresh6-1.md) and [fresh6-2](fresh6-2.md
 
 **Fix.** The window is taken minute by minute, for any troubled path whose far site has the carrier. A second that names two carriers and no exit is left to that. A roll-up that took both ways is read again from finer rows.
 
-**Cost.** One more query for each window in a period with trouble on such paths, and a second reading of up to 60 minutes.
+**Cost.** One more query for each window in a period with trouble on such paths, and a second reading of such minutes, up to [a limit](fresh8-6.md).
 
 **Left.** Once its seconds have expired, a minute that took both ways is left out whole unless it had an outage. So is an hour, once its minutes have.
 

@@ -38,6 +38,7 @@ class Directions {
  public:
   [[nodiscard]] uint32_t number_of(DirectionId id, const Direction& direction);
   [[nodiscard]] const Direction& operator[](uint32_t number) const { return by_number_[number]; }
+  [[nodiscard]] size_t size() const { return by_number_.size(); }
 
  private:
   std::deque<Direction> by_number_;

@@ -26,7 +26,13 @@ Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts 
   for (ByTier<RangeSet> avoided;;) {
     Plan plan(library_.reader(), query_, histories, provisional, provisional_sheets_, shard_by_shard, avoided);
     auto answer = read(plan);
-    if (!answer || !plan.avoid_doubted(avoided)) return answer;
+    if (answer && plan.avoid_doubted(avoided)) continue;
+    if (answer && plan.could_split_more()) {
+      answer->unavailable.emplace_back(
+          "seconds outside a carrier's maintenance, in minutes that also crossed it: there are too many to read; ask "
+          "for fewer paths or a shorter period");
+    }
+    return answer;
   }
 }
 

@@ -21,6 +21,11 @@ RangeSet widened(const RangeSet& times, Second step) {
   return wide;
 }
 
+void add_times(ByTier<RangeSet>& times, const results::LazySheet& roll_up) {
+  const Tier tier = roll_up.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
+  times[index_of(tier)].add({roll_up.time, roll_up.time + roll_up.length});
+}
+
 bool has_had(const History& history, config::Lane lane) {
   // Blocks that were written off may have had lanes that no other block knows.
   if (shard_of(lane) == history.shard && !history.write_offs().empty()) return true;
@@ -249,30 +254,43 @@ uint32_t Plan::finest_rate(const FlowKey& flow, const results::LazySheet& sheet,
     const bool matches = (!rate.flows || rate.flows->matches(flow)) && rate.dscp.value_or(flow.dscp) == flow.dscp;
     if (matches && overlap(times, {rate.start, rate.end})) finest = std::min(finest, rate.one_in);
   }
-  if (finest < one_in) doubt(sheet);
+  if (finest < one_in) add_times(of_mixed_rates_, sheet);
   return finest;
 }
 
-void Plan::doubt(const results::LazySheet& sheet) {
-  const Tier tier = sheet.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
-  doubted_[index_of(tier)].add({sheet.time, sheet.time + sheet.length});
+void Plan::doubt(const results::LazySheet& sheet) { add_times(partly_excluded_, sheet); }
+
+RangeSet Plan::still_in_parts(Tier tier, RangeSet times) const {
+  for (const HistoryPtr& history : histories_)
+    times -= widened(history->shelves->expired[index_of(tier) - 1].times, resolution_of(tier));
+  return times;
 }
 
 bool Plan::avoid_doubted(ByTier<RangeSet>& avoided) const {
-  // A probe may have shed all day, and a day of seconds would not be read in time.
-  constexpr int64_t most_avoided = 60;
+  // A probe may have shed all day, and a day of a large network's seconds would not be read in time.
+  constexpr size_t on_any_network = 60;
+  // An exclusion's roll-ups can hide loss, so they get what 60 cost on thousands of paths, with 50 flows each.
+  const size_t for_all_directions = query_.kind == RowKind::path ? 180'000 : 3600;
+  const size_t on_this_network = std::max(on_any_network, for_all_directions / std::max<size_t>(directions_.size(), 1));
   bool any = false;
   for (const Tier tier : {Tier::minutes, Tier::hours}) {
-    const size_t index = index_of(tier);
-    RangeSet times = doubted_[index] - avoided[index];
-    for (const HistoryPtr& history : histories_)
-      times -= widened(history->shelves->expired[index - 1].times, resolution_of(tier));
-    if (times.empty() || static_cast<int64_t>((times | avoided[index]).size()) > most_avoided * resolution_of(tier))
-      continue;
-    avoided[index] |= times;
-    any = true;
+    RangeSet& all = avoided[index_of(tier)];
+    const auto avoid = [&](const ByTier<RangeSet>& doubted, size_t most) {
+      const RangeSet times = still_in_parts(tier, doubted[index_of(tier)] - all);
+      if (times.empty() || std::cmp_greater((times | all).size(), most * resolution_of(tier))) return;
+      all |= times;
+      any = true;
+    };
+    avoid(of_mixed_rates_, on_any_network);
+    avoid(partly_excluded_, on_this_network);
   }
   return any;
+}
+
+bool Plan::could_split_more() const {
+  return std::ranges::any_of(std::array{Tier::minutes, Tier::hours}, [&](Tier tier) {
+    return !still_in_parts(tier, partly_excluded_[index_of(tier)]).empty();
+  });
 }
 
 void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,

@@ -89,13 +89,17 @@ class Plan {
 
   /// As MergeRules::finest_rate. It notes the sheets whose weights are in doubt.
   [[nodiscard]] uint32_t finest_rate(const FlowKey& flow, const results::LazySheet& sheet, uint32_t one_in);
-  /// Notes a roll-up that cannot answer as its parts would.
+  /// Notes a roll-up of which an exclusion may take only a part.
   void doubt(const results::LazySheet& sheet);
   /// Adds the times of those sheets that a finer tier still holds. False if there are none.
   [[nodiscard]] bool avoid_doubted(ByTier<RangeSet>& avoided) const;
+  /// Whether a finer tier holds any roll-up that was passed to doubt().
+  [[nodiscard]] bool could_split_more() const;
 
  private:
   void add_files(const History& history, std::vector<Source>& sources) const;
+  /// Those of a tier's times that the next finer one still holds.
+  [[nodiscard]] RangeSet still_in_parts(Tier tier, RangeSet times) const;
   RangeSet note_gaps(Reader& reader, const History& history);
   void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,
                    ProvisionalSheets& provisional_sheets);
@@ -105,7 +109,8 @@ class Plan {
   const results::Query& query_;
   Grid grid_;
   ByTier<RangeSet> served_;
-  ByTier<RangeSet> doubted_;
+  ByTier<RangeSet> of_mixed_rates_;
+  ByTier<RangeSet> partly_excluded_;
   std::span<const HistoryPtr> histories_;
   std::vector<RangeSet> doubtful_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;

@@ -190,6 +190,45 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
+/// In each of 70 minutes a path loses a packet on Blue, and delivers one by Red. More paths have one packet each.
+results::Answer outside_a_long_window(int more_paths) {
+  std::vector<Block> blocks;
+  ChainMaker maker(0);
+  for (Second at = 0; at < 70 * 60; at += 30) {
+    match::Entry entry{.from = "ops-blue", .circumstances = {{}}, .carrier = "Blue"};
+    const bool strays = at % 60 != 0;
+    entry.path.counts = {.delivered = 1, .lost = strays ? 0U : 1U};
+    entry.circumstances[0].to = {strays ? "north-red" : "north-blue"};
+    if (strays) entry.other_carriers = {"Red"};
+    std::vector<match::Verdict> verdicts{{.time = midnight + at,
+                                          .src_site = "ops",
+                                          .dst_site = "north",
+                                          .segments = {{Segment::wan, true, {}, {entry}}}}};
+    for (int path = 0; at == 30 && path < more_paths; ++path)
+      verdicts.emplace_back(match::Verdict(verdicts.front())).dst_site = fmt::format("site{:04}", path);
+    blocks.push_back(maker.next(verdicts));
+  }
+  Replica replica;
+  replica.commit(blocks);
+  replica.maintain(4h);
+  return replica.read({.start = midnight,
+                       .end = midnight + 70 * 60,
+                       .step = 0,
+                       .by_carrier = true,
+                       .exclusions = {{midnight, midnight + 70 * 60, "", "Red", {"north-red"}}}});
+}
+
+TEST(Exclusions, StraysInALongOneTakeNoLossOfTheOtherCarrier) {
+  const results::Answer answer = outside_a_long_window(0);
+  ASSERT_EQ(answer.rows.size(), 1);
+  EXPECT_EQ(answer.rows[0].lost, 70);
+  EXPECT_TRUE(answer.unavailable.empty());
+}
+
+TEST(Exclusions, SayWhenTheyTookWholeMinutesForLackOfTime) {
+  EXPECT_THAT(outside_a_long_window(3000).unavailable, testing::ElementsAre(testing::HasSubstr("too many to read")));
+}
+
 TEST(Reports, OfOneSecondHaveItsOutage) {
   const match::Entry entry{.from = "ops-blue", .path = {.counts = {.lost = 8}}, .circumstances = {{}}};
   const match::Verdict verdict{
