@@ -4,6 +4,10 @@ State: fixed.
 
 A model tester found it. It was a regression of [window-ways](window-ways.md)'s fix.
 
-**Fix.** Trouble keeps the way that it began on for as long as it lasts.
+**Fix.** A minute that was down for over four fifths of its time has no say in which way a path took.
 
-**Test.** `test_strays_in_an_outage_do_not_change_whose_it_is`.
+**First try.** Trouble kept the way that it began on for as long as it lasted. But a path that failed over from Red in its window, and then had an outage on Blue in every minute, was `met` with no loss.
+
+**Left.** The first two troubled minutes after a change of way still go by those before them, and so does a new way that is down for over four fifths of each minute.
+
+**Tests.** `test_strays_in_an_outage_do_not_change_whose_it_is`, `test_a_window_takes_no_flapping_of_the_carrier_that_a_path_failed_over_to`.

@@ -168,8 +168,14 @@ TEST(Routes, RecountEndToEndThoughAnotherPathIsSilent) {
 }
 
 TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
-  const auto is_ongoing = [](std::optional<Second> oldest, const std::vector<cluster::Holdup>& holdups) {
+  const auto is_ongoing = [](std::optional<Second> oldest, const std::vector<cluster::Holdup>& holdups,
+                             std::optional<Second> ops_handoff_reached = 1900) {
     Rig rig;
+    rig.service.state.probes = {{.name = "north-h1", .site = "north", .reported_through = first_slot_of(1900)}};
+    if (ops_handoff_reached) {
+      rig.service.state.probes.push_back(
+          {.name = "ops-h1", .site = "ops", .reported_through = first_slot_of(*ops_handoff_reached)});
+    }
     rig.service.state.oldest_unfinished = oldest;
     rig.service.state.holdups = holdups;
     std::string text = test_network()->text;
@@ -184,6 +190,8 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
   EXPECT_FALSE(is_ongoing(1320, {{"ops", "south", 1320}}));
   EXPECT_FALSE(is_ongoing(1500, {{"ops", "north", 1500}}));
   EXPECT_FALSE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}));
+  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}, 1324));
+  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}, std::nullopt));
   EXPECT_FALSE(is_ongoing(std::nullopt, {}));
 }
 

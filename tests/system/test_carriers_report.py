@@ -203,6 +203,14 @@ def test_strays_in_an_outage_do_not_change_whose_it_is(start_cluster):
     assert lost["blue"] >= 4 * 408 and lost["red"] == 0
 
 
+def test_a_window_takes_no_flapping_of_the_carrier_that_a_path_failed_over_to(start_cluster):
+    def story(at):
+        return at < 300, 4 * (290 <= at < 300 or 300 <= at < 760 and at % 60 < 10)
+
+    # The first two minutes on Blue still go by those before them.
+    assert lost_outside_reds_window(start_cluster, {"flaps": story})["flaps"] >= 5 * 40
+
+
 def test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders(start_cluster):
     stories = {"red": lambda at: (0, 4 * (550 <= at < 580)), "green": lambda at: (1, 4 * (550 <= at < 580))}
     assert lost_outside_reds_window(start_cluster, stories, far="h2 h3") == {"red": 0, "green": 120}

@@ -19,26 +19,28 @@ bool kept_to(const config::Maintenance& window, const results::Row& row, const a
 /// failed. `parts` are in order of time.
 RangeSet crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
   constexpr ptrdiff_t votes = 3;
+  const auto is_up = [](const results::Row& part) {
+    const results::Availability time = part.availability.value_or(results::Availability());
+    return part.delivered > 0 && time.unavailable + time.suspect <= 4 * time.available;
+  };
+  // The strays that get through an outage do not change whose it is.
+  const auto has_a_vote = [&, is_ever_up = std::ranges::any_of(parts, is_up)](const results::Row& part) {
+    return is_ever_up ? is_up(part) : part.delivered > 0;
+  };
   std::vector<bool> ways;
   for (const results::Row& part : parts) {
-    if (part.delivered > 0) ways.push_back(kept_to(window, part, is_its_probe));
+    if (has_a_vote(part)) ways.push_back(kept_to(window, part, is_its_probe));
   }
   RangeSet seconds;
-  bool was_troubled = false;
-  bool had_crossed = false;
   for (ptrdiff_t before = 0; const results::Row& part : parts) {
     const auto last = ways.begin() + (before > 0 ? before : std::min(votes, std::ssize(ways)));
     const auto first = last - std::min(votes, last - ways.begin());
     bool crossed = 2 * std::count(first, last, true) > last - first;
-    const results::Availability time = part.availability.value_or(results::Availability());
-    const bool is_troubled = time.unavailable + time.suspect > 0;
-    if (part.delivered > 0) {
+    if (has_a_vote(part)) {
+      const results::Availability time = part.availability.value_or(results::Availability());
       const bool own = ways[before++];
-      if (!is_troubled && (own || std::ranges::none_of(part.to, is_its_probe))) crossed = own;
+      if (time.unavailable + time.suspect == 0 && (own || std::ranges::none_of(part.to, is_its_probe))) crossed = own;
     }
-    // What gets through while trouble lasts does not change whose it is.
-    if (std::exchange(was_troubled, is_troubled) && is_troubled) crossed = had_crossed;
-    had_crossed = crossed;
     // A silence goes with the part before it.
     const Second begin = &part == &parts.front() ? window.start : std::max(part.time, window.start);
     const Second end = &part == &parts.back() ? window.end : std::min(std::next(&part)->time, window.end);

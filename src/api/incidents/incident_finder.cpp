@@ -1,6 +1,7 @@
 #include "api/incidents/incident_finder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "api/incidents/crossings.h"
 #include "api/parameters.h"
@@ -46,6 +47,24 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          std::ranges::any_of(incident.paths, is_hit);
 }
 
+/// Between hand-offs, `wan` turns final without the edges. A holdup names only the probes that fell silent first, so
+/// the hand-offs must have gone on well past `time`.
+bool spares_wan(const cluster::Holdup& holdup, const Overview& overview, Second time) {
+  const auto is_a_handoff = [&](const std::string& name) {
+    const config::Probe* probe = overview.network->probe(config::id_of(name));
+    return probe != nullptr && probe->position == config::Position::handoff;
+  };
+  constexpr Second reach = 3;
+  const Second needed = time + overview.network->loss_wait / 1s + reach;
+  std::set<std::string_view> sites;
+  for (const cluster::ProbeView& probe : overview.status.probes) {
+    if ((probe.site != holdup.site && probe.site != holdup.other_site) || !is_a_handoff(probe.name)) continue;
+    if (!probe.reported_through || second_of(*probe.reported_through) <= needed) return false;
+    sites.insert(probe.site);
+  }
+  return sites.size() == 2 && !holdup.waiting_for.empty() && std::ranges::none_of(holdup.waiting_for, is_a_handoff);
+}
+
 /// Whether the final seconds of one of its paths end in it, so that it is not known to be over.
 bool is_cut_short(const Incident& incident, const Overview& overview) {
   const cluster::Status& status = overview.status;
@@ -54,14 +73,7 @@ bool is_cut_short(const Incident& incident, const Overview& overview) {
   bool is_oldest_listed = false;
   for (const cluster::Holdup& holdup : status.holdups) {
     is_oldest_listed |= holdup.since == status.oldest_unfinished;
-    const auto is_an_edge = [&](const std::string& name) {
-      const config::Probe* probe = overview.network->probe(config::id_of(name));
-      return probe != nullptr && probe->position == config::Position::edge;
-    };
-    // Between hand-offs, `wan` turns final without the edges.
-    if (incident.segment == results::Segment::wan && !holdup.waiting_for.empty() &&
-        std::ranges::all_of(holdup.waiting_for, is_an_edge))
-      continue;
+    if (incident.segment == results::Segment::wan && spares_wan(holdup, overview, incident.end + slack)) continue;
     const auto is_held_up = [&](const PathHit& path) {
       return std::minmax(path.src_site, path.dst_site) == std::minmax(holdup.site, holdup.other_site);
     };
