@@ -4,30 +4,29 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 39 have none.
 
 | Bug | What | Test |
 |---|---|---|
+| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown | `test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
-| [fresh4-1](fresh4-1.md) | one frame that the probe's host sends into its VXLAN mirror makes a later stop of the mirror false loss |  |
-| [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_hides_no_loss_of_a_subnet_that_is_cut_off` |
-| [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late | `test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late` |
-| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_a_real_loss_makes_no_false_loss_of_a_thin_proxied_flow` |
-| [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing` |
-| [fresh5-2](fresh5-2.md) | after a restore onto other names, one surviving old collector keeps every probe from the new cluster | `test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything` |
-| [fresh6-3](fresh6-3.md) | after one stray packet on another carrier, the delay alert dies with its collector | `test_fresh6_3_a_stray_packet_hides_no_delay_from_the_recount` |
-| [fresh6-4](fresh6-4.md) | the delay alert of a path with under 100 samples dies with its collector | `test_fresh6_4_the_recount_finds_a_thin_path_slow` |
+| [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
+| [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing` |
+| [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
-| [slow-folder](slow-folder.md) | a probe's folder that was made under a slow clock may vouch for time before it existed |  |
+| [restart-blame](restart-blame.md) | a handoff probe's restart hid the next second's loss as `tap_missed_packets` |  |
+| [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool | `test_stale_founding_a_newer_sites_spool_is_kept` |
+| [steward-2](steward-2.md) | after a restore, probes that had missed a subnet's move gave false loss | `test_steward_2_no_lost_version_passes_for_the_given_file_though_no_probe_is_heard` |
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
 | [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
+| [watch-coverage](watch-coverage.md) | a thin watch's coverage is too low where its path has hardly any samples |  |
 | [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
 | [K17](K17.md) | False loss when a tap leaks and only another lane shows it | `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss` |
 | [K18](K18.md) | False loss from a leaky tap on thin traffic | `k18-*.toml` |
-| [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane | `test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss` |
+| [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane | `test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_heavily_are_not_loss` |
 | [K21](K21.md) | false loss when one host moves and no answer is sampled | `test_k21_one_host_that_moves_away_is_not_loss` |
 | [K25](K25.md) | A copy that trails by many seconds counts twice in ingress | `test_k25_a_lone_copy_that_trails_by_5_s_on_a_busy_lane_counts_once` |
 | [K26](K26.md) | Copies count in sent as unknown packets | `k26-*.toml` |
@@ -47,7 +46,6 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [K94](K94.md) | the simulation lacked the events behind most finds | `test_k94_the_longest_mode_reaches_expiry_by_age` |
 | [K100](K100.md) | A subnet moves, or a router takes a ping, and no answer gets back: false loss | `test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss` |
 
 ## Fixed
@@ -80,6 +78,18 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [audit-7](audit-7.md) | Three of five empty etcd members could fail to found a cluster |
 | [audit-8](audit-8.md) | probes on new folders vouched that a restore had lost nothing |
 | [audit-9](audit-9.md) | time after all streams had ended and were retired still turned final as no traffic |
+| [auditor-1](auditor-1.md) | A 2 s blip hid a tunnel's 10-minute outage from the incidents and the console |
+| [auditor-2](auditor-2.md) | A 3 s outage on another carrier hid a tap that was dead for 10 minutes |
+| [auditor-3](auditor-3.md) | `outage_minutes` counted time in which the far probe was off, or nothing was sent |
+| [auditor-4](auditor-4.md) | a minute's blindness in two hours gave a thin sampled path 88.7% coverage |
+| [auditor-5](auditor-5.md) | One path's long trouble took in brief ones at two other sites |
+| [auditor-6](auditor-6.md) | another carrier's maintenance window made a carrier's total `inconclusive` |
+| [auditor-7](auditor-7.md) | The loss alert held `egress` and `ingress` to 1%, whatever the threshold |
+| [auditor-8](auditor-8.md) | A dead tunnel, or a site's dead inside, raised no alert if its senders backed off |
+| [auditor-9](auditor-9.md) | an outage that outlasted its maintenance window counted as available |
+| [auditor-10](auditor-10.md) | the console ranked flows by samples lost |
+| [auditor-11](auditor-11.md) | 10% loss for 10 minutes after a failover was no incident |
+| [auditor-12](auditor-12.md) | a watch's line was `final`, and its seconds then changed |
 | [clients-1](clients-1.md) | A gap in one of two mirror sessions read as loss |
 | [clients-2](clients-2.md) | A mirror's own dropped fragments read as loss |
 | [clients-3](clients-3.md) | `order=loss` ranked by lost samples |
@@ -148,12 +158,27 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
 | [founders-list](founders-list.md) | a late founder of etcd whose list of members had changed never got in |
 | [fresh1-1](fresh1-1.md) | A few local datagrams to the same port hid a thin flow's real loss |
+| [fresh4-1](fresh4-1.md) | one frame that the probe's host sends into its VXLAN mirror makes a later stop of the mirror false loss |
 | [fresh4-2](fresh4-2.md) | TCP through a balancer was false loss where the taps see one direction |
 | [fresh4-4](fresh4-4.md) | a burst of unrelated VPN traffic turned a tap's leak into false loss |
 | [fresh4-5](fresh4-5.md) | in `analyze a.pcap b.pcap`, one connection's queue turned other flows round |
+| [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late |
+| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss |
 | [fresh4-8](fresh4-8.md) | a UDP tunnel whose first byte looks like RTP's gave false loss |
+| [fresh5-2](fresh5-2.md) | after a restore onto other names, one surviving old collector keeps every probe from the new cluster |
 | [fresh6-1](fresh6-1.md) | one packet a minute on another carrier let that carrier's window erase an outage |
 | [fresh6-2](fresh6-2.md) | a path that was moved off a carrier for its window lost an outage on the other |
+| [fresh6-3](fresh6-3.md) | after one stray packet on another carrier, the delay alert died with its collector |
+| [fresh6-4](fresh6-4.md) | the delay alert of a path with under 100 samples died with its collector |
+| [fresh7-1](fresh7-1.md) | probes that had met a disk of a former cluster, or were cut off, gave false loss in a cluster founded anew |
+| [fresh7-3](fresh7-3.md) | probes gave up today's network file for the older one of a cluster that was founded anew |
+| [fresh8-1](fresh8-1.md) | A subnet's outage behind a second edge probe was listed twice |
+| [fresh8-2](fresh8-2.md) | With three edge probes, a carrier's outage raised a second alert |
+| [fresh8-3](fresh8-3.md) | A dead edge probe kept a finished incident of `wan` ongoing |
+| [fresh8-4](fresh8-4.md) | Two strays in an outage gave it to the other carrier's window |
+| [fresh8-5](fresh8-5.md) | an outage that lone tries followed had no outage minutes |
+| [fresh9-4](fresh9-4.md) | A translated RTP stream read as lost once its receiver sent RTCP |
+| [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |
 | [history-2](history-2.md) | recent seconds were left out around a collector's fault |
@@ -162,6 +187,8 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [history-5](history-5.md) | a machine whose disk is put back has an etcd member that panics at every start |
 | [history-6](history-6.md) | Metrics counted packets twice when a collector briefly lost etcd |
 | [history-7](history-7.md) | the end of a stream closed time that the next run had spooled |
+| [hung-reliever](hung-reliever.md) | nobody stepped in for a collector that hung after taking a late shard |
+| [incidents-in-flux](incidents-in-flux.md) | Incidents were called over while their rows were still late |
 | [keeper-1](keeper-1.md) | after a restore, the spool of a site that the backup lacks was thrown away, unnamed |
 | [keeper-2](keeper-2.md) | the upgrade steps left etcd members that never took a new authority |
 | [keeper-3](keeper-3.md) | after machines were replaced, the runbook's steps for a lost etcd hung, or left no spare member |
@@ -170,6 +197,7 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [keeper-6](keeper-6.md) | after a restore, probes ignored the cluster if a change had been made and taken back since the backup |
 | [keeper-7](keeper-7.md) | `export` left out a late probe's paths, said nothing and exited 0 |
 | [keeper-8](keeper-8.md) | a subnet that moved during the upgrade was false loss in the old probes' spools |
+| [lagging-wan](lagging-wan.md) | a provisional sum gave a false unseen share |
 | [lanes-1](lanes-1.md) | A tap that lacked some flows for a while was not caught, if anything the other way never arrived |
 | [lanes-2](lanes-2.md) | A mirror that overlapped a plain port was left out whole, and its other flows were lost |
 | [lanes-3](lanes-3.md) | Local clients of the same servers hid half of a black hole |
@@ -190,9 +218,14 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [lanes-19](lanes-19.md) | Gaps in a feeding ERSPAN's numbers read as loss if its addresses lay in two sites |
 | [lanes-20](lanes-20.md) | With packet trains, a mirror that only passed the tap was taken for its feed |
 | [lanes-21](lanes-21.md) | A few video calls hid 40% of a cut-off subnet's loss |
+| [late-apply](late-apply.md) | a longer loss wait that reached etcd long after its order held up its first seconds |
 | [late-copy-counted](late-copy-counted.md) | Late copies counted as sent in ingress |
 | [late-copy-timed](late-copy-timed.md) | A late copy was timed in place of its packet |
 | [late-order](late-order.md) | a probe whose sealing trails its frames took up a new network file late |
+| [ledger4-1](ledger4-1.md) | a probe deleted its unplaced spool when its clock source locked before its uplink returned |
+| [ledger4-2](ledger4-2.md) | a stream with no frame declared a gap over its own unplaced spool |
+| [ledger4-3](ledger4-3.md) | a probe that restarted out of its name server's reach made all loss unknown |
+| [ledger4-5](ledger4-5.md) | such a probe also read no frame for 30 s |
 | [ledger-1](ledger-1.md) | over 64 restarts of a probe that was out of reach left rows waiting |
 | [ledger-2](ledger-2.md) | probes that spooled out of reach after their streams had ended passed for no traffic |
 | [ledger-3](ledger-3.md) | time in which two streams had ended and were retired turned final as no traffic |
@@ -205,6 +238,7 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [ledger-10](ledger-10.md) | a collector that thawed made an ended stream close its next run's spool |
 | [lost-ping](lost-ping.md) | a lost echo reply was unknown |
 | [lucky-start](lucky-start.md) | A healthy thin path had suspect time if its first seconds had samples by luck |
+| [marked-slot](marked-slot.md) | after a restore, a second could wait on for one lost slot |
 | [merged-incidents](merged-incidents.md) | One path's loss took in another site's |
 | [office-1](office-1.md) | 64 applies after a site was removed, its past breach turned `met` |
 | [office-2](office-2.md) | `report --start T` dropped the paths of a site whose probe was dead |
@@ -223,6 +257,7 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [office-15](office-15.md) | After a site changed carrier, the old carrier's past breach on the way into it turned `met` |
 | [office-16](office-16.md) | Once flow minutes had expired, a carrier's report dropped a breached watch, and was `met` |
 | [office-17](office-17.md) | `verify` proved a sum whose period ran past what was final |
+| [old-loss](old-loss.md) | reports that an earlier restore had lost made sound disks seem old |
 | [older-directory](older-directory.md) | after a restart, a collector that was cut off took a probe back to an older network file |
 | [one-to-one-nat](one-to-one-nat.md) | a 1:1 NAT between edge and hand-off read as loss |
 | [open-seconds](open-seconds.md) | Two answers about seconds that were not final said too much |
@@ -254,6 +289,7 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [paper-7](paper-7.md) | A busy spell let a thin, jittery path's variation read as 0 and `met` |
 | [paper-8](paper-8.md) | Outages that each lost 50 samples of 50 were taken for chance |
 | [paper-9](paper-9.md) | Three alerts still died with the collector that counted them |
+| [paused-start](paused-start.md) | a probe with no source that was held up at its start put packets in the wrong second |
 | [probes-1](probes-1.md) | no restart applied a changed clock |
 | [probes-2](probes-2.md) | A mirror that flapped gave false loss |
 | [probes-3](probes-3.md) | Two unreadable spool files blocked the backlog for ever |
@@ -298,6 +334,7 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [rematch-5](rematch-5.md) | A last tap that lacks a fifth of the short flows gave false loss at 1 in 16 |
 | [repeated-incidents](repeated-incidents.md) | Carrier-wide loss on thin paths was listed as several incidents |
 | [report-dates](report-dates.md) | The console's report for a month in local time began 23 hours early |
+| [report-leads](report-leads.md) | Four smaller faults of reports and alerts |
 | [reread-1](reread-1.md) | With scrapes a minute apart, any dead probe kept every loss alert from firing |
 | [reread-2](reread-2.md) | one restored disk made `recover` write off what the other disks held |
 | [reread-3](reread-3.md) | Reports asked for path by path lacked their incidents |
@@ -367,12 +404,20 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [settings-9](settings-9.md) | a removed probe was retired while it sent its backlog |
 | [settings-10](settings-10.md) | on a thin link a new network file came minutes late |
 | [short-flows](short-flows.md) | Short one-way flows behind a source NAT gave false loss |
+| [slow-folder](slow-folder.md) | a probe's folder that was made under a slow clock may vouch for time before it existed |
 | [sparse-ticks](sparse-ticks.md) | A coarse clock went unnoticed in a sparse capture, and delays left their bound |
+| [stale-draft](stale-draft.md) | after all streams ended, a second's rows could stay provisional for good |
 | [stamp-of-zero](stamp-of-zero.md) | `analyze` refused a file with one stamp of 0 if its clock was declared |
+| [standby-role](standby-role.md) | a stream's role as a standby did not follow the network file |
 | [stayed-open](stayed-open.md) | `analyze` gave up with "stayed open" after a clock jumped seconds ahead for a moment |
 | [steady-loss](steady-loss.md) | Steady loss of 0.3 to 0.5% made thousands of incidents, and hid true ones |
 | [step-and-back](step-and-back.md) | A free clock that steps and soon steps back put delays outside their bound |
 | [stepped-sides](stepped-sides.md) | With no network file, a clock that steps can put hosts on the wrong side |
+| [steward-1](steward-1.md) | after a restore with etcd surviving, seconds that had been waiting read as no traffic |
+| [steward-3](steward-3.md) | `verify` called a sound chain broken where seconds had expired amid the rows |
+| [steward-4](steward-4.md) | a network file was refused for the dots in a comment |
+| [steward-5](steward-5.md) | after every disk and etcd were lost with no backup, earlier time read as no traffic |
+| [steward-6](steward-6.md) | running probes ignored the `apply`s of a cluster that was founded anew |
 | [storage-1](storage-1.md) | a longer loss wait stranded seconds whose input was deleted |
 | [storage-2](storage-2.md) | One unreadable sector in a staged log kept a collector from starting |
 | [storage-3](storage-3.md) | one backlog took the room that the other needed |
@@ -432,9 +477,11 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [unread-end](unread-end.md) | a passing read fault at a probe's start could cost its newest spool file |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
 | [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
+| [unseen-in-a-hole](unseen-in-a-hole.md) | A replica that lacked a block said that traffic passed no hand-off |
 | [up-late-witness](up-late-witness.md) | `up` on a folder that was put back did not run `recover` if the probes came after it was ready |
 | [verify-withheld](verify-withheld.md) | `verify` proves a false sum where the cluster withholds the period's provisional rows |
 | [watch-minute](watch-minute.md) | Once seconds had expired, a host that left a watch took its last minute's loss along |
+| [window-ways](window-ways.md) | A carrier's window still erased other carriers' loss, and missed some of its own |
 | [wires-1](wires-1.md) | A mirror that stopped read as loss if the probe's LAN had hellos or ARP |
 | [wires-2](wires-2.md) | `apply` made a probe forget that a mirror's session was silent |
 | [wires-3](wires-3.md) | IPsec that carries whole subnets was 100% lost in `ingress` |
@@ -495,55 +542,57 @@ The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weak
 | [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |
 | [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 |
 | [K93](K93.md) | `served_late` let an outage's second trail by 1 s, and an `unavailable` with only a shard's number excused every path |
+| [K94](K94.md) | the simulation lacked the events behind most finds |
 | [K97](K97.md) | Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures |
 
 ## No fix is possible
 
 | Bug | What | Why |
 |---|---|---|
+| K31 | Drops that a capture's writer does not record read as loss: `tcpdump`, `dumpcap -b`, files through `editcap` or `mergecap`, streams that report only on exit | Drops that nobody records give the captures of K98. |
+| K33 | False loss from scattered drops on a NIC in another namespace, or beneath an unbound tunnel | Drops that nobody records give the captures of K98. |
+| K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
+| K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
+| K102 | A probe is further from the axis than it states, and a packet takes nearly the loss wait: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
+| K103 | A free clock moves just as the delay moves the other way, or two sites slew as one (180 of 400 such mixes): wrong bounds or seconds, and after a step false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
+| K104 | A twin, copy or late heartbeat lands just when a lost packet was due, or every beat of a lone heartbeat outlasts the loss wait: loss is hidden | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
+| K105 | Most of a tap's traffic is equal runs of identical packets, or two carriers' probes also see each other's frames: several packets count as one and duplicates | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [lanes-14](lanes-14.md) | On a lane of one-packet flows, a few strays the other way hide real loss | Two truths give the same input. Its entry names the test. |
 | [rematch-4](rematch-4.md) | A flow that sends every packet twice, and loses one of each two, shows duplicates | Two truths give the same input. Its entry names the test. |
 | [K4](K4.md) | etcd was lost along with every copy of the newest blocks | Two truths give the same input. Its entry names the test. |
 | [K12](K12.md) | A stream's frames arrive and are thrown away | Two truths give the same input. Its entry names the test. |
 | [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | Two truths give the same input. Its entry names the test. |
 | [K24](K24.md) | A first tap misses a twin and nothing else | Two truths give the same input. Its entry names the test. |
-| K31 | Drops that a capture's writer does not record read as loss: `tcpdump`, `dumpcap -b`, files through `editcap` or `mergecap`, streams that report only on exit | Drops that nobody records give the captures of K98. |
-| K33 | False loss from scattered drops on a NIC in another namespace, or beneath an unbound tunnel | Drops that nobody records give the captures of K98. |
 | [K37](K37.md) | One standby with no steady frames makes all loss into its site unknown | Two truths give the same input. Its entry names the test. |
 | [K81](K81.md) | 10 s, streams | Two truths give the same input. Its entry names the test. |
 | [K84](K84.md) | A small probe's record takes far over 10 bytes to send | Two truths give the same input. Its entry names the test. |
-| K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [K101](K101.md) | A source or declared clock is wrong by less than the path's delay, a declared minimum delay is false, or the kernel stamps over 20 µs late | Two truths give the same input. Its entry names the test. |
-| K102 | A probe is further from the axis than it states, and a packet takes nearly the loss wait: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K103 | A free clock moves just as the delay moves the other way, or two sites slew as one (180 of 400 such mixes): wrong bounds or seconds, and after a step false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K104 | A twin, copy or late heartbeat lands just when a lost packet was due, or every beat of a lone heartbeat outlasts the loss wait: loss is hidden | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K105 | Most of a tap's traffic is equal runs of identical packets, or two carriers' probes also see each other's frames: several packets count as one and duplicates | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [K106](K106.md) | A one-way tap that misses 20 ms reads as an outage | Two truths give the same input. Its entry names the test. |
 
 ## No promise is broken
 
 | Bug | What | Why |
 |---|---|---|
+| K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
+| K55 | Roll-ups of 0.3.0 over a rate change have an unreliable mean and may have null loss | Those releases did not store the weights, and the rows say so. |
+| K59 | The console finds no burst under 0.3% of its row, as at a day a point | The limits are as documented. |
+| K64 | If live traffic alone exceeds capacity, the backlog grows until an operator acts | No cluster is promised to carry more than its capacity. |
+| K68 | Rows wait 6 hours for a dead probe unless it is retired, and late input beside forgotten gaps waits as long | Rows wait for a dead probe by design, until it is retired. |
+| K69 | Collectors cannot be upgraded one at a time from 0.4.0: one upgraded alone never becomes ready | The changelog gives the upgrade step. |
+| K73 | Members trust each other, so one lying collector or etcd member can alter all results | The trust between members is as documented. |
+| K95 | Never run: the units under systemd; a hardware NIC, its stamps or PTP; a VLAN or bond driver; 1,500-byte packets between machines; a really destroyed machine or 250 sites on this release; a day of the full load; 6 hours of spool at full rate; backup over a long link | It lists what was never run, and no fault. |
+| K96 | Incidents are scored on drawn rows by the rules' author, and were not viewed at 250 sites or over days | It lists what was never run, and no fault. |
 | [crowded-rehearsal](crowded-rehearsal.md) | two cases of `rehearse` had rows over a minute late, which looked like a regression | Its entry gives the reason. |
 | [drill-rows](drill-rows.md) | a drill that measured and wrote to the real backup folder keeps it | Its entry gives the reason. |
 | [early-backup](early-backup.md) | `backup` succeeds while collectors still wait for their witnesses | Its entry gives the reason. |
+| [fresh8-7](fresh8-7.md) | a carrier that died in its window is `inconclusive` while traffic stays on another | Its entry gives the reason. |
 | [paper-6](paper-6.md) | A sampled watch whose delay drifts by more than its limit on variation is not `met` | Its entry gives the reason. |
 | [reader-leads](reader-leads.md) | Leads about answers that break no promise | Its entry gives the reason. |
 | [stalled-slow-reader](stalled-slow-reader.md) | a test of the listener failed by chance | Its entry gives the reason. |
 | [K9](K9.md) | one folder is put back from under two seconds before its crash | Its entry gives the reason. |
-| K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
 | [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Its entry gives the reason. |
 | [K51](K51.md) | Two causes on one carrier and site at once are one incident | Its entry gives the reason. |
 | [K52](K52.md) | A month's incidents or watch line cannot be had at the reference load | Its entry gives the reason. |
-| K55 | Roll-ups of 0.3.0 over a rate change have an unreliable mean and may have null loss | Those releases did not store the weights, and the rows say so. |
 | [K58](K58.md) | Rankings by delay see a lossy path's spike up to 3 s late | Its entry gives the reason. |
-| K59 | The console finds no burst under 0.3% of its row, as at a day a point | The limits are as documented. |
 | [K60](K60.md) | a follower may repeat a page, and evidence does not show that no row was left out | See its entry. |
-| K64 | If live traffic alone exceeds capacity, the backlog grows until an operator acts | No cluster is promised to carry more than its capacity. |
-| K68 | Rows wait 6 hours for a dead probe unless it is retired, and late input beside forgotten gaps waits as long | Rows wait for a dead probe by design, until it is retired. |
-| K69 | Collectors cannot be upgraded one at a time from 0.4.0: one upgraded alone never becomes ready | The changelog gives the upgrade step. |
 | [K71](K71.md) | A removed probe keeps the hash secret, from which every epoch's keys derive, so it can still tell which packets are sampled | Its entry gives the reason. |
-| K73 | Members trust each other, so one lying collector or etcd member can alter all results | The trust between members is as documented. |
-| K95 | Never run: the units under systemd; a hardware NIC, its stamps or PTP; a VLAN or bond driver; 1,500-byte packets between machines; a really destroyed machine or 250 sites on this release; a day of the full load; 6 hours of spool at full rate; backup over a long link | It lists what was never run, and no fault. |
-| K96 | Incidents are scored on drawn rows by the rules' author, and were not viewed at 250 sites or over days | It lists what was never run, and no fault. |
