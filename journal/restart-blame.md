@@ -1,13 +1,13 @@
 # restart-blame: a handoff probe's restart hid the next second's loss as `tap_missed_packets`
 
-State: open.
+State: fixed.
 
 A model tester saw it once, beside an edge probe. On real processes it then showed at 11 of 11 restarts, with a new folder or the old one.
 
 **Cause.** Packets that the sender's probe and the far edge probe saw, and the handoff probe did not, counted as its tap's misses even while it was not running.
 
-**Tried.** Commit a30f3f3f takes those that passed while it was `not_capturing` for no evidence. It cured the real case, and changed none of 240 mixes. It was taken back only because the whole of `sojourn scenarios` had not finished.
+**Fix.** Those that passed while it was `not_capturing` are no evidence.
 
 **Not reproduced.** The tester also saw that reason for 2 s as an edge probe moved to another site. Eight such moves did not show it, so its cause is not known.
 
-**Test.** `Blame.NotForWhatTheEdgeSawWhileTheProbeWasRestarted`, in that commit.
+**Test.** `Blame.NotForWhatTheEdgeSawWhileTheProbeWasRestarted`.
