@@ -1,6 +1,6 @@
 # fresh4-7: one real loss makes a thin proxied flow's neighbours false loss
 
-State: fixed.
+State: open. The case that was found is fixed.
 
 A model tester found it. Syslog passes a full proxy before the far tap, once a second, and the WAN drops one in ten. Nine of 25 read as lost, where two were.
 
@@ -29,5 +29,4 @@ Samples that read as lost, in six model-made captures of 60 s for each line:
 
 **Tests.** `test_real_loss_makes_no_false_loss_of_a_thin_proxied_flow`, `test_a_proxied_flow_with_many_witnesses_and_few_samples_is_not_loss`. Left: `test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging`.
 
-**Also open, and no fix tried (fresh9-3).** A model tester sent 30 packets a second through a full proxy at 1 in 16, beside only 30 others. Nothing was lost, but 24 of 319 samples read as lost, where 42 did before the fix.
-Beside 400 other packets a second none did. By the tester's reading, `may_be_local` wants a far record within a few slots, which so quiet a lane often lacks.
+[fresh9-3](fresh9-3.md) is open too.

@@ -4,7 +4,7 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 39 have none.
+The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
@@ -12,17 +12,18 @@ The tests are in `tests/known`. 2 of these 39 have none.
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
+| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging` |
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing` |
+| [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss | `test_fresh9_3_a_proxied_flow_on_a_quiet_sampled_lane_is_not_loss` |
 | [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
-| [restart-blame](restart-blame.md) | a handoff probe's restart hid the next second's loss as `tap_missed_packets` |  |
 | [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool | `test_stale_founding_a_newer_sites_spool_is_kept` |
 | [steward-2](steward-2.md) | after a restore, probes that had missed a subnet's move gave false loss | `test_steward_2_no_lost_version_passes_for_the_given_file_though_no_probe_is_heard` |
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
 | [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [watch-coverage](watch-coverage.md) | a thin watch's coverage is too low where its path has hardly any samples |  |
+| [watch-coverage](watch-coverage.md) | a thin watch's coverage is too low where its path has hardly any samples | `test_watch_coverage_weighs_blind_seconds_against_all_of_a_thin_watchs_time` |
 | [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
 | [K17](K17.md) | False loss when a tap leaks and only another lane shows it | `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss` |
 | [K18](K18.md) | False loss from a leaky tap on thin traffic | `k18-*.toml` |
@@ -163,7 +164,6 @@ The tests are in `tests/known`. 2 of these 39 have none.
 | [fresh4-4](fresh4-4.md) | a burst of unrelated VPN traffic turned a tap's leak into false loss |
 | [fresh4-5](fresh4-5.md) | in `analyze a.pcap b.pcap`, one connection's queue turned other flows round |
 | [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late |
-| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss |
 | [fresh4-8](fresh4-8.md) | a UDP tunnel whose first byte looks like RTP's gave false loss |
 | [fresh5-2](fresh5-2.md) | after a restore onto other names, one surviving old collector keeps every probe from the new cluster |
 | [fresh6-1](fresh6-1.md) | one packet a minute on another carrier let that carrier's window erase an outage |
@@ -177,6 +177,7 @@ The tests are in `tests/known`. 2 of these 39 have none.
 | [fresh8-3](fresh8-3.md) | A dead edge probe kept a finished incident of `wan` ongoing |
 | [fresh8-4](fresh8-4.md) | Two strays in an outage gave it to the other carrier's window |
 | [fresh8-5](fresh8-5.md) | an outage that lone tries followed had no outage minutes |
+| [fresh8-6](fresh8-6.md) | In a window of over an hour, strays still erased the other carrier's loss |
 | [fresh9-4](fresh9-4.md) | A translated RTP stream read as lost once its receiver sent RTCP |
 | [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
@@ -341,6 +342,7 @@ The tests are in `tests/known`. 2 of these 39 have none.
 | [reread-4](reread-4.md) | the last minute of a replay of fresh files stayed provisional |
 | [reread-5](reread-5.md) | `verify` rejected true sums over a written-off hole |
 | [reread-6](reread-6.md) | as cut-off probes returned, a busy second had no row and was not named |
+| [restart-blame](restart-blame.md) | a handoff probe's restart hid the next second's loss as `tap_missed_packets` |
 | [restored-age](restored-age.md) | roll-ups expired soon after a restore |
 | [retry-1](retry-1.md) | True frames between two stray stamps passed for strays |
 | [retry-2](retry-2.md) | In `analyze a b`, one unanswered datagram made a host's answered traffic lost |

@@ -23,6 +23,8 @@ The longest wait for a final second in the tester's case, at six sites, on a bus
 
 **Cost.** Near its budget, a probe kept 67% of its samples at 3 to 5% loss and 400 ms, and 45% at 10% and 300 ms. Rows show the lower rate. A lighter one keeps all.
 
+A loss also costs up to three turns, where the first failed attempt took two. The guard's unit test allows for that. Its check of each window is unchanged.
+
 **Failed attempts.**
 
 - Going on at half the rate while only one segment is overdue. A second loss then put three chunks into a window, 1.08% of 30 Mb/s.

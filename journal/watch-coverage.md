@@ -9,4 +9,4 @@ Coverage was 70.6% for a true 96%, so the line was `inconclusive`. It errs only 
 
 **No fix tried.** The timeline would need a new state for such seconds, which changes the format of roll-ups. Weighing against the whole period would overstate the coverage of a flow that ran for a part of it.
 
-**Test.** `tests/known/test_watch_coverage.py`.
+**Test.** `test_watch_coverage_weighs_blind_seconds_against_all_of_a_thin_watchs_time`.

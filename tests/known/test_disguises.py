@@ -1,5 +1,7 @@
 """Open bugs beside middleboxes and tunnels. Each has a file in journal/."""
 
+from dataclasses import replace
+
 from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
@@ -20,6 +22,19 @@ def test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_
         local = Packet("10.2.0.77", "10.2.7.7", src_port=40_000, dst_port=514)
         world.taps["b-e1"].hear(T0 + 800 * MS + n * 5 * S, plain(local))
     assert totals(analyze(world, tmp_path))["lost"] <= 10
+
+
+def test_fresh9_3_a_proxied_flow_on_a_quiet_sampled_lane_is_not_loss(tmp_path):
+    world = World({"a": "h1", "b": "e1"}, one_in=16)
+    for _ in range(3600):
+        other, time = (T0 + world.random.randrange(120 * S) for _ in range(2))
+        world.send(other, "a", "b", world.packet("a", "b", src_port=7000))
+        world.send(other + 30 * MS, "b", "a", world.packet("b", "a", src_port=9000, dst_port=7000))
+        packet = world.packet("a", "b", src_port=40_000, dst_port=514)
+        world.send(time, "a", "b", packet, reach=1)
+        world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
+    world.chatter(T0 - S, T0 + 124 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
 def test_fresh4_3_a_webinar_that_reports_in_its_own_way_hides_no_loss_of_a_subnet_that_is_cut_off(tmp_path):
