@@ -110,13 +110,15 @@ BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const conf
       session_patience_(network.loss_wait / 2),
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
   mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
+  mirrors_->feed.between = feeds.has_plain_port ? 1 : 0;
   mirrors_->feed.alone = feeds.sessions.empty() || feeds.has_plain_port ? 0 : most_alone;
   for (const uint64_t key : feeds.sessions)
     mirrors_->sessions[key] = {.is_mirror = true, .is_remembered = true, .supply = supply_of_a_packet};
 }
 
 Feeds BlindSpots::feeds() const {
-  Feeds feeds{.is_fed = is_fed(), .has_plain_port = shares_with_plain_port()};
+  // A young run allows for a plain port, but only one that has shown itself is remembered.
+  Feeds feeds{.is_fed = is_fed(), .has_plain_port = shares_with_plain_port() && mirrors_->feed.between > 0};
   if (!feeds.is_fed && !feeds.has_plain_port) return feeds;
   for (const auto& [key, session] : mirrors_->sessions) {
     if (brings_lanes(session)) feeds.sessions.push_back(key);

@@ -214,12 +214,25 @@ TEST_F(ProbeTest, OneThatAMirrorFedDoesNotVouchByHellosAfterARestart) {
   }
 }
 
+auto session(uint16_t id) {
+  using namespace packet::test;
+  return ethernet(carrier(47, hex("1000 88be 00000001 1000") + be16(id) + be32(0) + ethernet(ipv4(17, udp(be16(id))))));
+}
+
+TEST_F(ProbeTest, ATapsOnlySessionMayComeBackRenumberedAfterAShortRun) {
+  TestProbe& probe = add_probe();
+  for (const uint16_t id : {1, 2}) {
+    probe.other_frame = session(id);
+    probe.boot();
+    world.run_for(8s);
+    probe.crash();
+    EXPECT_TRUE(from(probe).batches.rbegin()->second.unhealthy.empty());
+    EXPECT_TRUE(or_throw(probe.disk->list("mirror-sessions/")).empty());
+  }
+}
+
 TEST_F(ProbeTest, ARestartForgetsNoSessionWhoseSilenceAnotherFeedWouldHide) {
   using namespace packet::test;
-  const auto session = [](uint16_t id) {
-    return ethernet(
-        carrier(47, hex("1000 88be 00000001 1000") + be16(id) + be32(0) + ethernet(ipv4(17, udp(be16(id))))));
-  };
   const Bytes plain = ethernet(ipv4(17, udp(counting(9))));
   TestProbe& probe = add_probe();
   const auto vouches_with = [&](const std::vector<Bytes>& feeds) {
