@@ -39,7 +39,7 @@ The test is `a-fast-edge-hides-that-a-late-copy-left-before-the-window`.
 
 **Witnesses that only one side counted** (14000397). A witness is missing if its own probe listed it, but a stranger only if every near probe would have. One of two hand-offs had just too
 many frames to list any in half of its slots. Behind a firewall that edits TCP the lane then had 1,571 missing packets for 255 strangers, and flows with so few strangers passed for dead. Where the near stage lists
-unevenly, only samples are now weighed against the strangers. Of 150 mixes made for it, 10 had false loss and none has. 99.785% of their owed losses are found, where 99.802% were.
+unevenly, only samples were then weighed against the strangers. Of 150 mixes made for it, 10 had false loss and none has. 99.785% of their owed losses are found, where 99.802% were. [fresh9-1](fresh9-1.md) narrowed that rule.
 The tests are `a-sibling-lists-no-witnesses-*`.
 
 The last three of those in the table came from 3,051 mixes chosen for 40 packets a second with twins or copies, from 13000000. They took those with a wrong row from 33 to 26, and the short ones from 146 to 118, and made none worse.

@@ -1,5 +1,6 @@
 """Packets that reach the far tap in a form that leaves no stranger, with no loss and with real loss beside them."""
 
+import random
 from dataclasses import replace
 
 import pytest
@@ -66,3 +67,26 @@ def test_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss(tmp_p
     assert rewritten and all(row["unknown"] == row["sent"] for row in rewritten)
     assert lost and all(row["lost"] == row["sent"] for row in lost)
     assert totals(all_rows)["lost"] == sum(row["sent"] for row in lost)
+
+
+def test_a_stray_a_second_beside_bursts_does_not_hide_a_dead_server(tmp_path):
+    """The bursts leave the near probe room for fewer witnesses in some slots. The server is cut off after 6 s."""
+    world, chance = World({"a": "h1", "b": "h1"}, 16, seed=1), random.Random(1)
+
+    def times(count):
+        return [T0 + chance.randrange(30 * S) for _ in range(count)]
+
+    for n, at in enumerate(times(900)):
+        world.send(at, "a", "b", world.packet("a", "b", src_port=7000 + n % 10))
+        world.send(at + 30 * MS, "b", "a", world.packet("b", "a", src_port=9000, dst_port=7000 + n % 10))
+    for n in range(15_000):
+        world.send(T0 + n // 1500 * 3 * S + n % 1500 * 50_000, "a", "b", world.packet("a", "b", src_port=7000))
+    for n, at in enumerate(times(1800)):
+        packet = replace(world.packet("a", "b", src_port=40000 + n, dst_port=514), dst="10.2.8.1")
+        world.send(at, "a", "b", packet, reach=2 - (at >= T0 + 6 * S))
+    for n, at in enumerate(times(30)):
+        reset = world.packet("a", "b", proto=6, src_port=2000 + n, dst_port=80, seq=n, flags=4, payload=b"")
+        world.taps["b-h1"].hear(at, plain(reset))
+    world.chatter(T0 - S, T0 + 34 * S)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > 0.8 * (found["lost"] + found["unknown"]) > 50

@@ -54,6 +54,14 @@ Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots) {
   return witnesses;
 }
 
+/// The zero bits that a strange witness must have. A late one may have left in any of these slots.
+int strangers_zero_bits(const Stretch& stretch, SlotRange sent_in) {
+  int zero_bits = 0;
+  for (const Block& block : stretch.track.blocks(stretch.from, sent_in))
+    zero_bits = std::max<int>(zero_bits, block.evidence.witness_zero_bits.value_or(0));
+  return zero_bits;
+}
+
 /// The far witnesses that no near one in `sent_in` accounts for.
 std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, Time trip) {
   const Witnesses sent = witnesses_at(stretch.track, stretch.from, sent_in);
@@ -61,9 +69,7 @@ std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, T
   // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
   const SlotRange seen_in{stretch.slots.begin + 3, sent_in.end};
   const Time last = time_of(sent_in.end) - stretch.slack - copy_spacing - batch::witness_step_us;
-  int zero_bits = 0;  // A late one may have left at any time.
-  for (const Block& block : stretch.track.blocks(stretch.from, sent_in))
-    zero_bits = std::max<int>(zero_bits, block.evidence.witness_zero_bits.value_or(0));
+  const int zero_bits = strangers_zero_bits(stretch, sent_in);
   std::vector<Seen> strangers;
   for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
     const SlotRange left_in{std::max(slot_holding(seen.at - trip), stretch.slots.begin),
@@ -176,10 +182,17 @@ void Ledger::enter_records() {
 void Ledger::enter_witnesses() {
   const Time trip = std::max(slowest_, usual_longest_delay) + window_.slack;
   const Witnesses arrived = witnesses_at(stretch_.track, stretch_.to, stretch_.slots);
+  const int zero_bits = strangers_zero_bits(stretch_, stretch_.slots);
 
   for (const auto& [id, sent] : witnesses_at(stretch_.track, stretch_.from, stretch_.slots)) {
     const auto far = arrived.find(id);
-    enter(open(*sent.witness), {.at = sent.at, .node = sent.node, .is_extra = true},
+    // Where strange_witnesses() would look, however long its trip took.
+    const SlotRange around{slot_holding(sent.at - trip),
+                           slot_holding(sent.at + trip + stretch_.slack + copy_spacing) + 1};
+    const bool leaves_no_stranger = far == arrived.end() && (std::countl_zero(id.first) < zero_bits ||
+                                                             !would_list(stretch_, stretch_.from, around, id.first));
+    enter(open(*sent.witness),
+          {.at = sent.at, .node = sent.node, .is_extra = true, .leaves_no_stranger = leaves_no_stranger},
           far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
           would_list(stretch_, stretch_.to, {slot_holding(sent.at - window_.slack), slot_holding(sent.at + trip) + 1},
                      id.first));

@@ -67,6 +67,8 @@ struct Loose {
   bool is_repeat = false;
   /// The base rate did not keep it: it is a witness, or a missing packet of a watch.
   bool is_extra = false;
+  /// For a missing witness: were it disguised, it would be no stranger, since some near probe or slot lists too few.
+  bool leaves_no_stranger = false;
 };
 
 class Ledger {

@@ -64,13 +64,6 @@ Time unseen_spread(const Ledger& ledger) {
   return spread * static_cast<Time>(more_than_strays) / static_cast<Time>(ledger.matched() + more_than_strays);
 }
 
-/// A witness is missing if its own probe listed it, but is a stranger only if every near probe would have, in any slot.
-bool lists_witnesses_unevenly(const Window& window) {
-  const auto near = window.route.track->blocks(window.from, window.slots);
-  return std::ranges::any_of(
-      near, [&](const Block& block) { return block.evidence.witness_zero_bits != near[0].evidence.witness_zero_bits; });
-}
-
 class Weighing {
  public:
   Weighing(const Window& window, Ledger& ledger, const Ledger& back, std::span<Packet> packets)
@@ -225,8 +218,8 @@ class Weighing {
   }
 
   /// Whether a packet like it would be as likely to show as a stranger, were it disguised.
-  [[nodiscard]] bool weighs_against_strangers(const Suspect& one) const {
-    return !one.in_outage && !(one.is_extra && one.packet == nullptr && are_witnesses_uneven_);
+  [[nodiscard]] static bool weighs_against_strangers(const Suspect& one) {
+    return !one.in_outage && !one.leaves_no_stranger;
   }
 
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
@@ -423,7 +416,6 @@ class Weighing {
   const Window& window_;
   const Ledger& ledger_;
   const bool sampled_ = !ledger_.lists_all();
-  const bool are_witnesses_uneven_ = ledger_.has_witnesses() && lists_witnesses_unevenly(window_);
   // How long a disguised packet takes: as long as the others, by a slower way, and at the very most.
   const Time blur_ = jitter + unseen_spread(ledger_) + (ledger_.has_witnesses() ? batch::witness_step_us : 0);
   const DelayRange usual_{ledger_.delays().least - blur_, ledger_.delays().most + blur_};
