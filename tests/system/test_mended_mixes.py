@@ -18,3 +18,8 @@ def test_no_row_is_wrong(mix):
 @pytest.mark.parametrize("mix", sorted(FOLDER.glob("decided/*.toml")), ids=lambda mix: mix.stem)
 def test_no_path_falls_short_either(mix):
     sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0)
+
+
+@pytest.mark.parametrize("seed", [2, 7], ids=["counts-agree-by-chance", "a-queue-ebbs"])
+def test_blurred_counts_hide_no_loss(seed):
+    sojourn("scenarios", FOLDER.with_name("reference_lanes.toml"), "--seed", seed, "--seeds", 1, "--one-in", 16)

@@ -18,6 +18,8 @@ constexpr Slot slots_beside = 3;
 constexpr ptrdiff_t most_missing_together = 8;
 /// Counts that are blurred by more packets than this cannot tell one loss from none.
 constexpr double most_error = 0.5;
+/// In standard errors: how far jitter alone may put the mean delays on two sides apart.
+constexpr double most_chance_shift = 3;
 
 /// The records that a column is about, and its value for each.
 struct Column {
@@ -100,17 +102,6 @@ std::optional<uint8_t> steady_shortfall(std::span<const Mark> marks) {
   return std::nullopt;
 }
 
-/// `marks` and `missing` are in order.
-bool is_counted(Time sent, std::span<const Mark> marks, std::span<const Time> missing) {
-  const auto next = std::ranges::upper_bound(marks, sent, {}, &Mark::at);
-  const std::span before(next - std::min(most_beside, next - marks.begin()), next);
-  const std::span after(next, next + std::min(most_beside, marks.end() - next));
-  const std::optional<uint8_t> shortfall = steady_shortfall(before);
-  return shortfall && shortfall == steady_shortfall(after) &&
-         std::ranges::upper_bound(missing, after.front().at) - std::ranges::lower_bound(missing, before.back().at) <=
-             most_missing_together;
-}
-
 /// How far the shortfall rose across a moment, and the standard error of that.
 struct Rise {
   double packets = 0;
@@ -118,7 +109,8 @@ struct Rise {
 };
 
 /// A slow packet is overtaken by as many others as its delay says, so a line through the delays takes out most of what
-/// reordering adds to the marks. It has one slope on both sides.
+/// reordering adds to the marks. It has one slope on both sides. A queue slows all packets alike and lets none
+/// overtake, so the line is of no use if the lane's own delay has moved.
 Rise rise_across(Time sent, std::span<const Mark> marks) {
   const auto next = std::ranges::upper_bound(marks, sent, {}, &Mark::at);
   const std::array<std::span<const Mark>, 2> sides{{{marks.begin(), next}, {next, marks.end()}}};
@@ -149,6 +141,9 @@ Rise rise_across(Time sent, std::span<const Mark> marks) {
   }
   const double slope = products / delay_squares;
   const double slower = mean_delay[1] - mean_delay[0];
+  const double per_square = weight / static_cast<double>(marks.size() - 2);
+  if (std::abs(slower) > most_chance_shift * std::sqrt(delay_squares * per_square))
+    return {mean_shortfall[1] - mean_shortfall[0], std::sqrt(shortfall_squares * per_square)};
   const double variance = std::max(shortfall_squares - slope * products, 0.0) / static_cast<double>(marks.size() - 3);
   return {mean_shortfall[1] - mean_shortfall[0] - slope * slower,
           std::sqrt(variance * (weight + slower * slower / delay_squares))};
@@ -156,7 +151,31 @@ Rise rise_across(Time sent, std::span<const Mark> marks) {
 
 /// Whether more marks could show that nothing was lost. Reading them is dear, and ordinary loss is far from that.
 bool may_be_level(Rise rise) { return rise.error <= 4 * most_error && std::abs(rise.packets) < 4 * rise.error; }
-bool is_level(Rise rise) { return rise.error <= most_error && std::abs(rise.packets) < std::max(2 * rise.error, 0.5); }
+double allowed_for(Rise rise) { return std::max(2 * rise.error, 0.5); }
+bool is_level(Rise rise) { return rise.error <= most_error && std::abs(rise.packets) < allowed_for(rise); }
+
+/// Loss never lowers the shortfall, but overtaking does. Where that is common, a few marks can agree by chance, and so
+/// they yield to an average that says otherwise.
+bool may_agree_by_chance(Time sent, std::span<const Mark> marks) {
+  ptrdiff_t falls = 0;
+  for (size_t n = 1; n < marks.size(); ++n)
+    falls += static_cast<int8_t>(marks[n].shortfall - marks[n - 1].shortfall) < 0 ? 1 : 0;
+  if (most_beside * falls <= std::ssize(marks)) return false;
+  const Rise rise = rise_across(sent, marks);
+  return rise.packets >= allowed_for(rise);
+}
+
+/// `marks` and `missing` are in order.
+bool is_counted(Time sent, std::span<const Mark> marks, std::span<const Time> missing) {
+  const auto next = std::ranges::upper_bound(marks, sent, {}, &Mark::at);
+  const std::span before(next - std::min(most_beside, next - marks.begin()), next);
+  const std::span after(next, next + std::min(most_beside, marks.end() - next));
+  const std::optional<uint8_t> shortfall = steady_shortfall(before);
+  return shortfall && shortfall == steady_shortfall(after) &&
+         std::ranges::upper_bound(missing, after.front().at) - std::ranges::lower_bound(missing, before.back().at) <=
+             most_missing_together &&
+         !may_agree_by_chance(sent, marks);
+}
 
 }  // namespace
 
