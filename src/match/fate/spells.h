@@ -6,6 +6,13 @@
 
 namespace sojourn::match {
 
+/// A slot with no batch can have any of these reasons, by the order of events, so they must all count alike.
+inline bool is_absence(Reason reason) {
+  using enum Reason;
+  return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
+         reason == clock_step;
+}
+
 class Spells {
  public:
   Spells() = default;

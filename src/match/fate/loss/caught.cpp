@@ -201,11 +201,11 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
         }
       });
   if (passed.empty()) return;
-  // What passed while a probe was not running says nothing of its tap.
+  // What passed while a probe was absent says nothing of its tap.
   const Spells blind(window.blindness(window.to, window.slots));
-  const auto is_absence = [](const Blindness& span) { return span.reason == Reason::not_capturing; };
+  const auto is_away = [](const Blindness& span) { return is_absence(span.reason); };
   std::erase_if(passed,
-                [&](const auto& one) { return blind.find(one.second.begin, one.second.end, is_absence) != nullptr; });
+                [&](const auto& one) { return blind.find(one.second.begin, one.second.end, is_away) != nullptr; });
   if (passed.empty()) return;
   const auto flows = flows_at_far_stage(window);
   size_t records = 0;

@@ -26,16 +26,18 @@ TEST(Blame, NotForSlowPacketsThatLeftWhileTheTapSaidItWasBlind) {
 }
 
 TEST(Blame, NotForWhatTheEdgeSawWhileTheProbeWasRestarted) {
-  Lab lab({"ah", "bh", "be"});
-  lab.blind("bh", 1s, 4s, Reason::not_capturing);
-  for (uint64_t n = 0; n < 160; ++n) {
-    const Nanos at = n * 62500us + 10ms;
-    lab.see("ah", at, {n});
-    if (n % 8 == 3) continue;
-    if (at < 1s || at > 4s) lab.see("bh", at + 12ms, {n});
-    lab.see("be", at + 12200us, {n});
+  for (const Reason reason : {Reason::not_capturing, Reason::spool_lost}) {
+    Lab lab({"ah", "bh", "be"});
+    lab.blind("bh", 1s, 4s, reason);
+    for (uint64_t n = 0; n < 160; ++n) {
+      const Nanos at = n * 62500us + 10ms;
+      lab.see("ah", at, {n});
+      if (n % 8 == 3) continue;
+      if (at < 1s || at > 4s) lab.see("bh", at + 12ms, {n});
+      lab.see("be", at + 12200us, {n});
+    }
+    EXPECT_THAT(lab.sum(Segment::wan, {}, 4, 6).causes, blames_no_tap()) << name_of(reason);
   }
-  EXPECT_THAT(lab.sum(Segment::wan, {}, 4, 6).causes, blames_no_tap());
 }
 
 TEST(Blame, NotForSlowPacketsAmongAMiddleboxsStrangers) {

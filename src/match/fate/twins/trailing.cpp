@@ -383,7 +383,7 @@ Trailing trailing_of(Window& window, Stage stage, Node node) {
   const Spells blind(window.blindness(stage, window.slots));
   const std::vector<Voter> voters = voters_at(window, stage, node, blind);
   const auto hides_frames = [&](const Blindness& span) {
-    return span.reason != Reason::not_capturing && (span.nodes & only(node)) != 0;
+    return !is_absence(span.reason) && (span.nodes & only(node)) != 0;
   };
   Trailing trail = trailing_among(window, stage, node, voters, false);
   // A mirror may take both sides of one direction's queue alone. Further on, so would two carriers' copies seem to,

@@ -11,13 +11,6 @@ constexpr size_t most_between_strays = 8;
 /// A tap with no steady frames is silent for this long between packets.
 constexpr Time longest_pause = 1'000'000;
 
-/// A slot with no batch can have any of these reasons, by the order of events, so they must all count alike.
-bool is_absence(Reason reason) {
-  using enum Reason;
-  return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
-         reason == clock_step;
-}
-
 bool is_more_than_a_pause(const Blindness& span) {
   return span.reason != Reason::tap_silent || span.end - span.begin > longest_pause;
 }
