@@ -18,6 +18,7 @@ The tests are in `tests/known`.
 | [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
+| [reference-reason](reference-reason.md) | a real loss at the reference load reads as `inconclusive` | `test_reference_reason_an_average_that_errs_by_half_a_packet_hides_no_loss` |
 | [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool | `test_stale_founding_a_newer_sites_spool_is_kept` |
 | [steward-2](steward-2.md) | after a restore, probes that had missed a subnet's move gave false loss | `test_steward_2_no_lost_version_passes_for_the_given_file_though_no_probe_is_heard` |
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
@@ -178,6 +179,8 @@ The tests are in `tests/known`.
 | [fresh8-4](fresh8-4.md) | Two strays in an outage gave it to the other carrier's window |
 | [fresh8-5](fresh8-5.md) | an outage that lone tries followed had no outage minutes |
 | [fresh8-6](fresh8-6.md) | In a window of over an hour, strays still erased the other carrier's loss |
+| [fresh9-1](fresh9-1.md) | On a bursty lane, a stray a second hid most of a dead server's loss |
+| [fresh9-2](fresh9-2.md) | A tap's only ERSPAN session was remembered as beside a plain port |
 | [fresh9-4](fresh9-4.md) | A translated RTP stream read as lost once its receiver sent RTCP |
 | [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
