@@ -264,8 +264,8 @@ RangeSet Outbox::unaccounted(Slot now, bool has_sealed, Slot folder_began) const
   for (const SlotRange gap : owed_gaps_) {
     if (gap.begin == earliest_slot || gap.end >= latest_slot) slots -= gap;
   }
-  if (!has_sealed || usage_.holds_unplaced)
-    slots.add({usage_.reported_until == earliest_slot ? folder_began : usage_.reported_until, now});
+  if (!has_sealed || usage_.holds_unplaced || usage_.holds_unsaved || busy_for() > slot_length)
+    slots.add({usage_.saved_until == earliest_slot ? folder_began : usage_.saved_until, now});
   return slots;
 }
 

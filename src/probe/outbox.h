@@ -58,7 +58,7 @@ class Outbox {
   [[nodiscard]] std::optional<Slot> oldest_unacknowledged() const;
   /// The slots that are yet to be acknowledged, as batches or as gaps, but for gaps that reach an end of the axis.
   /// `recover` takes all others for lost if no collector has them. Until this run `has_sealed`, or while reports have
-  /// no place, they run on to `now`: in a new folder, from `folder_began`.
+  /// no place or wait for the disk, they run on to `now`: in a new folder, from `folder_began`.
   [[nodiscard]] RangeSet unaccounted(Slot now, bool has_sealed, Slot folder_began) const;
   [[nodiscard]] bool has_unsaved_acknowledgements() const { return !unsaved_acknowledgements_.empty(); }
   /// No write is running or asked for.

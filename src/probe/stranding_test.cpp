@@ -157,5 +157,25 @@ TEST_F(SourcelessProbe, OwesAllTimeSinceItsLastReceiptFromItsFirstStatusOn) {
   }
 }
 
+using AilingSpool = ProbeRig;
+
+TEST_F(AilingSpool, OwesWhatItHasYetToSave) {
+  for (const bool hangs : {false, true}) {
+    for (const Nanos healthy : {0s, 3s}) {
+      SCOPED_TRACE(fmt::format("hangs: {}, after {} s", hangs, healthy / 1s));
+      TestProbe& probe = add_probe();
+      probe.boot();
+      const Slot began = slot_at(world.now());
+      world.run_for(healthy);
+      hangs ? probe.host->set_pool_delay(Pool::disk, 1000h) : probe.disk->set_failing(true);
+      world.run_for(10s);
+      const Slot first_owed = std::max(began, from(probe).covered.hull().end);
+      const batch::ProbeStatus& status = from(probe).status;
+      EXPECT_LE(status.oldest_unacknowledged.value_or(latest_slot), first_owed);
+      EXPECT_GE(first_owed + static_cast<Slot>(status.unacknowledged_batches), slot_at(world.now() - 2s));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::probe

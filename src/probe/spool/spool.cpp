@@ -111,6 +111,7 @@ Result<> Spool::make_way_for_file() {
 SpoolUsage Spool::usage() const {
   SpoolUsage usage{.bytes = placed_.bytes() + unplaced_.bytes(),
                    .reported_until = ledger_.resume_at,
+                   .saved_until = unsaved_.empty() ? ledger_.resume_at : slots_of(unsaved_.front()).begin,
                    .holds_unplaced = admitted_segments() < unplaced_.all().size() || !unsaved_unplaced_.empty(),
                    .holds_unsaved = !unsaved_.empty(),
                    .end_is_unread = end_is_unread_,

@@ -29,6 +29,7 @@ struct SpoolUsage {
   uint64_t bytes = 0;
   size_t unsaved_bytes = 0;
   Slot reported_until = earliest_slot;
+  Slot saved_until = earliest_slot;  ///< Later reports are held back until the disk takes them.
   bool holds_unplaced = false;
   bool holds_unsaved = false;
   bool end_is_unread = false;  ///< It may hold batches that are not yet known to be owed. Each append() looks again.
