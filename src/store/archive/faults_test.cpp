@@ -405,6 +405,30 @@ TEST_F(Faults, AFileThatFailsToReadForAWhileComesBackWithNoReplicaToAsk) {
   replica.archive.reset();
 }
 
+TEST_F(Faults, AFileThatWasSetAsideComesBackAsSoonAsItsBlocksHaveRoom) {
+  grow(replica, 7);
+  replica.maintain(1min);
+  BadSector disk(*replica.disk);
+  disk.bad_name = or_throw(disk.list("results/0/seconds_1_")).front().name;
+  replica.archive = or_throw(Archive::open(disk, small_layout));
+  replica.archive->verify(0);
+  replica.maintain(5s);
+  ASSERT_FALSE(is_whole(replica));
+  Nanos now = replica.wall;
+  const auto run_for = [&](Nanos time) {
+    for (const Nanos end = now + time; now < end;)
+      std::ignore = replica.archive->maintain(now += 1s, replica.retention);
+  };
+  replica.disk->set_capacity(0);
+  disk.bad_name.clear();
+  run_for(5min);
+  ASSERT_FALSE(is_whole(replica));
+  replica.disk->set_capacity(uint64_t{1} << 40);
+  run_for(2s);
+  EXPECT_TRUE(is_whole(replica));
+  replica.archive.reset();
+}
+
 TEST_F(Faults, AFileThatSomeoneRemovedIsFetchedAgain) {
   grow(replica, 10);
   replica.reopen();

@@ -77,6 +77,7 @@ class Library {
   struct Retry {
     Second at = 0;
     Second wait = 1;
+    std::optional<uint64_t> awaited_room;  ///< Its size, if the disk had less room at the last try.
   };
   std::map<std::string, Retry> aside_;
   /// Pages whose sync failed. A later sync of the same file proves nothing, so they are copied.

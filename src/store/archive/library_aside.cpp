@@ -26,8 +26,14 @@ Result<> Library::set_aside(const std::string& name) {
 void Library::try_those_aside(Second now) {
   for (auto next = aside_.begin(); next != aside_.end();) {
     auto& [name, retry] = *next;
+    // The waits spare a disk with a bad sector. A try that lacked room says nothing of that.
+    if (retry.awaited_room && disk_.free_bytes() >= *retry.awaited_room) retry = {};
     const bool is_due = now >= retry.at;
-    if (is_due) retry = {now + retry.wait, std::min(2 * retry.wait, longest_wait)};
+    if (is_due) {
+      retry = {now + retry.wait, std::min(2 * retry.wait, longest_wait)};
+      const uint64_t size = disk_.open(name).map([](const auto& file) { return file->size(); }).value_or(0);
+      if (disk_.free_bytes() < size) retry.awaited_room = size;
+    }
     next = is_due && take_back(name) ? aside_.erase(next) : std::next(next);
   }
 }
