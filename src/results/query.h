@@ -115,6 +115,9 @@ inline constexpr std::string_view open_rows = "some provisional rows";
 inline constexpr std::string_view foreign_cursor =
     "the rows up to this cursor, which is from another cluster or from before a loss; start again without it";
 
+/// A collector that cannot learn the newest heads may not know the newest network file either.
+inline constexpr std::string_view unheard_sites = "any site that it has yet to hear of";
+
 /// How the entries end that are the fault of the collector that was asked, so that another may do better.
 inline constexpr std::string_view is_cut_off = "reaches neither etcd nor every other collector";
 inline constexpr std::string_view has_just_started = "has just started, and waits a moment for the probes";

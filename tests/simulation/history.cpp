@@ -19,14 +19,16 @@ std::string json_of(const Row& row) {
   return text;
 }
 
-/// Answers name a lane by its sites, or by its shard.
-bool is_named(const results::Answer& answer, const GroupKey& key) {
+/// Answers name a lane by its sites, or by its shard. Every collector knows the sites of the first network file.
+bool is_named(const results::Answer& answer, const GroupKey& key, const config::Network& first_network) {
   if (answer.unavailable.empty()) return false;
   const auto lane = config::Lane::between(config::id_of(key.src_site), config::id_of(key.dst_site));
   const std::array names{fmt::format("{} <-> {}", key.src_site, key.dst_site),
                          fmt::format("{} <-> {}", key.dst_site, key.src_site),
                          fmt::format("shard {} ", store::shard_of(lane))};
+  const bool is_new = first_network.site(lane.low) == nullptr || first_network.site(lane.high) == nullptr;
   return std::ranges::any_of(answer.unavailable, [&](const std::string& entry) {
+    if (is_new && entry.find(results::unheard_sites) != std::string::npos) return true;
     return std::ranges::any_of(names, [&](const std::string& name) { return entry.find(name) != std::string::npos; });
   });
 }
@@ -80,7 +82,7 @@ void History::observe(const std::string& collector, const results::Query& query,
     if (stage_.plan.may_have_expired(key.time, stage_.world.now()) &&
         std::ranges::any_of(answer.unavailable, names_expiry))
       continue;
-    if (asks_for(query, key) && !groups.contains(key) && !is_named(answer, key)) {
+    if (asks_for(query, key) && !groups.contains(key) && !is_named(answer, key, *stage_.network)) {
       if (const auto promise = broken_by_absence(entry->second, query, asked_at))
         stage_.report(*promise, where(key) + ": the rows are gone");
     }
@@ -89,7 +91,7 @@ void History::observe(const std::string& collector, const results::Query& query,
     for (const Row& row : rows) stage_.trace(row.delivered << 32 | row.lost << 16 | row.pending);
     Known& group = known[key];
     const bool was_final = group.final_at.has_value();
-    check_group(key, group, std::move(rows), asked_at, is_named(answer, key),
+    check_group(key, group, std::move(rows), asked_at, is_named(answer, key, *stage_.network),
                 [&, &key = key](Promise promise, const std::string& what) {
                   stage_.report(promise, where(key) + ": " + what);
                 });

@@ -25,6 +25,15 @@ bool is_beyond_a_head(const results::Query& query, const ShardRecords& records) 
          });
 }
 
+std::string describe_doubted(const Atlas& atlas, ShardSet shards, const results::Query& query) {
+  const auto is_known = [&](const std::string& site) { return atlas.sites().contains(config::id_of(site)); };
+  if (query.src_site && query.dst_site) {
+    return is_known(*query.src_site) && is_known(*query.dst_site) ? describe_shards(atlas, shards, query)
+                                                                  : std::string(results::unheard_sites);
+  }
+  return fmt::format("{}, and of {}", describe_shards(atlas, shards, query), results::unheard_sites);
+}
+
 }  // namespace
 
 struct Gatherer::Gathering {
@@ -115,7 +124,7 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
       gathering->unavailable.emplace_back(results::foreign_cursor);
     if (!confirmed) {
       gathering->unavailable.push_back(fmt::format(
-          "the newest rows of {}: {} {}", describe_shards(*agreement_.atlas(), shards, gathering->query),
+          "the newest rows of {}: {} {}", describe_doubted(*agreement_.atlas(), shards, gathering->query),
           agreement_.self(), agreement_.awaits_witnesses() ? results::has_just_started : results::is_cut_off));
       // The majority may have gone on without us, and made final what is provisional here.
       // Even a majority may not know the newest blocks, and a sum without them could take a loss back.

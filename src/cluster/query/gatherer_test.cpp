@@ -112,6 +112,25 @@ TEST(Unavailable, NamesThePathsThatWereAskedForBeforeAnyOthers) {
     EXPECT_THAT(names, testing::ContainsRegex(fmt::format("s0 <-> s{0},| s{0} <-> s0,", other)));
 }
 
+TEST(Unavailable, NamesTheSitesThatACollectorMayHaveMissed) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.isolate("c3", true);
+  or_throw(rig.order(order::Apply{"new.toml", network_text(3)}));
+  rig.world.run_for(15s);
+  const auto notes = [&](const char* name, const char* dst_site) {
+    Query query{.start = rig.now() - 10, .end = rig.now() - 6, .src_site = "s0"};
+    if (dst_site != nullptr) query.dst_site = dst_site;
+    return rig.ask(name, query).unavailable;
+  };
+  const auto names_them =
+      testing::Contains(testing::HasSubstr("and of any site that it has yet to hear of: c3 reaches"));
+  EXPECT_THAT(notes("c3", nullptr), names_them);
+  EXPECT_THAT(notes("c3", "s2"),
+              testing::ElementsAre(testing::HasSubstr("rows of any site that it has yet to hear of")));
+  EXPECT_THAT(notes("c3", "s1"), testing::Not(names_them));
+}
+
 TEST_F(Gathering, AReplicaThatHangsOnItsDiskCostsOnlyTime) {
   const Second end = rig.now();
   rig.servers["c2"].host->set_slowness({.jobs = 1e7}, *rig.servers["c2"].disk);
