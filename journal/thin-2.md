@@ -23,7 +23,7 @@ The longest wait for a final second in the tester's case, at six sites, on a bus
 
 **Cost.** Near its budget, a probe kept 67% of its samples at 3 to 5% loss and 400 ms, and 45% at 10% and 300 ms. Rows show the lower rate. A lighter one keeps all.
 
-A loss also costs up to three turns, where the first failed attempt took two. The guard's unit test allows for that. Its check of each window is unchanged.
+A loss also costs up to three turns, counting the resend's own. That change loosened the guard's unit test by one turn. A model tester showed that the guard meets the old bound, which is back.
 
 **Failed attempts.**
 

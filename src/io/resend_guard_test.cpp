@@ -69,7 +69,7 @@ TEST(ResendGuard, ALossOnALongWayCostsAFewTurnsAndOverfillsNoWindow) {
   for (const size_t chunks : {1, 2}) {
     const Nanos turn = 106ms / chunks;
     const std::vector<Nanos> left = departures_around_a_loss(chunks * 12'000, turn);
-    EXPECT_GE(left.size(), 4s / turn - 3);
+    EXPECT_GE(left.size(), 4s / turn - 2);
     for (size_t index = chunks; index < left.size(); ++index) EXPECT_GT(left[index] - left[index - chunks], 100ms);
   }
 }
