@@ -231,6 +231,21 @@ TEST_F(ProbeTest, ATapsOnlySessionMayComeBackRenumberedAfterAShortRun) {
   }
 }
 
+TEST_F(ProbeTest, DISABLED_AStrayPlainPacketDoesNotKeepASessionFromComingBackRenumbered) {
+  using namespace packet::test;
+  TestProbe& probe = add_probe();
+  probe.other_frame = ethernet(ipv4(17, udp(counting(9))));
+  probe.boot();
+  world.run_for(2 * TestProbe::block_time);
+  probe.other_frame = session(1);
+  world.run_for(8s);
+  probe.crash();
+  probe.other_frame = session(2);
+  probe.boot();
+  world.run_for(2000 * TestProbe::block_time);
+  EXPECT_TRUE(from(probe).batches.rbegin()->second.unhealthy.empty());
+}
+
 TEST_F(ProbeTest, ARestartForgetsNoSessionWhoseSilenceAnotherFeedWouldHide) {
   using namespace packet::test;
   const Bytes plain = ethernet(ipv4(17, udp(counting(9))));
