@@ -16,6 +16,11 @@ Found by reading the fixes of [fresh6-1](fresh6-1.md) and [fresh6-2](fresh6-2.md
 
 **Cost.** One more query for each window in a period with trouble on such paths, and a second reading of such minutes, up to [a limit](fresh8-6.md).
 
-**Left.** Once its seconds have expired, a minute that took both ways is left out whole unless it had an outage. So is an hour, once its minutes have.
+**Mended further.** Once its seconds had expired, such a minute was left out with all of its loss. On real processes a line that lost 1,200 packets on Blue was then `met`.
+That loss is now unknown, so the line's range allows for it, and that line is `inconclusive`. The cost is that Red's own loss in such a minute is unknown too.
+Naming the minutes in `unavailable` was not chosen: one failover would leave every line of a month `inconclusive`.
+
+**Left.** A roll-up does not say which of its seconds took which way. So such a minute's loss cannot breach a line, and its deliveries and delays are left out. A path with no other minute has no line. The same goes for an hour, once its minutes have expired.
 
 **Tests.** `test_a_window_takes_the_minutes_in_which_a_path_was_on_its_carrier`, `test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders`, `Exclusions.AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond`.
+`Exclusions.TheLossOfAnExpiredMinuteThatTookBothWaysIsUnknown`. What is left: `test_window_ways_a_stray_takes_no_more_of_an_expired_minute_than_its_own_second`.

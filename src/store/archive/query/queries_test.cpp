@@ -190,6 +190,33 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
+/// A report's sum with Red in maintenance, once its seconds have expired. One second of the third minute took Red.
+Row without_red_once_expired(Second end) {
+  Replica replica;
+  replica.commit(blocks_with_a_stray());
+  replica.maintain(2h);
+  replica.maintain(48h);
+  const Query query{.start = midnight,
+                    .end = end,
+                    .step = 0,
+                    .by_carrier = true,
+                    .exclusions = {{midnight, midnight + 300, "", "Red", {"north-red"}}}};
+  return replica.read(query).rows.at(0);
+}
+
+TEST(Exclusions, TheLossOfAnExpiredMinuteThatTookBothWaysIsUnknown) {
+  const Row row = without_red_once_expired(midnight + 180);
+  EXPECT_LE(row.lost, 120 + 59) << "one was lost in Red's second";
+  EXPECT_EQ(row.lost + row.unknown, 120 + 60);
+  EXPECT_EQ(row.estimates().unknown, row.unknown);
+  EXPECT_EQ(without_red_once_expired(midnight + 120).unknown, 0) << "a minute that stays counts once";
+}
+
+// An open bug, which tests/known runs (journal/window-ways.md).
+TEST(KnownIssue, DISABLED_AStrayTakesNoMoreOfAnExpiredMinuteThanItsOwnSecond) {
+  EXPECT_EQ(without_red_once_expired(midnight + 180).lost, 120 + 59);
+}
+
 /// In each of 70 minutes a path loses a packet on Blue, and delivers one by Red. More paths have one packet each.
 results::Answer outside_a_long_window(int more_paths) {
   std::vector<Block> blocks;

@@ -101,15 +101,37 @@ Cover cover_of(const results::Exclusion& exclusion, const Figures& row, const re
   return row.rolled_up && !std::ranges::all_of(label.to, is_its_probe) ? Cover::some : Cover::all;
 }
 
+/// The loss in roll-ups that are left out whole, though only some of their seconds are an exclusion's. It may have been
+/// in the others, so it is unknown.
+struct DoubtfulLoss {
+  uint64_t samples = 0;
+  results::Estimates packets;
+  uint32_t one_in = 1;
+
+  void add(const Figures& part) {
+    const uint64_t lost = part.estimates().lost;
+    samples += part.lost;
+    packets += {.unknown = lost, .squares = lost * part.terms.one_in};
+    one_in = std::max(one_in, part.terms.one_in);
+  }
+
+  void add_to(Row& row) const {
+    row.estimated = row.estimates() += packets;
+    row.unknown += samples;
+    row.one_in = std::max(row.one_in, one_in);
+  }
+};
+using DoubtfulLosses = std::map<uint64_t, DoubtfulLoss>;  ///< By circuit.
+
 /// No sheet lies only partly in an exclusion's time, since the plan then reads finer ones.
 decltype(results::MergeRules::skips) skipper_of(const Query& query, const Direction& direction,
-                                                const results::Labels& labels, Plan& plan) {
+                                                const results::Labels& labels, Plan& plan, DoubtfulLosses& doubtful) {
   std::vector<const results::Exclusion*> exclusions;
   for (const results::Exclusion& one : query.exclusions) {
     if (one.covers_path(direction.first, direction.second)) exclusions.push_back(&one);
   }
   if (exclusions.empty()) return {};
-  return [exclusions, &labels, &plan](const Figures& row, const results::LazySheet& sheet) {
+  return [exclusions, &labels, &plan, &doubtful](const Figures& row, const results::LazySheet& sheet) {
     Cover cover = Cover::none;
     for (const results::Exclusion* one : exclusions) {
       if (sheet.time >= one->start && sheet.time < one->end) cover = std::max(cover, cover_of(*one, row, labels));
@@ -118,8 +140,11 @@ decltype(results::MergeRules::skips) skipper_of(const Query& query, const Direct
     plan.doubt(sheet);
     // Failing finer rows: nothing crossed the carrier in an outage, so its seconds would have stayed.
     const results::WorstSecond& worst = row.worst_second;
-    return row.timeline.outages().empty() &&
-           !(row.lost > 0 && worst.lost >= results::least_proof && results::is_outage(worst.lost, worst.sent));
+    if (!row.timeline.outages().empty() ||
+        (row.lost > 0 && worst.lost >= results::least_proof && results::is_outage(worst.lost, worst.sent)))
+      return false;
+    if (row.lost > 0) doubtful[labels.circuit(row.terms.label)].add(row);
+    return true;
   };
 }
 
@@ -164,7 +189,7 @@ results::Segments Scanner::final_segments(const Walk& walk, uint32_t direction) 
   return static_cast<results::Segments>(segments);
 }
 
-results::MergeRules Scanner::rules_for(const Direction& direction, const Selection& selection) {
+results::MergeRules Scanner::rules_for(const Selection& selection) {
   const Query& asked = query();
   const bool rolls_up = plan_.grid().rolls_up();
   results::MergeRules rules{.kind = asked.kind,
@@ -172,7 +197,6 @@ results::MergeRules Scanner::rules_for(const Direction& direction, const Selecti
                             .by_carrier = asked.by_carrier,
                             .traces = asked.episodes && rolls_up,
                             .pools = asked.pools && rolls_up,
-                            .skips = skipper_of(asked, direction, labels_, plan_),
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
                             .most_open_bytes = most_open_bytes};
@@ -240,7 +264,9 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     states[segment] = (final >> segment & 1) != 0 ? State::final : State::provisional;
 
   const Direction& direction = direction_of(refs.front());
-  results::MergeRules rules = rules_for(direction, selection);
+  results::MergeRules rules = rules_for(selection);
+  DoubtfulLosses doubtful;
+  rules.skips = skipper_of(asked, direction, labels_, plan_, doubtful);
   // A path that is down as an exclusion ends is not shown to be back until a packet gets through.
   std::map<uint64_t, Figures> left_out;
   if (rules.skips && rolls_up && asked.kind == RowKind::path) {
@@ -282,6 +308,11 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
         ? results::fill_report_numbers(row, figures, excluded_seconds(asked.exclusions, row),
                                        left_out[labels_.circuit(figures.terms.label)].timeline)
         : results::fill_numbers(row, figures);
+    // Only a path's sum or a pool's has all the flows that were left out.
+    if (!doubtful.empty() && (asked.kind == RowKind::path || asked.pools)) {
+      if (const auto own = doubtful.find(labels_.circuit(figures.terms.label)); own != doubtful.end())
+        own->second.add_to(row);
+    }
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;
     if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());

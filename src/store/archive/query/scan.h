@@ -43,7 +43,7 @@ class Scanner {
   [[nodiscard]] std::map<Direction, double> unseen();
 
  private:
-  [[nodiscard]] results::MergeRules rules_for(const Direction& direction, const Selection& selection);
+  [[nodiscard]] results::MergeRules rules_for(const Selection& selection);
   /// Whether `egress` has rows for a second of which `wan` has no verdict yet.
   [[nodiscard]] bool wan_lags(std::span<const Walk::Ref> refs);
   void note_sight(uint32_t direction, std::span<const results::Figures* const> rows);
