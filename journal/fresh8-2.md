@@ -4,8 +4,8 @@ State: fixed.
 
 A model tester found it. It was a regression of [auditor-8](auditor-8.md)'s fix.
 
-**Fix.** The rule allows for 8 edge probes, not 2.
+**Fix.** The rule and the recount allow for as many edge probes as the source has probes, and for at least 8. A fixed 8 had left the second alert at larger sites.
 
-**Left.** With more, the second alert remains. A tunnel's outage raises none beside another segment's of over an eighth of its length.
+**Cost.** Beside another segment's outage, a tunnel's raises an alert of its own only if its count is that many times as long.
 
-**Test.** A case in `rules_test.yml`.
+**Tests.** Two cases in `rules_test.yml`, and `Recount.AnOutageIsOneBreachHoweverManyEdgeProbesCountIt`.

@@ -138,11 +138,21 @@ groups:
       - record: path:sojourn_recounted:bool
         expr: max by (kind, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch=""})
 
-      # end_to_end answers only for outages that no other segment shows. Up to 8 edge probes may each count one.
+      - record: site:sojourn_probes:count
+        expr: >
+          count by (src_site) (label_replace(
+            max by (site, probe) (max_over_time(sojourn_cluster_probe_reporting[6m])), "src_site", "$1", "site", "(.*)"))
+      # Each edge probe of its source may count one outage. At least 8 are allowed for.
+      - record: path:sojourn_explained_outage_seconds:increase5m
+        expr: >
+          sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
+            * on (src_site) group_left () (site:sojourn_probes:count > 8)
+          or 8 * sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
+      # end_to_end answers only for outages that no other segment shows.
       - record: path:sojourn_own_outage_seconds:increase5m
         expr: >
           path:sojourn_unavailable_seconds:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
-            8 * sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
+            path:sojourn_explained_outage_seconds:increase5m
           or path:sojourn_unavailable_seconds:increase5m
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool

@@ -268,6 +268,39 @@ tests:
           - {labels: '{dst_site="b",segment="ingress"}', value: 1}
           - {labels: '{dst_site="c",segment="end_to_end"}', value: 1}
 
+  - name: an outage is one alert though nine edge probes count it, and a tunnel's longer one is another
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e1",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e2",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e3",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e4",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e5",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e6",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e7",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e8",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-e9",site="a"}', values: 1x10}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a-h1",site="a"}', values: 1x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="wan"}', values: 0x7 13x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 117x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="wan"}', values: 0x7 13x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0x7 234x3}
+    promql_expr_test:
+      - expr: count by (dst_site, segment) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{dst_site="b",segment="wan"}', value: 1}
+          - {labels: '{dst_site="c",segment="wan"}', value: 1}
+          - {labels: '{dst_site="c",segment="end_to_end"}', value: 1}
+
   - name: a thin watched flow that loses everything is one alert, and so is variation
     interval: 1m
     input_series:

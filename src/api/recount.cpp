@@ -29,6 +29,7 @@ constexpr uint64_t least_on_a_watch = 3;
 constexpr uint64_t least_timed_on_a_path = 100;
 constexpr uint64_t least_beyond = 3;
 constexpr uint64_t least_unavailable = 5;
+constexpr size_t least_counts_of_an_outage = 8;
 
 /// The fewest of a sum's timed packets that are beyond the limit, in hundredths.
 uint64_t fewest_beyond(const auto& figures, double error_bound, std::optional<Nanos> limit, uint64_t packets) {
@@ -281,9 +282,11 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
     const config::Sla& sla = sum.sla;
     const Parts others = series.segment == Segment::end_to_end ? parts[{series.src_site, series.dst_site}] : Parts();
     const bool has_own = !watch.empty() || series.segment != Segment::end_to_end;
-    const std::optional<double> own = has_own ? sla.max_loss_percent : std::nullopt;
-    const uint64_t unavailable = sum.unavailable - std::min(sum.unavailable, 8 * others.unavailable);
-    const double max_loss = own.value_or(others.max_loss_percent.value_or(usual_max_loss_percent)) / 100;
+    const config::Site* source = network.site(config::id_of(series.src_site));
+    const size_t counts = std::max(least_counts_of_an_outage, source != nullptr ? source->probes.size() : 0);
+    const uint64_t unavailable = sum.unavailable - std::min(sum.unavailable, counts * others.unavailable);
+    const double borrowed = others.max_loss_percent.value_or(usual_max_loss_percent);
+    const double max_loss = (has_own ? sla.max_loss_percent.value_or(borrowed) : borrowed) / 100;
     const auto lost = static_cast<double>(sum.packets.lost - std::min(sum.packets.lost, others.lost));
     add_if((sum.lost >= (watch.empty() ? least_lost_on_a_path : least_on_a_watch) &&
             lost > max_loss * static_cast<double>(sum.packets.lost + sum.packets.delivered)) ||

@@ -77,6 +77,35 @@ TEST(Recount, ASecondShowsNoMoreSlowSamplesThanItMustHaveHad) {
   }
 }
 
+// An open bug, which tests/known runs (journal/fresh6-4.md).
+TEST(KnownIssue, DISABLED_ASecondShowsAQuarterOfItsSamplesThatAreALittleSlow) {
+  // 60 samples take 20 to 40 ms, and 20 take 51 to 60.
+  results::Row row = blue_row(0);
+  row.delivered = row.delay->count = 80;
+  row.delay->min = 20'000;
+  row.delay->p50 = 35'000;
+  row.delay->mean = 36'400;
+  row.delay->p99 = row.delay->max = 60'000;
+  EXPECT_EQ(breaches_of({row}, {row}).size(), 1);
+}
+
+TEST(Recount, AnOutageIsOneBreachHoweverManyEdgeProbesCountIt) {
+  for (const size_t edges : {2, 8, 13}) {
+    std::string text = test_network()->text;
+    std::vector rows{blue_row(0)};
+    for (size_t edge = 0; edge < edges; ++edge) {
+      results::Row& row = rows.emplace_back(path_row(0, fmt::format("north-e{}", edge)));
+      row.segment = results::Segment::end_to_end;
+      text.insert(text.find("{name = \"north-h1"), "{name = '" + row.from + "', site = 'north', position = 'edge'},");
+    }
+    const config::NetworkPtr network = or_throw(config::parse_network(text, "test"));
+    for (results::Row& row : rows) row.availability = {.unavailable = 30};
+    EXPECT_THAT(breaches_in(rows, *network, ""), ElementsAre(testing::Field(&Breach::segment, results::Segment::wan)));
+    for (results::Row& row : std::span(rows).subspan(1)) row.availability = {.unavailable = 200};
+    EXPECT_EQ(breaches_in(rows, *network, "").size(), 2) << "a tunnel was down for longer";
+  }
+}
+
 TEST(Recount, FindsASuspectedOutage) {
   results::Row row = blue_row(0);
   row.episodes = {{.trouble = results::Trouble::outage, .start = 40, .end = 80, .suspected = true}};
