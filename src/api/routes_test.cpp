@@ -195,6 +195,31 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
   EXPECT_FALSE(is_ongoing(std::nullopt, {}));
 }
 
+TEST(Routes, CallAnIncidentOfWanOverOnceTheOutermostProbesHaveReported) {
+  const auto is_ongoing = [](const std::string& awaited, Second edge_reached, bool is_red_retired) {
+    Rig rig;
+    rig.service.use(or_throw(config::parse_network(R"(
+site = [{name = "north", prefixes = "10.2.0.0/16"}, {name = "ops", prefixes = "10.1.0.0/16"}]
+probe = [{name = "north-e1", site = "north", position = "edge"}, {name = "ops-e1", site = "ops", position = "edge"},
+         {name = "north-h1", site = "north", position = "handoff"},
+         {name = "north-h2", site = "north", position = "handoff"}])",
+                                                   "test")));
+    rig.service.state.probes = {{.name = "north-e1", .site = "north", .reported_through = first_slot_of(1320)},
+                                {.name = "north-h1", .site = "north", .reported_through = first_slot_of(1900)},
+                                {.name = "north-h2", .site = "north", .retired = is_red_retired},
+                                {.name = "ops-e1", .site = "ops", .reported_through = first_slot_of(edge_reached)}};
+    rig.service.state.oldest_unfinished = 1320;
+    rig.service.state.holdups = {{"ops", "north", 1320, {awaited}}};
+    rig.service.answer = {{path_row(0)}};
+    rig.service.answer.rows[0].episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+    return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;
+  };
+  EXPECT_FALSE(is_ongoing("north-e1", 1900, true));
+  EXPECT_TRUE(is_ongoing("north-e1", 1900, false));
+  EXPECT_TRUE(is_ongoing("north-e1", 1324, true));
+  EXPECT_TRUE(is_ongoing("ops-e1", 1900, true));
+}
+
 TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   Rig rig;
   results::Row own = path_row(0);

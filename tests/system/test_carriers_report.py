@@ -166,12 +166,13 @@ def test_a_healthy_path_that_works_in_bursts_is_never_breached_and_has_no_incide
 
 def lost_outside_reds_window(start_cluster, stories, far="h1 h2"):
     """Red's window runs from 220 to 760, which are whole minutes. A story gives, for each second, the hand-off of z
-    that a site's packets take, and how many of four are lost."""
+    that a site's packets take, and how many of four are lost. None is a pause."""
     world, first = World(dict.fromkeys(stories, "h1") | {"z": far}), T0 // S
     for tick in range(3600):
         for site, story in stories.items():
-            via, lost = story(tick / 4)
-            world.send(T0 + tick * S // 4, site, "z", reach=1 if tick % 4 < lost else 2, via=via)
+            if told := story(tick / 4):
+                via, lost = told
+                world.send(T0 + tick * S // 4, site, "z", reach=1 if tick % 4 < lost else 2, via=via)
     world.chatter(T0 - S, T0 + 904 * S)
     start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (220, 760))
     network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
@@ -203,12 +204,43 @@ def test_strays_in_an_outage_do_not_change_whose_it_is(start_cluster):
     assert lost["blue"] >= 4 * 408 and lost["red"] == 0
 
 
-def test_a_window_takes_no_flapping_of_the_carrier_that_a_path_failed_over_to(start_cluster):
-    def story(at):
-        return at < 300, 4 * (290 <= at < 300 or 300 <= at < 760 and at % 60 < 10)
+def test_nor_do_strays_between_the_tries_of_senders_that_have_backed_off(start_cluster):
+    def story(on_red):
+        def at_time(at):
+            if at in (350, 470):
+                return not on_red, 0
+            return None if 310 <= at < 700 and at % 100 != 30 else (on_red, 4 * (290 <= at < 700))
 
+        return at_time
+
+    lost = lost_outside_reds_window(start_cluster, {"blue": story(False), "red": story(True)})
+    assert lost == {"blue": 4 * 20 + 4, "red": 0}
+
+
+def flapping(down_for):
+    """A path fails over from Red at 300, and is then down for that much of each minute."""
+    return lambda at: (at < 300, 4 * (290 <= at < 300 or 300 <= at < 760 and at % 60 < down_for))
+
+
+def test_a_window_takes_no_flapping_of_the_carrier_that_a_path_failed_over_to(start_cluster):
+    def on_red_with_strays(at):
+        return at < 300 or at % 60 != 55, 4 * (300 <= at < 760 and at % 60 < 50)
+
+    stories = {"flaps": flapping(10), "worse": flapping(50), "red": on_red_with_strays}
+    lost = lost_outside_reds_window(start_cluster, stories)
+    assert lost["red"] == 0
     # The first two minutes on Blue still go by those before them.
-    assert lost_outside_reds_window(start_cluster, {"flaps": story})["flaps"] >= 5 * 40
+    assert lost["flaps"] >= 5 * 40 and lost["worse"] >= 5 * 200
+
+
+def test_a_thin_path_changes_its_way_in_a_window_with_a_few_packets_a_minute(start_cluster):
+    def story(to_red):
+        return lambda at: at % 15 == 10 and ((at >= 300) == to_red, 4 * (270 <= at < 300 or 600 <= at < 660))
+
+    assert lost_outside_reds_window(start_cluster, {"joins": story(True), "leaves": story(False)}) == {
+        "joins": 2,
+        "leaves": 4,
+    }
 
 
 def test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders(start_cluster):

@@ -14,19 +14,45 @@ bool kept_to(const config::Maintenance& window, const results::Row& row, const a
   return row.to.empty() ? row.other_carriers == std::vector{window.carrier} : std::ranges::all_of(row.to, is_its_probe);
 }
 
+/// How many of the parts before one tell its usual way, and its usual traffic.
+constexpr ptrdiff_t votes = 3;
+
+uint64_t seconds_down(const results::Row& part) {
+  return part.availability ? part.availability->unavailable + part.availability->suspect : 0;
+}
+
+/// Which parts show a path's way. The strays that get through an outage do not change whose it is. Time up cannot tell
+/// them alone: they are all the traffic once senders have backed off, and a way that flaps can be down for most of it.
+std::vector<bool> voters_among(std::span<const results::Row> parts, const auto& is_its_probe) {
+  constexpr uint64_t most_strays = 10;
+  constexpr uint64_t steepest_fall = 20;
+  std::vector<bool> voters;
+  std::vector<uint64_t> deliveries;
+  for (size_t at = 0; at < parts.size(); ++at) {
+    const results::Row& part = parts[at];
+    std::vector last(deliveries.end() - std::min(votes, std::ssize(deliveries)), deliveries.end());
+    std::ranges::sort(last);
+    const uint64_t packets = part.estimates().delivered;
+    const bool has_many = part.delivered > most_strays;
+    const bool has_its_share = last.empty() || steepest_fall * packets >= last[(last.size() - 1) / 2];
+    const bool is_up = seconds_down(part) <= 4 * part.availability.value_or(results::Availability()).available;
+    const std::span around(&parts[at - (at > 0 ? 1 : 0)], &parts[std::min(at + 1, parts.size() - 1)] + 1);
+    const bool is_calm = std::ranges::none_of(around, seconds_down);
+    const bool took_one_way = std::ranges::all_of(part.to, is_its_probe) || std::ranges::none_of(part.to, is_its_probe);
+    voters.push_back(is_up ? part.delivered > 0 && (has_many || has_its_share || is_calm)
+                           : has_many && has_its_share && took_one_way);
+    if (voters.back()) deliveries.push_back(packets);
+  }
+  for (size_t at = 0; deliveries.empty() && at < parts.size(); ++at) voters[at] = parts[at].delivered > 0;
+  return voters;
+}
+
 /// The time in the window for which a path was on its carrier. A part with trouble, or with both ways, goes by the
 /// parts before it: one stray packet makes no way usual, and where traffic goes after a failure says nothing of what
 /// failed. `parts` are in order of time.
 RangeSet crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
-  constexpr ptrdiff_t votes = 3;
-  const auto is_up = [](const results::Row& part) {
-    const results::Availability time = part.availability.value_or(results::Availability());
-    return part.delivered > 0 && time.unavailable + time.suspect <= 4 * time.available;
-  };
-  // The strays that get through an outage do not change whose it is.
-  const auto has_a_vote = [&, is_ever_up = std::ranges::any_of(parts, is_up)](const results::Row& part) {
-    return is_ever_up ? is_up(part) : part.delivered > 0;
-  };
+  const std::vector<bool> voters = voters_among(parts, is_its_probe);
+  const auto has_a_vote = [&](const results::Row& part) { return voters[&part - parts.data()]; };
   std::vector<bool> ways;
   for (const results::Row& part : parts) {
     if (has_a_vote(part)) ways.push_back(kept_to(window, part, is_its_probe));
@@ -37,9 +63,8 @@ RangeSet crossed_in(const config::Maintenance& window, std::span<const results::
     const auto first = last - std::min(votes, last - ways.begin());
     bool crossed = 2 * std::count(first, last, true) > last - first;
     if (has_a_vote(part)) {
-      const results::Availability time = part.availability.value_or(results::Availability());
       const bool own = ways[before++];
-      if (time.unavailable + time.suspect == 0 && (own || std::ranges::none_of(part.to, is_its_probe))) crossed = own;
+      if (seconds_down(part) == 0 && (own || std::ranges::none_of(part.to, is_its_probe))) crossed = own;
     }
     // A silence goes with the part before it.
     const Second begin = &part == &parts.front() ? window.start : std::max(part.time, window.start);

@@ -47,22 +47,28 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          std::ranges::any_of(incident.paths, is_hit);
 }
 
-/// Between hand-offs, `wan` turns final without the edges. A holdup names only the probes that fell silent first, so
-/// the hand-offs must have gone on well past `time`.
+/// `wan` turns final without the edges that lie behind a hand-off. A holdup names only the probes that fell silent
+/// first, so the others must have gone on well past `time`.
 bool spares_wan(const cluster::Holdup& holdup, const Overview& overview, Second time) {
-  const auto is_a_handoff = [&](const std::string& name) {
-    const config::Probe* probe = overview.network->probe(config::id_of(name));
-    return probe != nullptr && probe->position == config::Position::handoff;
+  const config::Network& network = *overview.network;
+  const auto is_a_handoff = [&](config::ProbeId id) {
+    return network.probe(id)->position == config::Position::handoff;
+  };
+  const auto is_behind_one = [&](const std::string& name) {
+    const config::Probe* probe = network.probe(config::id_of(name));
+    return probe != nullptr && probe->position == config::Position::edge &&
+           std::ranges::any_of(network.site(probe->site)->probes, is_a_handoff);
   };
   constexpr Second reach = 3;
-  const Second needed = time + overview.network->loss_wait / 1s + reach;
+  const Second needed = time + network.loss_wait / 1s + reach;
   std::set<std::string_view> sites;
   for (const cluster::ProbeView& probe : overview.status.probes) {
-    if ((probe.site != holdup.site && probe.site != holdup.other_site) || !is_a_handoff(probe.name)) continue;
+    if ((probe.site != holdup.site && probe.site != holdup.other_site) || probe.retired || is_behind_one(probe.name))
+      continue;
     if (!probe.reported_through || second_of(*probe.reported_through) <= needed) return false;
     sites.insert(probe.site);
   }
-  return sites.size() == 2 && !holdup.waiting_for.empty() && std::ranges::none_of(holdup.waiting_for, is_a_handoff);
+  return sites.size() == 2 && !holdup.waiting_for.empty() && std::ranges::all_of(holdup.waiting_for, is_behind_one);
 }
 
 /// Whether the final seconds of one of its paths end in it, so that it is not known to be over.
