@@ -22,6 +22,8 @@ constexpr int surely_busy_seconds = 16;
 constexpr double chance_of_a_gap = 1e-6;
 /// Chance leaves a dead path unsampled for so many of its usual intervals once in 20,000.
 constexpr Second most_missed_tries = 10;
+/// Polls that are further apart say nothing of the time between them.
+constexpr Second longest_poll = 1200;
 
 int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
 
@@ -89,8 +91,10 @@ class Timeline::Reckoner {
     if (!run_ || silence_before(time) > longest_silence) {
       const bool is_apart = ailing_ || after_unclear_ || silence_before(time) > longest_silence || gap_before(time) > 0;
       const Second lead = is_apart ? 0 : silence_before(time);
+      const std::optional<Second> carries_on = is_bridged_until(time) ? reached_ : std::nullopt;
+      pause_before_run_ = silence_before(time);
       pass_silence(time - lead);
-      run_ = {.begin = time, .lead = lead, .first_place = place_};
+      run_ = {.begin = time, .lead = lead, .first_place = place_, .carries_on = carries_on};
     }
     ++place_;
     run_->has_a_proven_second |= proven;
@@ -101,7 +105,10 @@ class Timeline::Reckoner {
 
   /// A second whose unsampled packets arrived is silent too. So it takes several to cast doubt on the silence around.
   void vanished(Second time, bool many) {
-    if (ailing_) return;
+    if (ailing_) {
+      if (silence_before(time) <= longest_silence || is_still_vanishing(time)) last_vanished_ = time;
+      return;
+    }
     if (!doubt_ || doubt_->last < reached_ || time - doubt_->last > longest_silence) doubt_ = {.begin = time};
     doubt_->last = time;
     doubt_->packets += many ? least_proof : 1;
@@ -130,9 +137,10 @@ class Timeline::Reckoner {
     uint64_t proof = 0;
     uint64_t first_place = 0;
     bool has_a_proven_second = false;
+    std::optional<Second> carries_on;  ///< Where the silence before it began, if that is bridged.
   };
 
-  /// Runs of one outage that are not much further apart than their own failed seconds.
+  /// Runs of one outage that carry each other on, or are not much further apart than their own failed seconds.
   struct Part {
     size_t outage = 0;
     Second begin = 0;
@@ -140,10 +148,21 @@ class Timeline::Reckoner {
     Second failed = 0;
   };
 
+  [[nodiscard]] bool is_still_vanishing(Second time) const {
+    return last_vanished_ && last_vanished_ >= reached_ && time - *last_vanished_ <= longest_silence;
+  }
+
+  /// Whether unsampled packets vanished throughout the silence, or it is the path's pause between two polls.
+  [[nodiscard]] bool is_bridged_until(Second time) const {
+    const auto [shorter, longer] = std::minmax({silence_before(time), pause_before_run_});
+    return is_still_vanishing(time) || (longer <= 2 * shorter && longer <= longest_poll);
+  }
+
   void add_part(const Run& run, bool is_proven) {
     const Part part{outages_.size() - 1, run.begin, outages_.back().end, static_cast<Second>(place_ - run.first_place)};
     Part* const last = !parts_.empty() && parts_.back().outage == part.outage ? &parts_.back() : nullptr;
-    if (last != nullptr && (part.begin - last->end) * last->failed <= most_missed_tries * (last->end - last->begin)) {
+    if (last != nullptr && (run.carries_on == last->end ||
+                            (part.begin - last->end) * last->failed <= most_missed_tries * (last->end - last->begin))) {
       *last = {part.outage, last->begin, part.end, last->failed + part.failed};
     } else if (is_proven) {
       parts_.push_back(part);
@@ -238,6 +257,8 @@ class Timeline::Reckoner {
   size_t recovered_from_ = 0;          ///< How many of those a delivery has followed. The rest may begin an outage.
   std::optional<Second> reached_;
   std::optional<Run> run_;
+  Second pause_before_run_ = 0;
+  std::optional<Second> last_vanished_;  ///< Of those that have followed a failed second with no long break.
   std::optional<Doubt> doubt_;
   uint64_t lone_doubts_ = 0;
   uint64_t early_gaps_ = 0;

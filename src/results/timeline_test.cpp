@@ -34,16 +34,25 @@ TEST(Timeline, AnOutageLastsThroughTheSilenceOfSendersThatBackOff) {
   EXPECT_EQ(availability_of("g..9g9..."), (Availability{.available = 2, .unavailable = 2, .suspect = 5, .outages = 2}));
 }
 
+using Lengths = std::vector<Second>;
+
+/// Of the parts that are shown of one outage.
+Lengths lengths_in(std::string_view seconds) {
+  Timeline timeline;
+  for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
+  EXPECT_EQ(timeline.outages().size(), 1);
+  Lengths lengths;
+  for (const Outage& part : timeline.shown_outages()) lengths.push_back(part.quiet_until - part.begin);
+  return lengths;
+}
+
+std::string every(size_t seconds, std::string_view what, int times) {
+  std::string all;
+  for (int n = 0; n < times; ++n) all.append(seconds - what.size(), '.').append(what);
+  return all;
+}
+
 TEST(Timeline, AnOutageIsNotShownForLongTimeThatNobodySaw) {
-  const auto lengths_in = [](std::string_view seconds) {
-    Timeline timeline;
-    for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
-    EXPECT_EQ(timeline.outages().size(), 1);
-    std::vector<Second> lengths;
-    for (const Outage& part : timeline.shown_outages()) lengths.push_back(part.quiet_until - part.begin);
-    return lengths;
-  };
-  using Lengths = std::vector<Second>;
   for (const char unseen : {'.', '?', 'b'})
     EXPECT_EQ(lengths_in("g999" + std::string(3000, unseen) + "99..g"), (Lengths{3, 4})) << unseen;
   EXPECT_EQ(lengths_in("g999" + std::string(60, '?') + "1g"), Lengths{3});
@@ -51,6 +60,21 @@ TEST(Timeline, AnOutageIsNotShownForLongTimeThatNobodySaw) {
   const std::string usual = "1" + std::string(39, '.');
   EXPECT_EQ(lengths_in("g" + usual + usual + usual + std::string(200, '.') + usual + "1g"), Lengths{361})
       << "seldom sampled";
+}
+
+TEST(Timeline, PacketsThatVanishShowAnOutageFromOneLostSampleToTheNext) {
+  const std::string tries = every(30, "v", 20);
+  EXPECT_EQ(lengths_in("g999" + tries + "1" + tries + "1g"), Lengths{1205});
+  EXPECT_EQ(lengths_in("g999" + tries + std::string(200, '.') + tries + "1g"), Lengths{3});
+  EXPECT_EQ(lengths_in("g999" + tries + std::string(60, '?') + tries + "1g"), Lengths{3});
+}
+
+TEST(Timeline, PollsThatFailInARowShowOneOutage) {
+  EXPECT_EQ(lengths_in("g" + every(150, "3", 24) + every(150, "g", 1)), Lengths{23 * 150 + 1});
+  EXPECT_EQ(lengths_in("g" + every(900, "99999", 2)), Lengths{905});
+  EXPECT_EQ(lengths_in("g" + every(150, "9", 1) + every(900, "9", 1)), (Lengths{1, 1})) << "no rhythm";
+  EXPECT_EQ(lengths_in("g" + every(3600, "9", 2)), (Lengths{1, 1})) << "too seldom to show the time between";
+  EXPECT_EQ(lengths_in("g" + every(150, "9", 1) + "???" + every(147, "9", 1)), (Lengths{1, 1}));
 }
 
 TEST(Timeline, LoneLossesOnAThinPathAreNoOutage) {
