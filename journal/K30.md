@@ -20,3 +20,5 @@ public NAT, a blind tap or under 50 packets a second.
 
 Tried, and not kept: a flow that misses packets only in an outage was excused only if the frames were also enough for the outage's packets to its port that have no alibi. Hidden losses fell from 20,003 to 7,503 of 20,958, and the results of 300 fresh mixes did not change.
 But where an outage of short flows spared a tunnel's short flows to the same port, all 15 of the tunnel's packets in it became false loss.
+
+**Test of what is open.** `tests/known/mixes/k30-*`.

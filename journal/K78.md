@@ -11,3 +11,5 @@ So `record.py` now digests in another process. Its limits are the same, and a mo
 
 At 277cb644, with four cores for each collector, live seconds took at most 3.3 s. The follower of all sites still took 19 s to catch up at the collector that had returned, and 17,861 groups were `served_late`.
 Its pages of 10,000 rows took 0.3 to 2.7 s each, while that collector's cores were nearly 90% busy. A follower of one site had caught up in 1.3 s. With 24 sites no limit was broken.
+
+**Test.** `test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib`, only with `REHEARSE=1`.

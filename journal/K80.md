@@ -8,3 +8,5 @@ Recorded from the project's own runs and reading, up to 0.5.0. 10 s, unexplained
 (`UplinkTest.LeavesAStalledCollectorPromptlySoonAfterASlowSpell`). A stall during such a spell can still wait 32 s. The 55 s and the 34 s were not reproduced.
 
 **A lossy link.** With 22% loss at one collector's machine, nine spells in three runs delayed the healthy ones by at most 8.3 s. The lossy one keeps going in and out of reach. The 11 s that a model tester saw did not recur, and no fix was tried.
+
+**Test.** `test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib`, only with `REHEARSE=1`. None of its cases is known to give the unexplained stalls.

@@ -8,3 +8,5 @@ Recorded from the project's own runs and reading, up to 0.5.0. Memory: no budget
 the largest collector took 293 MiB with no cut, 232 MiB with one of 30 s, and 280 MiB with one of 300 s. An earlier pair at 40 sites gave 508 and 618 MiB, but those runs differed in length, and had no control.
 
 With one collector down, the peak at the reference load was 1,062 to 1,121 MiB. At 277cb644 the peaks of `second-fault`, `ten-sites` and `blackout` were 963 to 1,086 MiB. No fix has been tried.
+
+**Test.** `test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib`, only with `REHEARSE=1`.

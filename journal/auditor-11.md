@@ -13,3 +13,4 @@ A model tester found it, on real processes. A standby carrier was clean for two 
 **Left.** A path with no samples, or a few dozen, in the hours around the surge has nothing to be compared with. Its loss reads as steady, which the report and the alerts show.
 
 **Tests.** `LossBursts.ASurgeIsNotItsOwnBackground`, and for the other side `LossBursts.NorIsSteadyLossABurstWhenAThinPathTurnsBusy`.
+What is left: `test_auditor_11_loss_in_a_surge_on_an_idle_path_is_an_incident`.

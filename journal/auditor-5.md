@@ -12,4 +12,4 @@ A model tester found it. [merged-incidents](merged-incidents.md) had mended it f
 
 **Left.** Three small bursts on unrelated single paths, during a long loss on a path whose sites have others, still look like a carrier's loss on thin paths.
 
-**Test.** `Incidents.OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites`.
+**Test.** `Incidents.OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites`. What is left: `test_auditor_5_one_paths_long_loss_takes_in_no_small_bursts_of_other_paths`.

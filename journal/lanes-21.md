@@ -8,4 +8,4 @@ Found by a model tester. The fix of [wires-10](wires-10.md) caused it: any UDP b
 
 **Left.** Calls and games on other ports still do, as a VPN does ([K30](K30.md)). Counting only equal ports would give false loss for an SD-WAN behind a NAT.
 
-**Test.** `BlindSpots.ACallBetweenOutsideAddressesIsNoTunnel`.
+**Test.** `BlindSpots.ACallBetweenOutsideAddressesIsNoTunnel`. What is left: `test_lanes_21_a_call_on_an_unusual_port_hides_no_loss_of_a_subnet_that_is_cut_off`.

@@ -10,4 +10,4 @@ Found by a model tester. One long local frame at one tap made all 500 losses `se
 
 **Left.** With three sites, long packets on one lane still shorten a probe's hash for its other lanes, whose far probes may have seen none. Those rows are unknown, with that true reason, until they do. It takes a snap length under 126 bytes, of which the probe warns.
 
-**Test.** `FileSealing.AFrameOffTheLanesThatIsCutShortensNoHash`.
+**Test.** `FileSealing.AFrameOffTheLanesThatIsCutShortensNoHash`. What is left: `test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another`.

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from frames import plain
+from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import steady, totals
@@ -65,3 +65,19 @@ def test_k19_a_lone_loss_on_a_busy_lane_that_reorders_is_found(tmp_path):
     for n, port in enumerate(sampled, 1):
         world.send(T0 + 3 * n * S, "a", "b", candidates[port], reach=1)
     assert totals(analyze(world, tmp_path))["lost"] == 5
+
+
+def test_lanes_21_a_call_on_an_unusual_port_hides_no_loss_of_a_subnet_that_is_cut_off(tmp_path):
+    world, port = World({"a": "h1", "b": "h1"}), 27_015
+    steady(world, 25)
+    forth = Packet("198.51.100.1", "203.0.113.9", src_port=port, dst_port=50_000)
+    back = Packet(forth.dst, forth.src, src_port=50_000, dst_port=port)
+    for n in range(1250):
+        time = T0 + n * 20 * MS
+        for tap in world.taps.values():
+            for way in (forth, back):
+                tap.hear(time, plain(replace(way, payload=b"%200d" % n)))
+        if n % 5 == 0:
+            world.send(time + MS, "a", "b", replace(world.packet("a", "b"), dst="10.2.8.1"), reach=1)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > found["unknown"], found

@@ -17,3 +17,19 @@ def test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing():
 
 def test_k26_a_heartbeat_over_two_carriers_with_no_other_traffic_counts_once():
     assert passes("match_test", "ALoneHeartbeatOverBoth")
+
+
+def test_window_ways_a_stray_takes_no_more_of_an_expired_minute_than_its_own_second():
+    assert passes("store_test", "AStrayTakesNoMoreOfAnExpiredMinute")
+
+
+def test_fresh6_4_the_recount_finds_a_thin_path_that_is_a_little_slow_in_one_second():
+    assert passes("api_test", "ASecondShowsAQuarter")
+
+
+def test_auditor_5_one_paths_long_loss_takes_in_no_small_bursts_of_other_paths():
+    assert passes("api_test", "OnePathsLongLoss")
+
+
+def test_auditor_11_loss_in_a_surge_on_an_idle_path_is_an_incident():
+    assert passes("results_test", "ASurgeOnAnIdlePath")

@@ -85,3 +85,15 @@ def test_thin_8_brief_cuts_keep_every_segment_within_1_percent(
         time.sleep(0.7)
     time.sleep(3)
     assert busiest_window(segments(capture)) <= window_bytes(link_mbps)
+
+
+def test_thin_2_a_hold_up_of_7_s_leaves_no_seconds_behind(own_namespace, start_cluster):  # noqa: F811
+    """Resends on a long way cause such hold-ups by chance. Here it is made by dropping the reports."""
+    cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 30\nprefixes"), collectors=1)
+    address = free_address()
+    start_stream(cluster, cluster.probes[0]["name"], "--metrics", address, burst=18)
+    wait_for(lambda: metric(address, "records_sent_total") > 3000)
+    drop_one_in(1, f"dport {port_of(cluster, 'c1')}")
+    time.sleep(7)
+    drop()
+    wait_for(lambda: metric(address, "unacknowledged_batches") <= 4, 10)

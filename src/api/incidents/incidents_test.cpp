@@ -188,6 +188,15 @@ TEST(Incidents, OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites) {
   }
 }
 
+// An open bug, which tests/known runs (journal/auditor-5.md).
+TEST(KnownIssue, DISABLED_OnePathsLongLossTakesInNoSmallBurstsOfOtherPaths) {
+  const std::vector<Hit> bursts{{"cd", 200, 203}, {"ef", 350, 353}, {"gh", 500, 503}};
+  std::vector<Hit> hits{{"ab", 100, 700}, {"ba", 100, 700}, {"ai", 100, 700}, {"bi", 100, 700}};
+  const size_t apart = summaries_of(hits).size() + summaries_of(bursts).size();
+  hits.insert(hits.end(), bursts.begin(), bursts.end());
+  EXPECT_THAT(summaries_of(hits), testing::SizeIs(apart));
+}
+
 TEST(Incidents, AnOutageBeginsWithTheFirstPathThatWasSurelyDown) {
   std::array<results::Row, 2> rows{
       {{.src_site = "north", .dst_site = "ops"}, {.src_site = "south", .dst_site = "ops"}}};

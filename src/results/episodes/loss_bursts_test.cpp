@@ -40,6 +40,11 @@ TEST(LossBursts, ASurgeIsNotItsOwnBackground) {
   }
 }
 
+// An open bug, which tests/known runs (journal/auditor-11.md).
+TEST(KnownIssue, DISABLED_ASurgeOnAnIdlePathIsNotItsOwnBackground) {
+  EXPECT_THAT(episodes_of({0.004, 0}, {200, 0.1}, 1), testing::SizeIs(1));
+}
+
 TEST(LossBursts, NorIsSteadyLossABurstWhenAThinPathTurnsBusy) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     for (const double quiet : {0.02, 0.125, 2.0}) {
