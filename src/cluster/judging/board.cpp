@@ -39,14 +39,15 @@ void drop_flows(Finding& finding) {
   finding.bytes = bytes_of(finding);
 }
 
-bool has_silent_direction(const Finding& finding) {
+/// One segment's rows say nothing of another's: the far site has blind rows of its own for a sender that is late.
+bool has_silent_segment(const Finding& finding) {
   return std::ranges::any_of(std::array{0, 1}, [&](int direction) {
     const int open = finding.question.wanted >> (direction * match::segment_count) & ((1 << match::segment_count) - 1);
-    const auto has_open_rows = [&](const match::SegmentVerdict& one) {
-      return (open & match::segment_bit(0, one.segment)) != 0 && !one.entries.empty();
+    const auto is_silent = [&](const match::SegmentVerdict& one) {
+      return (open & match::segment_bit(0, one.segment)) != 0 && one.entries.empty();
     };
     const VerdictPtr& verdict = finding.verdicts.at(direction);
-    return open != 0 && !(verdict && std::ranges::any_of(verdict->segments, has_open_rows));
+    return open != 0 && (!verdict || std::ranges::any_of(verdict->segments, is_silent));
   });
 }
 
@@ -77,7 +78,7 @@ RangeSet Board::drop_silent(uint32_t lane_index, RangeSet seconds) {
   for (auto next = drafts_.lower_bound({hull.begin, 0}); next != drafts_.end() && next->first.first < hull.end;) {
     const auto [second, index] = next->first;
     const bool is_asked = index == lane_index && seconds.contains(second);
-    const bool is_silent = is_asked && has_silent_direction(next->second.finding);
+    const bool is_silent = is_asked && has_silent_segment(next->second.finding);
     if (is_asked && !is_silent) seconds -= SlotRange{second, second + 1};
     next = is_silent ? drafts_.erase(next) : std::next(next);
   }

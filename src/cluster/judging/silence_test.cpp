@@ -234,6 +234,17 @@ TEST_F(Silences, NorDoesTheFarSitesOwnBlindRowStandForALateSender) {
   }
 }
 
+TEST_F(Silences, NorDoesItOnceThatSendersRecordsHaveCome) {
+  for (const char* name : {"s0-e", "s0-h"}) rig.probes[name].cut = true;
+  const Second off = switch_off(19s, {"s1-e", "s1-h"});
+  rig.world.run_for(6s);
+  for (const char* name : {"s0-e", "s0-h"}) rig.probes[name].cut = false;
+  for (int step = 0; step < 100; ++step, rig.world.run_for(20ms)) {
+    const results::Answer answer = from_s0(off + 1, off + 17);
+    ASSERT_TRUE(answer.rows.size() == 16 || !answer.unavailable.empty()) << answer.rows.size() << " rows at " << step;
+  }
+}
+
 TEST_F(Silences, ABusySecondIsShownOrNamedWhileProbesReturn) {
   std::mt19937_64 random(1);
   for (int turn = 0; turn < 12; ++turn) {
