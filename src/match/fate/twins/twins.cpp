@@ -213,8 +213,14 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
     // With no twin in sight, only a loose axis leaves the pairing open. That matters because the far stage missed it.
     if (!doubt && pairing != nullptr && senders_.size() == 1 && arrivals_.size() == 1) {
       const auto blind = window_.blindness(window_.to, window_.slots);
+      NodeSet unlike = 0;
+      for_each_node(window_.route.stages[window_.to], [&](Node far) {
+        unlike |= window_.run_alike(senders_[0].seen_by | only(far), {kind.slot, window_.slots.end}) ? 0 : only(far);
+      });
       if (!blind.empty()) {
         doubt = Doubt{blind[0].reason, blind[0].nodes};
+      } else if (unlike != 0) {
+        doubt = Doubt{Reason::settings_differ, unlike};
       } else if (window_.assumed || window_.axis_error(stage).assumed || survey_.clocks_may_lie()) {
         doubt = Doubt{Reason::clock_uncertain, senders_[0].seen_by};
       }

@@ -523,5 +523,14 @@ TEST(Wildcards, TwinsThatPassedABlindTapDoNotAgreeOnANegativeDelay) {
   EXPECT_EQ(lab.sum().counts.delivered, 0);
 }
 
+TEST(Wildcards, NoTwinIsBlamedWhereTheFarStageHadOtherKeysAndALaterOneALooseAxis) {
+  Lab lab({"ah", "bh", "be"});
+  lab.see("ah", 100ms, {1});
+  lab.see("be", 900ms, {1});
+  lab.tamper("bh", [](batch::Batch& batch) { batch.header.fingerprint = 5; });
+  lab.tamper("be", [](batch::Batch& batch) { batch.header.clock.axis_error = 1500ms; });
+  EXPECT_THAT(lab.sum().causes, testing::ElementsAre(Cause{Reason::settings_differ, "bh"}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
