@@ -245,6 +245,25 @@ TEST_F(Silences, NorDoesItOnceThatSendersRecordsHaveCome) {
   }
 }
 
+TEST_F(Silences, NorDoesARetiredEdgesBlindRowStandForItsLateHandOff) {
+  rig.probes["s0-e"].live = false;
+  ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));
+  rig.world.run_for(5s);
+  // Nothing tells that the path is in use, as when the site's uplink is down.
+  rig.probes["s0-h"].cut = true;
+  rig.sites = 0;
+  const Second cut = rig.now() + 1;
+  rig.world.run_for(30s);
+  for (const auto segment : {std::optional(match::Segment::wan), std::optional<match::Segment>()}) {
+    for (Second second = cut; second < cut + 24; ++second) {
+      const results::Answer answer =
+          rig.ask("c1", {.start = second, .end = second + 1, .src_site = "s0", .dst_site = "s1", .segment = segment});
+      const bool has_row = std::ranges::count(answer.rows, match::Segment::wan, &results::Row::segment) > 0;
+      EXPECT_TRUE(has_row || !answer.unavailable.empty()) << second - cut;
+    }
+  }
+}
+
 TEST_F(Silences, ABusySecondIsShownOrNamedWhileProbesReturn) {
   std::mt19937_64 random(1);
   for (int turn = 0; turn < 12; ++turn) {

@@ -95,6 +95,12 @@ results::Silences silences_left(Provisional& provisional, const results::Query& 
       return one.segment != match::Segment::ingress && !one.entries.empty();
     };
     if (query.segment != match::Segment::ingress && std::ranges::none_of(verdict->segments, is_the_senders)) continue;
+    // Nor does one segment's row, such as a retired edge's, stand for another's.
+    const auto is_lacking = [&](const match::SegmentVerdict& one) {
+      return one.entries.empty() &&
+             (query.segment ? one.segment == query.segment : one.segment != match::Segment::ingress);
+    };
+    if (std::ranges::any_of(verdict->segments, is_lacking)) continue;
     const auto silence = silences.find({config::id_of(verdict->src_site), config::id_of(verdict->dst_site)});
     if (silence != silences.end()) silence->second -= SlotRange{verdict->time, verdict->time + 1};
   }
