@@ -11,3 +11,5 @@ Their seconds turned final as `never_reported`, and the batches, which came 7 s 
 **Fix.** While the disk refuses reports, or has been at one job for over 250 ms, the status owes all time since the last saved report. No cost.
 
 **Test.** `AilingSpool.OwesWhatItHasYetToSave`.
+
+**Left.** While a new probe's first report waits for its disk too, `recover` still says that acknowledged reports from before that probe began are gone. There were none, and no row is wrong. No fix tried.
