@@ -33,6 +33,7 @@ cluster by lying.
 So is a batch that was saved and judged but whose receipt never came: its probe owes it, like any that it has spooled (`restore` seed 73000704).
 In that seed's trace, second 9 is served as final at 10.5 s, while two collectors' syncs fail. Every batch of it is refused, since the copies are not confirmed in time, and the disks go back at 11.6 s.
 `recover` closes all up to second 9. The probes then offer that second whole, as they would had it never been judged. Closing more would lose spooled seconds in every other restore.
+Seed 82023371 is the same: with two of five collectors away, no batch after 10.5 s was acknowledged, and one shard that had its copies made second 11 final. So is 91000928.
 Holding each row until its probes have confirmed their receipts would let a probe that dies stop rows whose input is safe. That was not built.
 A witness that is away looks like a probe that has died, and beside a dead probe the other sites' rows are due in 10 s. A model tester's probes that were held back for 6 to 8 s are that case: waiting longer only moves its edge.
 A backup of the first chain is then refused ([second-11](second-11.md)), so no second counts twice.

@@ -92,6 +92,8 @@ void Keeper::check_generation() {
   }
   the_.chains.set_maybe_put_back(put_back_);
   the_.duty.standing().trust_disk(memory_.intact);
+  // Until a disk has saved a generation, `recover` takes it for one that was replaced.
+  if (memory_.generation == 0) hurry();
 }
 
 /// The placement on the disk may be older than the input beside it, which would then seem to be of no use.

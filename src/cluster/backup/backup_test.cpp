@@ -460,6 +460,27 @@ TEST(Restore, DISABLED_NoOtherLostVersionPassesForTheGivenFileThoughNoProbeIsHea
   EXPECT_EQ(lost_under_an_outdated_version(false), 0);
 }
 
+TEST(Restore, AStaleFileThatRecoverIsGivenVouchesForNoSiteWithOtherProbes) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  const config::NetworkPtr network = rig.servers["c1"].collector->network();
+  for (auto& [name, probe] : rig.probes) {
+    probe.network_version = 3;
+    probe.roster = batch::roster_of(*network, config::id_of(name.substr(0, 2))) + (probe.site == 1 ? 1 : 0);
+    probe.cut = true;
+  }
+  const Second cut_at = rig.now();
+  rig.world.run_for(10s);
+  rig.lose_all(3, true);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  ASSERT_TRUE(rig.order(order::RecoverWithFile{.network = network_text(3)}));
+  rig.world.run_for(10s);
+  std::map<bool, uint64_t> lost;
+  for (const results::Row& row : rig.paths("c1", cut_at + 2, cut_at + 10).rows) lost[row.dst_site == "s1"] += row.lost;
+  EXPECT_EQ(lost.at(true), 0U);
+  EXPECT_GT(lost.at(false), 0U);
+}
+
 TEST(Restore, AnUnchangedFileGetsANewVersionForProbesThatFollowALostOne) {
   Saved rig;
   ASSERT_TRUE(rig.save());

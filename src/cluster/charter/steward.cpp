@@ -196,8 +196,10 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     if (!*changed) return false;
     const uint64_t epoch =
         skips ? std::max(charter.version, version_after_loss(0, peers_.wall_now())) : charter.version;
-    const config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network),
-                                text};
+    config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network), text};
+    // A new number alone is not dated back, or all that was spooled would look older than its seconds' version.
+    if (revisions.back().text == text)
+      next.in_force_from = std::max(next.in_force_from, second_of(slot_at(peers_.wall_now())) + revision_lead_seconds);
     // One that a fast clock dated far ahead must not hold up its successors.
     for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {
       if (charter.withdrawn.size() >= most_revisions) charter.withdrawn.erase(charter.withdrawn.begin());
@@ -316,7 +318,19 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
 
 void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out({order}, reply); }
 
-void Steward::carry_out(const order::RecoverWithFile& order, const Reply& reply) { recovery_.carry_out(order, reply); }
+/// Probes that follow a lost version take no directory until the file has a later number. It gets one only if the
+/// administrator has shown that it is today's.
+void Steward::carry_out(const order::RecoverWithFile& order, const Reply& reply) {
+  recovery_.carry_out(order, [this, text = order.network, reply](const Outcome& recovered) {
+    if (recovered.kind != Kind::done || !recovery_.hears_of_a_lost_file()) return reply(recovered);
+    const Outcome left{Kind::done,
+                       recovered.message + "\nSome probes follow a network file that was lost; run `sojourn apply`."};
+    if (text != agreement_.charter().revisions.back().text) return reply(left);
+    carry_out(order::Apply{"the network file", text}, [this, recovered, left, reply](const Outcome&) {
+      reply(recovery_.hears_of_a_lost_file() ? left : recovered);
+    });
+  });
+}
 
 void Steward::carry_out(const order::ReadState& /*order*/, const Reply& reply) {
   // Without etcd, the newest heads are among what the collectors know.

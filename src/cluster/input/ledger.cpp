@@ -71,6 +71,7 @@ bool Ledger::load() {
     note_comeback(runs, now);
   }
   saved_ = *saved;
+  was_on_disk_ = !saved_.empty();
   return true;
 }
 

@@ -23,6 +23,8 @@ class Ledger {
   Ledger(Loop& loop, Disk& disk, const Agreement& agreement, Peers& peers);
   /// Blocks. Returns false if the file was damaged, or fails to read.
   [[nodiscard]] bool load();
+  /// Whether load() found any probe.
+  [[nodiscard]] bool was_on_disk() const { return was_on_disk_; }
 
   /// `told` is what the run says of itself. One that is new becomes the current run, and so does one that `outlives`
   /// the current one.
@@ -54,6 +56,7 @@ class Ledger {
   Book saved_;
   std::set<config::ProbeId> unsaved_;
   Comeback last_comeback_;
+  bool was_on_disk_ = false;
   bool saving_ = false;
   Paced save_;
   Paced sound_;

@@ -203,6 +203,12 @@ bool Judge::follows_another_file(const batch::Header& header) const {
   if (header.network_version == 0)
     return header.roster != 0 && header.roster != addresses_ &&
            header.roster != batch::roster_of(*network_, header.site);
+  // `recover` gives a lost version's number to whatever file it is handed, and repeats that file under the next.
+  if (header.network_version == version_ && header.roster != 0 && atlas_) {
+    const auto next = std::ranges::upper_bound(atlas_->eras(), version_, {}, &Era::version);
+    return next != atlas_->eras().end() && header.roster != batch::roster_of(*network_, header.site) &&
+           next->network->text == network_->text;
+  }
   // A restore may have lost it. If the site had other probes then, packets may have passed a tap that is unknown here.
   return header.network_version > version_ && header.roster != batch::roster_of(*network_, header.site) &&
          std::ranges::count(atlas_->eras(), header.network_version, &Era::version) == 0;

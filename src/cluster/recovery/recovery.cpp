@@ -18,6 +18,7 @@ namespace sojourn::cluster {
 namespace {
 
 using Kind = Outcome::Kind;
+using store::former_cluster;
 
 constexpr Nanos echo_wait = 1s;
 constexpr Nanos call_limit = 2s;
@@ -28,6 +29,7 @@ constexpr Nanos status_lasts = 3s;
 constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
 constexpr Nanos generation_lags = 2s;
+constexpr Slot first_batches = 2 * slots_per_second;
 /// Time for `recover` to follow the collectors' start. A new cluster that is given old probe folders waits it out.
 constexpr Nanos lost_file_awaited = 60s;
 constexpr std::string_view file_is_taken =
@@ -70,7 +72,8 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
     lanes.resize(most_named);
     lanes.push_back(fmt::format("and {} more site pairs", count - most_named));
   }
-  if (has_unlisted) lanes.emplace_back("and any site that only a later network file had");
+  if (has_unlisted)
+    lanes.push_back(fmt::format("{}any site that only a later network file had", lanes.empty() ? "" : "and "));
   return fmt::format("Any results {} are gone, for {}. Answers name the hole, and measuring goes on.",
                      store::describe_period(seconds), fmt::join(lanes, ", "));
 }
@@ -328,6 +331,12 @@ bool Recovery::has_lost_later_slots(config::ProbeId probe, const Owed& owed, Sha
   return static_cast<uint64_t>(missing.size()) > owed.batches;
 }
 
+/// The oldest batch that it owed has come since, so its next status tells more of which later ones are lost.
+bool Recovery::is_closing_holes(config::ProbeId probe, const Owed& owed) const {
+  const RangeSet known = the_.intake.known_slots(probe);
+  return known.contains(owed.from) && !(RangeSet({owed.from, owed.sealed_before}) - known).empty();
+}
+
 Aftermath Recovery::aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const {
   const RangeSet missing = RangeSet({earliest_slot, owed_from}) - held_slots(probe, shard);
   Aftermath found{missing, {}};
@@ -475,7 +484,8 @@ bool Recovery::hears_all_at_work(const Attempt& attempt) const {
 bool Recovery::awaits_probes(const Attempt& attempt) const {
   const auto is_heard = [&](const config::Probe& probe) {
     const auto owed = attempt.owed.find(probe.id);
-    return owed != attempt.owed.end() && owed->second.from >= owed->second.undated_until.value_or(earliest_slot);
+    return owed != attempt.owed.end() && owed->second.from >= owed->second.undated_until.value_or(earliest_slot) &&
+           !(attempt.spans.empty() && is_closing_holes(probe.id, owed->second));
   };
   return the_.loop.steady_now() - probes_awaited_since_ < probes_awaited &&
          !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
@@ -493,7 +503,11 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const
     Aftermath found = aftermath(attempt, shard);
     if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
     // None of this cluster's own blocks is lost then, so what they left open stays so.
-    if (attempt.records[shard].head.hash == former_cluster) found.span -= span_at({}, attempt.stocks[shard]);
+    if (attempt.records[shard].head.hash == former_cluster) {
+      const RangeSet own = span_at({}, attempt.stocks[shard]);
+      found.span -= own;
+      if (!own.empty()) found.own_from = own.hull().begin;
+    }
     if (attempt.unfinished.contains(shard)) found.unfinished = attempt.unfinished.at(shard);
     found.unlisted = unlisted;
     for (const auto& [probe, slots] : attempt.inherited) {
@@ -513,9 +527,12 @@ void Recovery::write_off(const AttemptPtr& attempt) {
   });
   if (!planned) return attempt->reply({Kind::refused, planned.error().message});
   const std::vector<Bridge>& bridges = *planned;
+  // Only the probes can show that a cluster on new disks had a forerunner.
+  if (!is_veteran_ && awaits_probes(*attempt))
+    return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   if (auto heads = former_heads(*attempt, bridges); !heads.empty())
     return succeed_former_cluster(attempt, std::move(heads));
-  if (!bridges.empty() || has_lost_the_ledger(*attempt)) recall_terms(*attempt);
+  if (!bridges.empty() || has_lost_the_ledger(*attempt)) recall_terms(*attempt, bridges);
   if (bridges.empty()) return give_up_input(attempt);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   std::vector<results::Block> blocks;
@@ -537,9 +554,11 @@ void Recovery::write_off(const AttemptPtr& attempt) {
 /// was lost whole. Its results are given a head that nobody holds, and are then written off like any others.
 std::vector<Agreement::Change> Recovery::former_heads(const Attempt& attempt, std::span<const Bridge> bridges) const {
   const auto is_own_loss = [](const Bridge& bridge) { return bridge.block.header.parent != former_cluster; };
-  if (std::ranges::any_of(bridges, is_own_loss) || !time_of_loss({}, attempt.stocks).empty() ||
-      !has_lost_the_ledger(attempt))
-    return {};
+  const auto has_written_off = [&](Shard shard) { return !time_of_loss({}, {&attempt.stocks[shard], 1}).empty(); };
+  // Once versions have skipped, the shards that are left are those of which no probe was heard then.
+  const bool had_own_loss =
+      !time_of_loss({}, attempt.stocks).empty() && last_loss_before(the_.agreement.charter().version) == 0;
+  if (std::ranges::any_of(bridges, is_own_loss) || had_own_loss || !has_lost_the_ledger(attempt)) return {};
   Slot began = latest_slot;
   for (const auto& [probe, owed] : attempt.owed) {
     if (owed.folder_began > earliest_slot && !owed.undated_until) began = std::min(began, owed.folder_began);
@@ -549,13 +568,16 @@ std::vector<Agreement::Change> Recovery::former_heads(const Attempt& attempt, st
   bool names_any = false;
   const Nanos now = the_.peers.wall_now();
   for (Shard shard = 0; shard < shard_count; ++shard) {
+    if (has_written_off(shard)) continue;
     const ShardRecord& record = attempt.records[shard];
     RangeSet span = span_at(record.head, attempt.stocks[shard]);
     if (attempt.spans.contains(shard)) span |= attempt.spans.at(shard);
     RangeSet lives;
     for (const auto& [lane, life] : the_.agreement.atlas()->lanes(shard)) lives |= life;
     const SlotRange before{second_of(began) + 1, span.empty() ? second_of(latest_slot) : span.hull().begin};
-    const RangeSet former = seconds_of(aftermath(attempt, shard).lost_slots) & lives & before;
+    RangeSet former = seconds_of(aftermath(attempt, shard).lost_slots) & lives & before;
+    // By itself that second shows nothing, since an opening that is on its way ends in it.
+    if (former.contains(before.begin)) former.add(second_of(began));
     // One with no lane may have had some in a lost network file.
     if (former.empty() && (!lives.empty() || record.head.height > 0)) continue;
     names_any |= !former.empty();
@@ -595,26 +617,33 @@ void Recovery::succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agr
   the_.agreement.amend(edit, done, is_unused() ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 
-/// A folder's first report accounts for all earlier time.
+/// A folder's first report accounts for all earlier time. While its first batches are owed, that may be on its way too.
 bool Recovery::has_lost_the_ledger(const Attempt& attempt) const {
   const auto lacks_its_opening = [this](config::ProbeId probe) {
     return aftermath(probe, earliest_slot + 1, 0).lost_slots.contains(earliest_slot);
   };
-  return std::ranges::any_of(attempt.owed | std::views::keys, lacks_its_opening) ||
+  const auto has_lost_its_opening = [&](const auto& heard) {
+    const auto& [probe, owed] = heard;
+    return owed.from > owed.folder_began + first_batches && lacks_its_opening(probe);
+  };
+  return std::ranges::any_of(attempt.owed, has_lost_its_opening) ||
          std::ranges::all_of(the_.agreement.atlas()->newest()->probes, lacks_its_opening, &config::Probe::id);
 }
 
 /// The ledger may have gone with the input, and seconds before a probe's term pass for no traffic. So each is given a
-/// gap of one slot as far back as it may have been at work.
-void Recovery::recall_terms(const Attempt& attempt) const {
+/// gap of one slot as far back as it may have been at work. But not beside a hole that is still open: that is named
+/// already, and a new folder's gap would give it rows.
+void Recovery::recall_terms(const Attempt& attempt, std::span<const Bridge> bridges) const {
   RangeSet final = final_seconds(attempt);
   for (const auto& [shard, span] : attempt.spans) final |= span;
   Slot first = final.empty() ? latest_slot : first_slot_of(final.hull().begin);
   for (const auto& [probe, owed] : attempt.owed)
     first = std::min(first, owed.folder_began > earliest_slot ? owed.folder_began : first);
   if (first == latest_slot || first <= earliest_slot) return;
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes)
-    the_.ledger.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
+  const std::set<config::SiteId> spared = sites_with_open_holes(bridges, attempt.stocks, *the_.agreement.atlas());
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    if (!spared.contains(probe.site)) the_.ledger.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
+  }
 }
 
 /// Where no block went with the input, its seconds were never final, and can turn so as unknown.

@@ -87,7 +87,7 @@ class Recovery {
                                                             std::span<const Bridge> bridges) const;
   void succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agreement::Change> heads);
   [[nodiscard]] bool has_lost_the_ledger(const Attempt& attempt) const;
-  void recall_terms(const Attempt& attempt) const;
+  void recall_terms(const Attempt& attempt, std::span<const Bridge> bridges) const;
   [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
   void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
@@ -99,6 +99,7 @@ class Recovery {
   [[nodiscard]] RangeSet held_slots(config::ProbeId probe, Shard shard) const;
   [[nodiscard]] std::map<config::ProbeId, Owed> owed() const;
   [[nodiscard]] bool has_lost_later_slots(config::ProbeId probe, const Owed& owed, Shard shard) const;
+  [[nodiscard]] bool is_closing_holes(config::ProbeId probe, const Owed& owed) const;
   [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const;
   /// Of all those of the shard's probes.
   [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;

@@ -509,5 +509,73 @@ TEST(Recovery, ABacklogThatLiveReportsHadPassedDoesNotBoundTheHole) {
   EXPECT_THAT(rig.paths("c1", lost_at - 10, lost_at - 5).unavailable, Contains(HasSubstr("has lost the results")));
 }
 
+/// The receipts of the last seconds never came, but for the newest. The backlog gets through `after` the order.
+void expect_the_hole_to_reach_past_a_backlog(Nanos after) {
+  Disaster rig(1);
+  for (auto& [name, probe] : rig.probes) probe.milestone.emplace();
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(20s);
+  const Second lost_at = rig.now();
+  ASSERT_EQ(rig.fault_in("c1", lost_at - 7, lost_at - 5), "");
+  for (auto& [name, probe] : rig.probes) {
+    probe.cut = true;
+    for (Slot slot = first_slot_of(lost_at - 8); slot < slot_at(rig.world.now()) - 1; ++slot)
+      rig.offer(name, rig.batch_of(name, slot));
+  }
+  rig.world.etcd().entries.clear();
+  rig.swap_disks(std::move(copies), 2s);
+  for (auto& [name, probe] : rig.probes) {
+    probe.cut = false;
+    for (auto& [key, waiting] : probe.unacknowledged) waiting.second = rig.world.now() + 2s + after;
+  }
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_THAT(rig.paths("c1", lost_at - 7, lost_at - 5).unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(Recovery, ABacklogThatArrivesAfterItsStatusDoesNotBoundTheHole) { expect_the_hole_to_reach_past_a_backlog(200ms); }
+
+TEST(KnownIssue, DISABLED_ABacklogThatIsHeldUpHidesNoLostReportBehindIt) {
+  expect_the_hole_to_reach_past_a_backlog(20s);
+}
+
+TEST(Recovery, AnOpeningThatIsOnItsWayAddsNoRows) {
+  const auto rows = [](bool recovers) {
+    Rig rig(1, 3, 3);
+    for (const char* name : {"s0-e", "s0-h", "s1-e", "s1-h"}) rig.go_live(name);
+    rig.world.run_for(10s);
+    const batch::ProbeStatus status{.oldest_unacknowledged = slot_at(rig.world.now()),
+                                    .origin = static_cast<uint64_t>(rig.world.now() / 1ms)};
+    const Nanos began = rig.world.now();
+    for (const char* name : {"s2-e", "s2-h"}) {
+      rig.probes[name].incarnation = (rig.probes[name].origin = status.origin) - 1;
+      rig.probes[name].cut = true;
+      rig.go_live(name);
+      rig.servers["c1"].collector->hear(config::id_of(name), status.origin, status);
+    }
+    if (recovers) or_throw(rig.order(order::Recover{}));
+    rig.world.run_for(began + 4s - rig.world.now());
+    for (auto& [name, probe] : rig.probes) probe.cut = false;
+    rig.world.run_for(10s);
+    return rig.ask("c1", {.start = rig_start - 10, .end = rig_start + 12, .limit = 1'000'000}).rows.size();
+  };
+  EXPECT_EQ(rows(true), rows(false));
+}
+
+TEST(Recovery, DisksOfAClusterThatWasJustFoundedAreNotTakenForReplacedOnes) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Rig rig(seed, 3, 2);
+    for (auto& [name, probe] : rig.probes) probe.origin = probe.incarnation = (probe.started = rig.world.now()) / 1ms;
+    rig.all_go_live();
+    const auto has_committed = [](const auto& server) { return server.second.collector->self().blocks_committed > 0; };
+    ASSERT_TRUE(rig.world.run_until([&] { return std::ranges::any_of(rig.servers, has_committed); }, 5s));
+    rig.world.run_for(50ms);
+    for (const auto& [name, server] : rig.servers) rig.crash(name, true);
+    rig.world.etcd().entries.clear();
+    for (const auto& [name, server] : rig.servers) rig.start(name);
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), Not(HasSubstr("are gone"))) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

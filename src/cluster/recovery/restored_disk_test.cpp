@@ -210,6 +210,28 @@ TEST(RestoredDisk, ReportsThatAnEarlierRestoreLostDoNotMakeSoundDisksSeemOld) {
   EXPECT_EQ(rig.await_final("c1", lost_at - 4, lost_at + 4, 20s), "");
 }
 
+TEST(RestoredDisk, GivesNoRowsToTheHoleOfProbesThatReturnOnNewFolders) {
+  Restoring rig;
+  const auto backup = rig.backup();
+  rig.world.run_for(30s);
+  const Second lost_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site > 0;
+  rig.lose_etcd_and_power();
+  for (auto& [name, server] : rig.servers) server.disk = backup->clone();
+  rig.start_all();
+  or_throw(rig.order(order::Recover{}));
+  for (auto& [name, probe] : rig.probes) {
+    if (!std::exchange(probe.cut, false)) continue;
+    probe.origin = (probe.incarnation = (probe.started = rig.world.now()) / 1ms) + 1;
+    rig.go_live(name);
+  }
+  rig.world.run_for(20s);
+  const results::Answer hole =
+      rig.ask("c1", {.start = lost_at - 20, .end = lost_at, .src_site = "s1", .dst_site = "s2"});
+  EXPECT_EQ(hole.rows.size(), 0U);
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
 /// Every disk is lost with no backup, and the collectors start again on a file that lacks the newest site.
 results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after) {
   Restoring rig;
@@ -267,6 +289,108 @@ TEST(EmptyDisks, NameTheLostTimeToItsEndAndNoneOfTheirOwn) {
   or_throw(rig.order(order::Recover{}));
   EXPECT_EQ(rig.await_final("c1", lost_at + 3, rig.now() + 3, 20s), "");
   EXPECT_EQ(rig.paths("c1", lost_at - 10, lost_at - 1).rows.size(), 0U);
+}
+
+/// Every disk and etcd are lost, and the collectors start again on the file that the probes follow.
+struct FoundedAnew : Restoring {
+  explicit FoundedAnew(uint64_t followed = 0) {
+    for (auto& [name, probe] : probes) {
+      probe.origin = probe.incarnation = (probe.started = world.now()) / 1ms;
+      probe.network_version = followed;
+      if (followed != 0)
+        probe.roster = batch::roster_of(*servers["c1"].collector->network(), config::id_of(name.substr(0, 2)));
+    }
+    world.run_for(20s);
+    rest.after = ask("c1", rest).heights;
+    lost_at = now();
+    lose_etcd_and_power();
+    world.run_for(10s);
+    for (const auto& [name, server] : servers) fit_new_disk(name);
+    start_all();
+  }
+
+  void cut_sites_from(int first, bool cut) {
+    for (auto& [name, probe] : probes) probe.cut = cut && probe.site >= first;
+  }
+
+  results::Query rest{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
+  Second lost_at = 0;
+  const order::RecoverWithFile recover{.network = network_text(3)};
+};
+
+TEST(EmptyDisks, TellAFollowerOfTheFormerClusterToStartAgain) {
+  FoundedAnew rig;
+  rig.world.run_for(3s);
+  or_throw(rig.order(rig.recover));
+  EXPECT_THAT(rig.ask("c1", rig.rest).unavailable, Contains(results::foreign_cursor));
+}
+
+TEST(EmptyDisks, LetTheirOwnFollowerPassTheFormerClustersHole) {
+  FoundedAnew rig;
+  rig.world.run_for(3s);
+  results::Query own = rig.rest;
+  own.after->clear();
+  own.after = rig.ask("c1", own).heights;
+  or_throw(rig.order(rig.recover));
+  for (int page = 0; page < 2; ++page) {
+    rig.world.run_for(2s);
+    const results::Answer answer = rig.ask("c1", own);
+    EXPECT_THAT(answer.unavailable, Not(Contains(results::foreign_cursor)));
+    EXPECT_FALSE(answer.rows.empty());
+    own.after = answer.heights;
+  }
+}
+
+TEST(EmptyDisks, KeepTheirOwnSecondsThatWaitForAProbeDuringRecover) {
+  FoundedAnew rig;
+  rig.world.run_for(10s);
+  const Second cut_at = rig.now();
+  rig.cut_sites_from(2, true);
+  rig.world.run_for(30s);
+  EXPECT_THAT(or_throw(rig.order(rig.recover)), HasSubstr("are gone"));
+  rig.cut_sites_from(2, false);
+  EXPECT_EQ(rig.await_final("c1", cut_at - 5, cut_at + 20, 20s), "");
+}
+
+TEST(EmptyDisks, NameTheLostTimeOfALaneThatIsHeardOnlyAtTheSecondRecover) {
+  FoundedAnew rig;
+  rig.cut_sites_from(1, true);
+  rig.world.run_for(10s);
+  or_throw(rig.order(rig.recover));
+  rig.cut_sites_from(1, false);
+  rig.world.run_for(5s);
+  or_throw(rig.order(rig.recover));
+  EXPECT_EQ(rig.await_final("c1", rig.lost_at + 25, rig.now() + 3, 20s), "");
+  const results::Answer hole =
+      rig.ask("c1", {.start = rig.lost_at - 20, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
+  EXPECT_EQ(hole.rows.size(), 0U);
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(EmptyDisks, WaitForTheProbesIfRecoverComesAtOnce) {
+  FoundedAnew rig;
+  rig.cut_sites_from(0, true);
+  rig.world.schedule(5s, [&] { rig.cut_sites_from(0, false); });
+  EXPECT_THAT(or_throw(rig.order(rig.recover)), HasSubstr("are gone"));
+}
+
+TEST(EmptyDisks, JudgeTheSpoolsIfTheUnchangedFileIsAppliedFirst) {
+  FoundedAnew rig(3);
+  rig.world.run_for(2s);
+  or_throw(rig.order(order::Apply{"same.toml", network_text(3)}));
+  or_throw(rig.order(rig.recover));
+  EXPECT_EQ(rig.await_final("c1", rig.lost_at + 2, rig.lost_at + 7, 20s), "");
+}
+
+TEST(EmptyDisks, NumberTodaysFilePastTheProbesIfRecoverComesLate) {
+  FoundedAnew rig(3);
+  rig.world.run_for(65s);
+  const order::RecoverWithFile other{.network = network_text(4)};
+  EXPECT_THAT(or_throw(rig.order(other)), HasSubstr("run `sojourn apply`"));
+  EXPECT_EQ(rig.status("c1").network_version, 1U);
+  EXPECT_THAT(or_throw(rig.order(rig.recover)), Not(HasSubstr("run `sojourn apply`")));
+  rig.world.run_for(4s);
+  EXPECT_GT(rig.status("c1").network_version, 3U);
 }
 
 TEST(EmptyDisks, NameANewerSitesSpoolIfRecoverComesLate) {

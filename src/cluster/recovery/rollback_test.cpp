@@ -75,6 +75,20 @@ TEST(Rollback, NothingTurnsFinalOrPassesForCurrentBeforeAWitnessIsHeard) {
   }
 }
 
+TEST(Rollback, ADiskThatHasLostItsLedgerWaitsForWitnessesToo) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(8s);
+  const Second copied_at = rig.now();
+  const Snapshot snapshot(rig);
+  or_throw(or_throw(snapshot.disks.at("c1")->create("ledger"))->append(Bytes(40)));
+  rig.world.run_for(15s);
+  cut_probes(rig, true);
+  snapshot.put_back(rig);
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.paths("c1", copied_at, copied_at + 5).unavailable, Contains(HasSubstr("waits a moment")));
+}
+
 TEST(Rollback, StreamsThatHadEndedAreWaitedForToo) {
   Rig rig(1, 3, 2);
   rig.all_go_live();
@@ -225,7 +239,8 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
     if (witness == prompt) {
       EXPECT_EQ(rig.fault_in("c1", rest.start, rest.end), "");
       EXPECT_EQ(rows.size(), 2U * 6 * match::segment_count);
-      EXPECT_TRUE(followed.rows == rows);
+      // The order of different shards' rows depends on where a cursor stands.
+      EXPECT_TRUE(std::ranges::is_permutation(followed.rows, rows));
     }
     EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor), witness == prompt ? 0 : 1);
   }

@@ -15,7 +15,7 @@ bool has_heard_witnesses(const Agreement& agreement, const Peers& peers, const L
   for (const config::Probe& probe : agreement.atlas()->newest()->probes) {
     const Ledger::Page* page = ledger.page(probe.id);
     const bool is_known = page != nullptr && !page->runs.empty();
-    const bool may_run = is_known ? !ends_a_replay(page->runs) : has_results && !is_veteran;
+    const bool may_run = is_known ? !ends_a_replay(page->runs) : has_results && !(is_veteran && ledger.was_on_disk());
     if (!may_run || agreement.charter().retired.contains(probe.id)) continue;
     ++at_work;
     const Roll::Heard* last = roll.heard(probe.id);

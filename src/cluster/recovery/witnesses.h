@@ -11,7 +11,7 @@ inline constexpr Nanos witnesses_awaited = 8s;
 
 /// Whether a peer in reach is up to date, or half of the probes that were at work have shown a milestone. Any one
 /// may have been away since before the copy was made, and waiting for all would let a dead one hold up every restart.
-/// A disk that is no veteran, being new or restored, does not know which were at work.
+/// A disk that is no veteran, being new or restored, does not know which were at work. Nor does one with no ledger.
 [[nodiscard]] bool has_heard_witnesses(const Agreement& agreement, const Peers& peers, const Ledger& ledger,
                                        const Roll& roll, bool is_veteran);
 

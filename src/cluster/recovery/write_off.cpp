@@ -1,7 +1,6 @@
 #include "cluster/recovery/write_off.h"
 
 #include <algorithm>
-#include <set>
 
 #include "store/archive/forks.h"
 
@@ -95,7 +94,8 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
-  const RangeSet gone = seconds_gone_with(aftermath.lost_slots, atlas, aftermath);
+  const RangeSet gone =
+      seconds_gone_with(aftermath.lost_slots, atlas, aftermath) & SlotRange{earliest_slot, aftermath.own_from};
   const RangeSet closing =
       aftermath.span | (aftermath.span.empty() ? through_last_open(gone) : through_last_open(gone) & gone);
   if (aftermath.span.empty())
@@ -174,6 +174,25 @@ RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vect
   return by_height.empty() ? RangeSet() : by_height.rbegin()->second;
 }
 
+std::set<config::SiteId> sites_with_open_holes(std::span<const Bridge> bridges,
+                                               std::span<const std::vector<Stock>> stocks, const Atlas& atlas) {
+  std::set<config::SiteId> sites;
+  const auto note = [&](const BlockHeader& header) {
+    const FinalRanges final = FinalRanges::decode(header.final_ranges.view()).value_or(FinalRanges());
+    for (const auto& [hole, closed_before] : final.write_offs) {
+      for (const LaneLife& life : atlas.lanes(header.shard)) {
+        if (!open_among(hole.seconds & SlotRange{closed_before, latest_slot}, {&life, 1}, final).empty())
+          sites.insert({life.lane.low, life.lane.high});
+      }
+    }
+  };
+  for (const Bridge& bridge : bridges) note(bridge.block.header);
+  for (const std::vector<Stock>& of_shard : stocks) {
+    if (const BlockHeader* newest = newest_kept({}, of_shard)) note(*newest);
+  }
+  return sites;
+}
+
 RangeSet span_at(const Head& head, std::span<const Stock> stocks) {
   const BlockHeader* kept = newest_kept(head, stocks);
   if (kept == nullptr || kept->height < head.height) return {};
@@ -197,7 +216,8 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
         write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
     const bool was_skipped = head.hash == results::Hash{} || head.hash == store::skip_after_a_fork;
     if (was_skipped) write_off.hole.seconds |= close_inherited(atlas.lanes(shard), aftermath, *final);
-    if ((was_skipped || head.hash == former_cluster) && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
+    if ((was_skipped || head.hash == store::former_cluster) && write_off.hole.seconds.empty() &&
+        !aftermath.unlisted.empty()) {
       write_off = {{heights, aftermath.unlisted, hole.parent}, aftermath.unlisted.hull().end};
     }
     named = write_off.hole.seconds;

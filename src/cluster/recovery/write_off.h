@@ -4,6 +4,8 @@
 // So the chain moves on instead, by a block with no rows whose final ranges record what is gone.
 #pragma once
 
+#include <set>
+
 #include "cluster/charter/unfinished.h"
 #include "cluster/peers/messages.h"
 
@@ -27,10 +29,9 @@ struct Aftermath {
   /// The slots that were on the disks before the loss. If heights were skipped, their seconds may have turned final
   /// since, whatever a probe still owes.
   std::map<config::SiteId, RangeSet> inherited;
+  /// If the loss is a former cluster's: this one's first final second. Later input was deleted in the usual way.
+  Second own_from = latest_slot;
 };
-
-/// The hash of a head that stands for the blocks of a cluster which was lost whole before this one was founded.
-inline constexpr results::Hash former_cluster{2};
 
 /// Those that any of `slots` lies in.
 [[nodiscard]] RangeSet seconds_of(const RangeSet& slots);
@@ -43,6 +44,11 @@ struct Bridge {
 
 /// The seconds that the shards with lanes name for the newest skip of heights, in `bridges` or in earlier ones.
 [[nodiscard]] RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vector<Stock>> stocks);
+
+/// The sites of the lanes that have seconds which are named as lost and yet left open, by `bridges` or by earlier ones.
+[[nodiscard]] std::set<config::SiteId> sites_with_open_holes(std::span<const Bridge> bridges,
+                                                             std::span<const std::vector<Stock>> stocks,
+                                                             const Atlas& atlas);
 
 /// Empty if no collector has that block.
 [[nodiscard]] RangeSet span_at(const Head& head, std::span<const Stock> stocks);

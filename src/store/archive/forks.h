@@ -8,6 +8,8 @@ namespace sojourn::store {
 /// The parent that a block names if heights were skipped before it, and the last ones below those were used twice.
 /// After any other skip it names zeros.
 inline constexpr Hash skip_after_a_fork{1};
+/// The same, if the skipped heights stand for a cluster that was lost whole before this one was founded.
+inline constexpr Hash former_cluster{2};
 
 /// A block that was written off may turn up again, and is welcome unless its seconds would then count twice.
 [[nodiscard]] Result<> check_write_offs(const Tip& newer, const Tip& older);

@@ -209,7 +209,7 @@ bool is_beyond_a_fork(Reader& reader, const History& history, int64_t height) {
     const Range heights = write_off.hole.heights;
     if (!heights.contains(height) || !history.blocks().contains(heights.end)) return false;
     const auto bridge = reader.block_at(history, heights.end);
-    return bridge && bridge->header.parent == skip_after_a_fork;
+    return bridge && (bridge->header.parent == skip_after_a_fork || bridge->header.parent == former_cluster);
   });
 }
 
