@@ -33,3 +33,7 @@ def test_auditor_5_one_paths_long_loss_takes_in_no_small_bursts_of_other_paths()
 
 def test_auditor_11_loss_in_a_surge_on_an_idle_path_is_an_incident():
     assert passes("results_test", "ASurgeOnAnIdlePath")
+
+
+def test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session():
+    assert passes("probe_test", "AStrayPlainPacket")

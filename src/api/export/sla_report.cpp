@@ -194,6 +194,8 @@ class Reporter {
   void add_rows(const results::Answer& answer, const std::string& watch) {
     unseen_[watch] = results::unseen_by_wan(answer.rows);
     for (const results::Row& row : answer.rows) {
+      if (row.segment != query_.segment && row.state == results::State::provisional)
+        open_egress_[{row.src_site, row.dst_site}].push_back(&row);
       if (row.segment != query_.segment || query_.from.value_or(row.from) != row.from) continue;
       LineKey key = key_of(row);
       key.watch = watch;
@@ -473,11 +475,15 @@ class Reporter {
     // The newest seconds have no row yet, and are not named either.
     constexpr Second youngest = 3;
     const bool is_young = query_.end - 1 <= request_.now && query_.end > request_.now - youngest;
-    line.provisional |= path.empty() && !rows.empty() && (is_young || !silence.awaited.empty());
+    // What passed no hand-off is known only once the edges have reported.
+    const auto edges = open_egress_.find({key.src_site, key.dst_site});
+    line.provisional |= edges != open_egress_.end();
+    const bool awaits_edges = edges != open_egress_.end() && std::ranges::any_of(edges->second, is_awaited);
+    line.provisional |= path.empty() && ((!rows.empty() && is_young) || !silence.awaited.empty());
     const bool has_just_ended = line.provisional && is_young;
     const bool is_whole = !has_just_ended && !lacks_rows(answer) && silence.awaited.empty() &&
                           std::ranges::none_of(rows, is_awaited) && std::ranges::none_of(path, is_awaited) &&
-                          !has_forgotten(line);
+                          !awaits_edges && !has_forgotten(line);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
@@ -527,6 +533,7 @@ class Reporter {
   Names sources_;
   Names destinations_;
   std::map<std::string, std::map<results::Direction, results::Missed>> unseen_;  ///< By watch.
+  std::map<results::Direction, Rows> open_egress_;  ///< The provisional rows that `unseen_` rests on.
   std::map<LineKey, Rows> groups_;
 };
 

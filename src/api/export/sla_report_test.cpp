@@ -37,6 +37,32 @@ TEST(SlaReport, JudgesLossOnlyBeyondTheDoubtOfSampling) {
   EXPECT_EQ(line_of([](auto& row) { row.lost = 2000; }).outcome, Outcome::breached);
 }
 
+TEST(SlaReport, AwaitsTheEdgeThatShowsWhatPassedNoHandOff) {
+  const auto line_beside = [](results::Row egress) {
+    egress.segment = results::Segment::egress;
+    egress.delivered = 0;
+    const ReportLine line = report_of({{egress, good_row()}}).lines.back();
+    return std::pair(line.provisional, line.outcome);
+  };
+  results::Row edge = path_row(0, "north-e1");
+  EXPECT_EQ(line_beside(edge), std::pair(false, Outcome::met));
+  edge.state = results::State::provisional;
+  EXPECT_EQ(line_beside(edge), std::pair(true, Outcome::met)) << "as when no probe ran in some seconds";
+  edge.waiting_for = {"north-e1"};
+  EXPECT_EQ(line_beside(edge), std::pair(true, Outcome::inconclusive));
+  std::swap(edge.src_site, edge.dst_site);
+  EXPECT_EQ(line_beside(edge), std::pair(false, Outcome::met));
+}
+
+TEST(SlaReport, ALineWithNoRowsIsProvisionalWhileItsRecordsAreAwaited) {
+  results::Answer answer;
+  answer.silences[{config::id_of("north"), config::id_of("ops")}].awaited = SlotRange{0, 1000};
+  const SlaReport report = report_of(answer);
+  EXPECT_EQ(report.lines.back().src_site, "north");
+  EXPECT_TRUE(report.lines.back().provisional);
+  EXPECT_FALSE(report.lines.front().provisional) << "another path's";
+}
+
 TEST(SlaReport, JudgesDelayOnlyBeyondTheDoubtOfClocks) {
   EXPECT_EQ(line_of([](auto& row) { row.delay->p99 = 19'800; }).delay, Outcome::met);
   EXPECT_EQ(line_of([](auto& row) { row.delay->p99 = 20'100; }).delay, Outcome::inconclusive);

@@ -2,6 +2,7 @@
 // of the same time, segment and carrier that share one of its sites, and gives the incident its times, since a busy
 // path shows them best.
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -258,6 +259,15 @@ bool could_account_for(const Episode& cause, const Episode& episode, size_t path
          results::could_explain(cause, episode, paths);
 }
 
+/// Whether the loss that `cause` had in the episode's time could be half of the episode's, or more by chance.
+bool has_its_packets(const Episode& cause, const Episode& episode) {
+  const Second shared = std::min(cause.end, episode.end) - std::max(cause.start, episode.start);
+  if (shared <= 0) return false;
+  const double due = static_cast<double>(cause.lost * shared) / static_cast<double>(cause.end - cause.start);
+  return 2 * std::min(due + 2 * std::sqrt(due) + 1, static_cast<double>(cause.lost)) >=
+         static_cast<double>(episode.lost);
+}
+
 /// end_to_end repeats what the other segments show: the incidents at its sites, and its own path's `parts`.
 bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {}) {
   const Episode& own = *item.episode;
@@ -282,7 +292,8 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
     if (!part->taken || !overlap(cause, own)) continue;
     const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
     // One edge probe's outage may be a small share of what the hand-off sees.
-    if (could_account_for(cause, own, 1) || (is_inside && 2 * cause.lost >= own.lost)) seconds |= time_of(cause);
+    const bool has_as_many = is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(cause, own);
+    if (could_account_for(cause, own, 1) || has_as_many) seconds |= time_of(cause);
     if (is_inside) lost_in_parts += cause.lost;
   }
   // Diluted by a second carrier's packets, brief trouble can run on into the background.

@@ -156,6 +156,19 @@ TEST(Incidents, ATunnelsTroubleIsLeftOutOnlyIfAnotherSegmentsCouldBeAllOfIt) {
   }
 }
 
+TEST(Incidents, AQuietEdgesOutageIsLeftOutIfItsPathsLongerLossHasAsManyPackets) {
+  const auto count_beside_wan = [](const results::Episode& at_the_edge, const char* path = "ah") {
+    const std::array rows{row_with("ah", results::Segment::end_to_end, at_the_edge),
+                          row_with(path, results::Segment::wan, {.start = 300, .end = 700, .sent = 6000, .lost = 85})};
+    return group_incidents(rows, {}).size();
+  };
+  EXPECT_EQ(count_beside_wan({Trouble::outage, 400, 430, 430, 9, 9}), 1);
+  EXPECT_EQ(count_beside_wan({Trouble::outage, 400, 405, 405, 4, 4}), 1);
+  EXPECT_EQ(count_beside_wan({Trouble::outage, 400, 430, 430, 9, 9}, "ch"), 2);
+  EXPECT_EQ(count_beside_wan(outage(400, 403)), 2);
+  EXPECT_EQ(count_beside_wan(outage(400, 460, 1)), 2);
+}
+
 TEST(Incidents, ASilentTapIsLeftOutOnlyForAsLongAnOutage) {
   const config::History history{{0, std::make_shared<config::Network>()}};
   const results::Episode silence{

@@ -267,6 +267,19 @@ TEST(Reports, OfOneSecondHaveItsOutage) {
   EXPECT_TRUE(row.worst_second);
 }
 
+TEST(Reports, KeepTheRowsOfEgressThatMayStillChange) {
+  const match::Entry entry{.from = "ops-e", .path = {.counts = {.lost = 8}}, .circumstances = {{}}};
+  const match::Verdict verdict{
+      .time = midnight, .src_site = "ops", .dst_site = "north", .segments = {{Segment::egress, true, {}, {entry}}}};
+  Replica replica;
+  replica.commit(std::vector{ChainMaker(0).next({&verdict, 1})});
+  Query query{.start = midnight, .end = midnight + 1, .step = 0, .segment = Segment::wan};
+  query.by_carrier = query.with_egress = true;
+  EXPECT_THAT(replica.read(query).rows, IsEmpty());
+  query.end = midnight + 2;
+  EXPECT_THAT(replica.read(query).rows, testing::ElementsAre(testing::Field(&Row::state, State::provisional)));
+}
+
 TEST(Exclusions, TheSilenceAfterOneIsSuspectIfThePathWasDownAtItsEnd) {
   const auto suspect_seconds = [](Second delivers_in_window_at) {
     std::vector<Block> blocks;

@@ -320,7 +320,9 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
   };
   return merger_.merge(walk.sheets_of(refs), rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
     if (compares) note_sight(refs.front().direction, rows);
-    if (asked.with_egress) rows = without_plain_egress(rows, labels_);
+    // A report must learn that they may still change.
+    if (asked.with_egress && (!asked.by_carrier || states[index_of(match::Segment::egress)] == State::final))
+      rows = without_plain_egress(rows, labels_);
     return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures); });
   });
 }
