@@ -10,6 +10,17 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
 
 
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
-@pytest.mark.parametrize("mode, seed", [("single", "61026081"), ("restore", "73000704")])
+@pytest.mark.parametrize(
+    "mode, seed",
+    [
+        ("restore", "73000704"),
+        ("restore", "91000928"),
+        ("restore", "91001302"),
+        ("single", "61026081"),
+        ("mixed", "83181812"),
+        ("mixed", "83221943"),
+        ("expiring", "84000252"),
+    ],
+)
 def test_the_seed_keeps_every_promise(mode, seed):
     assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=300).returncode == 0
