@@ -1,12 +1,10 @@
 """Open bugs beside middleboxes and tunnels. Each has a file in journal/."""
 
-from dataclasses import replace
-
 from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import beside, into_sd_wan, totals
-from test_one_way_disguises import RTCP_REPORT, beside_a_stream, lost_by_port, syslog
+from test_one_way_disguises import RTCP_REPORT, beside_a_stream, lost_by_port, quiet_lane, syslog
 
 
 def test_wires_8_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others(tmp_path):
@@ -24,16 +22,9 @@ def test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_
     assert totals(analyze(world, tmp_path))["lost"] <= 10
 
 
-def test_fresh9_3_a_proxied_flow_on_a_quiet_sampled_lane_is_not_loss(tmp_path):
-    world = World({"a": "h1", "b": "e1"}, one_in=16)
-    for _ in range(3600):
-        other, time = (T0 + world.random.randrange(120 * S) for _ in range(2))
-        world.send(other, "a", "b", world.packet("a", "b", src_port=7000))
-        world.send(other + 30 * MS, "b", "a", world.packet("b", "a", src_port=9000, dst_port=7000))
-        packet = world.packet("a", "b", src_port=40_000, dst_port=514)
-        world.send(time, "a", "b", packet, reach=1)
-        world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
-    world.chatter(T0 - S, T0 + 124 * S)
+def test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss(tmp_path):
+    world = World({"a": "h1", "b": "e1"})
+    quiet_lane(world, 20, others=0, logs=10)
     assert totals(analyze(world, tmp_path))["lost"] == 0
 
 

@@ -1,5 +1,6 @@
 """Flows that nothing answers, behind a middlebox that leaves no stranger. And loss that only looks like that."""
 
+import random
 from dataclasses import replace
 
 import pytest
@@ -156,6 +157,44 @@ def test_a_proxied_flow_with_many_witnesses_and_few_samples_is_not_loss(tmp_path
     syslog(world, 150, 200 * MS, lambda n: is_proxied or n % 20 == 0)
     found = totals(analyze(world, tmp_path))
     assert found["lost" if is_proxied else "unknown"] == 0 and found["lost"] + found["unknown"] > 0
+
+
+def quiet_lane(world, seconds, others, logs, local=0, is_proxied=True, is_cut=lambda time: False):
+    """So many packets a second, at random: `others` that are answered, `logs` from 20 ports, and b's `local` logs."""
+    chance = random.Random(1)
+
+    def times(rate, first, last):
+        return [T0 + chance.randrange(first * S, last * S) for _ in range(rate * (last - first))]
+
+    for time in times(others, -8, seconds + 3):
+        world.send(time, "a", "b", world.packet("a", "b", src_port=7000), reach=2 - is_cut(time))
+        world.send(time + 30 * MS, "b", "a", world.packet("b", "a", src_port=9000, dst_port=7000))
+    for time in times(logs, 0, seconds):
+        packet = world.packet("a", "b", src_port=40_000 + chance.randrange(20), dst_port=514)
+        world.send(time, "a", "b", packet, reach=2 - (is_proxied or is_cut(time)))
+        if is_proxied:
+            world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
+    for time in times(local, -8, seconds + 3):
+        world.taps["b-e1"].hear(time, plain(Packet("10.2.0.77", "10.2.7.7", src_port=41_000, dst_port=514)))
+    world.chatter(T0 - 9 * S, T0 + (seconds + 4) * S)
+
+
+@pytest.mark.parametrize(
+    "one_in, others, logs, local", [(16, 20, 30, 0), (16, 2, 10, 0), (1, 2, 10, 0), (16, 400, 3, 20)]
+)
+def test_a_proxied_flow_on_a_quiet_lane_or_beside_local_logging_is_not_loss(tmp_path, one_in, others, logs, local):
+    world = World({"a": "h1", "b": "e1"}, one_in)
+    quiet_lane(world, 60, others, logs, local)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] == 0 < found["unknown"]
+
+
+@pytest.mark.parametrize("one_in", [1, 16])
+def test_local_logging_hides_no_outage_of_a_quiet_lane(tmp_path, one_in):
+    world = World({"a": "h1", "b": "e1"}, one_in)
+    quiet_lane(world, 60, 2, 10, local=20, is_proxied=False, is_cut=lambda time: (time - T0) // S % 12 >= 9)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > 0.9 * (found["lost"] + found["unknown"])
 
 
 def test_tcp_through_a_proxy_is_not_loss_where_the_taps_see_one_direction(tmp_path):

@@ -153,6 +153,7 @@ class Trails {
 };
 
 inline uint64_t by_host(const Account& account) { return account.host(); }
+inline uint64_t by_server(const Account& account) { return account.server; }
 /// A /24 or a /64.
 inline uint64_t subnet_of(Address address) {
   std::fill(address.begin() + (is_ipv4(address) ? 15 : 8), address.end(), 0);

@@ -103,6 +103,13 @@ class Timetable {
            (ledger_.lists_all() && !has_a_stray_frame());
   }
 
+  /// Whether nothing reaches its server, and that lacks more packets than ordinary loss would take.
+  [[nodiscard]] bool is_singled_out() const {
+    const Trails servers(ledger_, by_server);
+    const Trail& server = servers.of(flow_);
+    return !gets_through_ && server.matched.empty() && server.missing >= more_than_strays;
+  }
+
  private:
   [[nodiscard]] bool has_port(const Account& other) const {
     return by_destination_port(other) == by_destination_port(flow_);
@@ -139,6 +146,28 @@ class Timetable {
 };
 
 }  // namespace
+
+bool is_merely_quiet(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
+                     SlotRange due) {
+  if (window.route.track->blocks(window.to, window.slots).empty() || forth().matched() == 0) return false;
+  const Ledger& ledger = forth();
+  const Trails all(ledger, all_together);
+  const std::vector<Time>& matched = all.at(0).matched;
+  const auto next = std::ranges::lower_bound(matched, time_of(due.begin));
+  if (next != matched.end() && *next < time_of(due.end)) return true;
+
+  // A witness names its server, and no port.
+  boost::container::flat_set<uint32_t> proxied;
+  for (const Account& one : ledger.accounts()) {
+    if (one.flow.dst_port != 0 && unanswered_frames(outside, one.flow, window.slots) > 0) proxied.insert(one.server);
+  }
+  const Trails servers(ledger, by_server);
+  return std::ranges::all_of(between(ledger.missing(), next == matched.begin() ? INT64_MIN : next[-1],
+                                     next == matched.end() ? INT64_MAX : *next),
+                             [&](const Loose& one) {
+                               return proxied.contains(one.account->server) && servers.of(*one.account).matched.empty();
+                             });
+}
 
 void choose_local_frames(const Window& window, Outside& outside, const std::function<Ledger&()>& forth,
                          const std::function<Ledger&()>& back, std::span<const Packet> packets) {
@@ -181,11 +210,12 @@ void choose_local_frames(const Window& window, Outside& outside, const std::func
 void excuse_thin_services(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
                           const std::function<Ledger&()>& back, std::span<Packet> packets) {
   std::optional<std::unique_ptr<Ledger>> deep;
-  const auto follow_far_back = [&](FlowId flow) {
+  const auto follow_far_back = [&](FlowId flow, bool is_drowned) {
     if (!deep) deep = forth().far_back();
     if (!*deep) return false;
     const Outside earlier(window, window.to, (*deep)->slots());
-    return Timetable(window, earlier, **deep, flow).frames_follow_packets();
+    const Timetable service(window, earlier, **deep, flow);
+    return service.frames_follow_packets() && (!is_drowned || service.is_singled_out());
   };
   std::map<uint32_t, Timetable> timetables;
   boost::container::flat_map<uint32_t, bool> follow;
@@ -195,14 +225,16 @@ void excuse_thin_services(const Window& window, const Outside& outside, const st
       continue;
     const uint32_t port = packet::one_way_end(flow);
     const Timetable& service = timetables.try_emplace(port, window, outside, forth(), packet.group->flow).first->second;
-    if (service.gets_through() || service.samples() >= long_run || service.lacks_a_frame(packet.sent->at()) ||
-        service.frames() > like_numbers * service.missing() * window.route.network->one_in)
-      continue;
+    if (service.gets_through() || service.samples() >= long_run || service.lacks_a_frame(packet.sent->at())) continue;
+    // Beside so many frames any packet has one in time, so that speaks for no lone loss.
+    const bool is_drowned = service.frames() > like_numbers * service.missing() * window.route.network->one_in;
     const bool is_few = service.missing() < more_than_strays;
     // Where the taps see both directions, many TCP segments with no answer are a local transfer.
-    if (!is_few && flow.proto == tcp && back().matched() > 0) continue;
+    if (flow.proto == tcp && (is_drowned || (!is_few && back().matched() > 0))) continue;
     const auto [known, is_new] = follow.try_emplace(port);
-    if (is_new) known->second = (is_few && service.none_lacks_a_frame()) || follow_far_back(packet.group->flow);
+    if (is_new)
+      known->second =
+          (is_few && !is_drowned && service.none_lacks_a_frame()) || follow_far_back(packet.group->flow, is_drowned);
     if (known->second) packet.give_up(Reason::inconclusive, outside.nodes());
   }
 }

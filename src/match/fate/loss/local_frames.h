@@ -6,6 +6,11 @@
 
 namespace sojourn::match {
 
+/// Whether a lane with no far record in the slots `due` shows no outage then: a witness crossed, or all that went
+/// missing between the matches around them could be a proxy's.
+[[nodiscard]] bool is_merely_quiet(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
+                                   SlotRange due);
+
 /// Tells `outside`, which counts the local frames to every server, which local frames may be the missing packets.
 void choose_local_frames(const Window& window, Outside& outside, const std::function<Ledger&()>& forth,
                          const std::function<Ledger&()>& back, std::span<const Packet> packets);

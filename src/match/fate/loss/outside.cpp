@@ -363,7 +363,8 @@ bool may_answer_the_outside(const Window& window, Stage stage, std::span<const L
 
 void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, const std::function<Ledger&()>& back,
                          std::span<Packet> packets) {
-  Outside outside = Outside::at_far_stage(window, packets);
+  Outside outside = Outside::at_far_stage(
+      window, packets, [&](const Outside& far, SlotRange due) { return is_merely_quiet(window, far, ledger, due); });
   const bool may_be_local = outside.counts_local();
   if (may_be_local) choose_local_frames(window, outside, ledger, back, packets);
   const auto is_suspect = [&](const Packet& packet) {

@@ -36,7 +36,8 @@ uint64_t frames_of(const batch::OutsideTraffic& traffic, uint32_t least = 0) {
 }
 
 /// Local traffic can be a lane's only where that has reached the far site, so it never explains an outage.
-bool may_be_local(Window& window, std::span<const Packet> packets) {
+bool may_be_local(Window& window, std::span<const Packet> packets, const Outside& outside,
+                  const Outside::MayWork& may_work) {
   const Stage stage = window.to;
   if (stage < 2 || (stage == 2 && window.route.stages[3] != 0)) return false;
   if (stage == 3 && window.route.stages[2] != 0) {
@@ -46,7 +47,7 @@ bool may_be_local(Window& window, std::span<const Packet> packets) {
            });
   }
   const SlotRange due{window.own_slots.begin, std::min(window.own_slots.end + 2, window.slots.end)};
-  return records_in(window.route.track->blocks(stage, due)) > 0;
+  return records_in(window.route.track->blocks(stage, due)) > 0 || (may_work && may_work(outside, due));
 }
 
 }  // namespace
@@ -77,9 +78,9 @@ Outside::Outside(const Window& window, Stage stage, SlotRange slots)
   });
 }
 
-Outside Outside::at_far_stage(Window& window, std::span<const Packet> packets) {
+Outside Outside::at_far_stage(Window& window, std::span<const Packet> packets, const MayWork& may_work) {
   Outside outside(window, window.to);
-  outside.counts_local_ = outside.nodes_ != 0 && may_be_local(window, packets);
+  outside.counts_local_ = outside.nodes_ != 0 && may_be_local(window, packets, outside, may_work);
   return outside;
 }
 

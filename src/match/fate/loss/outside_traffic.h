@@ -41,8 +41,11 @@ class Outside {
   Outside(const Window& window, Stage stage, SlotRange slots);
   Outside(const Window& window, Stage stage) : Outside(window, stage, window.slots) {}
 
+  /// Says whether the lane may have been working in slots that have no far record.
+  using MayWork = std::function<bool(const Outside&, SlotRange)>;
   /// Its at() also counts local frames to the server, where those may be the lane's (packet/local_end.h).
-  [[nodiscard]] static Outside at_far_stage(Window& window, std::span<const Packet> packets);
+  [[nodiscard]] static Outside at_far_stage(Window& window, std::span<const Packet> packets,
+                                            const MayWork& may_work = nullptr);
   [[nodiscard]] bool counts_local() const { return counts_local_; }
   [[nodiscard]] bool counts_by_port() const { return !one_way_services_.empty(); }
   /// Says anew which local frames at() counts: those to the server, and those that run one way to one of `services`.

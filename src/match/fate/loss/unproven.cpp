@@ -78,7 +78,7 @@ bool is_alone(const Window& window, Ledger& ledger, const Packet& packet) {
 
 /// Whether the strangers show a middlebox that takes any packet, and one that takes TCP.
 std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
-  const Trails servers(ledger, [](const Account& one) { return uint64_t{one.server}; });
+  const Trails servers(ledger, by_server);
   bool takes_any = false;
   bool takes_tcp = false;
   for (const Loose& stranger : ledger.strangers()) {
