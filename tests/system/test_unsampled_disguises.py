@@ -90,3 +90,17 @@ def test_a_stray_a_second_beside_bursts_does_not_hide_a_dead_server(tmp_path):
     world.chatter(T0 - S, T0 + 34 * S)
     found = totals(analyze(world, tmp_path))
     assert found["lost"] > 0.8 * (found["lost"] + found["unknown"]) > 50
+
+
+def test_a_firewalls_resets_hide_no_loss_of_short_flows_the_other_way(tmp_path):
+    """Flows have three packets each way, and the WAN loses one in 20. A reset comes in b's name every 2 s."""
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(600):
+        time, port, is_lost = T0 + n * 50 * MS, 2000 + n // 3, n % 20 == 10
+        world.send(time, "a", "b", world.packet("a", "b", proto=6, src_port=port, seq=n), reach=2 - is_lost)
+        world.send(time + 25 * MS, "b", "a", world.packet("b", "a", proto=6, src_port=443, dst_port=port, seq=n))
+        if n % 40 == 0:
+            reset = world.packet("b", "a", proto=6, src_port=80, dst_port=9000 + n, seq=n, flags=4, payload=b"")
+            world.taps["a-h1"].hear(time, plain(reset))
+    world.chatter(T0 - S, T0 + 34 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 600, "lost": 30, "unknown": 0}

@@ -1,7 +1,6 @@
 #include "match/fate/loss/caught.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <cmath>
 
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_signs.h"
@@ -102,17 +101,13 @@ std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
   return caught;
 }
 
-/// Where flows have few packets each, a leak may not show in any that the tap goes on seeing. Its misses still come
-/// from the subnets that pass it, and are like in number to what goes missing the other way.
+/// Where nearly every packet is of a flow and host of its own, a leak cannot show in those that the tap sees. Its
+/// misses still come from the subnets that pass it, and are like in number to what goes missing the other way.
 std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<const Loose* const> strangers,
                                                NodeSet stage, const Ledger& opposite) {
-  constexpr double least_chance = 0.01;
-  // So few are left to chance in their flows and in their rate. Among more, some are from known subnets by any cause.
-  const bool are_few = strangers.size() <= more_than_strays;
   const size_t flows =
       std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
-  const bool are_lone = 2 * flows > ledger.matched();
-  if (!are_lone && !are_few) return {};
+  if (2 * flows <= ledger.matched()) return {};
   const Trails subnets(ledger, by_source_subnet);
   std::vector<Blindness> misses;
   for (const Loose* one : strangers) {
@@ -120,12 +115,10 @@ std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<c
         !subnets.of(*one->account).matched.empty())
       misses.push_back({one->at - ledger.delays().most, one->at - ledger.delays().least, Reason::inconclusive, stage});
   }
-  if (misses.size() <= 1) return {};
-  const double share_last = static_cast<double>(flows) / static_cast<double>(ledger.matched());
-  const bool may_all_be_last = are_lone ? !spares_known_flows(misses.size(), 0, 1 - share_last)
-                                        : std::pow(share_last, misses.size()) > least_chance;
-  const size_t most_misses = misses.size() + (are_few ? static_cast<size_t>(2 * std::sqrt(misses.size())) : 0);
-  return may_all_be_last && like_numbers * most_misses >= opposite.missing().size() ? misses : std::vector<Blindness>();
+  const bool is_telling =
+      misses.size() > 1 && like_numbers * misses.size() >= opposite.missing().size() &&
+      !spares_known_flows(misses.size(), 0, 1 - static_cast<double>(flows) / static_cast<double>(ledger.matched()));
+  return is_telling ? misses : std::vector<Blindness>();
 }
 
 /// When so many packets had passed the `leaky` probes after their last miss that the leak must have ended. Unset if too
