@@ -5,6 +5,7 @@ Nothing here comes from the product's emulator, so the two truths check each oth
 
 import contextlib
 import functools
+import http.client
 import itertools
 import random
 import struct
@@ -109,7 +110,7 @@ class LiveNetwork:
     def read(self, collector):
         while not self.stopping.wait(0.4):
             asked = time.time()
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, http.client.IncompleteRead):
                 answer = self.cluster.get("paths", collector, start=self.begin, end=int(asked))
                 self.history.append({"asked": asked, "answered": time.time(), **answer})
 
