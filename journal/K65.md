@@ -8,4 +8,4 @@ Found by the simulation. A probe came back after its input had ended, and was fi
 
 **Fix.** The status says how long the run has been going, and batches are compared with when it *began*. No cost.
 
-**Test.** `Closing.AProbeThatWasLongOutOfReachPassesForNoReplay`.
+**Test.** `Replay.IsNotWhatAProbeIsThatWasLongOutOfReach`.
