@@ -11,7 +11,10 @@ are missing, none is suspected. The script now hides 0 losses. 500 mixes with a 
 
 **Wrong guess.** Asking only the hop samples and the signs left 126 hidden, at the spell's edges. The lane's own strangers show it sooner.
 
-**Left.** With public addresses the tunnel leaves no missing packets, and other loss is `inconclusive` for the spell (`test_wires_8_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others`).
-Counting encrypted frames as the disguised packets mended that, but gave false loss ([fresh4-4](fresh4-4.md)), and was undone.
+**Public addresses.** Such a tunnel leaves no missing packets, and other loss was `inconclusive` for the spell. Counting encrypted frames as the disguised packets mended that, but gave false loss ([fresh4-4](fresh4-4.md)), and was undone.
+The near stage is now asked. It would have seen what the far hand-off merely missed, so if it lacks all of those packets too, no tap is suspected.
 
-**Test.** `test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed`.
+In 80 captures that crossed the tunnel with five kinds of leak and four of `ingress` loss, at 1 in 1 and 1 in 16, there was no false loss. Those with no leak had 329 losses found, against 212.
+It takes seven samples of the tunnel's flows, so a thin sampled lane gains nothing.
+
+**Tests.** `test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed`, `test_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others`, `test_flows_that_only_the_far_handoff_lacks_for_a_while_are_not_lost_in_the_wan`.

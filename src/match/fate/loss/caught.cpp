@@ -161,6 +161,20 @@ Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) 
   return absence.is_of_whole_flows() ? Detour::unseen : Detour::none;
 }
 
+/// Whether the near stage also lacks every packet that the far one does and its site's later stage has, on the `hop`.
+/// It would have seen what the far tap merely missed.
+bool went_round_both_ends(Window& window, const Stretch& hop) {
+  const Route& route = window.route;
+  if (&hop.track != route.track || !window.blindness(window.from, window.slots).empty() ||
+      !window.run_alike(route.stages[window.from] | route.stages[window.to], window.slots))
+    return false;
+  const Shedding shedding(hop.track, {window.from}, window.slots);
+  const std::vector<Stranger> strangers = Strangers(window, hop, hop.slots, hop.slack).confirmed();
+  return strangers.size() > more_than_strays && std::ranges::all_of(strangers, [&](const Stranger& one) {
+           return shedding.keeps(*one.group, *one.sighting) && one.group->within(window.from, window.slots).empty();
+         });
+}
+
 /// How many records the far stage has of each flow.
 boost::unordered_flat_map<FlowId, size_t> flows_at_far_stage(const Window& window) {
   boost::unordered_flat_map<FlowId, size_t> flows;
@@ -431,7 +445,8 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
                                                        : !shows_a_lie(window, hop))) {
     const Ledger ledger(window, hop, hop.slack);
     // The lane's records tell a detour from a leak far sooner than the few hop samples do.
-    if (detour_of(ledger, unexplained_strangers(hop, ledger)) == Detour::disguised) return misses;
+    const Detour detour = detour_of(ledger, unexplained_strangers(hop, ledger));
+    if (detour == Detour::disguised || (detour == Detour::unseen && went_round_both_ends(window, hop))) return misses;
     const std::vector<Blindness> own = misses_in(window, hop, ledger, share_missing());
     std::ranges::copy(own, std::back_inserter(misses));
     is_cleared = own.empty() && !audit.suspected.empty() &&
