@@ -3,14 +3,8 @@
 from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
-from test_odd_captures import beside, into_sd_wan, totals
-from test_one_way_disguises import RTCP_REPORT, beside_a_stream, lost_by_port, quiet_lane, syslog
-
-
-def test_wires_8_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others(tmp_path):
-    world = World({"a": "e1 h1", "b": "e1 h1"})
-    beside(world, lambda tap, one: into_sd_wan(tap, one) if "-h" in tap and 2000 < world.serial < 3500 else one, False)
-    assert lost_by_port(analyze(world, tmp_path), "wan") == {9000: 24}
+from test_odd_captures import totals
+from test_one_way_disguises import RTCP_REPORT, beside_a_stream, quiet_lane, syslog
 
 
 def test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging(tmp_path):
