@@ -8,17 +8,18 @@ The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
-| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown | `test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
 | [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging` |
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing` |
-| [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss | `test_fresh9_3_a_proxied_flow_on_a_quiet_sampled_lane_is_not_loss` |
+| [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss | `test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss` |
+| [judge-8](judge-8.md) | one unmirrored packet in a short run keeps a renumbered session's tap blind | `test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session` |
 | [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
 | [reference-reason](reference-reason.md) | a real loss at the reference load reads as `inconclusive` | `test_reference_reason_an_average_that_errs_by_half_a_packet_hides_no_loss` |
+| [seed-88100113](seed-88100113.md) | after a restore, a backlog hid the lost reports behind it | `test_seed_88100113_a_backlog_that_is_held_up_hides_no_lost_report_behind_it` |
 | [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool | `test_stale_founding_a_newer_sites_spool_is_kept` |
 | [steward-2](steward-2.md) | after a restore, probes that had missed a subnet's move gave false loss | `test_steward_2_no_lost_version_passes_for_the_given_file_though_no_probe_is_heard` |
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
@@ -54,6 +55,7 @@ The tests are in `tests/known`.
 
 | Bug | What |
 |---|---|
+| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown |
 | [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
 | [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
 | [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
@@ -71,6 +73,7 @@ The tests are in `tests/known`.
 | [alerts-7](alerts-7.md) | A new, good clock source was distrusted for a minute |
 | [alerts-8](alerts-8.md) | The status said that a clock stepped where only queues moved |
 | [answer-leads](answer-leads.md) | Three smaller faults of answers |
+| [aside-without-room](aside-without-room.md) | a file that was set aside came back minutes after the disk had room again |
 | [audit-1](audit-1.md) | a collector that had been cut off outvoted two lost disks |
 | [audit-2](audit-2.md) | Collectors never reached an etcd member whose name's first address drops packets |
 | [audit-3](audit-3.md) | the second `recover` changed final rows inside the hole that the first had named |
@@ -193,6 +196,13 @@ The tests are in `tests/known`.
 | [history-7](history-7.md) | the end of a stream closed time that the next run had spooled |
 | [hung-reliever](hung-reliever.md) | nobody stepped in for a collector that hung after taking a late shard |
 | [incidents-in-flux](incidents-in-flux.md) | Incidents were called over while their rows were still late |
+| [judge-1](judge-1.md) | two strays gave Blue's outage to Red's window, once senders had backed off |
+| [judge-2](judge-2.md) | after a failover, a Blue that was up for under a fifth of the time stayed Red's |
+| [judge-3](judge-3.md) | a dead edge probe kept an incident of `wan` ongoing, where the far site had no hand-off |
+| [judge-4](judge-4.md) | One firewall reset in 2 s hid 70% of the other direction's real loss |
+| [judge-5](judge-5.md) | a sampled path that was dead for 30 minutes was an incident of about one |
+| [judge-6](judge-6.md) | one outage of a polled path was 24 incidents |
+| [judge-7](judge-7.md) | one lossy subnet behind a second edge probe was up to four incidents |
 | [keeper-1](keeper-1.md) | after a restore, the spool of a site that the backup lacks was thrown away, unnamed |
 | [keeper-2](keeper-2.md) | the upgrade steps left etcd members that never took a new authority |
 | [keeper-3](keeper-3.md) | after machines were replaced, the runbook's steps for a lost etcd hung, or left no spare member |
@@ -322,6 +332,9 @@ The tests are in `tests/known`.
 | [readers-9](readers-9.md) | a carrier's report left out a path that is wholly in a tunnel |
 | [readers-10](readers-10.md) | An incident that began late in a period was missing from its list |
 | [recheck-1](recheck-1.md) | `verify` failed true sums in evidence that 0.5.0 saved |
+| [record5-1](record5-1.md) | while an edge probe was late, a line of `wan` was final and `met`, and then changed |
+| [record5-2](record5-2.md) | as a site's backlog arrived, seconds in which the far site was off read as no traffic |
+| [record5-3](record5-3.md) | with a site's edge probe retired, an outage of its uplink read as no traffic |
 | [record-1](record-1.md) | with four or more collectors, `apply` erased a version that rows waited under |
 | [record-2](record-2.md) | A stray packet or a failover made a carrier's window count as a breach |
 | [record-3](record-3.md) | The recount held a backup carrier's loss and delay against the main one |
@@ -347,6 +360,15 @@ The tests are in `tests/known`.
 | [reread-6](reread-6.md) | as cut-off probes returned, a busy second had no row and was not named |
 | [restart-blame](restart-blame.md) | a handoff probe's restart hid the next second's loss as `tap_missed_packets` |
 | [restored-age](restored-age.md) | roll-ups expired soon after a restore |
+| [restorer-1](restorer-1.md) | `recover` wrote off a new cluster's own waiting seconds |
+| [restorer-2](restorer-2.md) | after a late `recover`, probes never took the new cluster's file |
+| [restorer-3](restorer-3.md) | a lane with no probe heard at the first `recover` was judged again |
+| [restorer-4](restorer-4.md) | a follower of a lost cluster skipped the new one's first rows untold |
+| [restorer-5](restorer-5.md) | `apply` of the unchanged file before `recover` hid all spooled loss |
+| [restorer-6](restorer-6.md) | after a late `recover`, running probes learned no collector's address |
+| [restorer-7](restorer-7.md) | after a restore, the named hole got new final rows |
+| [restorer-8](restorer-8.md) | `recover` straight after a new founding did not wait for the probes |
+| [restorer-9](restorer-9.md) | `recover` with a stale file turned the spools into false loss |
 | [retry-1](retry-1.md) | True frames between two stray stamps passed for strays |
 | [retry-2](retry-2.md) | In `analyze a b`, one unanswered datagram made a host's answered traffic lost |
 | [retry-3](retry-3.md) | A tunnel's middle piece that came 5 ms after its last was loss |
@@ -398,6 +420,9 @@ The tests are in `tests/known`.
 | [seed-61015296](seed-61015296.md) | A restarted probe with no clock source gave one false loss |
 | [seed-62006270](seed-62006270.md) | full disks passed for the end of all input |
 | [seed-74001385](seed-74001385.md) | a probe on a thin link sent nothing while a collector that it had left held a report |
+| [seed-82023190](seed-82023190.md) | a collector that had lost its ledger waited for no witness |
+| [seed-83202435](seed-83202435.md) | `recover` beside a probe that had just started gave blind rows to time before the probes began |
+| [seed-83291627](seed-83291627.md) | `recover` wrote off a new cluster's first seconds, though no disk was lost |
 | [settings-1](settings-1.md) | a renamed site's rows vanished 64 versions later |
 | [settings-2](settings-2.md) | a longer loss wait stranded seconds |
 | [settings-3](settings-3.md) | no restart applied a changed clock |
@@ -478,10 +503,12 @@ The tests are in `tests/known`.
 | [trailing-copies](trailing-copies.md) | Late copies with an unchanged hop limit, on thin lanes or beside another fault |
 | [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
 | [two-carrier-beats](two-carrier-beats.md) | A heartbeat that is sent over two carriers counted twice in ingress, or was lost |
+| [unheard-sites](unheard-sites.md) | a collector with an outdated network file did not name the sites that it lacked |
 | [unplaced-owed](unplaced-owed.md) | `recover` closed time that restarted probes had spooled |
 | [unread-end](unread-end.md) | a passing read fault at a probe's start could cost its newest spool file |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
 | [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
+| [unsaved-owed](unsaved-owed.md) | `recover` gave up batches that a probe held while its spool's disk failed |
 | [unseen-in-a-hole](unseen-in-a-hole.md) | A replica that lacked a block said that traffic passed no hand-off |
 | [up-late-witness](up-late-witness.md) | `up` on a folder that was put back did not run `recover` if the probes came after it was ready |
 | [verify-withheld](verify-withheld.md) | `verify` proves a false sum where the cluster withholds the period's provisional rows |
@@ -564,6 +591,7 @@ The tests are in `tests/known`.
 | K105 | Most of a tap's traffic is equal runs of identical packets, or two carriers' probes also see each other's frames: several packets count as one and duplicates | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [lanes-14](lanes-14.md) | On a lane of one-packet flows, a few strays the other way hide real loss | Two truths give the same input. Its entry names the test. |
 | [rematch-4](rematch-4.md) | A flow that sends every packet twice, and loses one of each two, shows duplicates | Two truths give the same input. Its entry names the test. |
+| [strays-seed](strays-seed.md) | two strays among short flows hide a loss, so `sojourn scenarios` exits 1 | Its entry gives the reason. |
 | [K4](K4.md) | etcd was lost along with every copy of the newest blocks | Two truths give the same input. Its entry names the test. |
 | [K12](K12.md) | A stream's frames arrive and are thrown away | Two truths give the same input. Its entry names the test. |
 | [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | Two truths give the same input. Its entry names the test. |
