@@ -6,7 +6,7 @@ A model tester found it, on real processes. It was left of [fresh8-4](fresh8-4.m
 
 **Cause.** No such minute had a say in the path's way, however much it delivered.
 
-**Fix.** It has one if it delivered over ten samples, at least a twentieth of what the path last did, and all by one way.
+**Fix.** It has one if it delivered over ten samples, at least a twentieth of what the path last did, and all by one way. [fresh12-2](fresh12-2.md) narrowed that.
 
 **First try.** It did not ask for one way. In random stories, a Red that flapped in its own window was then charged for it if a stray a minute came by Blue.
 

@@ -106,6 +106,7 @@ class Timeline::Reckoner {
   /// A second whose unsampled packets arrived is silent too. So it takes several to cast doubt on the silence around.
   void vanished(Second time, bool many) {
     if (ailing_) {
+      vanished_seconds_ = last_vanished_ >= reached_ ? vanished_seconds_ + 1 : 1;
       if (silence_before(time) <= longest_silence || is_still_vanishing(time)) last_vanished_ = time;
       return;
     }
@@ -155,7 +156,9 @@ class Timeline::Reckoner {
   /// Whether unsampled packets vanished throughout the silence, or it is the path's pause between two polls.
   [[nodiscard]] bool is_bridged_until(Second time) const {
     const auto [shorter, longer] = std::minmax({silence_before(time), pause_before_run_});
-    return is_still_vanishing(time) || (longer <= 2 * shorter && longer <= longest_poll);
+    // A thin path that works and has slight loss makes some vanish too.
+    const bool is_dense = vanished_seconds_ * vanishing_span >= Second{least_vanished} * silence_before(time);
+    return (is_still_vanishing(time) && is_dense) || (longer <= 2 * shorter && longer <= longest_poll);
   }
 
   void add_part(const Run& run, bool is_proven) {
@@ -259,6 +262,7 @@ class Timeline::Reckoner {
   std::optional<Run> run_;
   Second pause_before_run_ = 0;
   std::optional<Second> last_vanished_;  ///< Of those that have followed a failed second with no long break.
+  Second vanished_seconds_ = 0;          ///< How many of those there are.
   std::optional<Doubt> doubt_;
   uint64_t lone_doubts_ = 0;
   uint64_t early_gaps_ = 0;

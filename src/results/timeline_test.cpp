@@ -63,10 +63,15 @@ TEST(Timeline, AnOutageIsNotShownForLongTimeThatNobodySaw) {
 }
 
 TEST(Timeline, PacketsThatVanishShowAnOutageFromOneLostSampleToTheNext) {
-  const std::string tries = every(30, "v", 20);
+  const std::string tries = every(2, "v", 300);
   EXPECT_EQ(lengths_in("g999" + tries + "1" + tries + "1g"), Lengths{1205});
   EXPECT_EQ(lengths_in("g999" + tries + std::string(200, '.') + tries + "1g"), Lengths{3});
   EXPECT_EQ(lengths_in("g999" + tries + std::string(60, '?') + tries + "1g"), Lengths{3});
+}
+
+TEST(Timeline, PacketsThatVanishOnlyNowAndThenJoinNoOutages) {
+  EXPECT_EQ(lengths_in("g999" + every(20, "v", 30) + "99g"), (Lengths{3, 2}));
+  EXPECT_EQ(lengths_in("g999" + every(2, "v", 300) + "9" + every(20, "v", 300) + "99g"), (Lengths{604, 2}));
 }
 
 TEST(Timeline, PollsThatFailInARowShowOneOutage) {

@@ -217,6 +217,14 @@ def test_nor_do_strays_between_the_tries_of_senders_that_have_backed_off(start_c
     assert lost == {"blue": 4 * 20 + 4, "red": 0}
 
 
+def test_nor_does_a_small_flow_that_gets_round_the_outage(start_cluster):
+    def story(on_red):
+        return lambda at: (not on_red, 0) if 290 <= at < 700 and at % 15 < 1 else (on_red, 4 * (290 <= at < 700))
+
+    lost = lost_outside_reds_window(start_cluster, {"blue": story(False), "red": story(True)})
+    assert lost == {"blue": 4 * (410 - 27), "red": 0}
+
+
 def flapping(down_for):
     """A path fails over from Red at 300, and is then down for that much of each minute."""
     return lambda at: (at < 300, 4 * (290 <= at < 300 or 300 <= at < 760 and at % 60 < down_for))

@@ -21,6 +21,14 @@ uint64_t seconds_down(const results::Row& part) {
   return part.availability ? part.availability->unavailable + part.availability->suspect : 0;
 }
 
+/// Whether it worked for seconds on end between its outages, as a way that flaps does. The few flows that get round a
+/// dead way make good seconds only here and there.
+bool flapped(const results::Row& part) {
+  constexpr uint64_t least_time_up = 3;
+  const results::Availability time = part.availability.value_or(results::Availability());
+  return time.outages > 0 && time.available >= least_time_up * time.outages;
+}
+
 /// Which parts show a path's way. The strays that get through an outage do not change whose it is. Time up cannot tell
 /// them alone: they are all the traffic once senders have backed off, and a way that flaps can be down for most of it.
 std::vector<bool> voters_among(std::span<const results::Row> parts, const auto& is_its_probe) {
@@ -40,7 +48,7 @@ std::vector<bool> voters_among(std::span<const results::Row> parts, const auto& 
     const bool is_calm = std::ranges::none_of(around, seconds_down);
     const bool took_one_way = std::ranges::all_of(part.to, is_its_probe) || std::ranges::none_of(part.to, is_its_probe);
     voters.push_back(is_up ? part.delivered > 0 && (has_many || has_its_share || is_calm)
-                           : has_many && has_its_share && took_one_way);
+                           : has_many && has_its_share && took_one_way && flapped(part));
     if (voters.back()) deliveries.push_back(packets);
   }
   for (size_t at = 0; deliveries.empty() && at < parts.size(); ++at) voters[at] = parts[at].delivered > 0;

@@ -483,8 +483,8 @@ class Reporter {
     const bool has_just_ended = line.provisional && is_young;
     const bool is_whole = !has_just_ended && !lacks_rows(answer) && silence.awaited.empty() &&
                           std::ranges::none_of(rows, is_awaited) && std::ranges::none_of(path, is_awaited) &&
-                          !awaits_edges && !has_forgotten(line);
-    judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
+                          !has_forgotten(line);
+    judge(line, is_whole && !awaits_edges ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
     return line;
@@ -496,11 +496,13 @@ class Reporter {
                                     const Rows& rows) const {
     ReportLine total{.carrier = request_.carrier.value()};
     for (const ReportLine& line : shared) {
+      total.provisional |= line.provisional;
       for (const auto check : line_outcomes)
         total.*check = line.*check > Outcome::met ? Outcome::inconclusive : total.*check;
     }
     results::Missed missed;
     for (const ReportLine& line : lines) {
+      total.provisional |= line.provisional;
       // A watch's packets are among its path's.
       if (line.watch.empty()) {
         missed = {missed.all + line.sum.missed, missed.bypassing + line.sum.unseen};

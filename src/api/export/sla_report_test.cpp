@@ -277,6 +277,19 @@ TEST(SlaReport, APathThatIsWhollyInATunnelCountsAgainstItsCarrier) {
   EXPECT_EQ(report.total.value().outcome, Outcome::inconclusive);
 }
 
+TEST(SlaReport, AnAwaitedEdgeHidesNoBreachAndKeepsTheTotalProvisional) {
+  results::Row edge = path_row(0, "north-e1");
+  edge.segment = results::Segment::egress;
+  edge.delivered = 0;
+  edge.state = results::State::provisional;
+  edge.waiting_for = {"north-e1"};
+  results::Row wan = blue_row();
+  wan.lost = wan.delivered;
+  const ReportLine total = make_report(request_for("Blue"), {{{edge, wan}}}).total.value();
+  EXPECT_EQ(total.outcome, Outcome::breached);
+  EXPECT_TRUE(total.provisional);
+}
+
 TEST(SlaReport, WhatALateOrBlindHandOffMissedIsUnknownButNoTunnel) {
   const auto sum = [](const std::function<void(results::Row&)>& change) {
     results::Row wan = blue_row();
