@@ -26,10 +26,13 @@ bool is_named(const results::Answer& answer, const GroupKey& key, const config::
   const std::array names{fmt::format("{} <-> {}", key.src_site, key.dst_site),
                          fmt::format("{} <-> {}", key.dst_site, key.src_site),
                          fmt::format("shard {} ", store::shard_of(lane))};
-  const bool is_new = first_network.site(lane.low) == nullptr || first_network.site(lane.high) == nullptr;
   return std::ranges::any_of(answer.unavailable, [&](const std::string& entry) {
-    if (is_new && entry.find(results::unheard_sites) != std::string::npos) return true;
-    return std::ranges::any_of(names, [&](const std::string& name) { return entry.find(name) != std::string::npos; });
+    const auto says = [&](std::string_view words) { return entry.find(words) != std::string::npos; };
+    const auto is_unheard = [&](const std::string& site) {
+      return first_network.site(config::id_of(site)) == nullptr && !says(site + " <->") && !says("<-> " + site);
+    };
+    return (says(results::unheard_sites) && (is_unheard(key.src_site) || is_unheard(key.dst_site))) ||
+           std::ranges::any_of(names, says);
   });
 }
 
