@@ -12,5 +12,8 @@ A model tester found it, on real processes. A standby carrier was clean for two 
 
 **Left.** A path with no samples, or a few dozen, in the hours around the surge has nothing to be compared with. Its loss reads as steady, which the report and the alerts show.
 
+**A try at that, undone.** A quarter with under 100 samples got no allowance for being clean by chance. That listed the surge, but also steady loss on thin paths that turn busy: 55 of the 180 cases of `LossBursts.NorIsSteadyLossABurstWhenAThinPathTurnsBusy`.
+A steady 10% leaves 30 samples clean once in 24 times, so they are little evidence.
+
 **Tests.** `LossBursts.ASurgeIsNotItsOwnBackground`, and for the other side `LossBursts.NorIsSteadyLossABurstWhenAThinPathTurnsBusy`.
 What is left: `test_auditor_11_loss_in_a_surge_on_an_idle_path_is_an_incident`.

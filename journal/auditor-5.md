@@ -12,4 +12,7 @@ A model tester found it. [merged-incidents](merged-incidents.md) had mended it f
 
 **Left.** Three small bursts on unrelated single paths, during a long loss on a path whose sites have others, still look like a carrier's loss on thin paths.
 
+**Two tries at that, both undone.** The first took a burst for a sign only if its path is too thin to have shown the whole loss. The case still failed, since its long loss joins three sites and so is the carrier's without any sign.
+The second also kept such bursts out of a carrier's incident, and passed. Of 24 made-up days, 22 scored the same, one found a fault more, and `incidents_bench 3 12 10 0.02` had 5 repeats for 2. That was no clear gain.
+
 **Test.** `Incidents.OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites`. What is left: `test_auditor_5_one_paths_long_loss_takes_in_no_small_bursts_of_other_paths`.

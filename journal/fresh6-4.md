@@ -10,4 +10,7 @@ A model tester found it, on real processes. 27 of 80 samples are slow, and the c
 
 **Left.** That is a lower bound. If all of a thin path's slow samples fall in one or two seconds, are under half of those seconds' samples and are not far over the limit, it can be under three.
 
+**A try at that, undone.** The samples between the median and the p99 were taken to be spread evenly. That found the slow quarter, but raised the alert for one or two outliers too, and `Recount.ASecondShowsNoMoreSlowSamplesThanItMustHaveHad` failed.
+A row's five figures do not tell the two apart. The store would have to count the samples over a limit, which is a new field of queries between collectors.
+
 **Tests.** `test_the_recount_finds_the_slow_paths_that_the_counters_do`, `Recount.ASecondShowsNoMoreSlowSamplesThanItMustHaveHad`. What is left: `test_fresh6_4_the_recount_finds_a_thin_path_that_is_a_little_slow_in_one_second`.

@@ -8,6 +8,6 @@ A model tester found it, on real processes. It was a regression of [auditor-1](a
 
 **Fix.** A longer episode of the same path counts for its share of that time, with room for chance. Half of the lost samples explain it, as before.
 
-**Cost.** A quiet tunnel's outage is not listed beside a loss on its own path that takes about half as many samples a second.
+**Cost.** A quiet tunnel's outage is not listed beside a loss on its own path that takes about half as many samples a second. [fresh12-4](fresh12-4.md) narrowed that to loss that no other edge shows.
 
 **Test.** `Incidents.AQuietEdgesOutageIsLeftOutIfItsPathsLongerLossHasAsManyPackets`.

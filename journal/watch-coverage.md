@@ -7,6 +7,9 @@ Coverage was 70.6% for a true 96%, so the line was `inconclusive`. It errs only 
 
 **Cause.** It is what is left of [auditor-4](auditor-4.md). Blind seconds are weighed against the path's timeline, which bridges silences between the path's own samples. A second with only a watch's samples counts once, and the silence around it not at all.
 
-**No fix tried.** The timeline would need a new state for such seconds, which changes the format of roll-ups. Weighing against the whole period would overstate the coverage of a flow that ran for a part of it.
+**A try, undone.** A watch's blind seconds were weighed against the whole period, and the test passed. But the traffic then has no say: by that sum, a flow that ran for 100 s of the 1,000, with 40 of them blind, has 96% for a true 60%.
+That would trade a false `inconclusive` for a false `met`.
+
+**Not tried.** A new state in the timeline for such seconds, which changes the format of roll-ups.
 
 **Test.** `test_watch_coverage_weighs_blind_seconds_against_all_of_a_thin_watchs_time`.

@@ -259,17 +259,26 @@ bool could_account_for(const Episode& cause, const Episode& episode, size_t path
          results::could_explain(cause, episode, paths);
 }
 
-/// Whether the loss that `cause` had in the episode's time could be half of the episode's, or more by chance.
-bool has_its_packets(const Episode& cause, const Episode& episode) {
-  const Second shared = std::min(cause.end, episode.end) - std::max(cause.start, episode.start);
-  if (shared <= 0) return false;
-  const double due = static_cast<double>(cause.lost * shared) / static_cast<double>(cause.end - cause.start);
-  return 2 * std::min(due + 2 * std::sqrt(due) + 1, static_cast<double>(cause.lost)) >=
-         static_cast<double>(episode.lost);
+double share_of_time_in(const Episode& episode, const Episode& other) {
+  const Second shared = std::min(episode.end, other.end) - std::max(episode.start, other.start);
+  return shared <= 0 ? 0 : static_cast<double>(shared) / static_cast<double>(episode.end - episode.start);
+}
+
+/// Whether the loss that `cause` had in the item's time could be half of the item's, or more by chance. What its path's
+/// other `edges` lost is not the item's.
+bool has_its_packets(const Episode& cause, const Item& item, const Items& edges) {
+  auto lost = static_cast<double>(cause.lost);
+  for (const Item* edge : edges) {
+    if (edge->row->from != item.row->from)
+      lost -= static_cast<double>(edge->episode->lost) * share_of_time_in(*edge->episode, cause);
+  }
+  const double due = lost * share_of_time_in(cause, *item.episode);
+  return due > 0 && 2 * std::min(due + 2 * std::sqrt(due) + 1, lost) >= static_cast<double>(item.episode->lost);
 }
 
 /// end_to_end repeats what the other segments show: the incidents at its sites, and its own path's `parts`.
-bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {}) {
+bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {},
+                  const Items& edges = {}) {
   const Episode& own = *item.episode;
   RangeSet seconds;
   for (const Incident& incident : incidents) {
@@ -292,7 +301,8 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
     if (!part->taken || !overlap(cause, own)) continue;
     const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
     // One edge probe's outage may be a small share of what the hand-off sees.
-    const bool has_as_many = is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(cause, own);
+    const bool has_as_many =
+        is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(cause, item, edges);
     if (could_account_for(cause, own, 1) || has_as_many) seconds |= time_of(cause);
     if (is_inside) lost_in_parts += cause.lost;
   }
@@ -445,9 +455,13 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
   for (Item* item : in_parts) {
     if (!item->is_delay()) lossy[{item->row->src_site, item->row->dst_site}].push_back(item);
   }
+  std::map<std::array<std::string_view, 2>, Items> at_edges;
+  for (Item* item : those([&](const Item& one) { return on_a_path(one) && is_end_to_end(one) && !one.is_delay(); }))
+    at_edges[{item->row->src_site, item->row->dst_site}].push_back(item);
   const auto is_repeated = [&](const Item& item) {
     const Items& parts = lossy[{item.row->src_site, item.row->dst_site}];
-    if (!item.is_faint()) return is_explained(item, incidents, parts);
+    if (!item.is_faint())
+      return is_explained(item, incidents, parts, at_edges[{item.row->src_site, item.row->dst_site}]);
     return std::ranges::any_of(parts, [&](const Item* part) {
       return part->episode->start < item.episode->end && item.episode->start < part->episode->end;
     });

@@ -169,6 +169,19 @@ TEST(Incidents, AQuietEdgesOutageIsLeftOutIfItsPathsLongerLossHasAsManyPackets) 
   EXPECT_EQ(count_beside_wan(outage(400, 460, 1)), 2);
 }
 
+TEST(Incidents, LossThatAnotherEdgeSentHidesNoOutageOfATunnel) {
+  const auto count_with = [](uint64_t lost_in_the_wan) {
+    std::array rows{
+        row_with("ah", results::Segment::end_to_end, {Trouble::outage, 900, 1500, 1500, 645, 645}),
+        row_with("ah", results::Segment::end_to_end, {.start = 800, .end = 1700, .sent = 54'000, .lost = 686}),
+        row_with("ah", results::Segment::wan, {.start = 800, .end = 1700, .sent = 55'000, .lost = lost_in_the_wan})};
+    rows[1].from = "a-e2";
+    return group_incidents(rows, {}).size();
+  };
+  EXPECT_EQ(count_with(686), 2);
+  EXPECT_EQ(count_with(686 + 645), 1) << "no tunnel";
+}
+
 TEST(Incidents, ASilentTapIsLeftOutOnlyForAsLongAnOutage) {
   const config::History history{{0, std::make_shared<config::Network>()}};
   const results::Episode silence{

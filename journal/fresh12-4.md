@@ -1,0 +1,13 @@
+# fresh12-4: 1.2% loss of other traffic hid a tunnel's outage from the incidents
+
+State: fixed.
+
+A model tester found it, on real processes. It was a regression of [judge-7](judge-7.md)'s fix.
+
+**Cause.** The loss in `wan` was credited to the tunnel's edge probe, though another edge's row of `end_to_end` had all of those packets.
+
+**Fix.** What the path's other edges lost in that time is taken off first. This can only list more, never hide more.
+
+**Left.** judge-7's cost stays where the other traffic passes no edge probe.
+
+**Test.** `Incidents.LossThatAnotherEdgeSentHidesNoOutageOfATunnel`.
