@@ -6,6 +6,6 @@ A model tester found it, on real processes. The cluster had been founded anew, a
 
 **Cause.** Input that the new cluster had deleted in the usual way counted as lost, and the unheard probe added its margin.
 
-**Fix.** A former cluster's write-off closes nothing from the shard's own first final second on.
+**Fix.** A former cluster's write-off passes over input that the new cluster has deleted. The first way to tell was [fresh11-1](fresh11-1.md).
 
 **Test.** `EmptyDisks.KeepTheirOwnSecondsThatWaitForAProbeDuringRecover`.

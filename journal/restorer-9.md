@@ -8,6 +8,7 @@ A model tester found it, on real processes. The lost version had added a probe, 
 
 **Fix.** It is compared under that number too, and a batch that differs says `settings_differ`.
 
-**Left.** From that `recover` on, probes follow the file that it was given, as after an `apply` of it. The tester's script shows that as false loss in the 16 s until today's file is in force. Refusing a file that the backup has was not tried: today's can be one.
+**No broken promise.** From that `recover` on, probes follow the file that it was given, as after an `apply` of it. The tester's script shows that as false loss in the 16 s until today's file is in force. With no restore, an `apply` of that file for 16 s gave 32 such rows, and `recover` gave 30. Either way the file that the operator gave leaves out a circuit.
+The runbook asks for today's file, and `recover` says that it has put the given one in force. So this has no expected failure. Refusing a file that the backup has was not tried: today's can be one.
 
 **Test.** `Restore.AStaleFileThatRecoverIsGivenVouchesForNoSiteWithOtherProbes`.

@@ -12,4 +12,5 @@ Their seconds turned final as `never_reported`, and the batches, which came 7 s 
 
 **Test.** `AilingSpool.OwesWhatItHasYetToSave`.
 
-**Left.** While a new probe's first report waits for its disk too, `recover` still says that acknowledged reports from before that probe began are gone. There were none, and no row is wrong. No fix tried.
+**Mended later.** While a new probe's first report waited for its disk too, `recover` said that acknowledged reports from before that probe began were gone. There were none, and no row was wrong.
+It no longer says so of a probe that owes its folder's first slot (`NewFolder.WhoseFirstReportWaitsForItsDiskHasHadNothingAcknowledged`). It still closes that time, as the first report would.

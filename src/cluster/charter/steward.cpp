@@ -197,6 +197,10 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     const uint64_t epoch =
         skips ? std::max(charter.version, version_after_loss(0, peers_.wall_now())) : charter.version;
     config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network), text};
+    // The spools are judged under the number that their probes follow, as when `recover` is given the file.
+    if (skips && revisions.size() == 1 && revisions.back().text != text &&
+        next.in_force_from == second_of(earliest_slot))
+      revisions.push_back({*recovery_.newest_lost_version(), next.in_force_from + 1, text});
     // A new number alone is not dated back, or all that was spooled would look older than its seconds' version.
     if (revisions.back().text == text)
       next.in_force_from = std::max(next.in_force_from, second_of(slot_at(peers_.wall_now())) + revision_lead_seconds);
@@ -274,6 +278,11 @@ Result<bool> Steward::change_seats(Charter& charter, const order::ChangeMembers&
       return fail("a cluster has {} collectors at most", most_collectors);
     if (seat == nullptr) seat = &charter.seats.emplace_back();
     changed = seat->member != *order.add || seat->leaving;
+    // Addresses travel with the file, and probes drop a new cluster's first version for their own later one.
+    if (changed && charter.revisions.back().version == 1 && recovery_.hears_of_a_lost_file())
+      return fail(
+          "some probes follow a network file that was lost, and would not learn the address; run `sojourn apply` "
+          "first");
     *seat = {*order.add, false};
   }
   if (Seat* seat = order.remove ? seat_of(*order.remove) : nullptr;
@@ -318,16 +327,19 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
 
 void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out({order}, reply); }
 
-/// Probes that follow a lost version take no directory until the file has a later number. It gets one only if the
-/// administrator has shown that it is today's.
+/// Probes that follow a lost version take no directory until the file has a later number. The given file may be only
+/// the one that this machine was installed with, so probes that agree keep theirs. Those that differ are wrong already.
 void Steward::carry_out(const order::RecoverWithFile& order, const Reply& reply) {
   recovery_.carry_out(order, [this, text = order.network, reply](const Outcome& recovered) {
     if (recovered.kind != Kind::done || !recovery_.hears_of_a_lost_file()) return reply(recovered);
     const Outcome left{Kind::done,
                        recovered.message + "\nSome probes follow a network file that was lost; run `sojourn apply`."};
-    if (text != agreement_.charter().revisions.back().text) return reply(left);
+    if (text != agreement_.charter().revisions.back().text || !recovery_.hears_of_several_files()) return reply(left);
     carry_out(order::Apply{"the network file", text}, [this, recovered, left, reply](const Outcome&) {
-      reply(recovery_.hears_of_a_lost_file() ? left : recovered);
+      const Outcome applied{
+          Kind::done,
+          recovered.message + "\nThe probes followed different network files, so the one given is applied."};
+      reply(recovery_.hears_of_a_lost_file() ? left : applied);
     });
   });
 }

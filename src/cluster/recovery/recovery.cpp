@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
@@ -30,6 +31,8 @@ constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
 constexpr Nanos generation_lags = 2s;
 constexpr Slot first_batches = 2 * slots_per_second;
+/// A run's age is told in whole seconds, and a stream's first frames may be older than the run.
+constexpr Second folder_dated_late = 2;
 /// Time for `recover` to follow the collectors' start. A new cluster that is given old probe folders waits it out.
 constexpr Nanos lost_file_awaited = 60s;
 constexpr std::string_view file_is_taken =
@@ -314,6 +317,7 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
     slots[probe.id] = {from, oldest ? sealed : from, heard->status.unacknowledged_batches};
     const Ledger::Page* page = the_.ledger.page(probe.id);
     const uint64_t origin = heard->status.origin;
+    slots[probe.id].is_everything = origin != 0 && oldest == slot_at(origin * 1ms);
     if (page == nullptr || origin == 0) continue;
     Owed& owed = slots[probe.id];
     owed.folder_began = folder_began_by(page->runs, origin);
@@ -362,6 +366,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
   std::optional<Aftermath> all;
   std::map<config::SiteId, RangeSet> untold;
+  std::map<config::SiteId, RangeSet> lost_at_site;
   bool all_heard = true;
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
@@ -373,6 +378,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
     const bool has_span = attempt.spans.contains(shard);
     all_heard &= has_span || !has_lost_later_slots(probe.id, owed, shard);
     const Aftermath one = aftermath(probe.id, owed.from, shard);
+    lost_at_site[probe.site] |= one.lost_slots;
     all = all ? Aftermath{all->lost_slots | one.lost_slots, all->forgotten_slots | one.forgotten_slots} : one;
   }
   // Those that are heard may have been away, and say nothing of how long the others reported.
@@ -380,6 +386,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   if (!all) return {{}, until_now};
   all->all_heard = all_heard;
   all->untold = std::move(untold);
+  all->lost_at_site = std::move(lost_at_site);
   if (!all_heard) all->forgotten_slots |= until_now;
   return *all;
 }
@@ -439,6 +446,15 @@ std::optional<uint64_t> Recovery::newest_lost_version() const {
 }
 
 bool Recovery::hears_of_a_lost_file() const { return newest_lost_version().has_value(); }
+
+bool Recovery::hears_of_several_files() const {
+  std::set<uint64_t> versions;
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    const Roll::Heard* heard = the_.roll.heard(probe.id);
+    if (heard != nullptr && heard->status.network_version != 0) versions.insert(heard->status.network_version);
+  }
+  return versions.size() > 1;
+}
 
 bool Recovery::is_unused() const {
   return blocks_in(the_.agreement.records()) == 0 && the_.intake.newest_slot() == earliest_slot &&
@@ -503,11 +519,8 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const
     Aftermath found = aftermath(attempt, shard);
     if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
     // None of this cluster's own blocks is lost then, so what they left open stays so.
-    if (attempt.records[shard].head.hash == former_cluster) {
-      const RangeSet own = span_at({}, attempt.stocks[shard]);
-      found.span -= own;
-      if (!own.empty()) found.own_from = own.hull().begin;
-    }
+    found.is_former = attempt.records[shard].head.hash == former_cluster;
+    if (found.is_former) found.span -= span_at({}, attempt.stocks[shard]);
     if (attempt.unfinished.contains(shard)) found.unfinished = attempt.unfinished.at(shard);
     found.unlisted = unlisted;
     for (const auto& [probe, slots] : attempt.inherited) {
@@ -577,7 +590,7 @@ std::vector<Agreement::Change> Recovery::former_heads(const Attempt& attempt, st
     const SlotRange before{second_of(began) + 1, span.empty() ? second_of(latest_slot) : span.hull().begin};
     RangeSet former = seconds_of(aftermath(attempt, shard).lost_slots) & lives & before;
     // By itself that second shows nothing, since an opening that is on its way ends in it.
-    if (former.contains(before.begin)) former.add(second_of(began));
+    if (former.contains(before.begin)) former.add({second_of(began) - folder_dated_late, before.begin});
     // One with no lane may have had some in a lost network file.
     if (former.empty() && (!lives.empty() || record.head.height > 0)) continue;
     names_any |= !former.empty();
@@ -631,8 +644,8 @@ bool Recovery::has_lost_the_ledger(const Attempt& attempt) const {
 }
 
 /// The ledger may have gone with the input, and seconds before a probe's term pass for no traffic. So each is given a
-/// gap of one slot as far back as it may have been at work. But not beside a hole that is still open: that is named
-/// already, and a new folder's gap would give it rows.
+/// gap of one slot as far back as it may have been at work. But beside a hole that is still open, only as far back as
+/// its end: it is named already, and a new folder's gap would give it rows.
 void Recovery::recall_terms(const Attempt& attempt, std::span<const Bridge> bridges) const {
   RangeSet final = final_seconds(attempt);
   for (const auto& [shard, span] : attempt.spans) final |= span;
@@ -640,9 +653,12 @@ void Recovery::recall_terms(const Attempt& attempt, std::span<const Bridge> brid
   for (const auto& [probe, owed] : attempt.owed)
     first = std::min(first, owed.folder_began > earliest_slot ? owed.folder_began : first);
   if (first == latest_slot || first <= earliest_slot) return;
-  const std::set<config::SiteId> spared = sites_with_open_holes(bridges, attempt.stocks, *the_.agreement.atlas());
+  const std::map<config::SiteId, RangeSet> holes = open_holes(bridges, attempt.stocks, *the_.agreement.atlas());
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
-    if (!spared.contains(probe.site)) the_.ledger.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
+    const auto hole = holes.find(probe.site);
+    if (hole != holes.end() && !bridges.empty() && awaits_probes(attempt)) continue;  // Its end is not settled.
+    const Slot mark = hole == holes.end() ? first : first_slot_of(hole->second.hull().end);
+    the_.ledger.add({probe.id, {mark, mark + 1}, earlier_runs, Reason::spool_lost});
   }
 }
 
@@ -658,7 +674,7 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     for (const auto& [probe, slots] : confirmed->lost) {
       for (const SlotRange range : slots) {
         the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
-        seconds |= seconds_of(look.awaited & range);
+        if (!attempt->owed.at(probe).is_everything) seconds |= seconds_of(look.awaited & range);
       }
     }
     if (!seconds.empty()) {

@@ -30,6 +30,9 @@ class Recovery {
   void carry_out(const order::RecoverWithFile& order, const Reply& reply);
   /// Some probe follows a version of the network file that is newer than the charter's.
   [[nodiscard]] bool hears_of_a_lost_file() const;
+  [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
+  /// The probes do not all follow the same version.
+  [[nodiscard]] bool hears_of_several_files() const;
   /// That is so in a cluster that has just been founded. Its first input would tie the spools to its own file.
   [[nodiscard]] bool awaits_a_lost_file() const;
 
@@ -44,6 +47,7 @@ class Recovery {
     /// Under a slow clock they date the folder too early, and their pauses cover time in which it did not exist.
     std::optional<Slot> undated_until;
     RangeSet undated_pauses;
+    bool is_everything = false;  ///< It owes its folder's first slot, so it tells of no batch that was acknowledged.
   };
   /// One order, as far as it has got.
   struct Attempt {
@@ -88,7 +92,6 @@ class Recovery {
   void succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agreement::Change> heads);
   [[nodiscard]] bool has_lost_the_ledger(const Attempt& attempt) const;
   void recall_terms(const Attempt& attempt, std::span<const Bridge> bridges) const;
-  [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
   void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);

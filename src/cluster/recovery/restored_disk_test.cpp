@@ -232,6 +232,29 @@ TEST(RestoredDisk, GivesNoRowsToTheHoleOfProbesThatReturnOnNewFolders) {
   EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
 }
 
+TEST(RestoredDisk, DoesNotTakeProbesThatAreStillAwayForNoTraffic) {
+  Restoring rig;
+  const auto backup = rig.backup();
+  rig.world.run_for(5s);
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site > 0;
+  rig.lose_etcd_and_power();
+  for (auto& [name, server] : rig.servers) server.disk = backup->clone();
+  rig.start_all();
+  or_throw(rig.order(order::Recover{}));
+  const Second recovered = rig.now();
+  rig.world.run_for(20s);
+  results::Query lane{
+      .start = recovered + 2, .end = recovered + 6, .src_site = "s1", .dst_site = "s2", .segment = match::Segment::wan};
+  EXPECT_THAT(rig.ask("c1", lane).unavailable, Not(testing::IsEmpty()));
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(10s);
+  lane.start = recovered - 2;
+  const auto is_measured = [](const results::Row& row) {
+    return row.state == results::State::final && row.delivered > 0 && row.unknown == 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(rig.ask("c1", lane).rows, is_measured), 8);
+}
+
 /// Every disk is lost with no backup, and the collectors start again on a file that lacks the newest site.
 results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after) {
   Restoring rig;
@@ -367,6 +390,60 @@ TEST(EmptyDisks, NameTheLostTimeOfALaneThatIsHeardOnlyAtTheSecondRecover) {
   EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
 }
 
+/// A status gives a run's age in whole seconds, so a folder seems to have begun up to a second after it did.
+TEST(EmptyDisks, NameTheSecondInWhichTheOldestFolderBegan) {
+  Rig rig(1, 3, 3);
+  rig.world.run_for(start_of(first_slot_of(rig.now() + 2)) - 50ms - rig.world.now());
+  for (auto& [name, probe] : rig.probes)
+    probe.origin = (probe.incarnation = (probe.started = rig.world.now()) / 1ms) + 1;
+  const Second began = rig.now();
+  rig.all_go_live();
+  rig.world.run_for(45500ms);
+  ASSERT_FALSE(rig.paths("c1", began, began + 1).rows.empty());
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+  }
+  rig.world.etcd().entries.clear();
+  for (const auto& [name, server] : rig.servers) rig.start(name);
+  rig.world.run_for(5s);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(5s);
+  const results::Answer first = rig.paths("c1", began, began + 1);
+  EXPECT_EQ(first.rows.size(), 0U);
+  EXPECT_THAT(first.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+/// A site that was cut off before the loss has a spool from then, which the new cluster makes final before `recover`.
+TEST(EmptyDisks, GiveNoNewRowsToTheLastSecondsThatWereFinal) {
+  Rig rig(1, 3, 7);
+  for (auto& [name, probe] : rig.probes) probe.origin = probe.incarnation = (probe.started = rig.world.now()) / 1ms;
+  rig.all_go_live();
+  rig.world.run_for(10s);
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site < 2;
+  rig.world.run_for(15s);
+  const results::Query last{.start = rig.now() - 20, .end = rig.now(), .limit = 1'000'000};
+  std::set<std::tuple<Second, std::string, std::string, match::Segment>> were_final;
+  for (const results::Row& row : rig.ask("c1", last).rows) {
+    if (row.state == results::State::final) were_final.emplace(row.time, row.src_site, row.dst_site, row.segment);
+  }
+  ASSERT_FALSE(were_final.empty());
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+  }
+  rig.world.etcd().entries.clear();
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  for (const auto& [name, server] : rig.servers) rig.start(name);
+  rig.world.run_for(15s);
+  or_throw(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", last.end + 3, rig.now() + 3, 20s), "");
+  const auto is_again = [&](const results::Row& row) {
+    return were_final.contains({row.time, row.src_site, row.dst_site, row.segment});
+  };
+  EXPECT_EQ(std::ranges::count_if(rig.ask("c1", last).rows, is_again), 0);
+}
+
 TEST(EmptyDisks, WaitForTheProbesIfRecoverComesAtOnce) {
   FoundedAnew rig;
   rig.cut_sites_from(0, true);
@@ -382,8 +459,19 @@ TEST(EmptyDisks, JudgeTheSpoolsIfTheUnchangedFileIsAppliedFirst) {
   EXPECT_EQ(rig.await_final("c1", rig.lost_at + 2, rig.lost_at + 7, 20s), "");
 }
 
+TEST(EmptyDisks, JudgeTheSpoolsIfTodaysFileIsAppliedFirst) {
+  FoundedAnew rig(3);
+  rig.world.run_for(2s);
+  const order::Apply today{"today.toml", network_text(3) + "# Changed since it was installed.\n"};
+  or_throw(rig.order(today));
+  or_throw(rig.order(order::RecoverWithFile{.network = today.text}));
+  EXPECT_EQ(rig.await_final("c1", rig.lost_at + 2, rig.lost_at + 7, 20s), "");
+  EXPECT_GT(rig.status("c1").network_version, static_cast<uint64_t>(rig.lost_at));
+}
+
 TEST(EmptyDisks, NumberTodaysFilePastTheProbesIfRecoverComesLate) {
   FoundedAnew rig(3);
+  rig.probes["s1-h"].network_version = 2;
   rig.world.run_for(65s);
   const order::RecoverWithFile other{.network = network_text(4)};
   EXPECT_THAT(or_throw(rig.order(other)), HasSubstr("run `sojourn apply`"));
@@ -391,6 +479,22 @@ TEST(EmptyDisks, NumberTodaysFilePastTheProbesIfRecoverComesLate) {
   EXPECT_THAT(or_throw(rig.order(rig.recover)), Not(HasSubstr("run `sojourn apply`")));
   rig.world.run_for(4s);
   EXPECT_GT(rig.status("c1").network_version, 3U);
+}
+
+/// The file that they were founded on may be the one that they were installed with, and `--config` names it too.
+TEST(EmptyDisks, LeaveProbesThatAgreeTheirFileUntilOneIsApplied) {
+  FoundedAnew rig(3);
+  rig.world.run_for(65s);
+  EXPECT_THAT(or_throw(rig.order(rig.recover)), HasSubstr("run `sojourn apply`"));
+  rig.world.run_for(4s);
+  EXPECT_EQ(rig.status("c1").network_version, 1U);
+  rig.start("c4");
+  const order::ChangeMembers add{.add = Member{"c4", {"host", 1}}};
+  const Result<std::string> early = rig.order(add);
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error().message, HasSubstr("run `sojourn apply`"));
+  or_throw(rig.order(order::Apply{"today.toml", network_text(3)}));
+  EXPECT_THAT(or_throw(rig.order(add)), HasSubstr("c4"));
 }
 
 TEST(EmptyDisks, NameANewerSitesSpoolIfRecoverComesLate) {
@@ -410,6 +514,26 @@ TEST(EmptyDisks, TakeTheSpoolsOfAnotherClustersProbesWithNoOrder) {
   const Second begin = rig.now() + 2;
   rig.all_go_live();
   EXPECT_EQ(rig.await_final("c1", begin, begin + 5, 80s), "");
+}
+
+TEST(NewFolder, WhoseFirstReportWaitsForItsDiskHasHadNothingAcknowledged) {
+  Rig rig(1, 3, 2);
+  for (const char* name : {"s0-e", "s0-h", "s1-e"}) rig.go_live(name);
+  rig.world.run_for(12s);
+  const uint64_t origin = rig.world.now() / 1ms;
+  const Slot began = slot_at(origin * 1ms);
+  for (Nanos after{}; after < 30s; after += 500ms) {
+    rig.world.schedule(after, [&rig, origin, began] {
+      const batch::ProbeStatus status{
+          .unacknowledged_batches = static_cast<uint64_t>(slot_at(rig.world.now()) - began + 1),
+          .oldest_unacknowledged = began,
+          .origin = origin};
+      const Rig::Server& server = rig.servers["c1"];
+      server.host->post([&server, origin, status] { server.collector->hear(config::id_of("s1-h"), origin, status); });
+    });
+  }
+  rig.world.run_for(2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), Not(HasSubstr("are gone")));
 }
 
 TEST(RestoredDisk, NamesNothingThatWasMeasuredBetweenAnOldPauseAndTheBackup) {

@@ -240,7 +240,12 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
       EXPECT_EQ(rig.fault_in("c1", rest.start, rest.end), "");
       EXPECT_EQ(rows.size(), 2U * 6 * match::segment_count);
       // The order of different shards' rows depends on where a cursor stands.
-      EXPECT_TRUE(std::ranges::is_permutation(followed.rows, rows));
+      const auto by_lane = [](std::vector<results::Row> some) {
+        std::ranges::stable_sort(some, {},
+                                 [](const results::Row& row) { return std::minmax(row.src_site, row.dst_site); });
+        return some;
+      };
+      EXPECT_TRUE(by_lane(followed.rows) == by_lane(rows));
     }
     EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor), witness == prompt ? 0 : 1);
   }

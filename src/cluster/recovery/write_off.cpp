@@ -1,6 +1,7 @@
 #include "cluster/recovery/write_off.h"
 
 #include <algorithm>
+#include <set>
 
 #include "store/archive/forks.h"
 
@@ -86,6 +87,30 @@ RangeSet seconds_gone_with(const RangeSet& lost_slots, const Atlas& atlas, const
   return aftermath.all_heard ? seconds_of(lost_slots) : atlas.readers(lost_slots, Reach::widest);
 }
 
+/// No input is deleted before a second that is wholly final in some lane.
+Second first_whole_second(std::span<const LaneLife> lanes, const FinalRanges& final) {
+  RangeSet whole;
+  for (const LaneLife& life : lanes) whole |= final.seconds(life.lane);
+  return whole.empty() ? latest_slot : whole.hull().begin;
+}
+
+/// A site's input is kept until its seconds are final in all its lanes, so what an open one lacks was lost.
+RangeSet seconds_gone_in(const LaneLife& life, const Atlas& atlas, const Aftermath& aftermath,
+                         const FinalRanges& final) {
+  RangeSet lost;
+  for (const config::SiteId site : {life.lane.low, life.lane.high}) {
+    if (aftermath.lost_at_site.contains(site)) lost |= aftermath.lost_at_site.at(site);
+  }
+  RangeSet lost_while_open;
+  for (const SlotRange seconds : open_among(seconds_of(lost), {&life, 1}, final))
+    lost_while_open |= lost & SlotRange{first_slot_of(seconds.begin), first_slot_of(seconds.end)};
+  if (lost_while_open.empty()) return {};
+  // The margin for a probe that is not heard ends where the lane has had all its input again.
+  const RangeSet since = final.seconds(life.lane) & SlotRange{seconds_of(lost_while_open).hull().end, latest_slot};
+  return seconds_gone_with(lost_while_open, atlas, aftermath) &
+         SlotRange{earliest_slot, since.empty() ? latest_slot : since.hull().begin};
+}
+
 /// Seconds that may have been final are closed, and so are those whose input is gone. The rest are judged as usual.
 /// Judging a lost second again could give other rows than a reader has had, and would stream them twice.
 store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes, const Atlas& atlas,
@@ -94,13 +119,18 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
-  const RangeSet gone =
-      seconds_gone_with(aftermath.lost_slots, atlas, aftermath) & SlotRange{earliest_slot, aftermath.own_from};
+  const Second own_from = aftermath.is_former ? first_whole_second(lanes, final) : latest_slot;
+  const RangeSet gone = seconds_gone_with(aftermath.lost_slots, atlas, aftermath) & SlotRange{earliest_slot, own_from};
   const RangeSet closing =
       aftermath.span | (aftermath.span.empty() ? through_last_open(gone) : through_last_open(gone) & gone);
   if (aftermath.span.empty())
     hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
-  hole.seconds |= close(closing, lanes, final, aftermath.unfinished);
+  RangeSet closed_later;
+  for (const LaneLife& life : aftermath.is_former ? lanes : std::span<const LaneLife>()) {
+    const RangeSet seconds = seconds_gone_in(life, atlas, aftermath, final) & SlotRange{own_from, latest_slot};
+    closed_later |= close(seconds, {&life, 1}, final);
+  }
+  hole.seconds |= closed_later | close(closing, lanes, final, aftermath.unfinished);
   for (const LaneLife& life : aftermath.span.empty() ? lanes : std::span<const LaneLife>()) {
     for (const config::SiteId site : {life.lane.low, life.lane.high}) {
       if (!aftermath.untold.contains(site)) continue;
@@ -110,7 +140,8 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
       hole.seconds |= close(seconds & SlotRange{first, latest_slot}, {&life, 1}, final);
     }
   }
-  return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};
+  const RangeSet closed = closing | closed_later;
+  return {std::move(hole), closed.empty() ? earliest_slot : closed.hull().end};
 }
 
 RangeSet close_inherited(std::span<const LaneLife> lanes, const Aftermath& aftermath, FinalRanges& final) {
@@ -174,15 +205,16 @@ RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vect
   return by_height.empty() ? RangeSet() : by_height.rbegin()->second;
 }
 
-std::set<config::SiteId> sites_with_open_holes(std::span<const Bridge> bridges,
-                                               std::span<const std::vector<Stock>> stocks, const Atlas& atlas) {
-  std::set<config::SiteId> sites;
+std::map<config::SiteId, RangeSet> open_holes(std::span<const Bridge> bridges,
+                                              std::span<const std::vector<Stock>> stocks, const Atlas& atlas) {
+  std::map<config::SiteId, RangeSet> sites;
   const auto note = [&](const BlockHeader& header) {
     const FinalRanges final = FinalRanges::decode(header.final_ranges.view()).value_or(FinalRanges());
     for (const auto& [hole, closed_before] : final.write_offs) {
       for (const LaneLife& life : atlas.lanes(header.shard)) {
-        if (!open_among(hole.seconds & SlotRange{closed_before, latest_slot}, {&life, 1}, final).empty())
-          sites.insert({life.lane.low, life.lane.high});
+        const RangeSet open = open_among(hole.seconds & SlotRange{closed_before, latest_slot}, {&life, 1}, final);
+        if (open.empty()) continue;
+        for (const config::SiteId site : {life.lane.low, life.lane.high}) sites[site] |= open;
       }
     }
   };

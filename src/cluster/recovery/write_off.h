@@ -4,7 +4,7 @@
 // So the chain moves on instead, by a block with no rows whose final ranges record what is gone.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "cluster/charter/unfinished.h"
 #include "cluster/peers/messages.h"
@@ -29,8 +29,9 @@ struct Aftermath {
   /// The slots that were on the disks before the loss. If heights were skipped, their seconds may have turned final
   /// since, whatever a probe still owes.
   std::map<config::SiteId, RangeSet> inherited;
-  /// If the loss is a former cluster's: this one's first final second. Later input was deleted in the usual way.
-  Second own_from = latest_slot;
+  /// If the loss is a former cluster's, `lost_slots` also has what this one has deleted in the usual way.
+  bool is_former = false;
+  std::map<config::SiteId, RangeSet> lost_at_site;  ///< `lost_slots`, by whose they are.
 };
 
 /// Those that any of `slots` lies in.
@@ -45,10 +46,10 @@ struct Bridge {
 /// The seconds that the shards with lanes name for the newest skip of heights, in `bridges` or in earlier ones.
 [[nodiscard]] RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vector<Stock>> stocks);
 
-/// The sites of the lanes that have seconds which are named as lost and yet left open, by `bridges` or by earlier ones.
-[[nodiscard]] std::set<config::SiteId> sites_with_open_holes(std::span<const Bridge> bridges,
-                                                             std::span<const std::vector<Stock>> stocks,
-                                                             const Atlas& atlas);
+/// For each site, its lanes' seconds which are named as lost and yet left open, by `bridges` or by earlier ones.
+[[nodiscard]] std::map<config::SiteId, RangeSet> open_holes(std::span<const Bridge> bridges,
+                                                            std::span<const std::vector<Stock>> stocks,
+                                                            const Atlas& atlas);
 
 /// Empty if no collector has that block.
 [[nodiscard]] RangeSet span_at(const Head& head, std::span<const Stock> stocks);
