@@ -588,11 +588,13 @@ std::vector<Agreement::Change> Recovery::former_heads(const Attempt& attempt, st
     RangeSet lives;
     for (const auto& [lane, life] : the_.agreement.atlas()->lanes(shard)) lives |= life;
     const SlotRange before{second_of(began) + 1, span.empty() ? second_of(latest_slot) : span.hull().begin};
-    RangeSet former = seconds_of(aftermath(attempt, shard).lost_slots) & lives & before;
+    const Aftermath found = aftermath(attempt, shard);
+    RangeSet former = seconds_of(found.lost_slots) & lives & before;
     // By itself that second shows nothing, since an opening that is on its way ends in it.
     if (former.contains(before.begin)) former.add({second_of(began) - folder_dated_late, before.begin});
-    // One with no lane may have had some in a lost network file.
-    if (former.empty() && (!lives.empty() || record.head.height > 0)) continue;
+    // One with no lane may have had some in a lost network file, and new folders show nothing. They name what others
+    // do.
+    if (former.empty() && !found.all_heard && (!lives.empty() || record.head.height > 0)) continue;
     names_any |= !former.empty();
     const Head head{height_after_loss(record.head.height, now), former_cluster};
     heads.push_back({shard, record, {head, record.placement}, span | former});

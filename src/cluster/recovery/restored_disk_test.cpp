@@ -444,6 +444,23 @@ TEST(EmptyDisks, GiveNoNewRowsToTheLastSecondsThatWereFinal) {
   EXPECT_EQ(std::ranges::count_if(rig.ask("c1", last).rows, is_again), 0);
 }
 
+TEST(EmptyDisks, NameTheLostTimeOfALaneWhoseProbesAllHaveNewFolders) {
+  FoundedAnew rig;
+  for (auto& [name, probe] : rig.probes) {
+    if (probe.site == 0) continue;
+    probe.origin = (probe.incarnation = (probe.started = rig.world.now()) / 1ms) + 1;
+    rig.go_live(name);
+  }
+  const Second back = rig.now() + 1;
+  rig.world.run_for(5s);
+  or_throw(rig.order(rig.recover));
+  EXPECT_EQ(rig.await_final("c1", back + 1, back + 8, 20s), "");
+  const results::Answer hole =
+      rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
+  EXPECT_EQ(hole.rows.size(), 0U);
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
 TEST(EmptyDisks, WaitForTheProbesIfRecoverComesAtOnce) {
   FoundedAnew rig;
   rig.cut_sites_from(0, true);

@@ -121,17 +121,16 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
   };
   const Second own_from = aftermath.is_former ? first_whole_second(lanes, final) : latest_slot;
   const RangeSet gone = seconds_gone_with(aftermath.lost_slots, atlas, aftermath) & SlotRange{earliest_slot, own_from};
-  const RangeSet closing =
-      aftermath.span | (aftermath.span.empty() ? through_last_open(gone) : through_last_open(gone) & gone);
-  if (aftermath.span.empty())
-    hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
+  const bool lacks_span = aftermath.span.empty() && !aftermath.is_former;
+  const RangeSet closing = aftermath.span | (lacks_span ? through_last_open(gone) : through_last_open(gone) & gone);
+  if (lacks_span) hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
   RangeSet closed_later;
   for (const LaneLife& life : aftermath.is_former ? lanes : std::span<const LaneLife>()) {
     const RangeSet seconds = seconds_gone_in(life, atlas, aftermath, final) & SlotRange{own_from, latest_slot};
     closed_later |= close(seconds, {&life, 1}, final);
   }
   hole.seconds |= closed_later | close(closing, lanes, final, aftermath.unfinished);
-  for (const LaneLife& life : aftermath.span.empty() ? lanes : std::span<const LaneLife>()) {
+  for (const LaneLife& life : lacks_span ? lanes : std::span<const LaneLife>()) {
     for (const config::SiteId site : {life.lane.low, life.lane.high}) {
       if (!aftermath.untold.contains(site)) continue;
       RangeSet seconds;  // A second of which the folder has a part is judged.
