@@ -29,8 +29,20 @@ Samples that read as lost, in 16 model-made captures of 60 s for each line. The 
 **Cost.** The last three lines. Local logging to the same port makes a blocked flow unknown on a quiet lane, as it did on a busy one. Its frames could all be a proxy's.
 A proxied flow's real loss in a brief outage is unknown too, if nothing else went missing in it.
 
-**Left.** If nothing else crosses the lane for about 5 s, a proxied flow still reads as lost, since local frames never explain what may be an outage. No fix was tried for that.
+**Left.** If nothing else crosses the lane for about 5 s, a proxied flow still reads as lost, since local frames never explain what may be an outage.
 Beside heavy local logging, so do its packets while it has had under six in 13 s.
 
-**Tests.** `test_a_proxied_flow_on_a_quiet_lane_or_beside_local_logging_is_not_loss`, and `test_local_logging_hides_no_outage_of_a_quiet_lane` for the other way.
+An outage beside local logging gives the same captures, to the byte, if the logs come as the packets would have. Two rules were tried, on lanes that carry only that flow, at 1, 10 and 100 packets a second, at random and steady.
+Each case is three model-made captures of 60 s. The outages last 35 s, beside local logs at a half to ten times the flow's rate.
+
+| Rule | Proxied cases with false loss, of 24 | Outage cases with hidden loss, of 44 |
+|---|---|---|
+| As it stands | 24 | 0 |
+| Local frames count with no match in the window | 3, of 1 or 2 samples | 44, by 51 to 100% |
+| The same, if they keep step with the packets for 13 s, to within two slots | 18 | 4, by 19 to 64% |
+
+The second rule mends only lanes at 1 in 1 with no other logging, and hides the outage of a flow that is as fast as a local one. Neither was kept.
+
+**Tests.** `test_a_proxy_of_all_that_a_lane_carries_and_an_outage_beside_local_logging_give_the_same_captures`.
+`test_a_proxied_flow_on_a_quiet_lane_or_beside_local_logging_is_not_loss`, and `test_local_logging_hides_no_outage_of_a_quiet_lane` for the other way.
 Left: `test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss`.

@@ -6,10 +6,10 @@ import time
 
 import pytest
 from harness import ROOT, SOJOURN, wait_for
-from players import stream_all
-from taps import MS, S, World
+from players import final_rows, replay, stream_all
+from taps import MS, S, T0, World
 from test_disabled_units import passes
-from test_odd_captures import steady
+from test_odd_captures import steady, totals
 
 
 def soon():
@@ -43,6 +43,21 @@ def test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s(start_cluster):
     world.taps["b-h1"].hear(start + 20 * S, world.taps["a-h1"].frames[0][1:])
     stream_all(cluster, world)
     wait_for(lambda: cluster.rows(start=start // S, end=start // S + 1, state="final"), 14)
+
+
+def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another(start_cluster):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    for tap in world.taps.values():
+        tap.format.snap = 124
+    for n in range(1000):
+        short = world.packet("a", "b", payload=b"%8d" % n)
+        world.send(T0 + n * 10 * MS, "a", "b", short, reach=2 - (n % 50 == 25))
+        world.send(T0 + n * 10 * MS, "a", "c", world.packet("a", "c", True, payload=b"%900d" % n))
+    world.chatter(T0 - S, T0 + 14 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    rows = [row for row in final_rows(cluster, T0, T0 + 10 * S) if row["dst_site"] == "b"]
+    assert totals(rows)["lost"] == 20
 
 
 @pytest.mark.skipif("REHEARSE" not in os.environ, reason="set REHEARSE=1: each takes 32 idle cores for minutes")

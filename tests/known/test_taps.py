@@ -1,11 +1,13 @@
 """Open cases of false and hidden loss that captures with a known truth show. journal/index.md explains the names."""
 
+import signal
+import time
 from dataclasses import replace
 
 from frames import Packet, plain
-from players import analyze
+from harness import sojourn
+from players import analyze, final_rows
 from taps import MS, S, T0, World
-from test_hidden_loss import beside_a_cut_lane, beside_a_missed_apply, with_one_way_esp
 from test_odd_captures import ACROSS, steady, totals
 
 
@@ -29,8 +31,21 @@ def test_rematch_3_a_standby_that_sees_only_anothers_mirror_does_not_take_it_for
     assert totals(analyze(world, tmp_path)) == {"sent": 2000, "lost": 20, "unknown": 0}
 
 
-def test_ledger_5_a_probe_that_lacks_a_third_sites_prefix_hides_no_outage(start_cluster, tmp_path):
-    assert beside_a_missed_apply(start_cluster, tmp_path, lambda n: n >= 100)["lost"] == 900
+def test_ledger_5_a_probe_that_lacks_a_third_sites_prefix_hides_no_loss(start_cluster, tmp_path):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    steady(world, lose=lambda n: n % 50 == 25)
+    world.write(tmp_path)
+    cluster = start_cluster(world.network(), 1)
+    changed = tmp_path / "changed.toml"
+    changed.write_text(world.network().replace('"10.3.0.0/16"', '"10.3.0.0/16", "10.33.0.0/16"'))
+    sojourn("apply", "--config", changed, "--dir", cluster.dir)
+    cluster.signal("c1", signal.SIGSTOP)
+    probes = [cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap")]
+    time.sleep(8)
+    cluster.signal("c1", signal.SIGCONT)
+    probes += [cluster.run(name, "--read", tmp_path / f"{name}.pcap") for name in ("b-h1", "c-h1")]
+    assert [probe.wait(60) for probe in probes] == [0, 0, 0]
+    assert totals(final_rows(cluster, T0, T0 + 10 * S))["lost"] == 20
 
 
 def test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss(tmp_path):
@@ -45,11 +60,10 @@ def test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss(tmp_path):
     assert totals(analyze(world, tmp_path))["lost"] == 1
 
 
-def test_lanes_13_a_long_outage_of_one_way_esp_to_a_gateway_that_gets_nothing_else_is_loss(tmp_path):
-    world = with_one_way_esp("10.2.7.1", lambda n: 200 <= n < 1450)
+def test_lanes_13_a_long_outage_of_one_way_esp_within_the_far_site_is_loss(tmp_path):
+    world = World({"a": "h1", "b": "e1 h1"})
+    for n in range(1500):
+        packet = Packet(world.host("a"), world.host("b"), 50, payload=n.to_bytes(8, "big") + bytes(40))
+        world.send(T0 + n * 20 * MS, "a", "b", packet, reach=2 if 200 <= n < 1450 else 3)
+    steady(world, 30)
     assert totals(analyze(world, tmp_path), "ingress")["lost"] == 1250
-
-
-def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_a_busy_sampled_one(start_cluster):
-    found = beside_a_cut_lane(start_cluster, one_in=16, per_second=5000)
-    assert found["lost"] > found["unknown"], found

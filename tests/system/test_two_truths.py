@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from frames import plain
+from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import steady, totals, wrapped
@@ -186,3 +186,27 @@ def test_strays_and_a_leak_of_both_taps_of_a_site_give_the_same_captures(tmp_pat
             world.send(time, "b", "a")
         world.chatter(T0 - S, T0 + 14 * S)
     assert result_of_both(leaky, lossy, tmp_path)["lost"] == 0
+
+
+def test_a_proxy_of_all_that_a_lane_carries_and_an_outage_beside_local_logging_give_the_same_captures(tmp_path):
+    proxied, outage = worlds = [World({"a": "e1", "b": "e1"}) for _ in range(2)]
+    proxied.taps["b-e1"].rewrite = by_a_balancer
+    for world in worlds:
+        for n in range(200):
+            time, packet = T0 + n * 100 * MS, world.packet("a", "b", src_port=40_000, dst_port=514)
+            world.send(time, "a", "b", packet, reach=2 - (world is outage))
+            if world is outage:
+                world.taps["b-e1"].hear(time + 20 * MS, plain(by_a_balancer(replace(packet, ttl=packet.ttl - 2))))
+        world.chatter(T0 - S, T0 + 24 * S)
+    assert result_of_both(proxied, outage, tmp_path)["lost"] == 200
+
+
+def test_a_lost_ping_to_a_silent_subnet_and_one_that_a_router_takes_give_the_same_captures(tmp_path):
+    """The router lies before b's tap, and does not answer."""
+    taken, lost = worlds = [World({"a": "h1", "b": "h1"}) for _ in range(2)]
+    for world in worlds:
+        steady(world)
+        world.taps["b-h1"].wire = lambda packet: []
+        ping = Packet(world.host("a"), "10.2.8.1", 1, payload=b"\x08" + bytes(63))
+        world.send(T0 + 5 * S + MS, "a", "b", ping, reach=2 - (world is lost))
+    assert result_of_both(taken, lost, tmp_path) == {"sent": 1001, "lost": 0, "unknown": 1}

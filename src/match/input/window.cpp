@@ -128,7 +128,6 @@ uint8_t Window::one_in_log2(Node node) const {
 }
 
 bool Window::run_alike(NodeSet nodes, SlotRange range) const {
-  if ((nodes & ~agreeing) == 0) return true;
   std::optional<uint64_t> fingerprint;
   bool alike = true;
   for_each_node(nodes, [&](Node node) {

@@ -112,8 +112,6 @@ class Window {
   bool must_join_deep = false;
   Time memory = late_memory;  ///< How far back the loss rules look for a stranger's sender.
   bool strangers_may_be_late = false;
-  NodeSet agreeing =
-      0;  ///< Probes whose settings are shown to be alike on this lane, though their fingerprints differ.
 
  private:
   NodeSet lacking_ = 0;

@@ -58,16 +58,6 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
   return hosts;
 }
 
-/// The hosts whose packets cross. None if there are strangers: a gateway may then open ESP in its hosts' names.
-boost::unordered_flat_set<Address> hosts_reached_in_the_open(const Ledger& ledger) {
-  boost::unordered_flat_set<Address> hosts;
-  if (!ledger.strangers().empty()) return hosts;
-  for (const Account& account : ledger.accounts()) {
-    if (account.has_addresses && !account.trail.matched.empty()) hosts.insert(account.flow.dst);
-  }
-  return hosts;
-}
-
 }  // namespace
 
 MovedSources::MovedSources(const Ledger& back) {
@@ -160,14 +150,9 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     return ends;
   };
   std::optional<std::unique_ptr<Ledger>> earlier;
-  boost::unordered_flat_set<Address> reached;
-  const auto ends_behind_the_edge = [&](FlowId flow) {
-    if (!earlier) {
-      earlier = forth().far_back();
-      if (*earlier) reached = hosts_reached_in_the_open(**earlier);
-    }
-    return *earlier &&
-           (!(*earlier)->account_of(flow).trail.matched.empty() || reached.contains(route.track->flow(flow).dst));
+  const auto crossed_earlier = [&](FlowId flow) {
+    if (!earlier) earlier = forth().far_back();
+    return *earlier && !(*earlier)->account_of(flow).trail.matched.empty();
   };
   const auto leaving = tunnels_at(*route.reverse, opposite(window.to));
   const auto coming_back = tunnels_at(*route.reverse, opposite(window.from));
@@ -179,7 +164,7 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     const bool has_arrived =
         tunnel.trail.missing >= more_than_strays && !packet.group->within(window.to - 1, window.slots).empty();
     if (!tunnel.trail.matched.empty() || leaving.contains(back)) continue;
-    if (coming_back.contains(back) || (has_arrived && !ends_behind_the_edge(packet.group->flow)))
+    if (coming_back.contains(back) || (has_arrived && !crossed_earlier(packet.group->flow)))
       packet.give_up(Reason::inconclusive, route.stages[window.to]);
   }
 }

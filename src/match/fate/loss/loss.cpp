@@ -7,7 +7,6 @@
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/columns.h"
-#include "match/fate/loss/common_ground.h"
 #include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/detour.h"
 #include "match/fate/loss/expired.h"
@@ -136,28 +135,22 @@ class Suspects {
     for_each([&](Packet& packet) { excuse(spells, packet); });
   }
 
-  /// Returns those that are spared, and the probes whose settings differ for each.
-  [[nodiscard]] std::vector<std::pair<Packet*, NodeSet>> excuse_other_settings(const CommonGround& ground) const {
-    std::vector<std::pair<Packet*, NodeSet>> spared;
+  void excuse_other_settings() const {
     boost::container::flat_map<uint64_t, Spells> by_fingerprint;
     for_each([&](Packet& packet) {
       const uint64_t fingerprint = batch_of(window_, packet).fingerprint;
       const auto [known, is_new] = by_fingerprint.try_emplace(fingerprint);
       if (is_new) known->second = Spells(other_settings(window_, fingerprint));
-      if (!ground.holds(packet)) return excuse(known->second, packet);
-      if (const Blindness* span = touching(known->second, packet)) spared.emplace_back(&packet, span->nodes);
+      excuse(known->second, packet);
     });
-    return spared;
   }
 
  private:
-  [[nodiscard]] const Blindness* touching(const Spells& spells, const Packet& packet) const {
+  void excuse(const Spells& spells, Packet& packet) const {
     const Time first = packet.stands_in ? time_of(window_.own_slots.begin) : packet.sent->at();
     const Time last = packet.stands_in ? time_of(window_.own_slots.end) : packet.sent->at();
-    return spells.find(first + agreement_.delays.least, last + agreement_.delays.most);
-  }
-  void excuse(const Spells& spells, Packet& packet) const {
-    if (const Blindness* span = touching(spells, packet)) packet.give_up(span->reason, span->nodes);
+    if (const Blindness* span = spells.find(first + agreement_.delays.least, last + agreement_.delays.most))
+      packet.give_up(span->reason, span->nodes);
   }
 
   const Window& window_;
@@ -229,8 +222,6 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   excuse_expired(window, packets);
   const ClockAgreement agreement = agreement_of(window);
   const Suspects suspects(window, agreement, packets);
-  // It comes before any ledger, which would otherwise list no stranger and seem to clear the taps.
-  const CommonGround ground(window, agreement);
 
   // What the far probes say of themselves.
   std::vector<Blindness> blind = window.blindness(window.to, window.slots);
@@ -239,7 +230,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   if (agreement.doubted == 0) discount_pauses(window, std::max(window.slack, agreement.back_lead), blind);
   discount_shared_silences(window, agreement, blind);
   suspects.excuse(std::move(blind));
-  const auto spared = suspects.excuse_other_settings(ground);
+  suspects.excuse_other_settings();
   const NodeSet opening = probes_that_open_a_mirror(window);
   suspects.for_each([&](Packet& packet) {
     if (opening != 0) packet.give_up(Reason::settings_differ, opening);
@@ -251,10 +242,6 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   if (!suspects.any()) return;
 
   weigh_evidence(window, agreement, suspects, packets);
-  // The evidence for any other cause may be the settings' doing.
-  for (const auto& [packet, nodes] : spared) {
-    if (packet->fate == Fate::unknown) packet->give_up(Reason::settings_differ, nodes);
-  }
   suspects.for_each([&](Packet& packet) {
     if (in_micros(batch_of(window, packet).header->clock.axis_error) > most_axis_error) {
       // It may have left so long before or after that its arrival is beyond the window.

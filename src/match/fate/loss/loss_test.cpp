@@ -166,6 +166,22 @@ TEST(Loss, OtherSettingsDoNotVouch) {
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
 }
 
+TEST(Loss, OtherSettingsDoNotVouchThoughOtherFlowsOfTheSameHostsMatch) {
+  // Under a short snap length, a stream with a fixed header has one hash, and so no sample at all.
+  Lab lab({"ah", "bh"}, 16);
+  add_flow(lab, 2000, [](Bytes bytes, uint64_t /*n*/) { return bytes; });
+  for (uint64_t n = 0; n < 50; ++n) lab.see("ah", n * 100ms, {.id = n, .src_port = 2000, .dst_port = 5000});
+  lab.tamper("bh", [](batch::Batch& batch) {
+    batch.header.fingerprint = 5;
+    edit_slices(batch, [](batch::Slice& slice) {
+      const uint64_t packets = slice.records.size() * 16;
+      slice.evidence.traffic = {packets, packets * 700};
+    });
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 800, .unknown = 50}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::settings_differ, "bh"}));
+}
+
 TEST(Loss, ADamagedSliceDoesNotVouch) {
   Lab lab;
   lab.cross(0s, 5ms, {1});
