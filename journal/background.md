@@ -20,6 +20,11 @@ heavy browsing is hit by chance, for a subnet with one flow. In 4, the VPN has a
 
 **Failed attempts.** Judging the ordinary loss by 4 s more mended 3. Asking that a bit be set as often as its flow asks mended 1. Each risks false loss, and neither was kept.
 
-The open mix 7001338 needs both its VPN and its traceroute, and not its browsing. No fix was tried for it.
+The open mix 7001338 needs both its VPN and its traceroute, and not its browsing. Sampling passes over whole flows of the traceroute, one for each port.
+Their witnesses carry no hop limit, so they count as flows that a tunnel singles out.
+
+**Failed attempt on that mix.** Witnesses to the traceroute's ports were left out, on a host to which a sample may have expired. Seeds of that mix with a wrong row fell from 32 of 60 to 4.
+Of 397 fresh mixes, one was mended and none got worse. But of 240 networks with a traceroute and a real public tunnel or NAT, 9 that had false loss got 1 to 16 more such rows.
+Asking that some of the traceroute arrive changed nothing. Those 9 have false loss without their traceroute too, so its witnesses had helped by chance. It was not kept.
 
 **Tests.** In `tests/system/mended_mixes/decided`: `a-vpn-too-thin-for-the-witnesses` and `an-outage-beside-a-nat-and-a-vpn`. Beside them: `one-vpn-frame-is-no-detour` and `a-traceroute-beside-a-vpn`. Open: `tests/known/mixes/background-*`.

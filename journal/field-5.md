@@ -16,4 +16,15 @@ Found by a model tester, who read the cause in the code of 0.5.0.
 
 **Open.** Probes cannot agree on such a length, so a file or stream with a snap length still hides this loss in a cluster. So does any other junk in the field, in `analyze` too.
 
-**Test.** `test_field_5_unfinished_checksums_hide_no_loss`.
+**Failed attempt.** Every probe took UDP's check over a fixed 128 bytes, which needs no agreement. Each line is a model-made flow of 3,000 packets that loses 60.
+
+| Bytes of payload that never change | Snap lengths | Checksum | Losses found before | With it |
+|---|---|---|---|---|
+| 80 | 256 and 256 | Junk at the sender | 0 | 60 |
+| 200 | Whole, or 256 and 256 | Finished | 60 | 0 |
+| 80 | 160 and 256 | Finished | 60 | 0 |
+
+It hides more than it finds, so it was not kept. A second check in each record would be a change of format.
+
+**Test.** `test_field_5_unfinished_checksums_hide_no_loss`. It once numbered its packets in decimal digits, whose checksums collide, and so failed with finished checksums too.
+It now counts in binary, and passes with the attempt above.

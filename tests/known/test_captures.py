@@ -39,7 +39,7 @@ def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
     for tap in world.taps.values():
         tap.format.snap = 256
     for n in range(1000):
-        packet = world.packet("a", "b", True, src_port=7000, payload=bytes(80) + b"%5d" % n + bytes(400))
+        packet = world.packet("a", "b", True, src_port=7000, payload=bytes(80) + n.to_bytes(5, "big") + bytes(400))
         sent = T0 + n * 5 * MS + world.random.randrange(5 * MS)
         world.send(sent, "a", "b", packet, world.random.randrange(20 * MS, 40 * MS), reach=2 - (n % 50 == 25))
     world.chatter(T0 - S, T0 + 9 * S)
