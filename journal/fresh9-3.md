@@ -27,6 +27,7 @@ Samples that read as lost, in 16 model-made captures of 60 s for each line. The 
 | Blocked | 16 | 1 | 20 | 645 | 619 | 0 |
 
 **Cost.** The last three lines. Local logging to the same port makes a blocked flow unknown on a quiet lane, as it did on a busy one. Its frames could all be a proxy's.
+A model tester measured that for a dead syslog server: 16 losses found against 118 on a quiet lane at 1 in 16, and 5 against 26 for one packet a second on a busy lane at 1 in 1.
 A proxied flow's real loss in a brief outage is unknown too, if nothing else went missing in it.
 
 **Left.** If nothing else crosses the lane for about 5 s, a proxied flow still reads as lost, since local frames never explain what may be an outage.
