@@ -8,6 +8,7 @@ The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
+| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown | `test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
@@ -15,6 +16,7 @@ The tests are in `tests/known`.
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing` |
 | [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss | `test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss` |
 | [judge-8](judge-8.md) | one unmirrored packet in a short run keeps a renumbered session's tap blind | `test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session` |
+| [lane-failover](lane-failover.md) | a whole lane that fails over into a public tunnel or NAT has false loss | `lane-failover-false-loss.toml` |
 | [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
@@ -55,7 +57,6 @@ The tests are in `tests/known`.
 
 | Bug | What |
 |---|---|
-| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown |
 | [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
 | [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
 | [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
@@ -185,6 +186,20 @@ The tests are in `tests/known`.
 | [fresh9-1](fresh9-1.md) | On a bursty lane, a stray a second hid most of a dead server's loss |
 | [fresh9-2](fresh9-2.md) | A tap's only ERSPAN session was remembered as beside a plain port |
 | [fresh9-4](fresh9-4.md) | A translated RTP stream read as lost once its receiver sent RTCP |
+| [fresh11-1](fresh11-1.md) | a former cluster's hole ended too early, and final rows changed |
+| [fresh11-2](fresh11-2.md) | a late `recover` applied the file that its machine was installed with |
+| [fresh11-3](fresh11-3.md) | after a restore, a lane with no probe heard read as no traffic |
+| [fresh11-4](fresh11-4.md) | `apply` of today's file before `recover` hid all spooled loss |
+| [fresh11-5](fresh11-5.md) | a former cluster's results were never named for a lane whose probes all had new folders |
+| [fresh12-1](fresh12-1.md) | a dead edge probe turned a breach `inconclusive`, and a final total then changed |
+| [fresh12-2](fresh12-2.md) | one small flow that failed over gave an outage to the other carrier |
+| [fresh12-3](fresh12-3.md) | two outages of 20 s became one of 620 s, on a thin path with slight loss |
+| [fresh12-4](fresh12-4.md) | 1.2% loss of other traffic hid a tunnel's outage from the incidents |
+| [fresh13-1](fresh13-1.md) | beside a short snap length, a stream with a fixed header read as lost |
+| [fresh13-2](fresh13-2.md) | with a short loss wait, a short snap length gave false loss on a quiet lane |
+| [fresh13-3](fresh13-3.md) | a short snap length made a leaky tap's misses read as loss |
+| [fresh13-4](fresh13-4.md) | one-way ESP that a gateway opens before the edge read as an outage |
+| [fresh13-5](fresh13-5.md) | a missed watch made a leaky tap's misses read as loss |
 | [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |
