@@ -8,9 +8,12 @@ A model tester found it, on real processes. It was a regression of [judge-2](jud
 
 **Fix.** It must also have been up for three seconds for each of its outages, as a way that flaps is.
 
+**A second cause.** The case then still failed in one run, and an older build had too. A rolled-up minute whose few deliveries all took Red was left out whole, with its outage, though its seconds were not.
+Such a minute is now read again from its seconds, and stays once they have expired, as one that took both ways does.
+
 **Cost.** A new way that is up for less goes by the old one again. That was 1 of 8 random stories of flapping.
 
 **Left.** A flow that gets round still takes the outage with it, if it makes a fifth of the seconds good, has a packet in every second, or comes in bursts of three seconds. By the minute that looks like a new way with heavy loss.
 With random arrivals and 6 to 14% going round, 7 of 8 stories were wrong, as they were before judge-2's fix. With bursts 2 of 8 are, where none was before it and 6 were after it.
 
-**Tests.** `test_nor_does_a_small_flow_that_gets_round_the_outage`. What is left: `test_fresh12_2_a_quarter_of_the_packets_that_get_round_an_outage_do_not_change_whose_it_is`.
+**Tests.** `test_nor_does_a_small_flow_that_gets_round_the_outage`, `Exclusions.TakeNoOutageFromAMinuteWhoseFewDeliveriesAllTookTheirCarrier`. What is left: `test_fresh12_2_a_quarter_of_the_packets_that_get_round_an_outage_do_not_change_whose_it_is`.

@@ -24,5 +24,17 @@ TEST(WanSight, AHandOffsRestartAndASecondWithNoRowYetMakeNoTunnel) {
   EXPECT_GT(page.unseen_share(), 0.3);
 }
 
+// An open bug, which tests/known runs (journal/false-unseen.md).
+TEST(KnownIssue, DISABLED_APacketThatARestartingHandOffMissedIsNoTunnel) {
+  Row egress{.src_site = "north", .dst_site = "ops", .segment = Segment::egress, .from = "north-e1", .delivered = 33};
+  egress.delay = {.count = 33};
+  Row wan = egress;
+  wan.segment = Segment::wan;
+  wan.from = "north-h1";
+  egress.unknown = 1;
+  egress.unknown_because = {{Reason::not_capturing, "north-h1"}};
+  EXPECT_EQ((unseen_by_wan(std::array{egress, wan})[{"north", "ops"}].bypassing), 0);
+}
+
 }  // namespace
 }  // namespace sojourn::results

@@ -37,3 +37,7 @@ def test_auditor_11_loss_in_a_surge_on_an_idle_path_is_an_incident():
 
 def test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session():
     assert passes("probe_test", "AStrayPlainPacket")
+
+
+def test_false_unseen_a_packet_that_a_restarting_hand_off_missed_is_no_tunnel():
+    assert passes("results_test", "APacketThatARestartingHandOff")

@@ -190,6 +190,35 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
+TEST(Exclusions, TakeNoOutageFromAMinuteWhoseFewDeliveriesAllTookTheirCarrier) {
+  std::vector<Block> blocks;
+  ChainMaker maker(0);
+  for (Second at = 0; at < 120; ++at) {
+    match::Entry entry{.from = "ops-blue", .circumstances = {{}}, .carrier = "Blue"};
+    entry.path.counts = {.lost = 4};
+    if (at % 30 == 0) {
+      entry.path.counts.delivered = 1;
+      entry.circumstances[0].to = {"north-red"};
+      entry.other_carriers = {"Red"};
+    }
+    const match::Verdict verdict{
+        .time = midnight + at, .src_site = "ops", .dst_site = "north", .segments = {{Segment::wan, true, {}, {entry}}}};
+    blocks.push_back(maker.next({&verdict, 1}));
+  }
+  Replica replica;
+  replica.commit(blocks);
+  const Query query{.start = midnight,
+                    .end = midnight + 120,
+                    .step = 0,
+                    .by_carrier = true,
+                    .exclusions = {{midnight, midnight + 120, "", "Red", {"north-red"}}}};
+  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 116);
+  replica.maintain(2h);
+  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 116) << "rolled up";
+  replica.maintain(48h);
+  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 120) << "expired";
+}
+
 /// A report's sum with Red in maintenance, once its seconds have expired. One second of the third minute took Red.
 Row without_red_once_expired(Second end) {
   Replica replica;

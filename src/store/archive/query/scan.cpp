@@ -98,7 +98,10 @@ Cover cover_of(const results::Exclusion& exclusion, const Figures& row, const re
   if (std::ranges::none_of(label.other_carriers, is_its_carrier)) return Cover::none;
   // Where nothing arrived, a row names each carrier that it could have crossed.
   if (label.to.empty()) return label.other_carriers.size() == 1 ? Cover::all : Cover::none;
-  return row.rolled_up && !std::ranges::all_of(label.to, is_its_probe) ? Cover::some : Cover::all;
+  // An outage's seconds took no way, whichever the rest of a roll-up took.
+  const bool is_mixed =
+      row.rolled_up && (!std::ranges::all_of(label.to, is_its_probe) || !row.timeline.outages().empty());
+  return is_mixed ? Cover::some : Cover::all;
 }
 
 /// The loss in roll-ups that are left out whole, though only some of their seconds are an exclusion's. It may have been
