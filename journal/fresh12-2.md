@@ -9,7 +9,7 @@ A model tester found it, on real processes. It was a regression of [judge-2](jud
 **Fix.** It must also have been up for three seconds for each of its outages, as a way that flaps is.
 
 **A second cause.** The case then still failed in one run, and an older build had too. A rolled-up minute whose few deliveries all took Red was left out whole, with its outage, though its seconds were not.
-Such a minute is now read again from its seconds, and stays once they have expired, as one that took both ways does.
+Such a minute is now read again from its seconds, and stays once they have expired, as one that took both ways does. That is tested on a store: seconds did not expire in the time that the runs on real processes had.
 
 **Cost.** A new way that is up for less goes by the old one again. That was 1 of 8 random stories of flapping.
 
