@@ -12,6 +12,6 @@ A model tester found it, on real processes. The cluster had been founded anew, a
 
 **Cost.** The lanes of a site that is new with the cluster may be named for that time too.
 
-**Left.** Such probes that are first heard after `recover` has written off every other shard still get no hole.
+**Left.** [fresh14-1](fresh14-1.md) and [fresh14-4](fresh14-4.md).
 
 **Test.** `EmptyDisks.NameTheLostTimeOfALaneWhoseProbesAllHaveNewFolders`.

@@ -8,7 +8,7 @@ What was spooled on the lanes of a site that was applied later had no row.
 **Cause.** The collectors found a cluster at once, acknowledge the other sites' batches and delete the slices of lanes that they do not know.
 
 **Fix.** A new cluster that has taken no input, and hears of a later version than its own, refuses reports and gives no milestone for a minute. `recover` then puts the given file in force for all that was spooled, as in [keeper-1](keeper-1.md).
-An `apply` that changes the file ends the wait too.
+An `apply` that changes the file ends the wait too, and then the spool is dropped ([fresh11-4](fresh11-4.md)).
 
 **Cost.** A new cluster that is given old probe folders, whose file had been changed, has its first rows a minute later. Nothing is lost, and no order is needed.
 

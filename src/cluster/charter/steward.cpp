@@ -197,12 +197,9 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     const uint64_t epoch =
         skips ? std::max(charter.version, version_after_loss(0, peers_.wall_now())) : charter.version;
     config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network), text};
-    // The spools are judged under the number that their probes follow, as when `recover` is given the file.
-    if (skips && revisions.size() == 1 && revisions.back().text != text &&
-        next.in_force_from == second_of(earliest_slot))
-      revisions.push_back({*recovery_.newest_lost_version(), next.in_force_from + 1, text});
-    // A new number alone is not dated back, or all that was spooled would look older than its seconds' version.
-    if (revisions.back().text == text)
+    // A new number alone is not dated back, or all that was spooled would look older than its seconds' version. Nor is
+    // a change in a cluster that only seems unused, because the spools of a former one have yet to come.
+    if (revisions.back().text == text || (skips && next.in_force_from == second_of(earliest_slot)))
       next.in_force_from = std::max(next.in_force_from, second_of(slot_at(peers_.wall_now())) + revision_lead_seconds);
     // One that a fast clock dated far ahead must not hold up its successors.
     for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {

@@ -451,7 +451,8 @@ bool Recovery::hears_of_several_files() const {
   std::set<uint64_t> versions;
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
     const Roll::Heard* heard = the_.roll.heard(probe.id);
-    if (heard != nullptr && heard->status.network_version != 0) versions.insert(heard->status.network_version);
+    if (heard != nullptr && heard->status.network_version > the_.agreement.charter().revisions.back().version)
+      versions.insert(heard->status.network_version);
   }
   return versions.size() > 1;
 }

@@ -30,8 +30,7 @@ class Recovery {
   void carry_out(const order::RecoverWithFile& order, const Reply& reply);
   /// Some probe follows a version of the network file that is newer than the charter's.
   [[nodiscard]] bool hears_of_a_lost_file() const;
-  [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
-  /// The probes do not all follow the same version.
+  /// They follow more than one such version.
   [[nodiscard]] bool hears_of_several_files() const;
   /// That is so in a cluster that has just been founded. Its first input would tie the spools to its own file.
   [[nodiscard]] bool awaits_a_lost_file() const;
@@ -92,6 +91,7 @@ class Recovery {
   void succeed_former_cluster(const AttemptPtr& attempt, std::vector<Agreement::Change> heads);
   [[nodiscard]] bool has_lost_the_ledger(const Attempt& attempt) const;
   void recall_terms(const Attempt& attempt, std::span<const Bridge> bridges) const;
+  [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
   void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);

@@ -256,7 +256,7 @@ TEST(RestoredDisk, DoesNotTakeProbesThatAreStillAwayForNoTraffic) {
 }
 
 /// Every disk is lost with no backup, and the collectors start again on a file that lacks the newest site.
-results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after) {
+results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after, bool applies_first = false) {
   Restoring rig;
   const order::Apply four{"four.toml", network_text(4)};
   or_throw(rig.order(four));
@@ -280,17 +280,18 @@ results::Answer spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after
   rig.world.run_for(20s);
   rig.start_all();
   rig.world.run_for(recover_after);
+  if (applies_first) or_throw(rig.order(four));
   or_throw(rig.order(order::RecoverWithFile{.network = four.text}));
   or_throw(rig.order(four));
   rig.world.run_for(20s);
   return rig.paths("c1", spooled, spooled + 5);
 }
 
-size_t rows_spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after = 3s) {
+size_t rows_spooled_for_a_newer_site(bool etcd_survives, Nanos recover_after = 3s, bool applies_first = false) {
   const auto is_measured = [](const results::Row& row) {
     return row.state == results::State::final && row.src_site == "s3" && row.delivered > 0;
   };
-  return std::ranges::count_if(spooled_for_a_newer_site(etcd_survives, recover_after).rows, is_measured);
+  return std::ranges::count_if(spooled_for_a_newer_site(etcd_survives, recover_after, applies_first).rows, is_measured);
 }
 
 TEST(EmptyDisks, KeepANewerSitesSpoolIfEtcdSurvives) { EXPECT_EQ(rows_spooled_for_a_newer_site(true), 15U); }
@@ -334,6 +335,14 @@ struct FoundedAnew : Restoring {
 
   void cut_sites_from(int first, bool cut) {
     for (auto& [name, probe] : probes) probe.cut = cut && probe.site >= first;
+  }
+
+  void give_new_folders_from(int first) {
+    for (auto& [name, probe] : probes) {
+      if (probe.site < first) continue;
+      probe.origin = (probe.incarnation = (probe.started = world.now()) / 1ms) + 1;
+      go_live(name);
+    }
   }
 
   results::Query rest{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
@@ -446,11 +455,7 @@ TEST(EmptyDisks, GiveNoNewRowsToTheLastSecondsThatWereFinal) {
 
 TEST(EmptyDisks, NameTheLostTimeOfALaneWhoseProbesAllHaveNewFolders) {
   FoundedAnew rig;
-  for (auto& [name, probe] : rig.probes) {
-    if (probe.site == 0) continue;
-    probe.origin = (probe.incarnation = (probe.started = rig.world.now()) / 1ms) + 1;
-    rig.go_live(name);
-  }
+  rig.give_new_folders_from(1);
   const Second back = rig.now() + 1;
   rig.world.run_for(5s);
   or_throw(rig.order(rig.recover));
@@ -458,6 +463,46 @@ TEST(EmptyDisks, NameTheLostTimeOfALaneWhoseProbesAllHaveNewFolders) {
   const results::Answer hole =
       rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
   EXPECT_EQ(hole.rows.size(), 0U);
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(KnownIssue, DISABLED_NewFoldersThatAreHeardAfterRecoverGetTheFormerClustersHole) {
+  FoundedAnew rig;
+  rig.cut_sites_from(1, true);
+  rig.world.run_for(5s);
+  or_throw(rig.order(rig.recover));
+  rig.cut_sites_from(1, false);
+  rig.give_new_folders_from(1);
+  rig.world.run_for(6s);
+  or_throw(rig.order(rig.recover));
+  rig.world.run_for(10s);
+  const results::Answer hole =
+      rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
+  EXPECT_EQ(hole.rows.size(), 0U);
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(KnownIssue, DISABLED_TheTimeFromAFormerClustersEndUntilNewFoldersIsNoSilence) {
+  FoundedAnew rig;
+  rig.give_new_folders_from(1);
+  rig.world.run_for(5s);
+  or_throw(rig.order(rig.recover));
+  rig.world.run_for(10s);
+  const results::Answer between =
+      rig.ask("c1", {.start = rig.lost_at + 3, .end = rig.lost_at + 7, .src_site = "s1", .dst_site = "s2"});
+  EXPECT_FALSE(between.rows.empty() && between.unavailable.empty());
+}
+
+TEST(KnownIssue, DISABLED_ARetiredProbeBesideNewFoldersHidesNoFormerClustersHole) {
+  FoundedAnew rig;
+  rig.give_new_folders_from(1);
+  rig.probes["s1-e"].cut = true;
+  rig.world.run_for(5s);
+  or_throw(rig.order(order::Retire{"s1-e"}));
+  or_throw(rig.order(rig.recover));
+  rig.world.run_for(10s);
+  const results::Answer hole =
+      rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
   EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
 }
 
@@ -486,6 +531,25 @@ TEST(EmptyDisks, JudgeTheSpoolsIfTodaysFileIsAppliedFirst) {
   EXPECT_GT(rig.status("c1").network_version, static_cast<uint64_t>(rig.lost_at));
 }
 
+TEST(EmptyDisks, DateNoChangeBackOverTheSpools) {
+  FoundedAnew rig(3);
+  rig.world.run_for(2s);
+  or_throw(rig.order(order::Apply{"smaller.toml", network_text(2)}));
+  or_throw(rig.order(order::RecoverWithFile{.network = network_text(2)}));
+  // The first of them waits for lost input until the dropped site's probes are given up.
+  EXPECT_EQ(rig.await_final("c1", rig.lost_at + 2, rig.lost_at + 7, 60s), "");
+}
+
+/// A probe on a new folder takes the new cluster's file, which says nothing of whether that is today's.
+TEST(EmptyDisks, LeaveProbesTheirFileThoughOneHasTakenTheClusters) {
+  FoundedAnew rig(3);
+  rig.probes["s1-h"].network_version = 1;
+  rig.world.run_for(65s);
+  EXPECT_THAT(or_throw(rig.order(rig.recover)), HasSubstr("run `sojourn apply`"));
+  rig.world.run_for(4s);
+  EXPECT_EQ(rig.status("c1").network_version, 1U);
+}
+
 TEST(EmptyDisks, NumberTodaysFilePastTheProbesIfRecoverComesLate) {
   FoundedAnew rig(3);
   rig.probes["s1-h"].network_version = 2;
@@ -493,7 +557,9 @@ TEST(EmptyDisks, NumberTodaysFilePastTheProbesIfRecoverComesLate) {
   const order::RecoverWithFile other{.network = network_text(4)};
   EXPECT_THAT(or_throw(rig.order(other)), HasSubstr("run `sojourn apply`"));
   EXPECT_EQ(rig.status("c1").network_version, 1U);
-  EXPECT_THAT(or_throw(rig.order(rig.recover)), Not(HasSubstr("run `sojourn apply`")));
+  const std::string said = or_throw(rig.order(rig.recover));
+  EXPECT_THAT(said, Not(HasSubstr("run `sojourn apply`")));
+  EXPECT_THAT(said, HasSubstr("the one given is applied"));
   rig.world.run_for(4s);
   EXPECT_GT(rig.status("c1").network_version, 3U);
 }
@@ -512,6 +578,8 @@ TEST(EmptyDisks, LeaveProbesThatAgreeTheirFileUntilOneIsApplied) {
   EXPECT_THAT(early.error().message, HasSubstr("run `sojourn apply`"));
   or_throw(rig.order(order::Apply{"today.toml", network_text(3)}));
   EXPECT_THAT(or_throw(rig.order(add)), HasSubstr("c4"));
+  rig.world.run_for(4s);
+  EXPECT_GT(rig.status("c1").network_version, 3U);
 }
 
 TEST(EmptyDisks, NameANewerSitesSpoolIfRecoverComesLate) {
@@ -520,6 +588,14 @@ TEST(EmptyDisks, NameANewerSitesSpoolIfRecoverComesLate) {
 
 TEST(KnownIssue, DISABLED_AClusterFoundedOnAnOlderFileKeepsANewerSitesSpool) {
   EXPECT_EQ(rows_spooled_for_a_newer_site(false, 70s), 15U);
+}
+
+TEST(EmptyDisks, NameANewerSitesSpoolIfApplyComesFirst) {
+  EXPECT_THAT(spooled_for_a_newer_site(false, 3s, true).unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(KnownIssue, DISABLED_TodaysFileThatIsAppliedBeforeRecoverKeepsANewerSitesSpool) {
+  EXPECT_EQ(rows_spooled_for_a_newer_site(false, 3s, true), 15U);
 }
 
 TEST(EmptyDisks, TakeTheSpoolsOfAnotherClustersProbesWithNoOrder) {
