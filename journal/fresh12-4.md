@@ -6,7 +6,7 @@ A model tester found it, on real processes. It was a regression of [judge-7](jud
 
 **Cause.** The loss in `wan` was credited to the tunnel's edge probe, though another edge's row of `end_to_end` had all of those packets.
 
-**Fix.** What the path's other edges lost in that time is taken off first. This can only list more, never hide more.
+**Fix.** What the path's other edges lost in that time is taken off first. This can only list more, never hide more. [fresh15-4](fresh15-4.md) mended what it listed twice.
 
 **Left.** judge-7's cost stays where the other traffic passes no edge probe.
 

@@ -20,7 +20,9 @@ A model tester found it. It was a regression of [window-ways](window-ways.md)'s 
 
 Wrong means that over a fifth of the lost packets went to the wrong carrier. The second try also did worse on flows that get round an outage in bursts.
 With two other seeds it did no worse on failovers, but the present rule itself had 16 of their 32 wrong, for a cause that was not traced either.
+Since the second cause in [fresh12-2](fresh12-2.md) was fixed, the present rule has none of 24 plain failovers wrong, and 6 of 24 with a stray a minute by the new way.
+All six left Red in its window. Minutes with a stray do not count as Red's, so its outage just before the failover stays in the report.
 A failover after an outage is the commoner case, so neither was kept. A fix probably needs the ways of seconds, and not of minutes.
 
 **Tests.** `test_strays_in_an_outage_do_not_change_whose_it_is`, `test_a_window_takes_no_flapping_of_the_carrier_that_a_path_failed_over_to`.
-What is left: `test_fresh8_4_a_window_takes_no_outage_of_the_second_minute_on_another_carrier`.
+What is left: `test_fresh8_4_a_window_takes_no_outage_of_the_second_minute_on_another_carrier`, `test_fresh8_4_a_window_takes_its_carriers_outage_just_before_a_failover_in_spite_of_strays`.

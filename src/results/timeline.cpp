@@ -157,7 +157,7 @@ class Timeline::Reckoner {
   [[nodiscard]] bool is_bridged_until(Second time) const {
     const auto [shorter, longer] = std::minmax({silence_before(time), pause_before_run_});
     // A thin path that works and has slight loss makes some vanish too.
-    const bool is_dense = vanished_seconds_ * vanishing_span >= Second{least_vanished} * silence_before(time);
+    const bool is_dense = vanished_seconds_ * vanishing_span >= silence_before(time);
     return (is_still_vanishing(time) && is_dense) || (longer <= 2 * shorter && longer <= longest_poll);
   }
 

@@ -65,6 +65,7 @@ TEST(Timeline, AnOutageIsNotShownForLongTimeThatNobodySaw) {
 TEST(Timeline, PacketsThatVanishShowAnOutageFromOneLostSampleToTheNext) {
   const std::string tries = every(2, "v", 300);
   EXPECT_EQ(lengths_in("g999" + tries + "1" + tries + "1g"), Lengths{1205});
+  EXPECT_EQ(lengths_in("g999" + every(10, "v", 60) + "1g"), Lengths{604});
   EXPECT_EQ(lengths_in("g999" + tries + std::string(200, '.') + tries + "1g"), Lengths{3});
   EXPECT_EQ(lengths_in("g999" + tries + std::string(60, '?') + tries + "1g"), Lengths{3});
 }
@@ -72,6 +73,11 @@ TEST(Timeline, PacketsThatVanishShowAnOutageFromOneLostSampleToTheNext) {
 TEST(Timeline, PacketsThatVanishOnlyNowAndThenJoinNoOutages) {
   EXPECT_EQ(lengths_in("g999" + every(20, "v", 30) + "99g"), (Lengths{3, 2}));
   EXPECT_EQ(lengths_in("g999" + every(2, "v", 300) + "9" + every(20, "v", 300) + "99g"), (Lengths{604, 2}));
+}
+
+// An open bug, which tests/known runs (journal/fresh15-3.md).
+TEST(KnownIssue, DISABLED_TriesHalfAMinuteApartShowOneOutage) {
+  EXPECT_EQ(lengths_in("g999" + every(30, "v", 20) + "1g"), Lengths{604});
 }
 
 TEST(Timeline, PollsThatFailInARowShowOneOutage) {

@@ -41,3 +41,15 @@ def test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session():
 
 def test_false_unseen_a_packet_that_a_restarting_hand_off_missed_is_no_tunnel():
     assert passes("results_test", "APacketThatARestartingHandOff")
+
+
+def test_fresh15_3_an_outage_whose_senders_try_twice_a_minute_is_one_incident():
+    assert passes("results_test", "TriesHalfAMinuteApart")
+
+
+def test_record6_2_strays_by_a_windows_carrier_take_no_outage_of_a_watch():
+    assert passes("store_test", "StraysTakeNoOutageFromAFlows")
+
+
+def test_record6_2_nor_one_with_two_tries_a_minute():
+    assert passes("store_test", "StraysTakeNoThinOutage")

@@ -333,6 +333,11 @@ class Reporter {
     for (const auto& [direction, packets] : unseen_.at("")) {
       if (hides_a_carrier(direction, packets, "")) add_carriers_lines(direction, "");
     }
+    // It may be wholly in a tunnel, which only the late edge would show.
+    for (const auto& [direction, rows] : open_egress_) {
+      const auto is_late = [](const results::Row* row) { return has(row->waiting_for, row->from); };
+      if (lines_of(direction).empty() && std::ranges::any_of(rows, is_late)) add_carriers_lines(direction, "");
+    }
     for (const auto& [path, silence] : input_.paths.silences) {
       if (!silence.awaited.empty() || !is_negligible(silence.unwatched.size()))
         add_carriers_lines({name_of_site(path.first), name_of_site(path.second)}, "");

@@ -41,7 +41,9 @@ TEST(SlaReport, AwaitsTheEdgeThatShowsWhatPassedNoHandOff) {
   const auto line_beside = [](results::Row egress) {
     egress.segment = results::Segment::egress;
     egress.delivered = 0;
-    const ReportLine line = report_of({{egress, good_row()}}).lines.back();
+    SlaReport report = report_of({{egress, good_row()}});
+    std::erase_if(report.lines, [](const ReportLine& one) { return one.sum.delivered == 0; });
+    const ReportLine& line = report.lines.at(0);
     return std::pair(line.provisional, line.outcome);
   };
   results::Row edge = path_row(0, "north-e1");
@@ -287,6 +289,16 @@ TEST(SlaReport, AnAwaitedEdgeHidesNoBreachAndKeepsTheTotalProvisional) {
   wan.lost = wan.delivered;
   const ReportLine total = make_report(request_for("Blue"), {{{edge, wan}}}).total.value();
   EXPECT_EQ(total.outcome, Outcome::breached);
+  EXPECT_TRUE(total.provisional);
+}
+
+TEST(SlaReport, APathWithOnlyItsLateEdgesRowKeepsTheTotalOpen) {
+  results::Row edge = untimed_egress("ops-e1");
+  edge.delivered = 0;
+  edge.state = results::State::provisional;
+  edge.waiting_for = {"ops-e1"};
+  const ReportLine total = make_report(request_for("Blue"), {{{blue_row(), edge}}}).total.value();
+  EXPECT_EQ(total.outcome, Outcome::inconclusive);
   EXPECT_TRUE(total.provisional);
 }
 

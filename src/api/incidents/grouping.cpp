@@ -265,13 +265,19 @@ double share_of_time_in(const Episode& episode, const Episode& other) {
 }
 
 /// Whether the loss that `cause` had in the item's time could be half of the item's, or more by chance. What its path's
-/// other `edges` lost is not the item's.
-bool has_its_packets(const Episode& cause, const Item& item, const Items& edges) {
-  auto lost = static_cast<double>(cause.lost);
-  for (const Item* edge : edges) {
-    if (edge->row->from != item.row->from)
-      lost -= static_cast<double>(edge->episode->lost) * share_of_time_in(*edge->episode, cause);
-  }
+/// other `edges` lost is not the item's, unless they lost it in its other `parts`.
+bool has_its_packets(const Item& part, const Item& item, const Items& parts, const Items& edges) {
+  const Episode& cause = *part.episode;
+  const auto lost_meanwhile = [&](const Items& all, const Item& except) {
+    double sum = 0;
+    for (const Item* one : all) {
+      if (one->row->from != except.row->from)
+        sum += static_cast<double>(one->episode->lost) * share_of_time_in(*one->episode, cause);
+    }
+    return sum;
+  };
+  const double lost =
+      static_cast<double>(cause.lost) - std::max(lost_meanwhile(edges, item) - lost_meanwhile(parts, part), 0.0);
   const double due = lost * share_of_time_in(cause, *item.episode);
   return due > 0 && 2 * std::min(due + 2 * std::sqrt(due) + 1, lost) >= static_cast<double>(item.episode->lost);
 }
@@ -302,7 +308,7 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
     const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
     // One edge probe's outage may be a small share of what the hand-off sees.
     const bool has_as_many =
-        is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(cause, item, edges);
+        is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(*part, item, parts, edges);
     if (could_account_for(cause, own, 1) || has_as_many) seconds |= time_of(cause);
     if (is_inside) lost_in_parts += cause.lost;
   }

@@ -182,6 +182,16 @@ TEST(Incidents, LossThatAnotherEdgeSentHidesNoOutageOfATunnel) {
   EXPECT_EQ(count_with(686 + 645), 1) << "no tunnel";
 }
 
+TEST(Incidents, WhatAnotherEdgeLostElsewhereOnThePathRepeatsNoOutage) {
+  const results::Episode elsewhere{.start = 800, .end = 1700, .sent = 54'000, .lost = 686};
+  std::array rows{row_with("ah", results::Segment::end_to_end, {Trouble::outage, 900, 1500, 1500, 645, 645}),
+                  row_with("ah", results::Segment::end_to_end, elsewhere),
+                  row_with("ah", results::Segment::egress, elsewhere),
+                  row_with("ah", results::Segment::wan, {.start = 800, .end = 1700, .sent = 55'000, .lost = 645})};
+  rows[1].from = rows[2].from = "a-e2";
+  EXPECT_EQ(std::ranges::count(group_incidents(rows, {}), results::Segment::end_to_end, &Incident::segment), 0);
+}
+
 TEST(Incidents, ASilentTapIsLeftOutOnlyForAsLongAnOutage) {
   const config::History history{{0, std::make_shared<config::Network>()}};
   const results::Episode silence{

@@ -190,33 +190,80 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
-TEST(Exclusions, TakeNoOutageFromAMinuteWhoseFewDeliveriesAllTookTheirCarrier) {
+/// Two minutes of one flow, all of whose deliveries take Red.
+std::vector<Block> blocks_by_red(const std::function<match::Counts(Second)>& counts_at) {
   std::vector<Block> blocks;
   ChainMaker maker(0);
   for (Second at = 0; at < 120; ++at) {
     match::Entry entry{.from = "ops-blue", .circumstances = {{}}, .carrier = "Blue"};
-    entry.path.counts = {.lost = 4};
-    if (at % 30 == 0) {
-      entry.path.counts.delivered = 1;
+    entry.path.counts = counts_at(at);
+    if (entry.path.counts == match::Counts()) continue;
+    entry.flows = {entry.path};
+    if (entry.path.counts.delivered > 0) {
       entry.circumstances[0].to = {"north-red"};
       entry.other_carriers = {"Red"};
     }
-    const match::Verdict verdict{
-        .time = midnight + at, .src_site = "ops", .dst_site = "north", .segments = {{Segment::wan, true, {}, {entry}}}};
+    const match::Verdict verdict{.time = midnight + at,
+                                 .src_site = "ops",
+                                 .dst_site = "north",
+                                 .flows = {{}},
+                                 .segments = {{Segment::wan, true, {}, {entry}}}};
     blocks.push_back(maker.next({&verdict, 1}));
   }
+  return blocks;
+}
+
+/// Their sum with Red in maintenance: fresh, rolled up, and once seconds have expired.
+std::vector<Row> sums_without_red(const std::vector<Block>& blocks, RowKind kind = RowKind::path) {
   Replica replica;
   replica.commit(blocks);
-  const Query query{.start = midnight,
-                    .end = midnight + 120,
-                    .step = 0,
-                    .by_carrier = true,
-                    .exclusions = {{midnight, midnight + 120, "", "Red", {"north-red"}}}};
-  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 116);
-  replica.maintain(2h);
-  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 116) << "rolled up";
-  replica.maintain(48h);
-  EXPECT_EQ(replica.read(query).rows.at(0).lost, 4 * 120) << "expired";
+  Query query{.start = midnight,
+              .end = midnight + 120,
+              .step = 0,
+              .by_carrier = true,
+              .exclusions = {{midnight, midnight + 120, "", "Red", {"north-red"}}}};
+  query.kind = kind;
+  std::vector<Row> sums;
+  for (const auto age : {0h, 2h, 48h}) {
+    if (age > 0h) replica.maintain(age);
+    const std::vector<Row> rows = replica.read(query).rows;
+    sums.push_back(rows.empty() ? Row() : rows.front());
+  }
+  return sums;
+}
+
+match::Counts outage_with_strays(Second at) { return {.delivered = at % 30 == 0 ? 1U : 0U, .lost = 4}; }
+
+TEST(Exclusions, TakeNoOutageFromAMinuteWhoseFewDeliveriesAllTookTheirCarrier) {
+  const std::vector<Row> sums = sums_without_red(blocks_by_red(outage_with_strays));
+  EXPECT_EQ(sums[0].lost, 4 * 116);
+  EXPECT_EQ(sums[1].lost, 4 * 116) << "rolled up";
+  EXPECT_EQ(sums[2].lost, 4 * 120) << "expired";
+}
+
+TEST(Exclusions, ABriefOutageBringsBackNoneOfTheirCarriersLossOnceSecondsHaveExpired) {
+  const auto lossy = [](Second at) {
+    return at % 60 == 7 ? match::Counts{.lost = 4} : match::Counts{.delivered = 3, .lost = 1};
+  };
+  const Row expired = sums_without_red(blocks_by_red(lossy)).back();
+  EXPECT_LE(expired.lost, 2 * 4);
+  EXPECT_EQ(expired.unknown, 0);
+}
+
+// Open bugs, which tests/known runs (journal/record6-2.md).
+TEST(KnownIssue, DISABLED_StraysTakeNoOutageFromAFlowsRolledUpMinute) {
+  const std::vector<Row> sums = sums_without_red(blocks_by_red(outage_with_strays), RowKind::flow);
+  EXPECT_EQ(sums[0].lost, 4 * 116);
+  EXPECT_EQ(sums[1].lost, 4 * 116);
+}
+
+TEST(KnownIssue, DISABLED_StraysTakeNoThinOutageFromARolledUpMinute) {
+  const auto thin = [](Second at) {
+    return match::Counts{.delivered = at % 30 == 20 ? 1U : 0U, .lost = at % 30 == 5 ? 1U : 0U};
+  };
+  const std::vector<Row> sums = sums_without_red(blocks_by_red(thin));
+  EXPECT_EQ(sums[0].lost, 4);
+  EXPECT_EQ(sums[1].lost, 4);
 }
 
 /// A report's sum with Red in maintenance, once its seconds have expired. One second of the third minute took Red.

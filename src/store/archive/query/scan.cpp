@@ -85,7 +85,7 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
-enum class Cover : uint8_t { none, some, all };
+enum class Cover : uint8_t { none, some, all_but_outages, all };
 
 /// How many of the seconds in a row the exclusion takes, if their time is its own.
 Cover cover_of(const results::Exclusion& exclusion, const Figures& row, const results::Labels& labels) {
@@ -98,10 +98,15 @@ Cover cover_of(const results::Exclusion& exclusion, const Figures& row, const re
   if (std::ranges::none_of(label.other_carriers, is_its_carrier)) return Cover::none;
   // Where nothing arrived, a row names each carrier that it could have crossed.
   if (label.to.empty()) return label.other_carriers.size() == 1 ? Cover::all : Cover::none;
+  if (row.rolled_up && !std::ranges::all_of(label.to, is_its_probe)) return Cover::some;
   // An outage's seconds took no way, whichever the rest of a roll-up took.
-  const bool is_mixed =
-      row.rolled_up && (!std::ranges::all_of(label.to, is_its_probe) || !row.timeline.outages().empty());
-  return is_mixed ? Cover::some : Cover::all;
+  return row.rolled_up && !row.timeline.outages().empty() ? Cover::all_but_outages : Cover::all;
+}
+
+/// Otherwise most of its loss may be that of the way that its deliveries took.
+bool was_mostly_down(const Figures& row) {
+  const results::Availability time = row.timeline.availability(0, 1);
+  return time.unavailable > time.available;
 }
 
 /// The loss in roll-ups that are left out whole, though only some of their seconds are an exclusion's. It may have been
@@ -139,9 +144,10 @@ decltype(results::MergeRules::skips) skipper_of(const Query& query, const Direct
     for (const results::Exclusion* one : exclusions) {
       if (sheet.time >= one->start && sheet.time < one->end) cover = std::max(cover, cover_of(*one, row, labels));
     }
-    if (cover != Cover::some) return cover == Cover::all;
+    if (cover == Cover::none || cover == Cover::all) return cover == Cover::all;
     plan.doubt(sheet);
     // Failing finer rows: nothing crossed the carrier in an outage, so its seconds would have stayed.
+    if (cover == Cover::all_but_outages) return !was_mostly_down(row);
     const results::WorstSecond& worst = row.worst_second;
     if (!row.timeline.outages().empty() ||
         (row.lost > 0 && worst.lost >= results::least_proof && results::is_outage(worst.lost, worst.sent)))
