@@ -21,6 +21,6 @@ to an average that shows a rise. The test is `test_blurred_counts_hide_no_loss`.
 **Tried, and not kept.** Asking for a rise under 0.35 where the error allows would find one more loss, but excuse only 1,114 of those 1,333. False loss is the worse fault.
 
 **Why it stays open.** An average that is good to a fifth of a packet now and then errs by half of one. The exact rule can still err too: seed 2 hides its loss if the traffic ends at 38 s.
-More counts for the average would help, as K19 says. The full reference load was not run again.
+More counts for the average would help, as K19 says. At the full reference load, one of three runs at 0cd6e41f still had one such `false_cause`.
 
 **Tests.** `test_reference_reason_an_average_that_errs_by_half_a_packet_hides_no_loss` shows what is open.

@@ -21,6 +21,25 @@ TEST(Copies, TapsThatDoubleEverythingCountOnce) {
   }
 }
 
+// An open bug, which tests/known runs (journal/provisional-copies.md).
+TEST(Copies, DISABLED_ThatTrailCountOnceWhileTheOtherProbesAreLate) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 100; ++n) {
+    for (const Nanos copy : {0ms, 3ms}) lab.see("bh", n * 50ms + 30ms + copy, {n});
+    lab.see("ah", n * 50ms + 10ms, {n});
+    lab.see("be", n * 50ms + 30200us, {n});
+  }
+  const auto sent_in_second_2 = [&](bool is_late) {
+    Matcher matcher(lab.network);
+    for (const batch::Batch& batch : lab.batches()) {
+      if (!is_late || batch.header.probe == config::id_of("bh")) matcher.add(batch);
+    }
+    return Lab::judge(matcher, 2, Segment::ingress).segments.at(0).entries.at(0).path.counts.sent();
+  };
+  EXPECT_EQ(sent_in_second_2(false), 20);
+  EXPECT_EQ(sent_in_second_2(true), 20);
+}
+
 TEST(Copies, ATapThatCopiesSomeFlowsCountsThemOnce) {
   for (const uint32_t copies : {1, 2}) {
     Lab lab;
