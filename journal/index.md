@@ -16,11 +16,20 @@ The tests are in `tests/known`.
 | [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging` |
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing` |
 | [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss | `test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss` |
+| [fresh11-4](fresh11-4.md) | `apply` of today's file before `recover` hid all spooled loss | `test_fresh11_4_todays_file_that_is_applied_before_recover_keeps_a_newer_sites_spool` |
+| [fresh14-1](fresh14-1.md) | new folders that are first heard after `recover` give a former cluster's seconds new rows | `test_fresh14_1_new_folders_that_are_heard_after_recover_get_the_former_clusters_hole` |
+| [fresh14-4](fresh14-4.md) | a former cluster's hole is too short, or missing, on a lane whose probes all have new folders | `test_fresh14_4_a_retired_probe_beside_new_folders_hides_no_former_clusters_hole` |
+| [fresh15-1](fresh15-1.md) | a carrier's total was final and `met` while a tunnel's edge probe was late | `test_fresh15_1_a_total_awaits_a_tunnel_whose_edges_are_both_late` |
+| [fresh15-2](fresh15-2.md) | after a failover, a Blue that is up for 5 s of each minute stays Red's | `test_fresh15_2_a_window_takes_no_flapping_of_a_new_way_that_is_up_for_five_seconds_a_minute` |
+| [fresh15-3](fresh15-3.md) | one outage of 30 minutes was up to 17 incidents, and 0.17 outage minutes | `test_fresh15_3_an_outage_whose_senders_try_twice_a_minute_is_one_incident` |
 | [judge-8](judge-8.md) | one unmirrored packet in a short run keeps a renumbered session's tap blind | `test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session` |
 | [lane-failover](lane-failover.md) | a whole lane that fails over into a public tunnel or NAT has false loss | `lane-failover-false-loss.toml` |
 | [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | `test_ledger4_4_time_that_is_spooled_after_all_streams_have_ended_is_named` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
+| [provisional-copies](provisional-copies.md) | provisional rows count a trailing tap's copies while the other probes are late | `test_provisional_copies_a_trailing_tap_counts_once_while_the_other_probes_are_late` |
+| [record6-1](record6-1.md) | a dead sampled path with slow retries had 1 outage minute of 180 | `test_fresh15_3_an_outage_whose_senders_try_twice_a_minute_is_one_incident` |
+| [record6-2](record6-2.md) | a rolled-up minute whose deliveries all took a window's carrier was judged wrongly | `test_record6_2_nor_one_with_two_tries_a_minute` |
 | [reference-reason](reference-reason.md) | a real loss at the reference load reads as `inconclusive` | `test_reference_reason_an_average_that_errs_by_half_a_packet_hides_no_loss` |
 | [seed-88100113](seed-88100113.md) | after a restore, a backlog hid the lost reports behind it | `test_seed_88100113_a_backlog_that_is_held_up_hides_no_lost_report_behind_it` |
 | [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool | `test_stale_founding_a_newer_sites_spool_is_kept` |
@@ -190,7 +199,6 @@ The tests are in `tests/known`.
 | [fresh11-1](fresh11-1.md) | a former cluster's hole ended too early, and final rows changed |
 | [fresh11-2](fresh11-2.md) | a late `recover` applied the file that its machine was installed with |
 | [fresh11-3](fresh11-3.md) | after a restore, a lane with no probe heard read as no traffic |
-| [fresh11-4](fresh11-4.md) | `apply` of today's file before `recover` hid all spooled loss |
 | [fresh11-5](fresh11-5.md) | a former cluster's results were never named for a lane whose probes all had new folders |
 | [fresh12-1](fresh12-1.md) | a dead edge probe turned a breach `inconclusive`, and a final total then changed |
 | [fresh12-2](fresh12-2.md) | one small flow that failed over gave an outage to the other carrier |
@@ -201,6 +209,9 @@ The tests are in `tests/known`.
 | [fresh13-3](fresh13-3.md) | a short snap length made a leaky tap's misses read as loss |
 | [fresh13-4](fresh13-4.md) | one-way ESP that a gateway opens before the edge read as an outage |
 | [fresh13-5](fresh13-5.md) | a missed watch made a leaky tap's misses read as loss |
+| [fresh14-2](fresh14-2.md) | a change that was applied in a new cluster's first minute was dated back over the spools |
+| [fresh14-3](fresh14-3.md) | one probe on a new folder made a late `recover` apply a stale file |
+| [fresh15-4](fresh15-4.md) | a quiet edge's loss was listed twice when another edge lost packets elsewhere |
 | [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |

@@ -53,3 +53,7 @@ def test_record6_2_strays_by_a_windows_carrier_take_no_outage_of_a_watch():
 
 def test_record6_2_nor_one_with_two_tries_a_minute():
     assert passes("store_test", "StraysTakeNoThinOutage")
+
+
+def test_provisional_copies_a_trailing_tap_counts_once_while_the_other_probes_are_late():
+    assert passes("match_test", "ThatTrailCountOnce")
