@@ -10,6 +10,7 @@ The tests are in `tests/known`.
 |---|---|---|
 | [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown | `test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
+| [chance-gap](chance-gap.md) | a healthy sampled path's chance gap is suspect time | `test_chance_gap_after_a_lucky_start_is_not_suspect` |
 | [false-unseen](false-unseen.md) | one unknown packet beside a hand-off's restart is called unseen | `test_false_unseen_a_packet_that_a_restarting_hand_off_missed_is_no_tunnel` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |

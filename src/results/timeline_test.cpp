@@ -80,6 +80,13 @@ TEST(KnownIssue, DISABLED_TriesHalfAMinuteApartShowOneOutage) {
   EXPECT_EQ(lengths_in("g999" + every(30, "v", 20) + "1g"), Lengths{604});
 }
 
+// An open bug, which tests/known runs (journal/chance-gap.md).
+TEST(KnownIssue, DISABLED_AChanceGapAfterALuckyStartIsNotSuspect) {
+  EXPECT_EQ(
+      availability_of("gggggggggggggggggg..g..g.g...........g" + every(2, "g", 15) + every(3, "gg", 30), 256).suspect,
+      0);
+}
+
 TEST(Timeline, PollsThatFailInARowShowOneOutage) {
   EXPECT_EQ(lengths_in("g" + every(150, "3", 24) + every(150, "g", 1)), Lengths{23 * 150 + 1});
   EXPECT_EQ(lengths_in("g" + every(900, "99999", 2)), Lengths{905});

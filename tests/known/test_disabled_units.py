@@ -57,3 +57,7 @@ def test_record6_2_nor_one_with_two_tries_a_minute():
 
 def test_provisional_copies_a_trailing_tap_counts_once_while_the_other_probes_are_late():
     assert passes("match_test", "ThatTrailCountOnce")
+
+
+def test_chance_gap_after_a_lucky_start_is_not_suspect():
+    assert passes("results_test", "AChanceGapAfterALuckyStart")
