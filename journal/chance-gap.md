@@ -2,7 +2,7 @@
 
 State: open.
 
-`test_an_outage_of_a_thin_path_is_never_met_though_it_loses_no_sample` failed once in CI, and passed 192 further runs. Its healthy path, with about one sample a second, had none for 11 s.
+`test_an_outage_of_a_thin_path_is_never_met_though_it_loses_no_sample` failed once in CI, and passed 192 further runs. It has since failed for another cause, [counter-order](counter-order.md). Its healthy path, with about one sample a second, had none for 11 s.
 Those seconds were suspect, so the line was `inconclusive` where `met` was right. 0.5.0 has the same rule.
 
 **Cause.** A gap is suspect if chance would leave it less than once in a million. That chance is estimated from the seconds before it, as if their share with samples were exact, and here 21 of 26 had been lucky.

@@ -143,6 +143,7 @@ The tests are in `tests/known`.
 | [core-8](core-8.md) | With default retention, results filled a small disk |
 | [core-9](core-9.md) | a long outage of one probe, or of etcd, hung the cluster for good |
 | [core-10](core-10.md) | A passing read error destroyed stored seconds if part of their file still read |
+| [counter-order](counter-order.md) | the metrics counted 7 s of a suspected outage of 13 |
 | [desk-1](desk-1.md) | A carrier's `outage_minutes` took in a whole maintenance window if another path blipped within it |
 | [desk-2](desk-2.md) | Mild loss on a busy path hid a thin path's outage |
 | [desk-3](desk-3.md) | Across a renaming, answers under the old name, and the stream under either, silently lacked the other name's time |

@@ -104,21 +104,26 @@ void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const ma
     recent.streak = streak.first_height;
     recent.last_failed = recent.begun = time;
     recent.counted = recent.suspected = 0;
+    recent.last_vanished.reset();
   }
   recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost, false, entry.vanished});
   recent.run.add(counts);
-  if (!results::is_outage(counts.lost, counts.sent()) && entry.vanished == 0) return;
-  recent.last_failed = time;
+  if (entry.vanished > 0) recent.last_vanished = std::max(recent.last_vanished.value_or(time), time);
+  const bool has_failed = results::is_outage(counts.lost, counts.sent()) || entry.vanished > 0;
+  // Seconds turn final in any order, so a spell may have become whole since its last one was counted.
+  if (!has_failed && time <= recent.last_vanished.value_or(time)) return;
   const results::Timeline timeline = within_own_seconds(recent.timeline, verdict, segment, streak);
   const auto rise = [](uint64_t& counted, uint64_t total) {
     const uint64_t before = std::exchange(counted, std::max(counted, total));
     return counted - before;
   };
-  added.unavailable_seconds = recent.run.confirm(rise(recent.counted, timeline.availability(time + 1, 1).unavailable),
-                                                 entry.circumstances.at(entry.path.circumstances).one_in);
   uint64_t suspected = 0;
   for (const SlotRange& spell : timeline.vanishings()) suspected += spell.end - spell.begin;
   added.suspected_outage_seconds = rise(recent.suspected, suspected);
+  if (!has_failed) return;
+  recent.last_failed = time;
+  added.unavailable_seconds = recent.run.confirm(rise(recent.counted, timeline.availability(time + 1, 1).unavailable),
+                                                 entry.circumstances.at(entry.path.circumstances).one_in);
   // Stray packets may vanish for ever on a thin path, and each would have all before it read again.
   if (entry.vanished > 0 && time - recent.begun > calm_after)
     recent = {.last_failed = time, .begun = time, .streak = recent.streak, .run = recent.run};

@@ -58,6 +58,7 @@ class PathCounters {
     uint64_t counted = 0;    ///< Its unavailable seconds so far.
     uint64_t suspected = 0;  ///< The same for those of suspected outages.
     Run run;
+    std::optional<Second> last_vanished;
   };
 
   void add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,

@@ -201,5 +201,38 @@ TEST_F(Pooling, SoDoesAnOutageThatLosesNoSample) {
   EXPECT_EQ(own->totals.unavailable_seconds, 0);
 }
 
+TEST_F(Pooling, ASuspectedOutageWhoseSecondsTurnFinalOutOfOrderCountsWhole) {
+  RangeSet own;
+  const auto commit = [&](SlotRange seconds, std::initializer_list<std::pair<Second, uint32_t>> vanished) {
+    own |= seconds;
+    for (const auto& [time, packets] : vanished) {
+      match::Entry entry{.from = "p0", .circumstances = {{.one_in = 256}}};
+      entry.vanished = packets;
+      entry.path.counts.delivered = packets == 0 ? 1 : 0;
+      counters.add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network,
+                   {1, [&](results::SitePair, match::Segment) { return own; }});
+    }
+    uint64_t seconds_counted = 0;
+    for (const Series& one : counters.series()) seconds_counted += one.totals.suspected_outage_seconds;
+    return seconds_counted;
+  };
+  EXPECT_EQ(commit({1013, 1015}, {{1013, 1}}), 0);
+  EXPECT_EQ(commit({990, 1009}, {{1001, 3}, {1002, 1}, {1004, 1}, {1007, 1}}), 7);
+  EXPECT_EQ(commit({1020, 1021}, {{1020, 0}}), 7) << "those between may yet be good";
+  EXPECT_EQ(commit({1009, 1030}, {{1028, 0}}), 13);
+}
+
+// An open bug, which tests/known runs (journal/counter-order.md).
+TEST_F(Pooling, DISABLED_AnOutageWhoseSecondsTurnFinalOutOfOrderCountsWhole) {
+  RangeSet own;
+  const match::Entry entry{.from = "p0", .path = {.counts = {.lost = 10}}, .circumstances = {{}}};
+  for (const SlotRange seconds : {SlotRange{1004, 1005}, SlotRange{1000, 1004}}) {
+    own |= seconds;
+    counters.add({seconds.begin, "s0", "s1", 0, {}, {{.settled = true, .entries = {entry}}}}, *network,
+                 {1, [&](results::SitePair, match::Segment) { return own; }});
+  }
+  EXPECT_EQ(counters.series().at(0).totals.unavailable_seconds, 5);
+}
+
 }  // namespace
 }  // namespace sojourn::api

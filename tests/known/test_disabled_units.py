@@ -61,3 +61,7 @@ def test_provisional_copies_a_trailing_tap_counts_once_while_the_other_probes_ar
 
 def test_chance_gap_after_a_lucky_start_is_not_suspect():
     assert passes("results_test", "AChanceGapAfterALuckyStart")
+
+
+def test_counter_order_an_outage_whose_seconds_turn_final_out_of_order_counts_whole():
+    assert passes("api_test", "AnOutageWhoseSecondsTurnFinal")
