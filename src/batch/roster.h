@@ -8,12 +8,21 @@ namespace sojourn::batch {
 
 /// Tells apart the sets of probes, and their positions, that network files give the site. A packet that none of them
 /// saw is lost, so a verdict is wrong if its file lacks one.
-[[nodiscard]] inline uint32_t roster_digest(const config::Network& network, config::SiteId site) {
+[[nodiscard]] inline uint32_t positions_digest(const config::Network& network, config::SiteId site) {
   uint64_t sum = 0;
   for (const config::Probe& probe : network.probes) {
     if (probe.site == site) sum += uint64_t{probe.id} * (2 * static_cast<uint64_t>(probe.position) + 1);
   }
   return static_cast<uint32_t>(sum * 0x9e3779b97f4a7c15ULL >> 32);
+}
+
+/// Also tells apart their carriers, since rows name them.
+[[nodiscard]] inline uint32_t roster_digest(const config::Network& network, config::SiteId site) {
+  uint32_t sum = positions_digest(network, site);
+  for (const config::Probe& probe : network.probes) {
+    if (probe.site == site && !probe.carrier.empty()) sum += config::id_of(probe.name + ' ' + probe.carrier);
+  }
+  return sum;
 }
 
 /// Tells apart the addresses that network files give their sites. Never 0.
@@ -26,7 +35,9 @@ namespace sojourn::batch {
 }
 
 /// A stored batch from before version 6 has one of these two, of 16 bits.
-[[nodiscard]] inline uint16_t short_roster(uint32_t digest) { return digest >> 16; }
+[[nodiscard]] inline uint16_t short_roster(const config::Network& network, config::SiteId site) {
+  return positions_digest(network, site) >> 16;
+}
 [[nodiscard]] inline uint16_t short_addresses(uint32_t digest) { return digest % UINT16_MAX + 1; }
 
 }  // namespace sojourn::batch

@@ -96,7 +96,7 @@ void add_admin_command(CLI::App& app) {
   recovery->add_flag("--without-one", options->without_one, "Go ahead though one collector is gone for good");
   recovery->add_option("--without", options->without, "The same for several collectors, by name");
   recovery->add_flag("--accept-config", options->accepts_config,
-                     "Go ahead though the probes follow a network file with other sites, prefixes or probes");
+                     "Go ahead though the probes follow a network file with other sites, prefixes, probes or carriers");
 }
 
 }  // namespace sojourn::cli

@@ -243,7 +243,7 @@ TEST_F(MovedSubnet, NorBetweenProbesThatHaveOnlyTheirOwnFile) {
 TEST_F(MovedSubnet, NorInBatchesThatWereStoredWithOneShortDigest) {
   const KeptFile file(rig.servers["c1"].collector->network());
   for (auto& [name, probe] : rig.probes) probe.roster = batch::short_addresses(file.addresses);
-  rig.probes["s3-h"].roster = batch::short_roster(file.roster(config::id_of("s3")));
+  rig.probes["s3-h"].roster = batch::short_roster(*file.network, config::id_of("s3"));
   rig.all_go_live();
   rig.world.run_for(15s);
   rig.probes["s3-h"].roster = rig.probes["s3-e"].roster;

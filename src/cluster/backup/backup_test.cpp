@@ -477,12 +477,27 @@ TEST(Restore, AStaleFileThatRecoverIsGivenVouchesForNoSiteWithOtherProbes) {
   rig.world.run_for(10s);
   rig.lose_all(3, true);
   for (auto& [name, probe] : rig.probes) probe.cut = false;
-  ASSERT_TRUE(rig.order(order::Recover{.network = network_text(3)}));
+  ASSERT_FALSE(rig.order(order::Recover{.network = network_text(3)}));
+  ASSERT_TRUE(rig.order(order::Recover{.network = network_text(3), .accepts_network = true}));
   rig.world.run_for(10s);
   std::map<bool, uint64_t> lost;
   for (const results::Row& row : rig.paths("c1", cut_at + 2, cut_at + 10).rows) lost[row.dst_site == "s1"] += row.lost;
   EXPECT_EQ(lost.at(true), 0U);
   EXPECT_GT(lost.at(false), 0U);
+}
+
+TEST(Restore, RefusesAFileInWhichOneProbeHasAnotherCarrier) {
+  const auto on_carrier = [](const std::string& name) {
+    return boost::replace_first_copy(network_text(3), "\"handoff\"\n", "\"handoff\"\ncarrier = \"" + name + "\"\n");
+  };
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  rig.all_follow_file(2, on_carrier("Blue"));
+  rig.lose_all(3, true);
+  const Result<std::string> refusal = rig.order(order::Recover{.network = on_carrier("Red")});
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("probe s0-"));
+  EXPECT_TRUE(rig.order(order::Recover{.network = on_carrier("Blue")}));
 }
 
 TEST(Restore, ProbesThatComeLateWithALostFileKeepTheirSpoolsUntilItIsGiven) {

@@ -67,8 +67,7 @@ TEST(Keeping, ALostNetworkFileMakesLossUnknownOnlyWhereItHadOtherProbes) {
         auto* batch = std::get_if<batch::Batch>(&waiting.first);
         if (batch == nullptr) continue;
         batch->header.network_version = 2;
-        batch->header.roster =
-            batch::short_roster(batch::roster_digest(*network, batch->header.site)) ^ (same_probes ? 0 : 1);
+        batch->header.roster = batch::short_roster(*network, batch->header.site) ^ (same_probes ? 0 : 1);
       }
     }
     EXPECT_EQ(rig.await_final("c1", then + 1, then + 15, 10s).empty(), same_probes);

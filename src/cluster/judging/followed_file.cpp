@@ -10,7 +10,7 @@ namespace {
 /// A batch that was stored before version 6 has a number, and one short digest at most.
 std::optional<uint64_t> version_of_old(const batch::Header& header, const Atlas& atlas, uint64_t version) {
   const KeptFile& own = *atlas.files().at(version);
-  const bool has_own_roster = header.roster == batch::short_roster(own.roster(header.site));
+  const bool has_own_roster = header.roster == batch::short_roster(*own.network, header.site);
   if (header.network_version != 0) {
     const bool was_lost = header.network_version > version && !atlas.files().contains(header.network_version);
     return was_lost && !has_own_roster ? std::nullopt : std::optional(header.network_version);

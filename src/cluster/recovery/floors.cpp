@@ -23,7 +23,7 @@ bool follows(const Claimant& claimant, const KeptFile& file) {
   return listed != nullptr && file.has_digests(claimant.status->addresses, listed->site, claimant.status->roster);
 }
 
-/// A later version with the same digests may still have had other carriers or limits.
+/// A later version with the same digests may still have had other limits.
 bool shows_a_lost_file(const Claimant& claimant, const Charter& charter, const Atlas& atlas) {
   if (claimant.status->pin.reign == charter.reign.id) return false;
   const LostTime& lost = charter.lost.back();
@@ -93,11 +93,13 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
   SOJOURN_TRY(network);
   const auto follows_it = [file = KeptFile(*network)](const Claimant& one) { return follows(one, file); };
   lost.lacks_file = !foremost.empty() && std::ranges::none_of(foremost, follows_it);
-  if (lost.lacks_file && !order.accepts_network) {
+  const auto differs = std::ranges::find_if_not(foremost, follows_it);
+  if (differs != foremost.end() && !order.accepts_network) {
     return fail(
-        "probe {} follows a network file with other sites, prefixes or probes; give that file with --config, or add "
+        "probe {} follows a network file with other sites, prefixes or probes, or other carriers; give that file with "
+        "--config, or add "
         "--accept-config to go on with loss unknown in what the probes have spooled",
-        atlas.probe(foremost.front().probe)->name);
+        atlas.probe(differs->probe)->name);
   }
   put_in_force(charter, atlas, **network, now);
   lost.known_version = std::max(lost.known_version, latest);

@@ -661,6 +661,35 @@ TEST(RestoredDisk, KeepsAllThatWasNeverSentOnALaneWhoseSitesWereCutOff) {
   }
 }
 
+/// A second folder, or one whose disk refused the mark, looks like one that was put back.
+TEST(RestoredDisk, CannotTellSpoolsThatWereNeverSentFromCopiesOfSpoolsThatWere) {
+  std::array<std::vector<results::Row>, 2> rows;
+  for (const bool were_sent : {false, true}) {
+    Restoring rig;
+    const auto backup = rig.backup();
+    rig.world.run_for(5s);
+    const Second cut_at = rig.now();
+    for (auto& [name, probe] : rig.probes) probe.cut = true;
+    rig.world.run_for(20s);
+    for (auto& [name, probe] : rig.probes) probe.live = false;
+    const std::map<std::string, Rig::Probe> folders = rig.probes;
+    for (auto& [name, probe] : rig.probes) probe.cut = !were_sent;
+    EXPECT_EQ(rig.await_final("c1", cut_at + 2, cut_at + 12, 10s).empty(), were_sent);
+    rig.lose_etcd_and_power();
+    for (auto& [name, server] : rig.servers) server.disk = backup->clone();
+    for (auto& [name, probe] : rig.probes) {
+      EXPECT_EQ(probe.pin.sent_until > folders.at(name).pin.sent_until, were_sent);
+      if (were_sent) probe = folders.at(name);
+      probe.cut = false;
+    }
+    rig.start_all();
+    or_throw(rig.order(order::Recover{}));
+    EXPECT_EQ(rig.await_final("c1", cut_at + 2, cut_at + 12, 20s), "");
+    rows.at(were_sent ? 1 : 0) = rig.paths("c1", cut_at + 2, cut_at + 12).rows;
+  }
+  EXPECT_TRUE(rows[0] == rows[1]);
+}
+
 TEST(EmptyDisks, AClusterFoundedOnAnOlderFileKeepsANewerSitesSpool) {
   EXPECT_EQ(rows_spooled_for_a_newer_site(false, 70s), 15U);
 }
