@@ -37,6 +37,33 @@ TEST(Codec, NamesAnUnknownVersion) {
             "the message has format version 4, but this release reads version 3");
 }
 
+TEST(Codec, WritesAnAddedFieldOnlyFromItsLevel) {
+  struct Before {
+    int first = 0;
+    int last = 0;
+  };
+  struct After {
+    int first = 0;
+    Since<2, int> added{-1};
+    int last = 0;
+  };
+  const std::vector<After> list{{1, {7}, 2}, {3, {8}, 4}};
+  EXPECT_EQ(pack(format, list, 1), pack(format, std::vector<Before>{{1, 2}, {3, 4}}));
+  for (const Level level : {1, 2, 3}) {
+    const After read = unpack<std::vector<After>>(format, pack(format, list, level), 3).value().back();
+    EXPECT_EQ(std::tuple(read.first, read.added.value, read.last), std::tuple(3, level == 1 ? -1 : 8, 4));
+  }
+}
+
+TEST(Codec, NamesALevelThatIsTooNewAndRefusesEveryPrefixOfOneThatIsNot) {
+  const Bytes bytes = pack(format, 5, 300);
+  EXPECT_EQ(unpack<int>(format, bytes, 299).error().message,
+            "the message is at level 300, but this release has only up to level 299; install a newer one");
+  EXPECT_EQ(unpack<int>(format, bytes, 300).value(), 5);
+  for (size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(unpack<int>(format, ByteView(bytes).first(size), 300));
+}
+
 TEST(Codec, RefusesACountLargerThanItsInput) {
   EXPECT_FALSE(unpack<std::vector<std::string>>(format, pack(format, UINT64_MAX)));
 }

@@ -1,7 +1,7 @@
 // The binary encoding shared by messages and files (docs/formats/encoding.md).
 //
-// pack() and unpack() encode any aggregate field by field, so a struct's declaration is its format: changing a stored
-// struct needs a new format version. Hot formats use ByteWriter and ByteReader directly.
+// pack() and unpack() encode any aggregate field by field, so a struct's declaration is its format. A field that a
+// release adds is declared as Since<its level> (base/level.h). Hot formats use ByteWriter and ByteReader directly.
 #pragma once
 
 #include <array>
@@ -16,6 +16,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/level.h"
 #include "base/result.h"
 
 namespace sojourn {
@@ -32,10 +33,12 @@ constexpr int64_t unzigzag(uint64_t value) {
 class ByteWriter {
  public:
   ByteWriter() = default;
+  explicit ByteWriter(Level level) : level_(level) {}
   ByteWriter(ByteWriter&& other) noexcept { *this = std::move(other); }
   ByteWriter& operator=(ByteWriter&& other) noexcept {
     buffer_ = std::exchange(other.buffer_, {});
     size_ = std::exchange(other.size_, 0);
+    level_ = other.level_;
     return *this;
   }
 
@@ -70,6 +73,7 @@ class ByteWriter {
 
   void reserve(size_t size) { buffer_.reserve(size + spare); }
   void clear() { size_ = 0; }
+  [[nodiscard]] Level level() const { return level_; }
   [[nodiscard]] ByteView view() const { return {buffer_.data(), size_}; }
   [[nodiscard]] Bytes take() {
     buffer_.resize(std::exchange(size_, 0));
@@ -92,6 +96,7 @@ class ByteWriter {
 
   Bytes buffer_;  ///< Runs a little ahead of size_, so that small writes need only one check.
   size_t size_ = 0;
+  Level level_ = first_level;
 };
 
 /// Reading past the end gives zeros and sets failed(), so a decoder checks once, at its end.
@@ -147,11 +152,15 @@ class ByteReader {
   }
   [[nodiscard]] bool failed() const { return failed_; }
   [[nodiscard]] ByteView rest() const { return rest_; }
+  /// The one at which the bytes were written.
+  [[nodiscard]] Level level() const { return level_; }
+  void set_level(Level level) { level_ = level; }
 
  private:
   SharedBytes owner_;
   ByteView rest_;
   bool failed_ = false;
+  Level level_ = first_level;
 };
 
 namespace codec_detail {
@@ -169,6 +178,11 @@ template <typename T>
 inline constexpr bool is_fixed = std::is_floating_point_v<T> || std::is_same_v<T, uint8_t>;
 template <size_t Size>
 inline constexpr bool is_fixed<std::array<uint8_t, Size>> = true;
+
+template <typename T>
+inline constexpr bool is_added = false;
+template <Level From, typename T>
+inline constexpr bool is_added<Since<From, T>> = true;
 }  // namespace codec_detail
 
 template <typename T>
@@ -200,6 +214,8 @@ void put(ByteWriter& out, const T& value) {
   } else if constexpr (is<T, std::vector> || is<T, std::map> || is_array<T>) {
     if constexpr (!is_array<T>) out.varint(value.size());
     for (const auto& item : value) put(out, item);
+  } else if constexpr (is_added<T>) {
+    if (out.level() >= T::since) put(out, value.value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
   }
@@ -253,6 +269,8 @@ void get(ByteReader& in, T& value) {
     }
   } else if constexpr (is_array<T>) {
     for (auto& item : value) get(in, item);
+  } else if constexpr (is_added<T>) {
+    if (in.level() >= T::since) get(in, value.value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](auto& field) { get(in, field); });
   }
@@ -264,22 +282,35 @@ struct Format {
   uint8_t version;
 };
 
-template <typename T>
-[[nodiscard]] Bytes pack(Format format, const T& value) {
-  ByteWriter out;
+/// Stands where the version would, ahead of the level of a value that was written above the first.
+inline constexpr uint8_t level_mark = 0;
+
+/// What goes ahead of a packed value.
+inline void put_heading(ByteWriter& out, Format format) {
+  if (out.level() > first_level) {
+    out.fixed(level_mark);
+    out.varint(out.level());
+  }
   out.fixed(format.version);
+}
+
+/// Sets the reader's level, which must be `newest` at most.
+[[nodiscard]] Result<> get_heading(ByteReader& in, Format format, Level newest);
+
+/// `level` is the one in force, or the reader's newest if that is lower. Formats with no added field need none.
+template <typename T>
+[[nodiscard]] Bytes pack(Format format, const T& value, Level level = first_level) {
+  ByteWriter out(level);
+  put_heading(out, format);
   put(out, value);
   return out.take();
 }
 
 /// `bytes` is a ByteView, Bytes or SharedBytes, and must hold exactly one value.
 template <typename T, typename Source>
-[[nodiscard]] Result<T> unpack(Format format, const Source& bytes) {
+[[nodiscard]] Result<T> unpack(Format format, const Source& bytes, Level newest = levels_of_this_release().newest) {
   ByteReader in(bytes);
-  const auto version = in.fixed<uint8_t>();
-  if (!in.failed() && version != format.version) {
-    return fail("{} has format version {}, but this release reads version {}", format.name, version, format.version);
-  }
+  SOJOURN_TRY(get_heading(in, format, newest));
   T value{};
   get(in, value);
   if (in.failed() || !in.rest().empty()) return fail("{} is damaged or cut short", format.name);

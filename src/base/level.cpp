@@ -1,0 +1,15 @@
+#include "base/level.h"
+
+#include <fmt/format.h>
+
+namespace sojourn {
+
+// A release that adds a level keeps the one before it, or it could not replace its predecessor without a stop.
+Levels levels_of_this_release() { return {.oldest = 1, .newest = 1}; }
+
+std::string format_levels(Levels levels) {
+  return levels.oldest == levels.newest ? fmt::format("level {}", levels.newest)
+                                        : fmt::format("levels {} to {}", levels.oldest, levels.newest);
+}
+
+}  // namespace sojourn
