@@ -128,7 +128,8 @@ struct Tunnel {
 
 /// What one lane found out about this tap. The probe writes it down for all the others (docs/leaky-taps.md).
 struct Notice {
-  enum class Kind : uint8_t { seems_to_miss, misses, seems_to_lack_flows, lacks_flows, host_elsewhere };
+  /// For `wrong_source`, the site's other probes contradict its clock source, by `trait` whole slots or more.
+  enum class Kind : uint8_t { seems_to_miss, misses, seems_to_lack_flows, lacks_flows, wrong_source, host_elsewhere };
 
   SlotRange slots;  ///< Packets that left then are in doubt. They may lie before or after the batch's own.
   Kind kind = Kind::seems_to_miss;
