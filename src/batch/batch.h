@@ -178,6 +178,7 @@ struct Header {
   std::vector<Passing> passing;
   bool out_of_touch = false;  ///< No notice could have reached the probe: it was cut off, or read a file.
   Vias vias;  ///< The third sites' probes that see this probe's traffic pass, as collectors have told it.
+  uint64_t own_traffic = 0;  ///< The collectors whose traffic it left out (batch/own_traffic.h).
 
   bool operator==(const Header&) const = default;
 };

@@ -237,6 +237,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.network_version = regime.settings.network_version;
   header.roster = regime.roster;
   header.addresses = regime.addresses;
+  header.own_traffic = regime.own_traffic;
   header.fingerprint = regime.sampler.fingerprint();
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "batch/own_traffic.h"
 #include "batch/roster.h"
 #include "packet/sampler.h"
 
@@ -19,6 +20,7 @@ class Samplers {
     // For its batches' headers.
     uint32_t roster = batch::roster_digest(*settings.network, settings.site);
     uint32_t addresses = batch::addresses_digest(*settings.network);
+    batch::OwnTrafficMark own_traffic = batch::mark_own_traffic(*settings.network, settings.collectors);
   };
 
   Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes);
