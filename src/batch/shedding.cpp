@@ -17,6 +17,9 @@ constexpr double part_when_shedding = 0.68;
 constexpr size_t least_reduced_bits = 8 * 850;
 constexpr double part_when_very_thin = 0.8;
 
+/// Thinning a quiet direction would blind it, and save the collectors next to nothing.
+constexpr size_t least_thinned_records = 4;
+
 /// Costs are in bits, and a little above what the encoding usually takes.
 constexpr size_t slice_bits = 8 * 24;
 constexpr size_t piece_bits = 8 * 11;
@@ -39,6 +42,8 @@ struct Load {
 
 void weigh(const Draft& draft, int spill_bytes, Load& base, Load& watch) {
   const Slice& slice = draft.slice;
+  base.shed_bits = slice.shed_bits;
+  watch.shed_bits = slice.watch_shed_bits;
   for (size_t index = 0; index < slice.runs.size(); ++index) {
     const FlowRun& run = slice.runs[index];
     const size_t record_cost = record_bits + 8 * spill_bytes + (run.has_checks ? 16 : 0);
@@ -113,6 +118,17 @@ void remove_shed_evidence(Evidence& evidence, int shed_bits) {
 }
 
 }  // namespace
+
+void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2) {
+  const bool has_watch =
+      std::ranges::any_of(slice.runs, [&](const FlowRun& run) { return run.one_in_log2 < base_one_in_log2; });
+  int bits = has_watch ? thinning.watch_halvings() : thinning.halvings();
+  while (bits > 0 && slice.records.size() >> bits < least_thinned_records) --bits;
+  if (bits == 0) return;
+  slice.shed_bits = slice.watch_shed_bits = bits;
+  remove_shed_records(slice);
+  remove_shed_evidence(slice.evidence, bits);
+}
 
 bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {
   size_t fixed_bits = 0;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "batch/slice.h"
+#include "batch/thinning.h"
 
 namespace sojourn::batch {
 
@@ -27,7 +28,11 @@ struct Draft {
   }
 };
 
-/// Sets each slice's shed bits and removes the records that fail them, so that sending the slices takes no more than
+/// Sheds as overloaded collectors ask, but stops while the slice still has a few records. One with a watched flow takes
+/// only the watches' halvings, since a watch cannot shed less than the rest of its slice.
+void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2);
+
+/// Raises each slice's shed bits and removes the records that fail them, so that sending the slices takes no more than
 /// `budget_bytes`. Runs stay, even if empty. False, with nothing changed, if even most_shed_bits is not enough.
 [[nodiscard]] bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes);
 

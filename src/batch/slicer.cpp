@@ -236,14 +236,19 @@ struct Slicer::State {
     return bits / 8;
   }
 
-  void shed(Batch& batch, int spill_bytes, size_t budget_bytes) {
-    const bool fits = shed_to_fit(drafts, spill_bytes, budget_bytes);
-    for (const Draft& draft : drafts) {
+  /// The far end learns a key only with a record.
+  void forget_unsent_keys(bool sends_any) {
+    for (Draft& draft : drafts) {
       for (size_t i = 0; i < draft.key_bits.size(); ++i) {
-        if (draft.key_bits[i] > 0 && (!fits || draft.slice.runs[i].count == 0))
+        if ((!sends_any || draft.slice.runs[i].count == 0) && std::exchange(draft.key_bits[i], 0) > 0)
           numbers.forget(draft.slice.runs[i].flow);
       }
     }
+  }
+
+  void shed(Batch& batch, int spill_bytes, size_t budget_bytes) {
+    const bool fits = shed_to_fit(drafts, spill_bytes, budget_bytes);
+    forget_unsent_keys(fits);
     if (!fits) {
       Header& header = batch.header;
       drafts.clear();
@@ -262,6 +267,7 @@ struct Slicer::State {
   OutsideEnds outside_ends;
   TunnelCounter tunnels;
   ActivePaths active_paths;
+  Thinning thinning;
   size_t overdrawn_bytes = 0;
   std::vector<Draft> drafts;                     ///< In order of peer, then direction.
   std::vector<Cursor> cursors;                   ///< For each flow.
@@ -274,6 +280,8 @@ Slicer& Slicer::operator=(Slicer&&) noexcept = default;
 Slicer::~Slicer() = default;
 
 void Slicer::note(std::span<const packet::OutsideFrame> frames) { state_->outside_ends.note(frames); }
+
+void Slicer::thin(Thinning thinning) { state_->thinning = thinning; }
 
 void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait,
                   const Sidelights& sidelights) {
@@ -298,6 +306,11 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.outside_ends.fill(header, wire_budget_bytes / evidence_share);
   if (header.frames > 0)
     header.tunnels = state.tunnels.count(sidelights.tunnel_frames, wire_budget_bytes / evidence_share / tunnel_bytes);
+
+  if (state.thinning.steps > 0) {
+    for (Draft& draft : state.drafts) thin_slice(draft.slice, state.thinning, header.one_in_log2);
+    state.forget_unsent_keys(true);
+  }
 
   const int spill_bytes = loss_wait > longest_wait_for_one_word ? 1 : 0;
   const size_t slice_bytes = state.encode(batch, spill_bytes);

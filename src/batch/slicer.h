@@ -2,6 +2,7 @@
 #pragma once
 
 #include "batch/batch.h"
+#include "batch/thinning.h"
 
 namespace sojourn::batch {
 
@@ -25,6 +26,9 @@ class Slicer {
 
   /// Each goes into the first batch filled that ends after it.
   void note(std::span<const packet::OutsideFrame> frames);
+
+  /// From the next batch on, whatever its budget.
+  void thin(Thinning thinning);
 
   /// `samples` lie within `batch.header.clock`, in any order. Fills in the slices, and the header's hop samples,
   /// outside ends and record counts. On one connection, any number of batches in a row take no more to send than

@@ -46,31 +46,31 @@ class Node final : public Collector {
         store_(std::move(opened.input.store)),
         archive_(std::move(opened.archive)),
         agreement_(std::move(agreement)),
-        peers_(loop, transport, *agreement_),
-        chains_(loop, *agreement_, peers_, *archive_),
+        scheduler_(loop, {std::clamp(settings.cores, 3U, 7U) - 1, settings.memory, settings.gauge}),
+        peers_(loop, transport, *agreement_, settings.memory),
+        chains_(loop, scheduler_, *agreement_, peers_, *archive_),
         ledger_(loop, disk, *agreement_, peers_),
         roll_(loop, *agreement_, ledger_),
-        intake_(loop, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory),
+        intake_(loop, scheduler_, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory),
                 std::move(opened.input.unsure)),
-        puller_(loop, *agreement_, peers_, intake_, chains_, *store_),
+        puller_(loop, scheduler_, *agreement_, peers_, intake_, chains_, *store_),
         coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
         proposer_(loop, *agreement_, peers_, chains_),
-        duty_({loop, *agreement_, chains_, coverage_, intake_, *store_, proposer_,
-               std::clamp(settings.cores, 3U, 7U) - 1},
-              *agreement_, peers_, chains_, ledger_, puller_),
+        duty_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_,
+              chains_, ledger_, puller_),
         keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
                 opened.recalled.memory),
-        answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
+        answerer_(loop, scheduler_, *agreement_, peers_, chains_, duty_, *store_, *archive_),
         gatherer_(loop, *agreement_, peers_, answerer_),
         succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
                   opened.recalled.memory.generation > 0),
-        steward_(loop, *agreement_, peers_, intake_, ledger_, chains_, recovery_),
-        overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_, proposer_, duty_,
-                   keeper_, succession_}),
+        steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, chains_, recovery_),
+        overview_({loop, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
+                   proposer_, duty_, keeper_, succession_}),
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
-                 std::bind_front(&Node::hear, this)}) {
+                 std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
     duty_.crew().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
     intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
     if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
@@ -81,7 +81,7 @@ class Node final : public Collector {
       if (on_final_) on_final_();
     });
     const auto brief_porter = [this] {
-      porter_.brief(strained(), peers_.clock_vote(), milestone());
+      porter_.brief(allowance(), peers_.clock_vote(), milestone());
       review_welcome();
     };
     brief_porter();
@@ -118,7 +118,8 @@ class Node final : public Collector {
 
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
 
-  [[nodiscard]] bool strained() const override { return is_any_strained(peers_); }
+  [[nodiscard]] batch::Allowance allowance() const override { return scheduler_.allowance(); }
+  void note_live_save(Nanos took) override { scheduler_.note_live_save(took); }
 
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override {
     return peers_.clock_vote().agreed_time(steady_now, wall_now);
@@ -274,6 +275,7 @@ class Node final : public Collector {
   std::unique_ptr<store::InputStore> store_;
   std::unique_ptr<store::Archive> archive_;
   std::unique_ptr<Agreement> agreement_;
+  Scheduler scheduler_;
   Peers peers_;
   Chains chains_;
   Ledger ledger_;

@@ -17,6 +17,8 @@ struct CollectorSettings {
   Loop* probe_loop = nullptr;
   /// By founder. The network file gives the zones of those that are not here.
   std::map<std::string, std::string> zones;
+  MemoryBudget memory;
+  MemoryGauge* gauge = nullptr;  ///< With none, only the queues and caches keep to the budget.
 };
 
 /// How often to read probes' sockets. Collectors keep the same beat, so that each disk syncs once for all of them.

@@ -86,7 +86,11 @@ CollectorView Overview::self() const {
       .records_received = counters.records_received,
       .blocks_committed = the_.proposer.blocks_committed(),
       .swaps_lost = the_.proposer.swaps_lost(),
-      .certificate_expires = certificate_expires_};
+      .certificate_expires = certificate_expires_,
+      .load = the_.scheduler.load(),
+      .memory_bytes = the_.scheduler.resident_bytes(),
+      .memory_budget_bytes = the_.scheduler.budget().bytes,
+      .shards_without_memory = the_.scheduler.shards_without_memory()};
 }
 
 Digest Overview::digest() const {
@@ -105,6 +109,7 @@ Digest Overview::digest() const {
   for (Shard shard = 0; shard < shard_count; ++shard) the_.duty.worker(shard).describe(digest);
   digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
+  std::ranges::move(the_.scheduler.problems(), std::back_inserter(problems));
   if (!the_.agreement.reaches_etcd()) problems.emplace_back("cannot reach etcd");
   if (the_.agreement.awaits_witnesses()) problems.emplace_back(results::has_just_started);
   if (the_.agreement.rolled_back())
@@ -183,6 +188,7 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
   status.unlisted_degraded += keep_every_fault(status.degraded, most_listed);
   count_copies();
   margin_.describe(status);
+  status.thinning = the_.scheduler.allowance().thinning;
   return status;
 }
 

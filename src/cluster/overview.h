@@ -11,6 +11,7 @@ class Overview {
  public:
   struct Parts {
     Loop& loop;
+    const Scheduler& scheduler;
     const store::InputStore& store;
     const store::Archive& archive;
     const Agreement& agreement;

@@ -5,6 +5,7 @@
 
 #include "base/etcd_member.h"
 #include "batch/link/report_sink.h"
+#include "cluster/schedule/load.h"
 #include "results/query.h"
 
 namespace sojourn::cluster {
@@ -39,6 +40,10 @@ struct CollectorView {
   uint64_t swaps_lost = 0;
   std::optional<Second> certificate_expires;  ///< The first of its certificates and authorities.
   std::string zone;                           ///< Empty if it has none.
+  Load load;
+  uint64_t memory_bytes = 0;  ///< Resident.
+  uint64_t memory_budget_bytes = 0;
+  uint32_t shards_without_memory = 0;  ///< Their joins are dropped, and read again every few seconds.
 };
 
 /// Why a lane has seconds that are overdue.
@@ -80,6 +85,7 @@ struct Status {
   uint64_t unlisted_degraded = 0;
   std::vector<EtcdMember> etcd_members;
   Margin margin;
+  batch::Thinning thinning;  ///< What probes are asked for.
 };
 
 /// Whether it sums or ranks a long period, all in one page. That can take many seconds.

@@ -43,6 +43,8 @@ constexpr uint64_t generation_stride = 1000;
 constexpr Nanos least_skipped = 2s;
 /// The sampler repeats a warning each minute while its cause lasts.
 constexpr Nanos frame_warning_life = 90s;
+/// With no word from a collector. What is spooled in an outage is backlog, which adds nothing to an overload.
+constexpr Nanos thinning_lasts = 10s;
 /// They go out on the budget.
 constexpr size_t most_warnings = 6;
 
@@ -194,7 +196,14 @@ class Probe::State {
                 [this](const batch::Notice& notice) {
                   handover_.with_sealer([&](Sealer& sealer) { sealer.observe(notice); });
                 },
-            .on_vias = [this](const batch::Vias& vias) { vias_.hear(vias); }};
+            .on_vias = [this](const batch::Vias& vias) { vias_.hear(vias); },
+            .on_thinning = [this](batch::Thinning thinning) { thin(thinning); }};
+  }
+
+  /// A file can wait for the collectors, so its rows never depend on their load.
+  void thin(batch::Thinning thinning) {
+    thinning_heard_at_ = loop_.steady_now();
+    if (settings_.capture != CaptureKind::file) handover_.with_sealer([&](Sealer& sealer) { sealer.thin(thinning); });
   }
 
   /// A cluster that turns the probe away has a directory for it later.
@@ -243,6 +252,7 @@ class Probe::State {
       warn_of_cut_frames();
       gather_warnings();
       note_skipping();
+      if (loop_.steady_now() - thinning_heard_at_ > thinning_lasts) thin({});
       if (settings_.capture != CaptureKind::file) {
         feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); }));
         const size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
@@ -468,6 +478,7 @@ class Probe::State {
   Stranding stranding_;
   uint64_t frames_at_last_chores_ = 0;
   Nanos skipping_{};
+  Nanos thinning_heard_at_{};
   bool reading_clock_ = false;
   bool warned_of_link_ = false;
   bool warned_of_cut_frames_ = false;

@@ -83,7 +83,8 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   [[nodiscard]] batch::ReignId welcome(config::ProbeId probe, const batch::ProbeStatus& status) const override {
     return collector_->welcome(probe, status);
   }
-  [[nodiscard]] bool strained() const override { return collector_->strained(); }
+  [[nodiscard]] batch::Allowance allowance() const override { return collector_->allowance(); }
+  void note_live_save(Nanos took) override { collector_->note_live_save(took); }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }
 
  private:

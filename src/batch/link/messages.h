@@ -73,6 +73,7 @@ struct Pong {
   bool is_confirmed = true;            ///< Most collectors bear out `wall`.
   ReignId reign = 0;                   ///< The one to which the probe may report. 0 while it may not.
   ReignId succeeds = 0;                ///< The reign in the probe's last status, if that was another.
+  Thinning thinning;                   ///< What the cluster asks of every probe while it is overloaded.
 };
 
 /// Answers one report.

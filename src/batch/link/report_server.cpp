@@ -100,11 +100,11 @@ class Session : public std::enable_shared_from_this<Session> {
   void take_turn(size_t channel) {
     if (!connection_) return;
     Inflow& inflow = inflows_.at(channel);
-    const SharedBytes bytes = std::move(inflow.whole.front());
+    const auto [bytes, came_at] = std::move(inflow.whole.front());
     inflow.whole.pop_front();
     if (!inflow.whole.empty()) shared_.waiting.at(channel).push_back(weak_from_this());
     auto report = inflow.decoder.decode(bytes);
-    report ? save(std::move(*report), channel, bytes.size()) : expel(report.error().message);
+    report ? save(std::move(*report), channel, bytes.size(), came_at) : expel(report.error().message);
   }
 
  private:
@@ -112,7 +112,7 @@ class Session : public std::enable_shared_from_this<Session> {
   struct Inflow {
     Bytes partial;
     size_t usual_bytes = 0;
-    std::deque<SharedBytes> whole;
+    std::deque<std::pair<SharedBytes, Nanos>> whole;  // With when each came.
     WireDecoder decoder;
   };
 
@@ -173,6 +173,7 @@ class Session : public std::enable_shared_from_this<Session> {
     const Nanos steady = shared_.loop.steady_now();
     const Nanos wall = shared_.loop.wall_now();
     Pong pong{.wall = shared_.sink.agreed_time(steady, wall), .is_confirmed = shared_.sink.confirms_time(steady, wall)};
+    pong.thinning = shared_.sink.allowance().thinning;
     if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
     if (status_) pong.reign = shared_.sink.welcome(probe_, *status_);
     if (status_ && pong.reign != 0 && pong.reign != status_->pin.reign) pong.succeeds = status_->pin.reign;
@@ -213,13 +214,13 @@ class Session : public std::enable_shared_from_this<Session> {
       return expel("it sent too much without waiting for answers");
     }
     inflow.usual_bytes = inflow.partial.size() * 5 / 4;
-    inflow.whole.emplace_back(std::exchange(inflow.partial, {}));
+    inflow.whole.emplace_back(std::exchange(inflow.partial, {}), last_heard_);
     if (inflow.whole.size() > 1) return;
     shared_.waiting.at(channel).push_back(weak_from_this());
     shared_.admit();
   }
 
-  void save(Report report, size_t channel, size_t size) {
+  void save(Report report, size_t channel, size_t size, Nanos came_at) {
     const auto* gap = std::get_if<Gap>(&report);
     if ((gap != nullptr ? gap->probe : std::get<Batch>(report).header.probe) != probe_) {
       return expel("it sent a report in another probe's name");
@@ -227,8 +228,9 @@ class Session : public std::enable_shared_from_this<Session> {
     const SlotRange slots = slots_of(report);
     const Nanos age = shared_.wall_now() - start_of(due_slot(slots));
     const auto ticket = shared_.turnstile.enter(static_cast<Channel>(channel), size, age, shared_.loop.steady_now());
-    auto answer = [&shared = shared_, weak = weak_from_this(), slots, ticket, size](const Result<>& outcome) {
-      shared.turnstile.leave(ticket, shared.loop.steady_now());
+    auto answer = [&shared = shared_, weak = weak_from_this(), slots, ticket, size, came_at](const Result<>& outcome) {
+      shared.turnstile.leave(ticket);
+      if (ticket.channel == Channel::live && outcome) shared.sink.note_live_save(shared.loop.steady_now() - came_at);
       if (const auto self = weak.lock(); self && self->connection_) self->send_receipt(slots, size, outcome);
       shared.admit();
     };
@@ -280,7 +282,7 @@ class Session : public std::enable_shared_from_this<Session> {
 void Shared::admit() {
   if (std::exchange(admitting, true)) return;  // The sink may answer at once.
   const Nanos now = loop.steady_now();
-  if (sink.strained()) turnstile.note_strain(now);
+  turnstile.allow(sink.allowance(), now);
   for (size_t channel = 0; channel < channel_count; ++channel) {
     auto& sessions = waiting.at(channel);
     while (!sessions.empty() && turnstile.has_room(static_cast<Channel>(channel), now)) {

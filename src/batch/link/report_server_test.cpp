@@ -25,7 +25,8 @@ class ReportServerTest : public testing::Test, public ReportSink {
     answering ? done({}) : owed.push_back(std::move(done));
   }
   void hear(config::ProbeId /*probe*/, uint64_t /*incarnation*/, const ProbeStatus& /*status*/) override {}
-  [[nodiscard]] bool strained() const override { return behind; }
+  [[nodiscard]] Allowance allowance() const override { return {.trickles = behind}; }
+  void note_live_save(Nanos took) override { save_times.push_back(took); }
   [[nodiscard]] std::shared_ptr<const Directory> directory() const override { return nullptr; }
   [[nodiscard]] ReignId welcome(config::ProbeId /*probe*/, const ProbeStatus& /*status*/) const override { return 1; }
 
@@ -60,6 +61,7 @@ class ReportServerTest : public testing::Test, public ReportSink {
   std::vector<Report> saved;
   std::vector<Receipt> receipts;
   std::vector<std::function<void(Result<>)>> owed;
+  std::vector<Nanos> save_times;
   bool answering = true;
   bool behind = false;
   bool closed = false;
@@ -101,7 +103,8 @@ TEST_F(ReportServerTest, ASlowSinkGetsLiveBatchesAtOnceAndTheBacklogLaterWithNoR
   EXPECT_EQ(std::ranges::count_if(receipts, [](const Receipt& receipt) { return !receipt.refusal; }), 101);
 }
 
-TEST_F(ReportServerTest, TheBacklogTricklesWhileLiveBatchesAreSlowToSave) {
+TEST_F(ReportServerTest, TellsOfSlowSavesAndTricklesUntilASecondAfterItIsToldTo) {
+  behind = true;
   answering = false;
   hello();
   report(batch_at(world.now() - slot_length));
@@ -110,6 +113,10 @@ TEST_F(ReportServerTest, TheBacklogTricklesWhileLiveBatchesAreSlowToSave) {
     world.run_for(600ms);
     owed.at(index)({});
   }
+  ASSERT_EQ(save_times.size(), 2);
+  EXPECT_GT(save_times[0], 500ms);
+  EXPECT_GT(save_times[1], 1100ms);
+  behind = false;
   answering = true;
   report_behind_a_backlog(1min);
   world.run_for(500ms);
@@ -134,18 +141,6 @@ TEST_F(ReportServerTest, ARecentBacklogKeepsStepWithLiveBatchesWhileTheClusterIs
   report_behind_a_backlog(3s);
   world.run_for(3s);
   EXPECT_EQ(saved.size(), 4 + 8 + (1 + 8));
-}
-
-TEST_F(ReportServerTest, OneSlowSaveDoesNotSlowTheBacklog) {
-  answering = false;
-  hello();
-  report(batch_at(world.now()));
-  world.run_for(600ms);
-  owed.at(0)({});
-  answering = true;
-  report_behind_a_backlog(1min);
-  world.run_for(500ms);
-  EXPECT_EQ(saved.size(), 1 + 8 + 20);
 }
 
 TEST_F(ReportServerTest, APauseInLiveBatchesDoesNotLetTheWholeBacklogIn) {

@@ -6,6 +6,7 @@
 #include "base/loop.h"
 #include "base/transport.h"
 #include "batch/batch.h"
+#include "batch/link/allowance.h"
 #include "batch/transit.h"
 
 namespace sojourn::batch {
@@ -78,8 +79,9 @@ class ReportSink {
   virtual void hear(config::ProbeId probe, uint64_t incarnation, const ProbeStatus& status) = 0;
   /// The reign to which a probe with this status may report, or 0 if it must keep its reports for now.
   [[nodiscard]] virtual ReignId welcome(config::ProbeId probe, const ProbeStatus& status) const = 0;
-  /// The cluster is behind, so a backlog may as well wait on the spools.
-  [[nodiscard]] virtual bool strained() const { return false; }
+  [[nodiscard]] virtual Allowance allowance() const { return {}; }
+  /// A live report was acknowledged this long after its last byte came.
+  virtual void note_live_save(Nanos /*took*/) {}
   /// The Unix time to lend probes and to judge their reports by, given this machine's two clocks.
   [[nodiscard]] virtual Nanos agreed_time(Nanos /*steady_now*/, Nanos wall_now) const { return wall_now; }
   /// Pongs wait until it does, because the place that a probe gives a batch is for good.

@@ -1,5 +1,5 @@
-// Decides how much of each channel a collector takes in at a time. The rest waits unanswered, which stops each probe at
-// its window. So a slow cluster is sent less and refuses nothing, and a live batch never queues behind much backlog.
+// Lets in as much of each channel as the collector allows. The rest waits unanswered, which stops each probe at its
+// window. So a slow cluster is sent less and refuses nothing, and a live batch never queues behind much backlog.
 #pragma once
 
 #include "batch/link/messages.h"
@@ -13,27 +13,23 @@ class Turnstile {
   struct Ticket {
     Channel channel = Channel::live;
     size_t bytes = 0;
-    Nanos entered_at{};
   };
 
+  void allow(const Allowance& allowance, Nanos now);
   [[nodiscard]] bool has_room(Channel channel, Nanos now) const;
   /// `age` is how long ago the report fell due.
   [[nodiscard]] Ticket enter(Channel channel, size_t bytes, Nanos age, Nanos now);
-  void leave(const Ticket& ticket, Nanos now);
-  /// The cluster is behind, so for a while the backlog only trickles.
-  void note_strain(Nanos now);
+  void leave(const Ticket& ticket);
 
  private:
-  static constexpr size_t live_reports_per_trickle = 4;
-
+  Allowance allowance_;
   std::array<size_t, channel_count> bytes_inside_{};
   size_t backlog_inside_ = 0;
-  size_t live_owed_ = live_reports_per_trickle;  // Reports that are to pass before the next of a trickle.
+  size_t live_owed_ = allowance_.live_per_old;  // Reports that are to pass before the next of a trickle.
   Nanos live_until_{};
   Nanos backlog_until_{};
-  Nanos strained_until_{};
+  Nanos trickles_until_{};
   Nanos widening_since_{};
-  std::optional<Nanos> slow_since_;  // Every live report since has been slow to save.
 };
 
 }  // namespace sojourn::batch

@@ -15,8 +15,6 @@ namespace {
 using Kind = Outcome::Kind;
 
 constexpr size_t most_connections = 64;
-/// While a collector is strained, a backup waits this long for each piece.
-constexpr Nanos backup_rest = 1s;
 /// Well within the time that an administrator waits for a reply.
 constexpr Nanos saving_patience = 2s;
 constexpr Nanos saving_poll = 10ms;
@@ -53,9 +51,10 @@ Outcome outcome_of(const Reply& reply) {
 
 }  // namespace
 
-Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Ledger& ledger,
-                 const Chains& chains, Recovery& recovery)
+Steward::Steward(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, const Intake& intake,
+                 const Ledger& ledger, const Chains& chains, Recovery& recovery)
     : loop_(loop),
+      scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       intake_(intake),
@@ -369,7 +368,7 @@ void Steward::carry_out(const FetchHistory& order, const Reply& reply) {
 
 /// One at a time, since new blocks are saved by the same thread.
 void Steward::give_next_piece() {
-  loop_.schedule(is_any_strained(peers_) ? backup_rest : 0ns, [this] {
+  loop_.schedule(scheduler_.rest_before_backup_piece(), [this] {
     chains_.give(pieces_asked_.front().first, [this](const FetchHistory::Reply& piece) {
       pieces_asked_.front().second(outcome_of(piece));
       pieces_asked_.pop_front();

@@ -14,8 +14,8 @@ namespace sojourn::cluster {
 
 class Steward {
  public:
-  Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Ledger& ledger,
-          const Chains& chains, Recovery& recovery);
+  Steward(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, const Intake& intake,
+          const Ledger& ledger, const Chains& chains, Recovery& recovery);
 
   /// `connection` has not been started, and its peer is an administrator.
   void serve(std::unique_ptr<Connection> connection);
@@ -49,6 +49,7 @@ class Steward {
   void give_next_piece();
 
   Loop& loop_;
+  const Scheduler& scheduler_;
   Agreement& agreement_;
   Peers& peers_;
   const Intake& intake_;

@@ -10,7 +10,6 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr size_t largest_queue_bytes = 128 << 20;
 constexpr size_t most_heads_remembered = 64;
 constexpr size_t most_backfills = 3;
 constexpr size_t least_backfill_bytes = 4 << 10;
@@ -37,12 +36,13 @@ bool is_write_off(const results::Block& block) {
 
 }  // namespace
 
-Chains::Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& archive)
+Chains::Chains(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, store::Archive& archive)
     : loop_(loop),
+      scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       archive_(archive),
-      backfill_ration_(least_backfill_bytes, most_backfill_bytes),
+      backfill_bytes_(least_backfill_bytes, most_backfill_bytes),
       flush_(loop, 0ns, [this] { flush(); }),
       advance_(loop, 0ns, [this] { advance(); }) {
   std::map<Shard, ShardRecord> tips;
@@ -123,7 +123,7 @@ void Chains::give(const FetchHistory& request, const Peers::Respond<FetchHistory
 }
 
 void Chains::stage(std::vector<results::Block> blocks, std::function<void(bool)> done) {
-  if (blocks.empty() || queue_bytes_ > largest_queue_bytes)
+  if (blocks.empty() || queue_bytes_ > scheduler_.budget().block_queue())
     return loop_.post([done = std::move(done)] { done(false); });
   for (results::Block& block : blocks) {
     chains_[block.header.shard].staging.insert(block.header.height);
@@ -402,7 +402,9 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
     chains_[shard].asked_in_vain.clear();
     loop_.compute(
         Pool::disk, [this, shard, piece = std::move(*piece)] { return archive_.take(shard, piece); },
-        [=, this, &source, rest = backfill_ration_.note(loop_.steady_now() - asked, peers_)](const Result<>& taken) {
+        [=, this, &source,
+         rest = scheduler_.end_piece(backfill_bytes_, loop_.steady_now() - asked, source.condition.load)](
+            const Result<>& taken) {
           // Holes are otherwise filled from the replicas in turn, so that these share the work.
           if (taken && !(has_holes && has(source.shards, shard))) chains_[shard].giver = &source;
           if (!taken) spdlog::warn("cannot restore results: {}", taken.error().message);
@@ -411,7 +413,7 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
           on_advance.raise();
         });
   };
-  peers_.call(source, FetchHistory{shard, std::move(lacking), backfill_ration_.size()}, fetch_limit, take);
+  peers_.call(source, FetchHistory{shard, std::move(lacking), backfill_bytes_.next()}, fetch_limit, take);
 }
 
 void Chains::seek_parents(Shard shard, Peer& source, const Task& done) {

@@ -4,7 +4,8 @@
 
 #include <set>
 
-#include "cluster/ration.h"
+#include "cluster/peers/peers.h"
+#include "cluster/schedule/scheduler.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cluster {
@@ -18,7 +19,7 @@ class Chains {
   };
 
   /// Reads the archive's tips, and tells `agreement` of them.
-  Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& archive);
+  Chains(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, store::Archive& archive);
 
   [[nodiscard]] const Tip& tip(Shard shard) const { return chains_[shard].tip; }
   [[nodiscard]] bool is_current(Shard shard) const { return tip(shard).head >= agreement_.records()[shard].head; }
@@ -99,6 +100,7 @@ class Chains {
   void seek_staged(Shard shard, Peer& source, Parents parents, const Task& done);
 
   Loop& loop_;
+  const Scheduler& scheduler_;
   Agreement& agreement_;
   Peers& peers_;
   store::Archive& archive_;
@@ -114,7 +116,7 @@ class Chains {
   bool writing_ = false;
   bool maybe_put_back_ = true;
   size_t backfills_ = 0;
-  Ration backfill_ration_;
+  PieceSize backfill_bytes_;
   std::optional<Error> disk_problem_;
   Paced flush_;
   Paced advance_;

@@ -9,13 +9,14 @@ namespace sojourn::cluster {
 namespace {
 
 constexpr Nanos chain_patience = 1500ms;
-constexpr Nanos strained_patience = 2s;
+constexpr Nanos patience_with_slow_peers = 2s;
 
 }  // namespace
 
-Standing::Standing(Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, const Chains& chains,
-                   const Puller& puller)
+Standing::Standing(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
+                   const Chains& chains, const Puller& puller)
     : loop_(loop),
+      scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       intake_(intake),
@@ -156,12 +157,11 @@ ShardSet Standing::shards_keeping_up() {
 ShardSet Standing::live_shards() {
   const Nanos now = loop_.steady_now();
   const ShardSet level = shards_keeping_up() & ~puller_.behind_the_present();
-  const bool peer_is_strained =
-      std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->reachable && peer->condition.strained; });
   ShardSet shards = level;
   for (const Shard shard : each(held_)) {
     if (has(level, shard)) watches_[shard].level_at = now;
-    if (peer_is_strained && has(peers_.condition().acting, shard) && now - watches_[shard].level_at < strained_patience)
+    if (scheduler_.expects_slow_peers() && has(peers_.condition().acting, shard) &&
+        now - watches_[shard].level_at < patience_with_slow_peers)
       shards |= only(shard);
   }
   return shards;

@@ -8,7 +8,8 @@ namespace sojourn::cluster {
 
 class Standing {
  public:
-  Standing(Loop& loop, Agreement& agreement, Peers& peers, Intake& intake, const Chains& chains, const Puller& puller);
+  Standing(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
+           const Chains& chains, const Puller& puller);
 
   /// The disk has been shown to hold all that it ever saved for these shards, and not for the others.
   void trust_disk(ShardSet shards);
@@ -42,6 +43,7 @@ class Standing {
   [[nodiscard]] ShardSet live_shards();
 
   Loop& loop_;
+  const Scheduler& scheduler_;
   Agreement& agreement_;
   Peers& peers_;
   const Intake& intake_;

@@ -18,7 +18,6 @@ constexpr Nanos acknowledgement_spacing = 10ms;
 constexpr Nanos longest_wait = 20s;
 constexpr Nanos longest_wait_while_failing = 1s;
 constexpr Nanos slow_write = 500ms;
-constexpr size_t largest_queue_bytes = 96 << 20;
 constexpr Nanos retry_period = 1s;
 constexpr size_t most_failed_retries = 16;
 constexpr size_t most_retries = 4096;
@@ -54,9 +53,10 @@ Retried retry(store::InputStore& store, const std::vector<store::Holding>& unrea
 
 }  // namespace
 
-Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
-               store::Inventory inventory, store::Inventory unsure)
+Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Ledger& ledger,
+               store::InputStore& store, store::Inventory inventory, store::Inventory unsure)
     : loop_(loop),
+      scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       ledger_(ledger),
@@ -221,7 +221,7 @@ bool Intake::deliver(const store::Parcel& parcel) {
 /// A disk that is nearly full still takes what fills holes in its input, or it could never finish and delete any.
 bool Intake::has_room_for(Slot slot) const {
   const store::Room room = store_.room();
-  return queue_bytes_ <= largest_queue_bytes &&
+  return queue_bytes_ <= scheduler_.budget().input_queue() &&
          (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_) ||
           (room != store::Room::none && oldest_needed_.contains(slot)));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/input/ledger.h"
+#include "cluster/schedule/scheduler.h"
 
 namespace sojourn::cluster {
 
@@ -26,8 +27,8 @@ class Intake {
     uint64_t records_received = 0;
   };
 
-  Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
-         store::Inventory inventory, store::Inventory unsure);
+  Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Ledger& ledger,
+         store::InputStore& store, store::Inventory inventory, store::Inventory unsure);
 
   /// Batches come in groups this far apart. More probes make longer waits worthwhile.
   [[nodiscard]] static Nanos beat_for(const config::Network& network);
@@ -107,6 +108,7 @@ class Intake {
   void note_written(const std::vector<store::Parcel>& parcels, const Result<>& outcome);
 
   Loop& loop_;
+  const Scheduler& scheduler_;
   const Agreement& agreement_;
   Peers& peers_;
   Ledger& ledger_;

@@ -12,9 +12,10 @@ constexpr Slot live_slots = 4;
 
 }  // namespace
 
-void Porter::brief(bool strained, const ClockVote& clock_vote, std::optional<batch::Milestone> milestone) {
+void Porter::brief(const batch::Allowance& allowance, const ClockVote& clock_vote,
+                   std::optional<batch::Milestone> milestone) {
   const std::scoped_lock lock(mutex_);
-  strained_ = strained;
+  allowance_ = allowance;
   clock_vote_ = clock_vote;
   milestone_ = milestone;
 }
@@ -24,9 +25,11 @@ std::optional<batch::Milestone> Porter::milestone() const {
   return milestone_;
 }
 
-bool Porter::strained() const {
+void Porter::note_live_save(Nanos took) { save_times_.push_back(took); }
+
+batch::Allowance Porter::allowance() const {
   const std::scoped_lock lock(mutex_);
-  return strained_;
+  return allowance_;
 }
 
 Nanos Porter::agreed_time(Nanos steady_now, Nanos wall_now) const {
@@ -88,7 +91,8 @@ void Porter::save(batch::Report report, std::function<void(Result<>)> done) {
 void Porter::hand_over() {
   group_timer_ = nullptr;
   hurrying_ = false;
-  logic_.post([this, group = std::exchange(group_, {})]() mutable {
+  logic_.post([this, group = std::exchange(group_, {}), save_times = std::exchange(save_times_, {})]() mutable {
+    for (const Nanos took : save_times) hooks_.note_live_save(took);
     for (auto& [arrival, answer] : group) hooks_.save_batch(arrival, std::move(answer));
   });
 }

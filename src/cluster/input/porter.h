@@ -16,6 +16,7 @@ class Porter final : private batch::ReportSink {
     std::function<void(const Arrival&, Intake::Done)> save_batch;
     std::function<void(const batch::Gap&, Intake::Done)> save_gap;
     std::function<void(config::ProbeId, uint64_t incarnation, const batch::ProbeStatus&)> hear;
+    std::function<void(Nanos took)> note_live_save;
   };
 
   Porter(Loop& front, Loop& logic, Hooks hooks)
@@ -24,7 +25,7 @@ class Porter final : private batch::ReportSink {
   /// Call on the front loop.
   void serve(std::unique_ptr<Connection> connection) { server_.serve(std::move(connection)); }
   /// Any thread may call these.
-  void brief(bool strained, const ClockVote& clock_vote, std::optional<batch::Milestone> milestone);
+  void brief(const batch::Allowance& allowance, const ClockVote& clock_vote, std::optional<batch::Milestone> milestone);
   void tell_too_late(std::string probe, Slot slot);
   void tell(std::string probe, batch::Notice notice);
   void tell(std::string probe, batch::Vias vias);
@@ -40,7 +41,8 @@ class Porter final : private batch::ReportSink {
   [[nodiscard]] batch::ReignId welcome(config::ProbeId probe, const batch::ProbeStatus& status) const override {
     return welcome_ ? welcome_->of(probe, status) : 0;
   }
-  [[nodiscard]] bool strained() const override;
+  [[nodiscard]] batch::Allowance allowance() const override;
+  void note_live_save(Nanos took) override;
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] bool knows_time() const override;
   [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override;
@@ -53,8 +55,9 @@ class Porter final : private batch::ReportSink {
   std::vector<std::pair<Arrival, Intake::Done>> group_;
   Timer group_timer_;
   bool hurrying_ = false;
-  mutable std::mutex mutex_;  // Guards the next three.
-  bool strained_ = false;
+  std::vector<Nanos> save_times_;  // They go with the next group, to spare the logic a wake-up.
+  mutable std::mutex mutex_;       // Guards the next three.
+  batch::Allowance allowance_;
   ClockVote clock_vote_;
   std::optional<batch::Milestone> milestone_;
   std::shared_ptr<const batch::Directory> directory_;

@@ -102,9 +102,15 @@ Served load_parts(store::InputStore& store, const Pull& request) {
 
 }  // namespace
 
-Puller::Puller(Loop& loop, const Agreement& agreement, Peers& peers, Intake& intake, const Chains& chains,
-               store::InputStore& store)
-    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), store_(store) {
+Puller::Puller(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Intake& intake,
+               const Chains& chains, store::InputStore& store)
+    : loop_(loop),
+      scheduler_(scheduler),
+      agreement_(agreement),
+      peers_(peers),
+      intake_(intake),
+      chains_(chains),
+      store_(store) {
   peers.serve<Pull>([this](const Pull& request, const Peers::Respond<Pull>& respond) { serve(request, respond); });
   repeat(loop, look_period, [this] {
     if (is_calm() && ++periods_ % calm_periods != 0) return;
@@ -306,7 +312,7 @@ void Puller::pull(Peer& peer, Holdings overdue) {
   }
   const ShardSet to_lead = shards_to_lead();
   const SlotRange live = live_slots();
-  const size_t most = sources_[peer.name].parts.size();
+  const size_t most = sources_[peer.name].parts.next();
   Holdings singles;
   if (intake_.disk_problem()) {
     // A full disk is freed only by finishing the oldest.
@@ -321,7 +327,7 @@ void Puller::pull(Peer& peer, Holdings overdue) {
   if (!relieves) add_newest(within(overdue, to_lead, all_time), most, singles);
   if (singles.empty()) {
     Holdings spare = within(overdue, ~to_lead, all_time);
-    if ((behind_the_present() & to_lead) != 0 || is_any_strained(peers_)) leave_out_safe_input(peer, spare);
+    if ((behind_the_present() & to_lead) != 0 || scheduler_.gives_way(Work::repair)) leave_out_safe_input(peer, spare);
     add_newest(std::move(spare), most, singles);
   }
   if (singles.empty()) return;
@@ -339,7 +345,9 @@ void Puller::fetch(Peer& peer, const Holdings& singles, bool relieves) {
   // Taking the parts in is half of what they cost, so a piece is timed until it is on the disk.
   const auto finish = [this, &peer, singles, relieves, asked = loop_.steady_now()](bool goes_on) {
     for (const store::Holding& single : singles) requested_.remove(single);
-    const Nanos rest = singles.empty() ? 0ns : sources_[peer.name].parts.note(loop_.steady_now() - asked, peers_);
+    const Nanos rest = singles.empty() ? 0ns
+                                       : scheduler_.end_piece(sources_[peer.name].parts, loop_.steady_now() - asked,
+                                                              peer.condition.load);
     loop_.schedule(relieves ? 0ns : rest, [this, &peer, goes_on] {
       sources_[peer.name].pulling = false;
       if (goes_on && !intake_.disk_problem()) look(std::array{&peer});

@@ -10,8 +10,8 @@ namespace sojourn::cluster {
 
 class Puller {
  public:
-  Puller(Loop& loop, const Agreement& agreement, Peers& peers, Intake& intake, const Chains& chains,
-         store::InputStore& store);
+  Puller(Loop& loop, const Scheduler& scheduler, const Agreement& agreement, Peers& peers, Intake& intake,
+         const Chains& chains, store::InputStore& store);
 
   /// The held shards for which this disk has all that `peer` had at `since`.
   [[nodiscard]] ShardSet caught_up(const Peer& peer, Nanos since) const;
@@ -43,7 +43,7 @@ class Puller {
     ShardSet compared = 0;
     ShardSet behind = 0;
     ShardSet behind_the_present = 0;
-    Ration parts{8, 512};
+    PieceSize parts{8, 512};
     bool pulling = false;
   };
 
@@ -65,6 +65,7 @@ class Puller {
   void serve(const Pull& request, const Peers::Respond<Pull>& respond);
 
   Loop& loop_;
+  const Scheduler& scheduler_;
   const Agreement& agreement_;
   Peers& peers_;
   Intake& intake_;

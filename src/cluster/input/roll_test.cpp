@@ -13,7 +13,7 @@ TEST(Roll, GivesUpASlotAfterSixHoursOfWaitingUnlessItIsOffered) {
   const Charter draft{.revisions = {{1, 0, network_text(2)}}};
   Agreement agreement(host, host, "c1", draft, or_throw(Atlas::draw(draft.revisions, nullptr)));
   fakes::FakeDisk disk;
-  Peers peers(host, host, agreement);
+  Peers peers(host, host, agreement, {});
   Ledger ledger(host, disk, agreement, peers);
   ledger.on_page = [](config::ProbeId) {};
   Roll roll(host, agreement, ledger);

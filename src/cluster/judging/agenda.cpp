@@ -65,7 +65,7 @@ void Agenda::review(const Coverage& coverage, const store::FinalRanges& final, c
       review_lane(index, final, sweeping);
   }
   if (lag() > longest_lag_seconds) shed_lag();
-  if (climate.strained) stop_pressing_late_seconds();
+  if (climate.thrifty) stop_pressing_late_seconds();
 }
 
 void Agenda::review_lane(size_t index, const store::FinalRanges& final, bool sweeping) {
@@ -175,8 +175,8 @@ RangeSet Agenda::live_due(LaneState& lane, Slot progress, bool sweeping) const {
   }
   if (sweeping) {
     RangeSet again = lane.resting;
-    if (is_watched(lane) && !climate_.strained) again.add(seconds_before(waited_before));
-    due |= again - (climate_.strained ? lane.shown : lane.holed);
+    if (is_watched(lane) && !climate_.thrifty) again.add(seconds_before(waited_before));
+    due |= again - (climate_.thrifty ? lane.shown : lane.holed);
   }
   return due - seconds_before(live_from_);
 }
@@ -190,7 +190,7 @@ RangeSet Agenda::backlog_due(LaneState& lane) const {
     return {};
   }
   // Under strain a backlog comes in fits and starts, so a short pause is no sign that it is all there.
-  const Nanos quiet_for = (now - lane.backlog_grew_at) / (climate_.strained ? 4 : 1);
+  const Nanos quiet_for = (now - lane.backlog_grew_at) / (climate_.thrifty ? 4 : 1);
   if (quiet_for >= unripe_backlog_quiet) return old;
   RangeSet due = old & lane.ripe;
   if (now - lane.gathered_at >= longest_gathering) {
@@ -266,8 +266,8 @@ Slot Agenda::oldest_live_slot() const {
   }
   // Seconds that wait take memory. What few verdicts read makes room for them, if there is time to read it again.
   const Era& era = atlas_->era_at(oldest);
-  return has_waiting && !climate_.strained ? era.likely_reach(oldest).begin - loose_clock_slots
-                                           : era.reach(oldest, Reach::usual).begin;
+  return has_waiting && !climate_.thrifty ? era.likely_reach(oldest).begin - loose_clock_slots
+                                          : era.reach(oldest, Reach::usual).begin;
 }
 
 std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
@@ -295,7 +295,7 @@ bool Agenda::is_watched(const LaneState& lane) const { return !climate_.commits 
 
 bool Agenda::needs_rows(const LaneState& lane, Second second) const {
   const bool is_time_to_show = second < std::max(shown_before_, first_short_of(first_shown_slots, lane.progress));
-  const bool has_waited = !climate_.strained && second < first_short_of(wait_slots_, lane.progress);
+  const bool has_waited = !climate_.thrifty && second < first_short_of(wait_slots_, lane.progress);
   return !climate_.commits || second < live_from_ || lane.ripe.contains(second) || lane.resting.contains(second) ||
          lane.asked.contains(second) ||
          (is_watched(lane) && (has_waited || (is_time_to_show && !lane.shown.contains(second))));

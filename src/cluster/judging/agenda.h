@@ -21,8 +21,8 @@ class Agenda {
   struct Climate {
     Nanos now{};
     Nanos wall_now{};
-    bool commits = false;   ///< What settles soon turns final, so it needs no provisional rows.
-    bool strained = false;  ///< Live seconds have been late on this collector.
+    bool commits = false;  ///< What settles soon turns final, so it needs no provisional rows.
+    bool thrifty = false;  ///< As the scheduler says.
     RollUps roll_ups = RollUps::none;
     bool reader_waits = false;
   };

@@ -1,7 +1,5 @@
 #include "cluster/judging/crew.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace sojourn::cluster {
@@ -13,11 +11,6 @@ constexpr Nanos review_spacing_per_site = 160us;
 /// All shards propose together, and so share their syncs, messages and swap. A larger cluster asks no more of etcd.
 constexpr Nanos least_round_spacing = 30ms;
 constexpr Nanos round_spacing_per_peer = 5ms;
-constexpr Nanos late_tick = 100ms;
-constexpr Nanos strain_lasts = 2s;
-constexpr Nanos least_time_between_logs = 5s;
-/// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
-constexpr size_t most_backlog_runs = 2;
 constexpr Nanos roll_up_interest = 15s;
 constexpr Nanos idle_closing_time = 500ms;
 
@@ -26,7 +19,6 @@ constexpr Nanos idle_closing_time = 500ms;
 Crew::Crew(Workshop workshop, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger)
     : shop_(std::move(workshop)),
       peers_(peers),
-      ticked_at_(shop_.loop.steady_now()),
       review_(shop_.loop, least_review_spacing,
               [this] {
                 const auto sites = std::ssize(shop_.agreement.atlas()->sites());
@@ -51,8 +43,6 @@ void Crew::connect(const Outlets& outlets) {
 
 void Crew::tick() {
   const Nanos now = shop_.loop.steady_now();
-  if (const Nanos late = now - std::exchange(ticked_at_, now) - tick_period; late > late_tick)
-    note_strain(fmt::format("its event loop was {} ms late", late / 1ms));
   // One collector's wrong clock must not make live seconds look old, or yet to come.
   const Nanos own = shop_.loop.wall_now();
   shop_.clock_error = own - peers_.clock_vote().agreed_time(now, own);
@@ -64,46 +54,52 @@ void Crew::tick() {
 }
 
 void Crew::describe(Condition& condition) {
-  const Nanos now = shop_.loop.steady_now();
+  Second lag = 0;
   condition.unscouted_from = shop_.notices->reviewer().oldest_unfiled();
   for (const Shard shard : each(shop_.agreement.held())) {
     condition.unscouted_from = std::min(condition.unscouted_from, workers_[shard].oldest_unscouted());
     condition.late |= workers_[shard].is_late() ? only(shard) : 0;
+    lag = std::max(lag, workers_[shard].lag());
     condition.postponing |= workers_[shard].has_old_seconds_in_view() ? only(shard) : 0;
     if (workers_[shard].is_hung()) condition.live &= ~only(shard);
   }
   // With every thread hung, the other shards get no turn either.
-  if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), shop_.most_jobs)) condition.live = 0;
-  is_late_ = condition.late != 0;
-  if (is_late_) note_strain(fmt::format("live seconds are waiting in {} shards", std::popcount(condition.late)));
-  const auto is_late = [](const Peer* peer) { return peer->reachable && peer->condition.late != 0; };
-  if (is_late_ || std::ranges::any_of(peers_.all(), is_late)) any_late_until_ = now + strain_lasts;
-  shop_.any_late = now < any_late_until_;
-  condition.strained = shop_.strained = now < strained_until_;
+  if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), shop_.scheduler.matching_threads()))
+    condition.live = 0;
+  shop_.scheduler.note_matching(std::popcount(condition.late), lag);
+  shop_.scheduler.note_others(others());
+  condition.load = shop_.scheduler.load();
   describe_roll_ups(condition);
 }
 
-void Crew::note_strain(const std::string& why) {
-  const Nanos now = shop_.loop.steady_now();
-  strained_until_ = now + strain_lasts;
-  if (now < quiet_until_) return;
-  quiet_until_ = now + least_time_between_logs;
-  spdlog::info("slowing backlogs and repairs, because {}", why);
+Scheduler::Others Crew::others() const {
+  Scheduler::Others others;
+  for (const Peer* peer : peers_.all()) {
+    if (!peer->reachable) continue;
+    const Load& load = peer->condition.load;
+    others.thinning = std::max(others.thinning, load.thinning);
+    if ((peer->shards & shop_.agreement.held()) == 0) continue;
+    others.strained |= load.strained;
+    others.late |= peer->condition.late != 0;
+    others.lag = std::max<Second>(others.lag, load.lag);
+  }
+  return others;
 }
 
 void Crew::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
   if (std::ranges::any_of(workers_, &Worker::can_propose)) round_.request();
-  while (shop_.jobs < shop_.most_jobs) {
+  while (shop_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
         workers_, {}, [](const Worker& worker) { return worker.next_live().value_or(latest_slot); });
     if (!next.next_live()) break;
     next.judge_live();
   }
-  if (is_late_) return;
+  const auto has_spare_thread = [this] { return shop_.scheduler.has_thread_for(Work::backlog); };
+  if (!has_spare_thread()) return;
   for (Worker& worker : workers_) {
-    while (shop_.jobs < shop_.most_jobs && worker.can_judge_pressing()) worker.judge_pressing();
-    if (shop_.jobs < shop_.most_jobs && worker.can_scout()) worker.scout();
+    while (has_spare_thread() && worker.can_judge_pressing()) worker.judge_pressing();
+    if (has_spare_thread() && worker.can_scout()) worker.scout();
   }
   hand_out_backlog();
 }
@@ -119,7 +115,7 @@ void Crew::begin_round() {
 /// The shard that is furthest behind starts first, since it keeps the most input on the disks.
 void Crew::hand_out_backlog() {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
-  const size_t most_runs = std::min(most_backlog_runs, shop_.most_jobs / 2);
+  const size_t most_runs = shop_.scheduler.backlog_runs();
   std::vector<std::pair<Second, Shard>> waiting;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (const auto second = workers_[shard].next_backlog()) waiting.emplace_back(*second, shard);
@@ -127,7 +123,7 @@ void Crew::hand_out_backlog() {
   std::ranges::sort(waiting);
   for (const auto& [second, shard] : waiting) {
     Worker& worker = workers_[shard];
-    if (shop_.jobs >= shop_.most_jobs || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
+    if (!shop_.scheduler.has_thread_for(Work::backlog) || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
     worker.judge_backlog();
   }
 }

@@ -25,17 +25,14 @@ class Crew {
   [[nodiscard]] Signal& on_older_seconds() { return shop_.on_older_seconds; }
   /// Returns how long the query should wait for the seconds with no rows that it makes final.
   [[nodiscard]] Nanos note_query(const results::Query& query);
-  [[nodiscard]] bool is_any_late() const { return shop_.any_late; }
 
-  /// Call every `tick_period`. A late call shows that the loop is overloaded.
+  /// Call at each of the scheduler's ticks.
   void tick();
   /// Fills in how it is doing, and what its readers want.
   void describe(Condition& condition);
 
-  static constexpr Nanos tick_period = 50ms;
-
  private:
-  void note_strain(const std::string& why);
+  [[nodiscard]] Scheduler::Others others() const;
   void hand_out_work();
   void hand_out_backlog();
   void begin_round();
@@ -44,11 +41,6 @@ class Crew {
   Workshop shop_;
   const Peers& peers_;
   std::deque<Worker> workers_;
-  Nanos ticked_at_;
-  Nanos strained_until_{};
-  Nanos any_late_until_{};
-  Nanos quiet_until_{};
-  bool is_late_ = false;
   std::array<Nanos, 3> wanted_until_{};  // By RollUps.
   Nanos idle_closed_by_{};
   Paced review_;

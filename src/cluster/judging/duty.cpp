@@ -16,7 +16,6 @@ constexpr Nanos standby_look_period = 100ms;
 /// A collector with time to spare takes late shards off a peer one by one, so that it notices when it has enough.
 constexpr Nanos relief_after = 750ms;
 constexpr Nanos relief_spacing = 400ms;
-constexpr Nanos calm_before_relief = 4s;
 constexpr Nanos relief_lasts = 20s;
 /// If no replica has what live seconds read, the first acts all the same.
 constexpr Nanos unfit_patience = 2s;
@@ -28,16 +27,18 @@ constexpr Nanos etcd_patience = 1500ms;
 Duty::Duty(const Workshop& workshop, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
            const Puller& puller)
     : loop_(workshop.loop),
+      scheduler_(workshop.scheduler),
       agreement_(agreement),
       peers_(peers),
       chains_(chains),
-      standing_(loop_, agreement, peers, workshop.intake, chains, puller),
+      standing_(loop_, scheduler_, agreement, peers, workshop.intake, chains, puller),
       crew_(workshop, peers, agreement, chains, ledger),
       loss_mark_(loop_, agreement, peers, workshop.intake),
       review_(loop_, 5ms, [this] { review(); }) {
   watches_.fill({.fit_at = loop_.steady_now()});
   for (Signal* signal : {&standing_.on_doubt, &peers.on_change}) signal->listen([this] { review_.request(); });
-  repeat(loop_, Crew::tick_period, [this] {
+  repeat(loop_, Scheduler::tick_period, [this] {
+    scheduler_.tick();
     crew_.tick();
     standing_.review();
     review();
@@ -53,8 +54,6 @@ void Duty::review() {
   standing_.describe(own);
   crew_.describe(own);
   loss_mark_.describe(own);
-  // Third copies wait while a peer is strained, so one that waited to have all old input would never relieve it.
-  if (own.strained) next_relief_ = now + calm_before_relief;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Watch& watch = watches_[shard];
     if (has(own.live | ~held, shard)) watch.fit_at = now;
@@ -113,7 +112,9 @@ bool Duty::should_act(Shard shard, const Condition& own) {
   if (others.postpones) watch.ripe_since.reset();
   if (others.relieves) return proposer_has_stalled(shard, others.ahead + 1);
   if (!others.is_late) watch.on_time_at = now;
-  if (now - watch.on_time_at >= relief_after && !acting && own.commits && now >= next_relief_) {
+  // Third copies wait while a peer is strained, so one that waited to have all old input would never relieve it.
+  if (now - watch.on_time_at >= relief_after && !acting && own.commits && now >= next_relief_ &&
+      scheduler_.can_take_more()) {
     spdlog::info("taking shard {} off a collector that is late", shard);
     next_relief_ = now + relief_spacing;
     watch.relieving_until = now + relief_lasts;
@@ -131,7 +132,7 @@ bool Duty::proposer_has_stalled(Shard shard, int ahead) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }
-  if (now - watch.quiet_since < quiet_after || peers_.condition().strained) return false;
+  if (now - watch.quiet_since < quiet_after || scheduler_.is_thrifty()) return false;
   if (now - watch.looked_at >= standby_look_period && chains_.is_current(shard)) {
     watch.looked_at = now;
     watch.ripe_since = worker(shard).has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;

@@ -46,6 +46,7 @@ class Duty {
   [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead);
 
   Loop& loop_;
+  Scheduler& scheduler_;
   const Agreement& agreement_;
   Peers& peers_;
   const Chains& chains_;

@@ -12,7 +12,7 @@ constexpr Nanos trim_period = 200ms;
 constexpr size_t backlog_budget_bytes = 4 << 20;
 constexpr Nanos retry_step = 50ms;
 constexpr int most_counted_failures = 8;
-constexpr Nanos strained_job_spacing = 400ms;
+constexpr Nanos thrifty_job_spacing = 400ms;
 /// From the start of a slot until its batches can be read.
 constexpr Nanos usual_input_lag = 500ms;
 constexpr Nanos stuck_after = 3s;
@@ -59,9 +59,9 @@ void Worker::start_afresh() {
 
 void Worker::survey(bool reader_waits) {
   if (!agenda_ || &agenda_->atlas() != shop_.agreement.atlas().get()) start_afresh();
-  agenda_->review(
-      shop_.coverage, final(),
-      {shop_.loop.steady_now(), shop_.wall_now(), committing(), shop_.strained, shop_.roll_ups, reader_waits});
+  agenda_->review(shop_.coverage, final(),
+                  {shop_.loop.steady_now(), shop_.wall_now(), committing(), shop_.scheduler.is_thrifty(),
+                   shop_.roll_ups, reader_waits});
   if (acting_ && agenda_->has_opened_older_seconds()) shop_.on_older_seconds.raise();
 }
 
@@ -144,8 +144,8 @@ void Worker::resume_reviewed() {
 std::optional<Second> Worker::next_live() const {
   const std::optional<Second> second = can_judge() && !live_.busy ? agenda_->next_live() : std::nullopt;
   // Fewer and larger jobs cost less.
-  const bool can_wait = shop_.strained && second && !agenda_->is_urgent(*second) &&
-                        shop_.loop.steady_now() - fresh_job_at_ < strained_job_spacing;
+  const bool can_wait = shop_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
+                        shop_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
   return can_wait ? std::nullopt : second;
 }
 
@@ -162,7 +162,8 @@ void Worker::judge_live() {
 }
 
 bool Worker::can_scout() const {
-  return !shop_.strained && shop_.loop.steady_now() - scouted_at_ >= slot_length && can_judge() && !live_.busy;
+  return !shop_.scheduler.is_thrifty() && shop_.loop.steady_now() - scouted_at_ >= slot_length && can_judge() &&
+         !live_.busy;
 }
 
 void Worker::scout() {
@@ -197,7 +198,7 @@ void Worker::judge_backlog() {
   auto docket = agenda_->take_backlog(final());
   if (!docket) return;
   if (!backlog_.judge) backlog_.judge = std::make_shared<Judge>(shop_.store, shard_, shop_.bin);
-  run(backlog_, std::move(*docket), [seconds = backlog_seconds_.size()](Judge& judge, const Docket& docket) {
+  run(backlog_, std::move(*docket), [seconds = backlog_seconds_.next()](Judge& judge, const Docket& docket) {
     return judge.hear(docket, backlog_budget_bytes, seconds);
   });
 }
@@ -223,7 +224,8 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   bench.busy = true;
   bench.first_second = taken.questions.front().second;
   bench.started_at = shop_.loop.steady_now();
-  ++shop_.jobs;
+  const Work work = &bench == &live_ ? Work::live : Work::backlog;
+  shop_.scheduler.begin_job(work);
   running_[++jobs_] = bench.started_at;
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   shop_.loop.compute(
@@ -232,10 +234,10 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         bin->empty_out();
         return hear(*judge, *docket);
       },
-      [this, &bench, docket, job = jobs_](Findings findings) {
-        --shop_.jobs;
+      [this, &bench, docket, work, job = jobs_](Findings findings) {
         // One that comes back late was only slow, and the next must be let finish.
         const Nanos took = shop_.loop.steady_now() - running_.extract(job).mapped();
+        shop_.scheduler.end_job(work, shard_, took);
         if (took > hung_after * patience_) patience_ *= 2;
         if (took < hung_after && &bench == &backlog_) patience_ = 1;
         shop_.intake.forget(findings.missing, findings.damaged);
@@ -378,13 +380,13 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
         (agenda_->may_have_lost_input(index, shown_with_losses) ||
          (acting_ && (agenda_->outdated(index) - absent).overlaps(shown_with_losses))))
       provisional.doubt(lane);
-    if (agenda_->is_asked_for(index, seconds) && !shop_.strained) provisional.incomplete.insert(lane);
+    if (agenda_->is_asked_for(index, seconds) && !shop_.scheduler.is_thrifty()) provisional.incomplete.insert(lane);
     if (absent.empty()) continue;
     unshown.resize(agenda_->lanes().size());
     unshown[index] = absent;
   }
   // A ranked query has no pages, so it would judge all that waits. Nor may readers take what live seconds need.
-  const bool judges = !unshown.empty() && query.order == results::Order::time && !shop_.strained && !shop_.any_late;
+  const bool judges = !unshown.empty() && query.order == results::Order::time && shop_.scheduler.matches_for_queries();
   // A second can count as unshown and still have a draft, as when it was withdrawn with a job under way.
   // One that has gone back to being idle will never be judged again, so its draft says nothing.
   const auto takes_draft = [&](const Question& question) {

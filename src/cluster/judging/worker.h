@@ -15,20 +15,17 @@ namespace sojourn::cluster {
 /// What all of a collector's workers share.
 struct Workshop {
   Loop& loop;
+  Scheduler& scheduler;
   const Agreement& agreement;
   const Chains& chains;
   const Coverage& coverage;
   Intake& intake;
   store::InputStore& store;
   Proposer& proposer;
-  size_t most_jobs = 0;  ///< Of judging.
-  size_t jobs = 0;
   Task on_room;
   Signal on_older_seconds;  ///< Some lane's oldest open second is older than it was, and not of the present.
   Signal on_rows;           ///< Some that a reader may be waiting for have been made.
   std::shared_ptr<Bin> bin = std::make_shared<Bin>();
-  bool strained = false;             ///< Live seconds are late, or have just been.
-  bool any_late = false;             ///< Live seconds are waiting on some collector, or have just been.
   RollUps roll_ups = RollUps::none;  ///< Asked of any collector.
   /// Earlier seconds may be final under a head that no running collector has heard of.
   Second heads_known_from = earliest_slot;
@@ -69,6 +66,8 @@ class Worker {
   void set_acting(bool acting);
   /// Live seconds are waiting for it, and not for their input.
   [[nodiscard]] bool is_late() const;
+  /// By how many seconds, if so.
+  [[nodiscard]] Second lag() const { return is_late() ? agenda_->lag() : 0; }
   /// A job has not come back for so long that its disk must hang. It counts even after the shard is handed on.
   [[nodiscard]] bool is_hung() const;
   [[nodiscard]] bool spares_idle_seconds() const { return acting_ && agenda_->spares_idle_seconds(); }
@@ -141,9 +140,9 @@ class Worker {
   WaitingRoom unreviewed_;
   Bench live_;
   Bench backlog_;
-  Ration backlog_seconds_{1, 16};  // For one job.
-  Nanos free_at_{};                // When no urgent second was last due.
-  Nanos fresh_job_at_{};           // When seconds that were not urgent were last judged.
+  PieceSize backlog_seconds_{1, 16};  // For one job.
+  Nanos free_at_{};                   // When no urgent second was last due.
+  Nanos fresh_job_at_{};              // When seconds that were not urgent were last judged.
   Nanos scouted_at_{};
   bool proposing_ = false;
   std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.

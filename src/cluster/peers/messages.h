@@ -40,7 +40,7 @@ struct Condition {
   uint64_t saved_charter = 0;        ///< The version on its disk.
   RollUps roll_ups = RollUps::none;  ///< What its readers have lately asked for.
   bool spares_idle_seconds = false;  ///< It would close more of them if a reader asked for roll-ups.
-  bool strained = false;             ///< Its loop or some shard is late, or has just been. Repairs then give way.
+  Load load;
   /// Provisional rows show losses only before this second. It moves only while etcd is away and every collector is
   /// level, since a loss that one of them shows must be shown by whichever is asked next.
   Second losses_before = earliest_slot;

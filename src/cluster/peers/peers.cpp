@@ -16,8 +16,6 @@ constexpr int last_unreachable_after_beats = 30;
 constexpr int last_after_beats = 15;
 constexpr int redial_after_beats = 35;
 constexpr size_t look_at_queue_bytes = 1 << 20;
-constexpr size_t congested_bytes = 16 << 20;  // On one connection.
-constexpr size_t largest_queue_bytes = 256 << 20;
 constexpr size_t largest_message_bytes = 256 << 20;
 constexpr size_t largest_hello_bytes = 256;
 
@@ -110,10 +108,11 @@ struct Peers::Link : Peer {
   Nanos last_beat{};  // On its clock.
 };
 
-Peers::Peers(Loop& loop, Transport& transport, Agreement& agreement)
+Peers::Peers(Loop& loop, Transport& transport, Agreement& agreement, MemoryBudget budget)
     : loop_(loop),
       transport_(transport),
       agreement_(agreement),
+      budget_(budget),
       session_(loop.random() | 1),
       last_call_(loop.random() >> 8),
       announce_(loop, 0ns, [this] {
@@ -273,12 +272,13 @@ void Peers::put(Link& link, Stream& stream, const SharedBytes& encoded) {
   if (stream.sent_bytes < look_at_queue_bytes) return;
   stream.sent_bytes = 0;
   stream.queued_bytes = stream.out->queued_bytes();
-  if (stream.queued_bytes > largest_queue_bytes) hang_up(link);
+  if (stream.queued_bytes > budget_.peer_queue()) hang_up(link);
 }
 
 bool Peers::congested(const Peer& peer) const {
   const auto& link = static_cast<const Link&>(peer);
-  return std::ranges::any_of(link.input(), [](const Stream& stream) {
+  const size_t congested_bytes = budget_.deliveries() / input_streams / std::max<size_t>(members_.size(), 2);
+  return std::ranges::any_of(link.input(), [congested_bytes](const Stream& stream) {
     return !stream.open || (stream.queued_bytes > congested_bytes && stream.out->queued_bytes() > congested_bytes);
   });
 }

@@ -35,7 +35,7 @@ struct Peer {
 
 class Peers {
  public:
-  Peers(Loop& loop, Transport& transport, Agreement& agreement);
+  Peers(Loop& loop, Transport& transport, Agreement& agreement, MemoryBudget budget);
   ~Peers();
 
   /// The other members.
@@ -141,6 +141,7 @@ class Peers {
   Loop& loop_;
   Transport& transport_;
   Agreement& agreement_;
+  MemoryBudget budget_;
   uint64_t session_;
   uint64_t last_call_;
   Nanos last_beat_{};

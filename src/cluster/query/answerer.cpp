@@ -7,23 +7,21 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr size_t most_running_of_a_weight = 3;
 constexpr size_t most_waiting = 1024;
 constexpr Nanos longest_wait = 600ms;
 constexpr Nanos longest_wait_for_a_copy = 50ms;
 constexpr Nanos longest_wait_to_judge = 2s;
 constexpr Nanos longest_queueing = 4s;
-constexpr Nanos longest_giving_way = 3s;
-constexpr Nanos longest_rest = 500ms;
 constexpr Nanos longest_queueing_of_a_survey = 40s;
 constexpr Nanos summaries_kept_for = 2s;
 constexpr size_t most_summaries = 16;
 
-size_t weight_of(const results::Query& query) {
-  if (is_survey(query)) return 3;
-  if (query.kind != results::RowKind::path) return 2;
-  if (query.after) return query.evidence ? 2 : 0;
-  return query.step == 1 && query.order == results::Order::time ? 1 : 2;
+QueryWeight weight_of(const results::Query& query) {
+  using enum QueryWeight;
+  if (is_survey(query)) return survey;
+  if (query.kind != results::RowKind::path) return heavy;
+  if (query.after) return query.evidence ? heavy : path_stream;
+  return query.step == 1 && query.order == results::Order::time ? light : heavy;
 }
 
 config::Lane lane_between(const std::string& src_site, const std::string& dst_site) {
@@ -139,15 +137,17 @@ std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::
   return describe_lanes(atlas, std::move(lanes), query);
 }
 
-Answerer::Answerer(Loop& loop, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty,
-                   store::InputStore& store, const store::Archive& archive)
+Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains,
+                   Duty& duty, store::InputStore& store, const store::Archive& archive)
     : loop_(loop),
+      scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       chains_(chains),
       duty_(duty),
       store_(store),
       archive_(archive),
+      judging_budget_(scheduler.budget().query_input()),
       serve_(loop, 0ns, [this] { serve(); }) {
   peers.serve<ShardQuery>([this](ShardQuery request, Peers::Respond<ShardQuery> respond) {
     accept({std::move(request),
@@ -257,14 +257,10 @@ results::Query Answerer::provisional_part(results::Query query) const {
   return query;
 }
 
-/// While live seconds are late, only those who follow final rows are served at full speed. The rest are slowed, but not
-/// for so long that they would be declined.
 bool Answerer::has_room_for(const Waiting& waiting) const {
-  const Nanos now = loop_.steady_now();
-  const Queue& queue = queues_[weight_of(waiting.request.query)];
-  const bool gives_way =
-      !waiting.request.query.after && duty_.crew().is_any_late() && now - waiting.since < longest_giving_way;
-  return gives_way ? queue.running == 0 && now >= queue.rested_at : queue.running < most_running_of_a_weight;
+  const results::Query& query = waiting.request.query;
+  return scheduler_.has_place_for(query.after ? Work::stream : Work::queries, weight_of(query),
+                                  loop_.steady_now() - waiting.since);
 }
 
 void Answerer::serve() {
@@ -359,9 +355,9 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   if (waiting.request.query.step != 1 && agreement_.atlas()->eras().size() > 1)
     waiting.request.query.lives_until = end_of_final_seconds();
   const bool judges = !provisional.dockets.empty();
-  const size_t weight = weight_of(waiting.request.query);
+  const QueryWeight weight = weight_of(waiting.request.query);
   judging_ |= judges;
-  ++queues_[weight].running;
+  scheduler_.begin_query(weight);
   loop_.compute(
       Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
@@ -374,7 +370,7 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
       [this, shards, declined, judges, weight, began = loop_.steady_now(), drops = chains_.drops(shards),
        respond = std::move(waiting.respond)](Found found) {
         const Nanos now = loop_.steady_now();
-        queues_[weight] = {queues_[weight].running - 1, now + std::min(2 * (now - began), longest_rest)};
+        scheduler_.end_query(weight, now - began);
         judging_ &= !judges;
         judging_budget_.note(found.judged_bytes, began, now);
         // A shard that moved away during the read may have been read as empty.

@@ -17,8 +17,8 @@ class Answerer {
   };
   using Respond = std::function<void(Found)>;
 
-  Answerer(Loop& loop, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty, store::InputStore& store,
-           const store::Archive& archive);
+  Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty,
+           store::InputStore& store, const store::Archive& archive);
 
   /// The answer reaches at least the heads known now. A shard that cannot do so soon is declined.
   void answer(ShardQuery request, Respond respond) { accept({std::move(request), std::move(respond)}); }
@@ -34,11 +34,6 @@ class Answerer {
     bool packs = for_peer;
     std::array<uint64_t, shard_count> heights{};
     Nanos since{};
-  };
-
-  struct Queue {
-    size_t running = 0;
-    Nanos rested_at{};
   };
 
   /// The seconds that were final on all of a shard's lanes.
@@ -75,6 +70,7 @@ class Answerer {
                            const Atlas& atlas) const;
 
   Loop& loop_;
+  Scheduler& scheduler_;
   const Agreement& agreement_;
   const Peers& peers_;
   const Chains& chains_;
@@ -82,9 +78,6 @@ class Answerer {
   store::InputStore& store_;
   const store::Archive& archive_;
   std::vector<Waiting> waiting_;
-  /// Followers of paths, light queries, heavy ones and surveys. They have places of their own, so that no scan holds up
-  /// the newest rows.
-  std::array<Queue, 4> queues_{};
   /// By request. Each collector asks for the same matrices.
   std::map<Bytes, Summary> summaries_;
   bool judging_ = false;  // Making provisional rows from input is costly, so one query at a time may.

@@ -11,15 +11,15 @@ namespace sojourn::cluster {
 /// Times are on the steady clock.
 class JudgingBudget {
  public:
-  static constexpr size_t most_bytes = 48 << 20;
+  explicit JudgingBudget(size_t most_bytes) : most_bytes_(most_bytes) {}
 
-  [[nodiscard]] size_t bytes(Nanos now) const { return now < measured_until_ ? measured_ : most_bytes; }
+  [[nodiscard]] size_t bytes(Nanos now) const { return now < measured_until_ ? measured_ : most_bytes_; }
 
   void note(size_t bytes_read, Nanos began, Nanos now) {
     const std::chrono::duration<double> took = std::max<Nanos>(now - began, 1ms);
     // A short query is mostly overhead, and understates the speed.
     if (bytes_read == 0 || (took < telling_time && bytes_read < bytes(began))) return;
-    measured_ = std::clamp<size_t>(static_cast<size_t>(static_cast<double>(bytes_read) * (aim / took)), 1, most_bytes);
+    measured_ = std::clamp<size_t>(static_cast<size_t>(static_cast<double>(bytes_read) * (aim / took)), 1, most_bytes_);
     measured_until_ = now + memory;
   }
 
@@ -28,7 +28,8 @@ class JudgingBudget {
   static constexpr Nanos aim = 3s;
   static constexpr Nanos memory = 30s;
 
-  size_t measured_ = most_bytes;
+  size_t most_bytes_;
+  size_t measured_ = most_bytes_;
   Nanos measured_until_{};
 };
 

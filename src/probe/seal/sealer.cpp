@@ -384,6 +384,8 @@ void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_bud
 
 void Sealer::limit_batches(size_t wire_bytes) { state_->most_batch_bytes = wire_bytes; }
 
+void Sealer::thin(batch::Thinning thinning) { state_->slicer.thin(thinning); }
+
 std::optional<batch::Report> Sealer::place(batch::Report report) const {
   if (!state_->renumbering) return std::nullopt;
   return state_->renumbered(std::move(report));

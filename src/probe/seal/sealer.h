@@ -2,6 +2,7 @@
 #pragma once
 
 #include "batch/batch.h"
+#include "batch/thinning.h"
 #include "batch/transit.h"
 #include "probe/seal/clock_readings.h"
 
@@ -58,6 +59,7 @@ class Sealer {
   void reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from);
   /// From the next batch on, whatever the budget.
   void limit_batches(size_t wire_bytes);
+  void thin(batch::Thinning thinning);
 
   /// An unplaced report moved onto the axis, or nothing while no collector has been heard. One that would land before
   /// `resume_at` becomes an empty gap.

@@ -463,7 +463,9 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
     choose_active();
     pump();
   }
-  if (&contact == active_) fetch_directory();
+  if (&contact != active_) return;
+  hooks_.on_thinning(pong.thinning);
+  fetch_directory();
 }
 
 void Uplink::fetch_directory() {

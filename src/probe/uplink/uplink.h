@@ -35,6 +35,8 @@ class Uplink {
     /// A collector has found that this tap missed packets. The same notice may come again.
     std::function<void(const batch::Notice&)> on_notice;
     std::function<void(const batch::Vias&)> on_vias;
+    /// At each pong of the collector in use.
+    std::function<void(batch::Thinning)> on_thinning = [](batch::Thinning) {};
   };
 
   Uplink(Loop& loop, Transport& transport, Outbox& outbox, std::string probe, uint64_t incarnation, Hooks hooks);

@@ -1,0 +1,41 @@
+// A collector's one memory budget, and the share of it that each queue and cache may hold (docs/load.md#memory).
+#pragma once
+
+#include <cstddef>
+
+namespace sojourn {
+
+/// Joins have no share. They get what the rest leaves, and give it back when the process nears its budget.
+struct MemoryBudget {
+  static constexpr size_t least_bytes = size_t{256} << 20;
+
+  size_t bytes = size_t{1} << 30;
+
+  /// Reports that are being saved.
+  [[nodiscard]] constexpr size_t live_reports() const { return share(16); }
+  [[nodiscard]] constexpr size_t backlog_reports() const { return share(4); }
+  /// What waits for the disk. As much again may be on its way there.
+  [[nodiscard]] constexpr size_t input_queue() const { return share(48); }
+  [[nodiscard]] constexpr size_t block_queue() const { return share(32); }
+  /// Input that waits for all peers together. What does not fit is pulled later.
+  [[nodiscard]] constexpr size_t deliveries() const { return share(96); }
+  /// A peer that leaves this much unread on one connection is hung up on.
+  [[nodiscard]] constexpr size_t peer_queue() const { return share(128); }
+  /// The input that one query may read to make provisional rows.
+  [[nodiscard]] constexpr size_t query_input() const { return share(48); }
+
+  /// So many 1,024ths, which are MiB at the default.
+  [[nodiscard]] constexpr size_t share(size_t parts) const { return bytes / 1024 * parts; }
+};
+
+/// The memory of the whole process, with all that its allocator keeps. Any thread may call.
+class MemoryGauge {
+ public:
+  virtual ~MemoryGauge() = default;
+
+  [[nodiscard]] virtual size_t resident_bytes() const = 0;
+  /// Returns freed pages to the kernel. It may take some milliseconds.
+  virtual void give_back() = 0;
+};
+
+}  // namespace sojourn

@@ -1,0 +1,228 @@
+#include "cluster/schedule/scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Nanos late_tick = 100ms;
+/// A tick that is this late found the loop at work. The share of those tells how busy it is.
+constexpr Nanos delayed_tick = 5ms;
+constexpr Nanos strain_lasts = 2s;
+constexpr Nanos calm_before_taking_more = 4s;
+constexpr Nanos least_time_between_logs = 5s;
+
+constexpr Nanos slow_save = 200ms;
+/// One slow sync is no sign of a queue, and would hold the backlog back for seconds.
+constexpr Nanos slow_save_spell = 500ms;
+
+/// A slow link or a busy reader delays a piece of any size, and must not shrink a repair to nothing.
+constexpr Nanos longest_calm_piece = 1s;
+constexpr Nanos longest_repair_rest = 2s;
+constexpr Nanos backup_rest = 1s;
+
+constexpr size_t places_of_a_weight = 3;
+/// A query that waited much longer would be declined.
+constexpr Nanos longest_giving_way = 3s;
+constexpr Nanos longest_query_rest = 500ms;
+
+/// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
+constexpr size_t most_backlog_runs = 2;
+
+// These are in 1,024ths of the budget. What lies above them all is for what has started and cannot be stopped.
+/// By Work. Above its ceiling, a kind of work goes one piece at a time.
+constexpr std::array<size_t, 6> ceilings{930, 920, 910, 880, 870, 860};
+/// Joins are dropped down to this.
+constexpr size_t most_kept = 890;
+/// Above this the allocator keeps no freed pages, which costs page faults.
+constexpr size_t most_with_spare_pages = 840;
+constexpr size_t most_after_taking_back = 800;
+constexpr Nanos calm_before_taking_back = 10s;
+
+std::string_view advice_on(Shortage shortage) {
+  if (shortage == Shortage::memory)
+    return "live seconds need more than its memory budget; raise --memory-gib, or add collectors";
+  if (shortage == Shortage::saving)
+    return "live reports come faster than they are saved; check its disks, links and cores";
+  return "live seconds come faster than they are matched; add cores or collectors";
+}
+
+double share(Nanos part, Nanos whole) { return std::chrono::duration<double>(part) / whole; }
+
+}  // namespace
+
+Scheduler::Scheduler(Loop& loop, const Resources& resources)
+    : loop_(loop), resources_(resources), ticked_at_(now()), weighed_at_(now()) {}
+
+void Scheduler::tick() {
+  const Nanos late = now() - std::exchange(ticked_at_, now()) - tick_period;
+  if (late > late_tick) note_strain(fmt::format("its event loop was {} ms late", late / 1ms));
+  ++ticks_;
+  delayed_ticks_ += late > delayed_tick ? 1 : 0;
+  watch_memory();
+  if (now() - weighed_at_ >= 1s) weigh_overload();
+}
+
+void Scheduler::note_matching(int late_shards, Second lag) {
+  is_late_ = late_shards > 0;
+  lag_ = lag;
+  worst_lag_ = std::max(worst_lag_, lag);
+  if (!is_late_) return;
+  note_strain(fmt::format("live seconds are waiting in {} shards", late_shards));
+  trio_late_until_ = now() + strain_lasts;
+}
+
+void Scheduler::note_others(const Others& others) {
+  others_ = others;
+  worst_lag_ = std::max(worst_lag_, others.lag);
+  if (others.late) trio_late_until_ = now() + strain_lasts;
+}
+
+void Scheduler::note_live_save(Nanos took) {
+  quickest_save_ = std::min(quickest_save_.value_or(took), took);
+  if (took <= slow_save) return saves_slow_since_.reset();
+  if (!saves_slow_since_) saves_slow_since_ = now();
+  if (now() - *saves_slow_since_ >= slow_save_spell) saves_slow_until_ = now() + slot_length;
+}
+
+void Scheduler::note_strain(const std::string& why) {
+  strained_until_ = now() + strain_lasts;
+  if (now() < quiet_until_) return;
+  quiet_until_ = now() + least_time_between_logs;
+  spdlog::info("slowing backlogs and repairs, because {}", why);
+}
+
+void Scheduler::watch_memory() {
+  if (resources_.gauge == nullptr) return;
+  resident_bytes_ = resources_.gauge->resident_bytes();
+  if (resident_bytes_ <= budget().share(most_with_spare_pages) || std::exchange(giving_back_, true)) return;
+  loop_.compute(
+      Pool::disk,
+      [gauge = resources_.gauge] {
+        gauge->give_back();
+        return gauge->resident_bytes();
+      },
+      [this](size_t in_use) {
+        giving_back_ = false;
+        if (in_use <= budget().share(most_kept)) return;
+        made_room_at_ = now();
+        lacked_memory_ |= !make_room(in_use - budget().share(most_kept));
+      });
+}
+
+bool Scheduler::has_bytes_for(Work work, size_t bytes) const {
+  return resident_bytes_ + bytes <= budget().share(ceilings.at(static_cast<size_t>(work)));
+}
+
+bool Scheduler::has_lasting_room_for(size_t bytes) const {
+  return now() - made_room_at_ >= calm_before_taking_back &&
+         resident_bytes_ + bytes <= budget().share(most_after_taking_back);
+}
+
+void Scheduler::weigh_overload() {
+  const Nanos period = now() - std::exchange(weighed_at_, now());
+  Nanos matching_time = all_threads_live_.take(now());
+  for (const Nanos time : std::exchange(line_times_, {})) matching_time = std::max(matching_time, time);
+  const double loop_use = static_cast<double>(std::exchange(delayed_ticks_, 0)) / std::exchange(ticks_, 0);
+  Overload::Reading reading{std::exchange(worst_lag_, 0), std::exchange(quickest_save_, {}).value_or(0ns),
+                            std::exchange(lacked_memory_, false)};
+  reading.use = std::min(1.0, std::max({share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
+  spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
+                share(matching_time, period), loop_use);
+
+  const batch::Thinning before = overload_.thinning();
+  overload_.note(reading);
+  if (overload_.thinning() > before) {
+    spdlog::warn("this collector {}", problems().front());
+  } else if (overload_.thinning() < before) {
+    spdlog::info("there is room again, so probes may keep twice the samples; {} more such steps are left",
+                 overload_.thinning().steps);
+  }
+}
+
+bool Scheduler::has_thread_for(Work work) const {
+  return jobs_ < resources_.matching_threads && (work == Work::live || !is_late_);
+}
+
+size_t Scheduler::backlog_runs() const {
+  return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, resources_.matching_threads / 2) : 1;
+}
+
+void Scheduler::begin_job(Work work) {
+  ++jobs_;
+  if (work == Work::live) all_threads_live_.set(++live_jobs_ >= resources_.matching_threads, now());
+}
+
+void Scheduler::end_job(Work work, size_t line, Nanos took) {
+  --jobs_;
+  if (work != Work::live) return;
+  --live_jobs_;
+  all_threads_live_.set(false, now());
+  line_times_.resize(std::max(line_times_.size(), line + 1));
+  line_times_[line] += took;
+}
+
+bool Scheduler::can_take_more() const { return now() >= strained_until_ + calm_before_taking_more; }
+
+batch::Allowance Scheduler::allowance() const {
+  batch::Allowance allowance{.live_bytes = budget().live_reports(),
+                             .backlog_bytes = budget().backlog_reports(),
+                             .trickles = gives_way(Work::backlog),
+                             .thinning = std::max(overload_.thinning(), others_.thinning)};
+  if (saves_slow_since_) allowance.live_per_recent = allowance.live_per_old;
+  return allowance;
+}
+
+bool Scheduler::gives_way(Work work) const {
+  if (work >= Work::backlog && !has_bytes_for(work)) return true;
+  const bool trio_is_strained = now() < strained_until_ || others_.strained;
+  if (work == Work::backlog) return trio_is_strained || now() < saves_slow_until_;
+  if (work == Work::repair) return trio_is_strained;
+  // Queries take little of the loop, so one late tick is no reason to keep a person waiting.
+  return work == Work::queries && now() < trio_late_until_;
+}
+
+Nanos Scheduler::end_piece(PieceSize& size, Nanos took, const Load& source) const {
+  const bool slowed = gives_way(Work::repair) || source.strained;
+  size.note(took, slowed ? PieceSize::brief : longest_calm_piece);
+  return std::min(slowed ? 3 * took : took / 4, longest_repair_rest);
+}
+
+Nanos Scheduler::rest_before_backup_piece() const { return gives_way(Work::repair) ? backup_rest : 0ns; }
+
+bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const {
+  const Places& places = places_.at(static_cast<size_t>(weight));
+  if (gives_way(work) && waited < longest_giving_way) return places.taken == 0 && now() >= places.rested_at;
+  return places.taken < (has_bytes_for(work) ? places_of_a_weight : 1);
+}
+
+void Scheduler::begin_query(QueryWeight weight) { ++places_.at(static_cast<size_t>(weight)).taken; }
+
+void Scheduler::end_query(QueryWeight weight, Nanos took) {
+  Places& places = places_.at(static_cast<size_t>(weight));
+  places = {places.taken - 1, now() + std::min(2 * took, longest_query_rest)};
+}
+
+std::vector<std::string> Scheduler::problems() const {
+  std::vector<std::string> problems;
+  if (const batch::Thinning thinning = overload_.thinning(); thinning.steps > 0) {
+    problems.push_back(
+        fmt::format("is overloaded, so probes keep 1 in {} of their samples, and {} of watched flows': {}",
+                    1 << thinning.halvings(),
+                    thinning.watch_halvings() > 0 ? fmt::format("1 in {}", 1 << thinning.watch_halvings()) : "all",
+                    advice_on(overload_.shortage())));
+  }
+  if (shards_without_memory_ > 0) {
+    problems.push_back(fmt::format(
+        "is at its memory budget, so the rows of {} shards come some seconds later and cost more; raise --memory-gib",
+        shards_without_memory_));
+  }
+  return problems;
+}
+
+Load Scheduler::load() const {
+  return {now() < strained_until_, static_cast<uint8_t>(std::clamp<Second>(lag_, 0, UINT8_MAX)), overload_.thinning(),
+          overload_.shortage()};
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,156 @@
+// Hands out a collector's threads and memory, in one fixed order (docs/load.md). Every part that has work to start asks
+// here, and none judges for itself how busy the collector is. Use only on the loop's thread.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/loop.h"
+#include "batch/link/allowance.h"
+#include "cluster/schedule/busy_time.h"
+#include "cluster/schedule/overload.h"
+#include "cluster/schedule/piece_size.h"
+
+namespace sojourn::cluster {
+
+/// In order. Each kind gets what those before it leave, and the first three never give way.
+enum class Work : uint8_t {
+  live,      ///< Matching and committing the seconds that can still be on time.
+  receipts,  ///< Saving live reports.
+  stream,    ///< Readers who follow final rows.
+  backlog,   ///< Saving and matching older seconds.
+  repair,    ///< Copying input and history to other collectors, and to backups.
+  queries,   ///< All other readers.
+};
+
+/// Each has places of its own, so that no scan holds up the newest rows.
+enum class QueryWeight : uint8_t { path_stream, light, heavy, survey };
+
+struct Resources {
+  size_t matching_threads = 2;
+  MemoryBudget memory;
+  MemoryGauge* gauge = nullptr;
+};
+
+class Scheduler {
+ public:
+  /// The peers in reach.
+  struct Others {
+    /// The next three are of its trio: the peers that share a shard with it.
+    bool strained = false;
+    bool late = false;
+    Second lag = 0;
+    batch::Thinning thinning;  ///< The most that any needs, since every probe feeds them all.
+  };
+
+  Scheduler(Loop& loop, const Resources& resources);
+
+  static constexpr Nanos tick_period = 50ms;
+
+  // What it is told.
+
+  /// Call every `tick_period`. A late call shows that the loop is overloaded.
+  void tick();
+  /// Live seconds wait for `late_shards`, the slowest of which is `lag` behind.
+  void note_matching(int late_shards, Second lag);
+  void note_others(const Others& others);
+  /// A live report was answered this long after it came.
+  void note_live_save(Nanos took);
+
+  // Threads for matching.
+
+  [[nodiscard]] size_t matching_threads() const { return resources_.matching_threads; }
+  [[nodiscard]] bool has_thread_for(Work work) const;
+  /// How many shards may be part of the way through a run of old seconds.
+  [[nodiscard]] size_t backlog_runs() const;
+  void begin_job(Work work);
+  /// `line` numbers the live jobs that can only run one after another.
+  void end_job(Work work, size_t line, Nanos took);
+  /// Whether live work must do without what only makes rows sooner: scouting, early tries and provisional rows.
+  [[nodiscard]] bool is_thrifty() const { return now() < strained_until_; }
+  /// Whether it has had time to spare for long enough to take a shard off a peer.
+  [[nodiscard]] bool can_take_more() const;
+  /// Whether input from the rest of the trio may well be late, with nothing wrong here.
+  [[nodiscard]] bool expects_slow_peers() const { return others_.strained; }
+
+  // Probes.
+
+  [[nodiscard]] batch::Allowance allowance() const;
+
+  // Repairs and readers.
+
+  [[nodiscard]] bool gives_way(Work work) const;
+  /// Sizes the next piece from a peer whose load is `source`, and returns how long to rest before asking for it.
+  [[nodiscard]] Nanos end_piece(PieceSize& size, Nanos took, const Load& source) const;
+  [[nodiscard]] Nanos rest_before_backup_piece() const;
+  [[nodiscard]] bool has_place_for(Work work, QueryWeight weight, Nanos waited) const;
+  void begin_query(QueryWeight weight);
+  void end_query(QueryWeight weight, Nanos took);
+  /// Whether a query may have provisional rows made from the disk.
+  [[nodiscard]] bool matches_for_queries() const { return !is_thrifty() && !gives_way(Work::queries); }
+
+  // Memory.
+
+  [[nodiscard]] const MemoryBudget& budget() const { return resources_.memory; }
+  [[nodiscard]] size_t resident_bytes() const { return resident_bytes_; }
+  /// Whether `work` may take this much more.
+  [[nodiscard]] bool has_bytes_for(Work work, size_t bytes = 0) const;
+  /// They count as resident until the next tick measures them.
+  void take_bytes(size_t bytes) { resident_bytes_ += bytes; }
+  /// Whether joins of this size that were dropped could stay in memory again, with a margin.
+  [[nodiscard]] bool has_lasting_room_for(size_t bytes) const;
+  void note_shards_without_memory(uint32_t shards) { shards_without_memory_ = shards; }
+  [[nodiscard]] uint32_t shards_without_memory() const { return shards_without_memory_; }
+  /// Is to drop joins of about this many bytes. Returns false if there are none left to drop.
+  std::function<bool(size_t)> make_room = [](size_t) { return false; };
+
+  // What others are told.
+
+  [[nodiscard]] Load load() const;
+  /// For the status, to follow the collector's name.
+  [[nodiscard]] std::vector<std::string> problems() const;
+
+ private:
+  struct Places {
+    size_t taken = 0;
+    Nanos rested_at{};
+  };
+
+  [[nodiscard]] Nanos now() const { return loop_.steady_now(); }
+  void note_strain(const std::string& why);
+  void watch_memory();
+  void weigh_overload();
+
+  Loop& loop_;
+  Resources resources_;
+  Others others_;
+  Nanos ticked_at_;
+  Nanos strained_until_{};
+  Nanos trio_late_until_{};
+  Nanos quiet_until_{};
+  bool is_late_ = false;
+  Second lag_ = 0;
+  std::optional<Nanos> saves_slow_since_;  // Every live report since has been slow to save.
+  Nanos saves_slow_until_{};
+  size_t jobs_ = 0;
+  size_t live_jobs_ = 0;
+  std::array<Places, 4> places_{};  // By QueryWeight.
+
+  size_t resident_bytes_ = 0;
+  bool giving_back_ = false;
+  Nanos made_room_at_{};
+  uint32_t shards_without_memory_ = 0;
+
+  Overload overload_;
+  // These are since it was last given a reading.
+  Nanos weighed_at_;
+  Second worst_lag_ = 0;
+  std::optional<Nanos> quickest_save_;
+  bool lacked_memory_ = false;
+  BusyTime all_threads_live_;
+  std::vector<Nanos> line_times_;
+  int ticks_ = 0;
+  int delayed_ticks_ = 0;
+};
+
+}  // namespace sojourn::cluster
