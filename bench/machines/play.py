@@ -39,7 +39,7 @@ class Machine:
 
     def __init__(self, options: argparse.Namespace, rig: Rig, stack: ExitStack) -> None:
         self.options, self.rig, self.stack = options, rig, stack
-        self.case = Case.read(options.case)
+        self.case = Case.read(options.case).on_rig(rig)
         self.has_failed = False
         self.end = options.start + self.case.duration + options.linger
         self.load = [*shlex.split(options.load), f"--duration={self.case.duration}"]
@@ -117,7 +117,7 @@ class Collector(Machine):
         command += [f"--data-dir={self.data / 'collector'}", f"--listen=0.0.0.0:{REPORT_PORT}"]
         command += [f"--api=0.0.0.0:{API_PORT}", f"--api-token-file={rig.secrets / 'token'}"]
         command += [*rig.collector_options(), *(f"--etcd={host}:{ETCD_PORT}" for _, host in members)]
-        self.processes.append(self.spawn("collector", command))
+        self.processes.append(self.spawn("collector", [*command, *rig.zone_options()]))
 
     def impose(self, fault: Fault) -> None:
         super().impose(fault)

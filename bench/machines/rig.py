@@ -2,10 +2,11 @@
 
 import math
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 REPORT_PORT, ETCD_PORT, API_PORT = 7441, 2379, 8441
+ZONES = ("z1", "z2", "z3")  # Collectors lie in these in turn.
 ENDED_BY = {"kill": "start", "lose": "start", "pause": "resume", "cut": "heal"}
 
 
@@ -26,13 +27,21 @@ class Rig:
     feeders: list[Feeder]
     interface: str
     secrets: Path
+    zones: bool  # Whether the cluster is told of the zones.
 
     @classmethod
     def read(cls, file: Path) -> "Rig":
         table = tomllib.loads(file.read_text())
         collectors = {f"c{number}": host for number, host in enumerate(table["collectors"], 1)}
         feeders = [Feeder(**feeder) for feeder in table["feeder"]]
-        return cls(collectors, table["reader"], feeders, table["interface"], file.with_suffix(".secrets"))
+        secrets = file.with_suffix(".secrets")
+        return cls(collectors, table["reader"], feeders, table["interface"], secrets, table.get("zones", False))
+
+    def collectors_in(self, zone: str) -> list[str]:
+        return list(self.collectors)[ZONES.index(zone) :: len(ZONES)]
+
+    def zone_options(self) -> list[str]:
+        return [f"--zone={name}={zone}" for zone in ZONES if self.zones for name in self.collectors_in(zone)]
 
     def etcd_members(self) -> dict[str, str]:
         """Hosts by name."""
@@ -74,6 +83,15 @@ class Case:
     def read(cls, name: str) -> "Case":
         table = tomllib.loads(Path(__file__).with_name("cases.toml").read_text())[name]
         return cls(**table | {"faults": [Fault(**fault) for fault in table.get("faults", [])]})
+
+    def on_rig(self, rig: Rig) -> "Case":
+        """The same case, with each fault of a zone turned into one for each of its collectors."""
+        faults = [
+            replace(fault, on=name)
+            for fault in self.faults
+            for name in (rig.collectors_in(fault.on) if fault.on in ZONES else [fault.on])
+        ]
+        return replace(self, faults=faults)
 
     def absences(self, collector: str) -> list[tuple[float, float]]:
         """From and until when it is down, frozen or cut off. A slow collector is not absent."""

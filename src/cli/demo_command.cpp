@@ -9,9 +9,7 @@ void add_demo_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("demo", "Run a cluster on an emulated network, and check its results");
   add_load_options(*command, *load, settings->seed);
   command->add_option("--dir", settings->folder, "The folder for keys, data and logs (default: a temporary one)");
-  command->add_option("--collectors", settings->collectors, "How many collectors")
-      ->check(CLI::Range(1, 48))
-      ->capture_default_str();
+  add_cluster_options(*command, *load);
   command->callback([load, settings] {
     settings->scenario = or_throw(demo::make_scenario(*load));
     or_throw(demo::run_demo(*settings));

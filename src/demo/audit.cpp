@@ -39,7 +39,7 @@ class RouteAudit {
   /// `record`, if given, is told that this is the last reading.
   Score run(Record* record, Nanos patience) {
     const emulator::SecondRange seconds = seconds_of(emulation_);
-    const double kept_per_second = route_.packets_per_second / emulation_.scenario().one_in;
+    const double kept_per_second = route_.packets_per_second * emulation_.scenario().kept_share();
     const auto stride = static_cast<Second>(std::clamp(packets_per_reading / kept_per_second, 1.0, 600.0));
     for (Second begin = seconds.begin; begin < seconds.end; begin += stride) {
       const Second end = std::min(begin + stride, seconds.end);

@@ -81,13 +81,13 @@ class Costs {
   [[nodiscard]] std::string describe_links(uint64_t records) const {
     double least = 0;
     double most = 0;
-    for (const LinkMeter& meter : run_.relay().meters()) {
-      least = std::max(least, meter.least_peak_bits_per_second());
-      most = std::max(most, meter.peak_bits_per_second());
+    for (size_t site = 0; const LinkMeter& meter : run_.relay().meters()) {
+      const double one_percent = emulation_.scenario().group_of(site++).link_mbps * 1e4;
+      least = std::max(least, meter.least_peak_bits_per_second() / one_percent);
+      most = std::max(most, meter.peak_bits_per_second() / one_percent);
     }
-    const double one_percent = emulation_.scenario().sites.link_mbps * 1e4;
-    return fmt::format("peak report rate in any 100 ms: at least {:.3f}% of its link, and {:.3f}% as read\n",
-                       least / one_percent, most / one_percent) +
+    return fmt::format("peak report rate in any 100 ms: at least {:.3f}% of its link, and {:.3f}% as read\n", least,
+                       most) +
            fmt::format("wire bytes per record: {:.2f}\n",
                        per(static_cast<double>(wire_bytes() - bytes_before_), records));
   }
@@ -139,10 +139,10 @@ std::string describe_storage(const Apis& apis, uint64_t records) {
 
 std::string describe_load(const RunSettings& settings, const Emulation& emulation, const FeedFigures& feed) {
   const double seconds = in_seconds(emulation.traffic_end());
-  std::string text =
-      fmt::format("{}, seed {}, {:.0f} s on {} cores: {} sites, {} probes, {} collectors, {} readers, 1 in {}\n",
-                  settings.scenario.name, settings.seed, seconds, io::core_count(), emulation.sites().size(),
-                  emulation.taps().size(), settings.collectors, settings.readers, settings.scenario.one_in);
+  std::string text = fmt::format(
+      "{}, seed {}, {:.0f} s on {} cores: {} sites, {} probes, {} collectors, {} readers, 1 in {}\n",
+      settings.scenario.name, settings.seed, seconds, io::core_count(), emulation.sites().size(),
+      emulation.taps().size(), settings.scenario.cluster.collectors, settings.readers, settings.scenario.one_in);
   text += fmt::format("{:.0f} records/s; {:.0f} frames/s a probe ({}); frames reached probes up to {:.3f} s late\n",
                       static_cast<double>(feed.records) / seconds,
                       per(static_cast<double>(feed.frames), emulation.taps().size()) / seconds,

@@ -11,7 +11,6 @@ struct RunSettings {
   emulator::Scenario scenario;
   uint64_t seed = 1;
   std::filesystem::path folder;  ///< Empty: a temporary one.
-  int collectors = 3;
   size_t readers = 50;
   int64_t flow_seconds = 60;  ///< Flow rows are checked for this much of the end of the run.
 };

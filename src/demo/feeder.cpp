@@ -17,6 +17,26 @@ constexpr Nanos step = 10ms;
 constexpr Nanos longest_sleep = 50ms;
 constexpr Nanos full_pipe_pause = 2ms;
 
+/// One thread cannot make more kept packets a second than this for all of a site's taps.
+constexpr double most_packets_per_thread = 250'000;
+
+/// The taps that each thread feeds: a site's, or a single one of a busy site's.
+std::vector<std::vector<size_t>> share_out(const Emulation& emulation, const std::map<size_t, int>& pipes) {
+  std::map<size_t, std::vector<size_t>> taps_by_site;
+  for (const auto& [tap, descriptor] : pipes) taps_by_site[emulation.taps()[tap].site].push_back(tap);
+  std::vector<std::vector<size_t>> shares;
+  for (const auto& [site, taps] : taps_by_site) {
+    double packets = 0;
+    for (const size_t route : emulation.sites()[site].routes) packets += emulation.routes()[route].packets_per_second;
+    if (packets * emulation.scenario().kept_share() <= most_packets_per_thread) {
+      shares.push_back(taps);
+    } else {
+      for (const size_t tap : taps) shares.push_back({tap});
+    }
+  }
+  return shares;
+}
+
 /// Returns the number of frames.
 uint64_t play(const Emulation& emulation, emulator::SiteFeed& feed, std::map<size_t, TapPipe>& pipes,
               const std::stop_token& stop) {
@@ -49,11 +69,10 @@ uint64_t play(const Emulation& emulation, emulator::SiteFeed& feed, std::map<siz
 
 Feeder::Feeder(const emulator::EmulationPtr& emulation, const config::NetworkPtr& network,
                const packet::HashSecret& secret, const std::map<size_t, int>& pipes) {
-  std::map<size_t, std::vector<size_t>> taps_by_site;
-  for (const auto& [tap, descriptor] : pipes) taps_by_site[emulation->taps()[tap].site].push_back(tap);
-  sites_playing_ = taps_by_site.size();
-  for (const auto& entry : taps_by_site) {
-    threads_.emplace_back([=, this, taps = entry.second](const std::stop_token& stop) {
+  const std::vector<std::vector<size_t>> shares = share_out(*emulation, pipes);
+  threads_playing_ = shares.size();
+  for (const std::vector<size_t>& taps : shares) {
+    threads_.emplace_back([=, this](const std::stop_token& stop) {
       pthread_setname_np(pthread_self(), "feeder");
       std::map<size_t, TapPipe> own;
       for (size_t tap : taps)
@@ -72,7 +91,7 @@ Feeder::Feeder(const emulator::EmulationPtr& emulation, const config::NetworkPtr
           figures_.abandoned.push_back(pipe.problem());
         }
       }
-      --sites_playing_;
+      --threads_playing_;
     });
   }
 }

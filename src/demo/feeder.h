@@ -18,8 +18,8 @@ struct FeedFigures {
   std::vector<std::string> abandoned;  ///< Probes that died or fell too far behind, each with the cause.
 };
 
-/// Runs a thread for each site. A stalled probe's frames wait in memory, up to a limit at which its pipe is closed.
-/// Neither delays any other probe.
+/// Runs a thread for each site, or for each tap of a very busy one. A stalled probe's frames wait in memory, up to a
+/// limit at which its pipe is closed. Neither delays any other probe.
 class Feeder {
  public:
   /// `pipes` has the writing end for each tap to feed, and is closed here. Feeding starts at capture_begin.
@@ -27,12 +27,12 @@ class Feeder {
          const std::map<size_t, int>& pipes);
 
   /// Every capture has ended and been written.
-  [[nodiscard]] bool done() const { return sites_playing_ == 0; }
+  [[nodiscard]] bool done() const { return threads_playing_ == 0; }
   /// Closes the pipes that are still open.
   [[nodiscard]] FeedFigures stop();
 
  private:
-  std::atomic<size_t> sites_playing_ = 0;
+  std::atomic<size_t> threads_playing_ = 0;
   std::mutex mutex_;
   FeedFigures figures_;
   std::vector<std::jthread> threads_;

@@ -17,6 +17,7 @@ namespace {
 
 using emulator::Emulation;
 
+constexpr uint32_t most_collectors = 48;
 constexpr Nanos step = 100ms;
 /// How long a probe that is behind at the end gets to read the rest of its capture.
 constexpr Nanos slow_probe_patience = 30s;
@@ -32,11 +33,12 @@ void raise_file_limit() {
 
 Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
   const std::filesystem::path& folder = settings.folder;
-  const int collectors = settings.collectors;
+  const uint32_t collectors = settings.scenario.cluster.collectors;
+  if (collectors == 0 || collectors > most_collectors) return fail("there must be 1 to {} collectors", most_collectors);
   const auto emulation = Emulation::create(settings.scenario, settings.seed);
   SOJOURN_TRY(emulation);
   for (const emulator::KillRule& rule : settings.scenario.kill) {
-    if (rule.collector < 1 || std::cmp_greater(rule.collector, collectors))
+    if (rule.collector < 1 || rule.collector > collectors)
       return fail("there is no collector {} to kill", rule.collector);
   }
   raise_file_limit();
@@ -48,12 +50,12 @@ Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
   run->emulation_ = *emulation;
   run->folder_ = home;
   run->killed_.resize(collectors);
-  SOJOURN_TRY(run->launch(collectors));
+  SOJOURN_TRY(run->launch());
   run->temporary_ = folder.empty();
   return run;
 }
 
-Result<> LocalRun::launch(int collectors) {
+Result<> LocalRun::launch() {
   const auto network = emulation_->network(folder_);
   SOJOURN_TRY(network);
   std::filesystem::create_directories(folder_);
@@ -64,7 +66,9 @@ Result<> LocalRun::launch(int collectors) {
                 (folder_ / name).string());
   }
   std::ofstream(folder_ / "emulated.toml") << (*network)->text;
-  auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, collectors, abandoned);
+  const emulator::Cluster& size = emulation_->scenario().cluster;
+  auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, size.collectors, abandoned,
+                                             size.zones > 0 ? std::optional<int>(size.zones) : std::nullopt);
   SOJOURN_TRY(cluster);
   cluster_ = std::move(*cluster);
   const auto secret = io::load_hash_secret(cluster_->secrets());

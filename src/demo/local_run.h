@@ -30,7 +30,7 @@ class LocalRun {
 
  private:
   LocalRun() = default;
-  [[nodiscard]] Result<> launch(int collectors);
+  [[nodiscard]] Result<> launch();
   [[nodiscard]] Result<> apply_faults(Nanos time);
 
   std::shared_ptr<emulator::Emulation> emulation_;

@@ -73,10 +73,10 @@ class Follower {
     const size_t known = arrivals.size();
     for (const results::Row& row : rows) {
       const auto second = static_cast<int32_t>(row.time - reader_.emulation.start());
-      const uint8_t dst = site_numbers_[row.dst_site];
+      const uint16_t dst = site_numbers_[row.dst_site];
       const auto [group, is_new] = groups_.try_emplace({second, dst, row.segment}, arrivals.size());
       if (is_new)
-        arrivals.push_back({second, static_cast<float>(now - second - 1), static_cast<uint8_t>(site_), dst, true});
+        arrivals.push_back({second, static_cast<float>(now - second - 1), static_cast<uint16_t>(site_), dst, true});
       if (group->second < known) {
         reader_.record.report(
             emulator::Fault::final_changed,
@@ -90,8 +90,8 @@ class Follower {
 
   Reader& reader_;
   size_t site_;
-  std::map<std::string, uint8_t> site_numbers_;
-  boost::unordered_flat_map<std::tuple<int32_t, uint8_t, results::Segment>, size_t> groups_;
+  std::map<std::string, uint16_t> site_numbers_;
+  boost::unordered_flat_map<std::tuple<int32_t, uint16_t, results::Segment>, size_t> groups_;
 };
 
 struct Poll {

@@ -13,8 +13,8 @@ namespace sojourn::demo {
 struct Arrival {
   int32_t second = 0;       ///< From the start of the traffic.
   float time_to_final = 0;  ///< In seconds, from that second's end.
-  uint8_t src = 0;
-  uint8_t dst = 0;
+  uint16_t src = 0;
+  uint16_t dst = 0;
   bool tidy = false;  ///< Nothing was lost or unknown, and no delay was degraded.
 };
 

@@ -4,23 +4,25 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <ranges>
 
 #include "emulator/chance.h"
+#include "emulator/demand.h"
 
 namespace sojourn::emulator {
 namespace {
 
 using config::Position;
 
-constexpr uint32_t most_sites = 255;  // One /16 each, out of 10.0.0.0/8.
+/// Rules may name this many sites, however few the run has.
+constexpr size_t nameable_sites = 255;
 constexpr uint32_t most_taps_per_stage = 8;
 constexpr uint32_t sparsest_sampling = 1024;  // Sparser, and some packet would have no nonce that gets it kept.
 constexpr uint32_t most_copies = 4;
 constexpr double least_chatter_gap_ms = 0.001;
 
-enum Draw : uint8_t { clock_draw, link_draw, weight_draw, lane_draw, route_draw };
+/// demand.cpp draws with 2.
+enum Draw : uint8_t { clock_draw = 0, link_draw = 1, lane_draw = 3, route_draw = 4 };
 
 std::string tap_name(size_t site, Position position, uint32_t ordinal) {
   return fmt::format("{}-{}{}", site_name(site), position == Position::edge ? 'e' : 'h', ordinal + 1);
@@ -30,7 +32,7 @@ std::string tap_name(size_t site, Position position, uint32_t ordinal) {
 Result<> check_names(const Scenario& scenario) {
   std::vector<std::string> sites;
   std::vector<std::string> probes;
-  for (size_t site = 0; site < most_sites; ++site) {
+  for (size_t site = 0; site < std::max(nameable_sites, scenario.site_count()); ++site) {
     sites.push_back(site_name(site));
     for (uint32_t ordinal = 0; ordinal < most_taps_per_stage; ++ordinal) {
       for (const Position position : {Position::edge, Position::handoff})
@@ -56,13 +58,27 @@ Result<> check_names(const Scenario& scenario) {
   return outcome;
 }
 
+Result<> check_sites(const Scenario& scenario) {
+  const Sites& mesh = scenario.sites;
+  if (mesh.count < 2 || scenario.site_count() > config::most_sites)
+    return fail("there must be 2 to {} sites, and 2 or more that are not spokes", config::most_sites);
+  for (size_t site = 0; site < scenario.site_count(); ++site) {
+    const SiteGroup& group = scenario.group_of(site);
+    if (group.edges + group.handoffs == 0 || std::max(group.edges, group.handoffs) > most_taps_per_stage)
+      return fail("a site needs a probe, and has at most {} of each position", most_taps_per_stage);
+    if ((group.edges == 0) != (mesh.edges == 0) || (group.handoffs == 0) != (mesh.handoffs == 0))
+      return fail("spokes must have edges if the hubs do, and only then; the same holds for hand-offs");
+  }
+  for (const Spokes& spokes : scenario.spokes) {
+    if (spokes.hubs == 0 || spokes.weight <= 0) return fail("spokes need `hubs` and `weight` above 0");
+  }
+  return {};
+}
+
 Result<> check_limits(const Scenario& scenario) {
   const Sites& sites = scenario.sites;
   const Traffic& traffic = scenario.traffic;
-  if (sites.count < 2 || sites.count > most_sites) return fail("there must be 2 to {} sites", most_sites);
-  if (sites.edges + sites.handoffs == 0 || std::max(sites.edges, sites.handoffs) > most_taps_per_stage) {
-    return fail("a site needs a probe, and has at most {} of each position", most_taps_per_stage);
-  }
+  SOJOURN_TRY(check_sites(scenario));
   if (sites.peers < 2) return fail("`peers` must be at least 2");
   if (std::min({sites.least_delay_ms, sites.least_report_round_trip_ms, traffic.least_repeat_ms}) <= 0) {
     return fail("the least delay, round trip and repeat must be above 0");
@@ -90,6 +106,8 @@ Result<> check_limits(const Scenario& scenario) {
     if (rule.per_second <= 0 || rule.watch_one_in > scenario.one_in || rule.dst_port > UINT16_MAX) {
       return fail("a stream needs a rate above 0, a valid port, and no watch sparser than `one_in`");
     }
+    if (traffic.watched_share > 0 && rule.dst_port == watched_port)
+      return fail("port {} is taken by `watched_share`", watched_port);
     if (rule.flows == 0) return fail("a stream needs at least one flow");
     const uint32_t most_ttl = rule.most_ttl > 0 ? rule.most_ttl : rule.least_ttl;
     if (rule.least_ttl == 0 || rule.least_ttl > most_ttl || most_ttl > UINT8_MAX)
@@ -130,48 +148,19 @@ Tap make_tap(const Scenario& scenario, uint64_t seed, size_t site, Position posi
   return tap;
 }
 
-using Weights = std::vector<std::vector<double>>;
-
-/// Each site's traffic by destination. Lanes get heavy-tailed weights, which are then balanced until every site sends
-/// and receives about the same, as if all filled their taps.
-Weights lane_weights(const Scenario& scenario, uint64_t seed) {
-  const size_t count = scenario.sites.count;
-  Weights weights(count, std::vector<double>(count));
-  for (size_t a = 0; a < count; ++a) {
-    for (size_t b = 0; b < a; ++b) {
-      if (count - 1 > scenario.sites.peers && std::min(a - b, count - a + b) > scenario.sites.peers / 2) continue;
-      weights[a][b] = weights[b][a] = std::pow(Chance(key_of(seed, weight_draw, a, b)).between(0.002, 1), -1.0);
-    }
-  }
-  for (int round = 0; round < 30; ++round) {
-    std::vector<double> sums;
-    for (const auto& row : weights) sums.push_back(std::reduce(row.begin(), row.end()));
-    for (size_t a = 0; a < count; ++a) {
-      for (size_t b = 0; b < count; ++b) weights[a][b] /= std::sqrt(sums[a] * sums[b]);
-    }
-  }
-  if (const double hot = scenario.traffic.hot_lane_share; hot > 0) {
-    const double others = static_cast<double>(count) - 2 * weights[0][1];
-    for (auto& row : weights) {
-      for (double& weight : row) weight *= (1 - hot) * static_cast<double>(count) / std::max(others, 1e-9);
-    }
-    weights[0][1] = weights[1][0] = hot * static_cast<double>(count) / 2;
-  }
-  return weights;
-}
-
 Route make_route(const Scenario& scenario, uint64_t seed, size_t src, size_t dst, double weight) {
   const Sites& sites = scenario.sites;
   Route route{.src = src,
               .dst = dst,
               .key = key_of(seed, route_draw, src, dst),
               .packets_per_second = weight * scenario.traffic.packets_per_second,
-              .flows = std::max(4U, static_cast<uint32_t>(weight * scenario.traffic.flows / sites.count))};
+              .flows = std::max(4U, static_cast<uint32_t>(weight * scenario.traffic.flows / scenario.total_weight()))};
 
   const double lane_ms = Chance(key_of(seed, lane_draw, std::min(src, dst), std::max(src, dst)))
                              .log_between(sites.least_delay_ms, sites.most_delay_ms);
   Chance asymmetry(route.key);
-  for (uint32_t carrier = 0; carrier < std::max(1U, sites.handoffs); ++carrier) {
+  const uint32_t shared_carriers = std::min(scenario.group_of(src).handoffs, scenario.group_of(dst).handoffs);
+  for (uint32_t carrier = 0; carrier < std::max(1U, shared_carriers); ++carrier) {
     const double delay_ms = std::min(lane_ms * asymmetry.between(0.8, 1.25), sites.most_delay_ms);
     route.carrier_delays.push_back(from_millis(std::max(delay_ms, sites.least_delay_ms)));
   }
@@ -212,7 +201,7 @@ std::string site_name(size_t site) {
 }
 
 std::optional<size_t> new_home(const Scenario& scenario, const Route& route, const StreamRule& stream) {
-  for (size_t site = 0; site < scenario.sites.count && !stream.moved_to.empty(); ++site) {
+  for (size_t site = 0; !stream.moved_to.empty() && site < scenario.site_count(); ++site) {
     if (site != route.src && site != route.dst && name_matches(stream.moved_to, site_name(site))) return site;
   }
   return {};
@@ -239,12 +228,13 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
       longest_journey_(longest_journey(scenario_)),
       traffic_end_(from_seconds(scenario_.seconds)) {
   const Sites& shape = scenario_.sites;
-  for (size_t index = 0; index < shape.count; ++index) {
+  for (size_t index = 0; index < scenario_.site_count(); ++index) {
+    const SiteGroup& group = scenario_.group_of(index);
     const double round_trip_ms = Chance(key_of(seed, link_draw, index))
                                      .log_between(shape.least_report_round_trip_ms, shape.most_report_round_trip_ms);
     Site& site = sites_.emplace_back(Site{.name = site_name(index), .report_round_trip = from_millis(round_trip_ms)});
     for (const auto& [position, count] :
-         {std::pair(Position::edge, shape.edges), {Position::handoff, shape.handoffs}}) {
+         {std::pair(Position::edge, group.edges), {Position::handoff, group.handoffs}}) {
       for (uint32_t ordinal = 0; ordinal < count; ++ordinal) {
         site.taps.push_back(taps_.size());
         taps_.push_back(make_tap(scenario_, seed, index, position, static_cast<uint8_t>(ordinal)));
@@ -252,13 +242,13 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
     }
   }
 
-  const Weights weights = lane_weights(scenario_, seed);
-  for (size_t src = 0; src < shape.count; ++src) {
-    for (size_t dst = scenario_.traffic.one_way ? src : 0; dst < shape.count; ++dst) {
-      if (weights[src][dst] == 0) continue;
+  const Demand demand = draw_demand(scenario_, seed);
+  for (size_t src = 0; src < demand.size(); ++src) {
+    for (const auto& [dst, weight] : demand[src]) {
+      if (scenario_.traffic.one_way && dst < src) continue;
       sites_[src].routes.push_back(routes_.size());
       sites_[dst].routes.push_back(routes_.size());
-      Route& route = routes_.emplace_back(make_route(scenario_, seed, src, dst, weights[src][dst]));
+      Route& route = routes_.emplace_back(make_route(scenario_, seed, src, dst, weight));
       for (size_t tap : sites_[src].taps) route.stages[taps_[tap].position == Position::edge ? 0 : 1].push_back(tap);
       for (size_t tap : sites_[dst].taps) route.stages[taps_[tap].position == Position::edge ? 3 : 2].push_back(tap);
     }
@@ -287,9 +277,9 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
   std::string text = fmt::format("[sampling]\none_in = {}\n\n[matching]\nloss_wait_ms = {}\n", scenario_.one_in,
                                  scenario_.loss_wait_ms);
   for (size_t site = 0; site < sites_.size(); ++site) {
-    text += fmt::format(
-        "\n[[site]]\nname = \"{0}\"\nprefixes = [\"10.{1}.0.0/16\", \"2001:db8:{1:x}::/48\"]\nlink_mbps = {2}\n",
-        sites_[site].name, site + 1, scenario_.sites.link_mbps);
+    text += fmt::format("\n[[site]]\nname = \"{}\"\nprefixes = [\"{}/16\", \"2001:db8:{:x}::/48\"]\nlink_mbps = {}\n",
+                        sites_[site].name, format_address(host_address(site, 0, false)), site + 1,
+                        scenario_.group_of(site).link_mbps);
   }
   for (const Tap& tap : taps_) {
     const bool edge = tap.position == Position::edge;
@@ -297,11 +287,13 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
                         sites_[tap.site].name, edge ? "edge" : "handoff", clock_setting(tap, clock_folder));
     if (!edge) text += fmt::format("carrier = \"carrier-{:c}\"\n", 'a' + tap.ordinal);
   }
+  const auto watch = [&](uint32_t port, uint32_t one_in) {
+    text += fmt::format("\n[[watch]]\nname = \"port-{0}\"\ndst_port = {0}\none_in = {1}\n", port, one_in);
+  };
   for (const StreamRule& stream : scenario_.stream) {
-    if (stream.watch_one_in == 0) continue;
-    text += fmt::format("\n[[watch]]\nname = \"port-{0}\"\ndst_port = {0}\none_in = {1}\n", stream.dst_port,
-                        stream.watch_one_in);
+    if (stream.watch_one_in > 0) watch(stream.dst_port, stream.watch_one_in);
   }
+  if (scenario_.traffic.watched_share > 0) watch(watched_port, 1);
   if (!scenario_.network.empty()) text += "\n" + scenario_.network;
   return config::parse_network(std::move(text), "the network of " + scenario_.name);
 }
@@ -316,11 +308,14 @@ Nanos Emulation::capture_end() const { return last_arrival() + std::chrono::mill
 
 Address host_address(size_t site, uint16_t host, bool ipv6) {
   const auto number = static_cast<uint8_t>(site + 1);
+  const auto block = static_cast<uint8_t>((site + 1) >> 8);
+  // Each site has a /16. Those after the 255th lie beyond 10.0.0.0/8, which is harmless, since no frame is sent.
+  const auto first = static_cast<uint8_t>(10 + block);
   const auto high = static_cast<uint8_t>(host >> 8);
   const auto low = static_cast<uint8_t>(host);
-  if (!ipv6) return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, number, high, low};
+  if (!ipv6) return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, first, number, high, low};
   // Like real hosts, these sit on a few subnets and have interface identifiers that look random.
-  Address address{0x20, 0x01, 0x0d, 0xb8, 0, number, 0, static_cast<uint8_t>(high & 0x0f)};
+  Address address{0x20, 0x01, 0x0d, 0xb8, block, number, 0, static_cast<uint8_t>(high & 0x0f)};
   const uint64_t identifier = key_of(site, host);
   std::memcpy(&address[8], &identifier, sizeof identifier);
   return address;

@@ -14,11 +14,13 @@
 namespace sojourn::emulator {
 
 BOOST_DESCRIBE_STRUCT(Window, (), (from_s, until_s, story, every_s))
-BOOST_DESCRIBE_STRUCT(Sites, (),
-                      (count, edges, handoffs, peers, link_mbps, least_delay_ms, most_delay_ms,
-                       least_report_round_trip_ms, most_report_round_trip_ms))
+BOOST_DESCRIBE_STRUCT(SiteGroup, (), (count, edges, handoffs, link_mbps))
+BOOST_DESCRIBE_STRUCT(Spokes, (SiteGroup), (weight, hubs))
+BOOST_DESCRIBE_STRUCT(Cluster, (), (collectors, zones, cores))
+BOOST_DESCRIBE_STRUCT(Sites, (SiteGroup),
+                      (peers, least_delay_ms, most_delay_ms, least_report_round_trip_ms, most_report_round_trip_ms))
 BOOST_DESCRIBE_STRUCT(Traffic, (),
-                      (packets_per_second, flows, ipv6_share, replaced_share, hot_lane_share, loss_share,
+                      (packets_per_second, flows, ipv6_share, replaced_share, hot_lane_share, watched_share, loss_share,
                        identical_share, retransmitted_share, least_repeat_ms, most_repeat_ms, one_way, every_frame,
                        unkept_apart, chatter, chatter_gap_ms, jitter, browsing_per_second, vpn_per_second, vpn_from_s))
 BOOST_DESCRIBE_STRUCT(PathRule, (Window),
@@ -38,7 +40,7 @@ BOOST_DESCRIBE_STRUCT(CutRule, (Window), (probe))
 BOOST_DESCRIBE_STRUCT(KillRule, (Window), (collector))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (about, seed, seconds, one_in, loss_wait_ms, least_decided_share, axis_tolerance_ms, network,
-                       sites, traffic, path, tap, framing, clock, stream, cut, kill))
+                       cluster, sites, spokes, traffic, path, tap, framing, clock, stream, cut, kill))
 
 namespace {
 
@@ -122,6 +124,32 @@ Result<> read(const toml::node& node, std::string_view key, std::vector<Rule>& o
 }
 
 }  // namespace
+
+size_t Scenario::site_count() const {
+  size_t count = sites.count;
+  for (const Spokes& group : spokes) count += group.count;
+  return count;
+}
+
+const Spokes* Scenario::spokes_of(size_t site) const {
+  size_t first = sites.count;
+  for (const Spokes& group : spokes) {
+    if (first <= site && site < first + group.count) return &group;
+    first += group.count;
+  }
+  return nullptr;
+}
+
+const SiteGroup& Scenario::group_of(size_t site) const {
+  if (const Spokes* group = spokes_of(site)) return *group;
+  return sites;
+}
+
+double Scenario::total_weight() const {
+  double weight = sites.count;
+  for (const Spokes& group : spokes) weight += 2 * group.weight * group.count;
+  return weight;
+}
 
 std::span<const BuiltInScenario> built_in_scenarios() { return built_in; }
 

@@ -15,6 +15,8 @@ namespace sojourn::emulator {
 
 inline constexpr double forever = std::numeric_limits<double>::infinity();
 
+inline constexpr uint16_t watched_port = 6999;
+
 constexpr Nanos from_seconds(double seconds) { return Nanos(static_cast<int64_t>(seconds * 1e9)); }
 constexpr Nanos from_millis(double millis) { return from_seconds(millis / 1e3); }
 constexpr double in_seconds(Nanos time) { return static_cast<double>(time.count()) / 1e9; }
@@ -52,24 +54,43 @@ struct Window {
   }
 };
 
-struct Sites {
+/// Sites that are built alike.
+struct SiteGroup {
   uint32_t count = 3;
   uint32_t edges = 2;
   uint32_t handoffs = 2;
-  uint32_t peers = 40;  ///< A site talks to no more than this many others.
   double link_mbps = 2000;
+};
+
+/// The mesh: sites that talk to each other, and are the hubs of any spokes. The delays hold for spokes too.
+struct Sites : SiteGroup {
+  uint32_t peers = 40;  ///< A site talks to no more than this many others of the mesh.
   double least_delay_ms = 5;
   double most_delay_ms = 300;
   double least_report_round_trip_ms = 5;
   double most_report_round_trip_ms = 300;
 };
 
+/// More sites, which talk only to those of the mesh.
+struct Spokes : SiteGroup {
+  double weight = 1;  ///< Each sends, and receives, this many times `traffic.packets_per_second`.
+  uint32_t hubs = 2;  ///< Each talks to this many, or to all if there are fewer.
+};
+
+/// What `demo` and `bench` play the scenario into.
+struct Cluster {
+  uint32_t collectors = 3;
+  uint32_t zones = 0;   ///< If not 0, the collectors are dealt out over this many.
+  uint32_t cores = 32;  ///< On a machine with fewer, `bench` scales the load down.
+};
+
 struct Traffic {
-  double packets_per_second = 4000;  ///< From each site, before sampling.
-  uint32_t flows = 300;
+  double packets_per_second = 4000;  ///< From each site of the mesh to the others, before sampling.
+  uint32_t flows = 300;              ///< In the whole network.
   double ipv6_share = 0.2;
   double replaced_share = 0.01;  ///< Of flows, each second.
-  double hot_lane_share = 0;     ///< If not 0, the first two sites exchange this much of all traffic.
+  double hot_lane_share = 0;     ///< If not 0, the first two sites exchange this much of the mesh's traffic.
+  double watched_share = 0;      ///< Of packets. Their flows go to `watched_port`, which is watched at 1 in 1.
   double loss_share = 0.001;
   double identical_share = 0;      ///< Packets that are one of a pair with the same bytes.
   double retransmitted_share = 0;  ///< Lost TCP packets that are sent again with the same bytes.
@@ -198,7 +219,9 @@ struct Scenario {
   /// How far from true time a probe with no clock source may place a packet.
   double axis_tolerance_ms = 250;
   std::string network;  ///< Added to the end of the network file.
+  Cluster cluster;
   Sites sites;
+  std::vector<Spokes> spokes;
   Traffic traffic;
   std::vector<PathRule> path;
   std::vector<TapRule> tap;
@@ -207,6 +230,16 @@ struct Scenario {
   std::vector<StreamRule> stream;
   std::vector<CutRule> cut;
   std::vector<KillRule> kill;
+
+  /// Sites are numbered from 0: first the mesh, and then each group of spokes.
+  [[nodiscard]] size_t site_count() const;
+  /// Null for a site of the mesh.
+  [[nodiscard]] const Spokes* spokes_of(size_t site) const;
+  [[nodiscard]] const SiteGroup& group_of(size_t site) const;
+  /// All sites' traffic, in units of `traffic.packets_per_second`.
+  [[nodiscard]] double total_weight() const;
+  /// Of the packets that are in no stream, those that sampling keeps.
+  [[nodiscard]] double kept_share() const { return traffic.watched_share + (1 - traffic.watched_share) / one_in; }
 };
 
 struct BuiltInScenario {

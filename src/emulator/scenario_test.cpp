@@ -34,7 +34,10 @@ TEST(Scenario, MistakesAreNamedWithTheirLine) {
   EXPECT_THAT(refusal("seconds = nan"), HasSubstr("must be a number"));
   EXPECT_THAT(refusal("one_in = 1.5"), HasSubstr("must be a whole number"));
   EXPECT_THAT(refusal("about = \"open"), HasSubstr("mine.toml, line 1"));
-  EXPECT_THAT(refusal("[sites]\ncount = 1"), HasSubstr("2 to 255 sites"));
+  EXPECT_THAT(refusal("[sites]\ncount = 1"), HasSubstr(fmt::format("2 to {} sites", config::most_sites)));
+  EXPECT_THAT(refusal("[[spokes]]\ncount = 2046"), HasSubstr(fmt::format("2 to {} sites", config::most_sites)));
+  EXPECT_THAT(refusal("[[spokes]]\nedges = 0"), HasSubstr("spokes must have edges if the hubs do"));
+  EXPECT_THAT(refusal("[[spokes]]\nhubs = 0"), HasSubstr("`hubs` and `weight` above 0"));
   EXPECT_THAT(refusal("[[path]]\nqueue_ms = 5"), HasSubstr("a queue needs"));
   EXPECT_THAT(refusal("[[path]]\nsrc = 'North'"), HasSubstr(R"("North" matches no name; they are like "north")"));
   EXPECT_THAT(refusal("[[tap]]\nprobe = 'north'"), HasSubstr(R"(they are like "north-e1")"));
@@ -56,6 +59,38 @@ TEST(Scenario, TheReferenceLoadFillsEveryTapAndIsUneven) {
   EXPECT_NEAR(flows, 500'000, 5'000);
   std::ranges::sort(rates);
   EXPECT_GT(rates.back(), 30 * rates[rates.size() / 2]);
+}
+
+TEST(Scenario, TheBackboneLoadHasItsStatedSize) {
+  const auto emulation = or_throw(Emulation::create(or_throw(load_scenario("backbone")), 1));
+  EXPECT_EQ(emulation->sites().size(), 400);
+  EXPECT_EQ(emulation->taps().size(), 1000);
+  const double records_per_packet = stage_count * emulation->scenario().kept_share();
+  double packets = 0;
+  double hot = 0;
+  uint64_t flows = 0;
+  for (const Route& route : emulation->routes()) {
+    EXPECT_LT(std::min(route.src, route.dst), 8) << "spokes talk only to hubs";
+    packets += route.packets_per_second;
+    if (route.src + route.dst == 1) hot += route.packets_per_second;
+    flows += route.flows;
+  }
+  EXPECT_NEAR(packets, 64e6, 0.1e6);
+  EXPECT_NEAR(packets * records_per_packet, 40e6, 0.1e6);
+  EXPECT_NEAR(hot * records_per_packet, 4e6, 0.01e6);
+  EXPECT_NEAR(flows, 5e6, 0.01e6);
+}
+
+TEST(Scenario, TheMostSitesEachHaveTheirOwnAddresses) {
+  Scenario scenario;
+  scenario.spokes.push_back({{.count = static_cast<uint32_t>(config::most_sites - scenario.sites.count)}});
+  const config::NetworkPtr network = or_throw(or_throw(Emulation::create(scenario, 1))->network());
+  EXPECT_EQ(network->probes.size(), 4 * config::most_sites);
+  for (size_t site = 0; site < config::most_sites; ++site) {
+    const std::vector<Prefix>& prefixes = network->site(config::id_of(site_name(site)))->prefixes;
+    for (const bool ipv6 : {false, true})
+      EXPECT_TRUE(prefixes.at(ipv6 ? 1 : 0).contains(host_address(site, 300, ipv6))) << site;
+  }
 }
 
 TEST(Scenario, AHotLaneTakesItsShare) {

@@ -17,7 +17,8 @@ enum Draw : uint8_t {
   tap_draw,
   host_draw,
   copy_draw,
-  reply_draw
+  reply_draw,
+  watched_flow_draw
 };
 
 constexpr uint16_t gateway_host = 1;
@@ -51,6 +52,14 @@ FlowKey flow_of(const Route& route, uint64_t key, double ipv6_share) {
     flow.src_port = flow.dst_port = 0;
   }
   return flow;
+}
+
+void move_to_watched_port(FlowKey& flow) {
+  if (flow.src_port == 0) {
+    flow.proto = proto_udp;
+    flow.src_port = watched_port;
+  }
+  flow.dst_port = watched_port;
 }
 
 bool picks(const PathRule& rule, const FlowKey& flow) {
@@ -212,7 +221,7 @@ class Stream {
       packet.bypassed = far_edge;
     } else if (new_home_ && in_seconds(departure(number)) >= rule_.moved_at_s) {
       packet.bypassed = far_site;
-      packet.guest_of = static_cast<uint8_t>(*new_home_);
+      packet.guest_of = static_cast<uint16_t>(*new_home_);
     } else if (new_home_) {
       packet.before_move = rule_.moved_at_s - in_seconds(departure(number)) < scenario_.loss_wait_ms / 1e3 + distrust_s;
     }
@@ -292,15 +301,21 @@ class TickMaker {
     const double phase = in_seconds(begin_) / 11 + static_cast<double>(route_.key & 0xff) / 256;
     const double swing = 1 + 0.25 * std::sin(2 * std::numbers::pi * phase);
     const double repeated = scenario_.traffic.identical_share / 2;
-    const double kept = route_.packets_per_second * in_seconds(tick_length) / scenario_.one_in * (1 - repeated);
+    const double all = route_.packets_per_second * in_seconds(tick_length);
+    const double watched = all * watched_share_ * (1 - repeated);
+    const double kept = all * (1 - watched_share_) / scenario_.one_in * (1 - repeated);
     // Behind a rewrite as many packets are kept as before it, but mostly other ones.
     const bool rewrites = std::ranges::any_of(route_.rules, [](auto& rule) { return rule.rewrite != Rewrite::none; });
     const double both = 1.0 / scenario_.one_in;
     const double either = rewrites ? 2 - both : 1;
+    const double made = kept * either + watched;
 
-    for (uint64_t left = chance_.rounded(kept * either * swing * chance_.between(0.6, 1.4)); left > 0; --left) {
+    for (uint64_t left = chance_.rounded(made * swing * chance_.between(0.6, 1.4)); left > 0; --left) {
       Packet packet{.key = chance_.bits()};
-      if (rewrites) {
+      if (watched > 0 && chance_.happens(watched / made)) {
+        packet.watched = true;
+        if (!chance_.happens(both)) packet.keep = Keep::for_watch;
+      } else if (rewrites) {
         const double luck = chance_.unit() * either;
         if (luck >= 1) packet.keep = Keep::no;
         if (luck >= both && luck < 1) packet.keep_rewritten = Keep::no;
@@ -352,8 +367,10 @@ class TickMaker {
  private:
   /// Gives the packet its bytes. Returns its flow's key, and when it left.
   std::pair<uint64_t, Nanos> send_usual(Packet& packet) {
-    const uint64_t flow_key = flow_key_of(static_cast<uint64_t>(std::exp(chance_.unit() * log_flows_)));
+    const double rank = std::exp(chance_.unit() * (packet.watched ? log_watched_flows_ : log_flows_));
+    const uint64_t flow_key = flow_key_of(packet.watched ? watched_flow_draw : flow_draw, static_cast<uint64_t>(rank));
     packet.sent = usual_datagram(flow_key, packet.key);
+    if (packet.watched) move_to_watched_port(packet.sent.flow);
     packet.stands_for_unkept = !unkept_apart_;
     const Nanos departure = begin_ + from_seconds(in_seconds(tick_length) * chance_.unit());
     send(packet, departure, flow_key);
@@ -361,8 +378,8 @@ class TickMaker {
   }
 
   /// Each rank is taken over by a new flow from time to time, at a moment of its own.
-  [[nodiscard]] uint64_t flow_key_of(uint64_t rank) const {
-    const uint64_t key = key_of(route_.key, flow_draw, rank);
+  [[nodiscard]] uint64_t flow_key_of(Draw kind, uint64_t rank) const {
+    const uint64_t key = key_of(route_.key, kind, rank);
     const double age = in_seconds(begin_) * scenario_.traffic.replaced_share + static_cast<double>(key >> 48) / 65536;
     return key_of(key, static_cast<uint64_t>(age));
   }
@@ -413,17 +430,21 @@ class TickMaker {
 
   const Scenario& scenario_;
   const Route& route_;
-  double log_flows_ = std::log(route_.flows + 1.0);
+  double watched_share_ = scenario_.traffic.watched_share;
+  double log_flows_ = std::log(route_.flows * (1 - watched_share_) + 1);
+  double log_watched_flows_ = std::log(route_.flows * watched_share_ + 1);
   bool unkept_apart_ = scenario_.traffic.unkept_apart || route_.packets_per_second <= thin_rate;
   Nanos begin_;
   Chance chance_;
   std::vector<Packet>& out_;
 };
 
-/// From the ranges for documentation.
+/// From the ranges for documentation, and then from the one that carriers share.
 Address public_address(size_t site, bool ipv6) {
   const auto number = static_cast<uint8_t>(site + 1);
-  if (ipv6) return {0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, number};
+  const auto block = static_cast<uint8_t>((site + 1) >> 8);
+  if (ipv6) return {0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, block, number};
+  if (block > 0) return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 100, 64, block, number};
   return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 203, 0, 113, number};
 }
 

@@ -12,7 +12,7 @@ inline constexpr Nanos never = Nanos::max();
 inline constexpr double distrust_s = 1.5;
 
 inline constexpr uint8_t usual_ttl = 64;
-inline constexpr uint8_t no_site = UINT8_MAX;
+inline constexpr uint16_t no_site = UINT16_MAX;
 
 inline constexpr uint8_t proto_icmp = 1;
 inline constexpr uint8_t proto_tcp = 6;
@@ -53,7 +53,7 @@ struct Packet {
   uint8_t expired_from = stage_count;
   /// A bit for each stage at which it passes none of its route's taps. It passes those of `guest_of` there, if any.
   uint8_t bypassed = 0;
-  uint8_t guest_of = no_site;
+  uint16_t guest_of = no_site;
   Nanos duplicate_after{};
   Nanos twin_gap{};  ///< In an identical pair, how much later the other one left. Negative for the second.
   Rewrite rewrite = Rewrite::none;

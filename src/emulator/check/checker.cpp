@@ -147,7 +147,8 @@ void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts 
 
 /// With no watch, a path row is the sum of its flow rows.
 void RouteChecker::judge_agreement(const Cells& cells) {
-  const bool watched = std::ranges::any_of(emulation_.scenario().stream, &StreamRule::watch_one_in);
+  const bool watched = emulation_.scenario().traffic.watched_share > 0 ||
+                       std::ranges::any_of(emulation_.scenario().stream, &StreamRule::watch_one_in);
   if (cells.path.row == nullptr || second_ < flows_from_ || watched) return;
   const auto counts_of = [](const Row& row) {
     return std::valarray<uint64_t>{row.delivered,  row.lost,           row.unknown,
