@@ -63,8 +63,9 @@ std::optional<uint8_t> read_protocol(Parameters& parameters) {
 }
 
 std::vector<FlowFilter> read_flow_filters(Parameters& parameters, const config::Network& network) {
-  const auto read_port = [&](std::string_view name) -> std::optional<uint16_t> {
-    return parameters.integer(name, 0, UINT16_MAX);
+  const auto read_port = [&](std::string_view name) -> std::optional<config::PortRange> {
+    const std::optional<uint16_t> port = parameters.integer(name, 0, UINT16_MAX);
+    return port ? std::optional(config::PortRange{*port, *port}) : std::nullopt;
   };
   std::vector<FlowFilter> filters{{parameters.prefix("src"), parameters.prefix("dst"), read_protocol(parameters),
                                    read_port("src_port"), read_port("dst_port")}};

@@ -236,8 +236,8 @@ std::string network_json(const config::Network& network) {
                         {"src", or_null(watch.flows.src, format_prefix)},
                         {"dst", or_null(watch.flows.dst, format_prefix)},
                         {"proto", or_null(watch.flows.proto)},
-                        {"src_port", or_null(watch.flows.src_port)},
-                        {"dst_port", or_null(watch.flows.dst_port)},
+                        {"src_port", or_null(watch.flows.src_port, std::mem_fn(&config::PortRange::first))},
+                        {"dst_port", or_null(watch.flows.dst_port, std::mem_fn(&config::PortRange::first))},
                         {"dscp", or_null(watch.dscp)}};
   };
   const auto sla_json = [&](const config::Sla& sla) {

@@ -28,7 +28,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t,
     frames_unreadable,  // The tap saw frames under a tag, link type or tunnel that it cannot read.
     ttl_expired,        // It left with so few hops to live that it may have expired on the way, as in a traceroute.
     address_moved,      // Its destination answers from somewhere other than its site in the network file.
-    inconclusive)       // It may have passed in disguise or ended at a router, and too little was seen to say.
+    inconclusive,       // It may have passed in disguise or ended at a router, and too little was seen to say.
+    left_group)         // Its receiver had left the multicast group.
 // clang-format on
 
 inline const char* name_of(Reason reason) { return boost::describe::enum_to_string(reason, "unknown"); }

@@ -20,6 +20,7 @@ inline constexpr size_t most_trace_bytes = 1 << 20;
 inline constexpr size_t most_tunnels = 1024;
 inline constexpr size_t most_notices = 1024;
 inline constexpr size_t most_passing = 64;
+inline constexpr size_t most_memberships = 1024;
 inline constexpr size_t most_slices = 65536;
 inline constexpr uint8_t most_one_in_log2 = 31;
 
@@ -147,6 +148,26 @@ struct Passing {
   bool operator==(const Passing&) const = default;
 };
 
+/// What a slice is filed under.
+using Filing = std::pair<Peer, Direction>;
+
+/// The paths that each get the records of one multicast slice (batch/multicast.h).
+struct Audience {
+  Peer peer = 0;  ///< The slice's.
+  std::vector<Filing> paths;
+
+  bool operator==(const Audience&) const = default;
+};
+
+/// What a receiver's tap last saw of a multicast group.
+struct Membership {
+  uint32_t group = 0;  ///< group_tag(), or 0 for all that the budget left out.
+  /// By packet::GroupSign::Kind: how many milliseconds before the batch's end, rounded up. 0 for never.
+  std::array<uint64_t, 3> ages_ms{};
+
+  bool operator==(const Membership&) const = default;
+};
+
 struct Header {
   config::ProbeId probe = 0;
   config::SiteId site = 0;
@@ -179,17 +200,34 @@ struct Header {
   bool out_of_touch = false;  ///< No notice could have reached the probe: it was cut off, or read a file.
   Vias vias;  ///< The third sites' probes that see this probe's traffic pass, as collectors have told it.
   uint64_t own_traffic = 0;  ///< The collectors whose traffic it left out (batch/own_traffic.h).
+  std::vector<Audience> audiences;
+  std::vector<Membership> memberships;
 
   bool operator==(const Header&) const = default;
 };
 
 struct EncodedSlice {
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   SharedBytes bytes;
 
   bool operator==(const EncodedSlice&) const = default;
 };
+
+struct Path {
+  config::SiteId src = 0;
+  config::SiteId dst = 0;
+};
+/// For a slice of a probe at `site`. A multicast slice has none: it is dealt out before anything asks.
+[[nodiscard]] inline Path path_of(config::SiteId site, const EncodedSlice& slice) {
+  const config::SiteId other = packet::destination_in(slice.peer);
+  if (slice.direction == Direction::inbound) return {other, site};
+  return {slice.direction == Direction::outbound ? site : packet::source_in(slice.peer), other};
+}
+[[nodiscard]] inline config::Lane lane_of(config::SiteId site, const EncodedSlice& slice) {
+  const Path path = path_of(site, slice);
+  return config::Lane::between(path.src, path.dst);
+}
 
 /// A whole batch, or the part of one that some shards hold. A direction with no slice had no records. An empty
 /// slice says that frames passed and none was kept, or at a blind tap that the direction was in use.

@@ -14,7 +14,7 @@ class FlowDictionary {
  public:
   /// The keys of one lane, direction and family, by number. It has room for `size` of them, or for most_flow_numbers if
   /// that is less. Entries start as zeros. Valid until the next call.
-  [[nodiscard]] std::span<uint8_t> table(config::SiteId peer, Direction direction, size_t family, uint64_t size) {
+  [[nodiscard]] std::span<uint8_t> table(Peer peer, Direction direction, size_t family, uint64_t size) {
     const uint64_t name = uint64_t{peer} << 2 | static_cast<uint64_t>(direction) << 1 | family;
     const size_t wanted = std::min<uint64_t>(size, most_flow_numbers) * key_bytes[family];
     Bytes* table = &tables_[name];

@@ -29,7 +29,7 @@ class FlowNumbers {
  private:
   /// Hands out the lowest free number, which keeps the gaps between the numbers in use small.
   struct Pool {
-    config::SiteId peer = 0;
+    Peer peer = 0;
     Direction direction = Direction::outbound;
     uint32_t next = 0;
     std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> freed;
@@ -63,7 +63,7 @@ class FlowNumbers {
   std::vector<Entry> entries_ = std::vector<Entry>(16);
   size_t used_ = 0;
   std::vector<uint32_t> hashes_;
-  std::map<std::tuple<config::SiteId, Direction, size_t>, Pool> pools_;
+  std::map<std::tuple<Peer, Direction, size_t>, Pool> pools_;
   std::vector<NumberedFlow> flows_;
   std::vector<uint32_t> order_;
   uint32_t slot_ = 0;  ///< Counts calls, and may wrap.

@@ -13,7 +13,7 @@ namespace sojourn::batch {
 
 /// Where a key belongs.
 struct KeyPlace {
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   size_t family = 0;
 };

@@ -36,7 +36,7 @@ inline bool is_cut_off(std::span<const Piece> pieces) { return !pieces.empty() &
 /// Serves one probe, slot after slot.
 class Reassembly {
  public:
-  using EvidenceOf = std::function<Evidence&(config::SiteId peer, Direction)>;
+  using EvidenceOf = std::function<Evidence&(Peer peer, Direction)>;
 
   /// `frames` are the slot's, in order of time. Lists no more than `most_orphans` datagrams that lack their first
   /// fragment.
@@ -52,7 +52,7 @@ class Reassembly {
   struct Datagram {
     Nanos last_seen{};
     boost::container::small_vector<Piece, 2> pieces;
-    std::optional<std::pair<config::SiteId, Direction>> path;
+    std::optional<std::pair<Peer, Direction>> path;
     boost::container::small_vector<Incomplete, 1> untold;  ///< Its records in this slot.
     bool is_told = false;                                  ///< An earlier slot called it incomplete.
     bool has_news = false;

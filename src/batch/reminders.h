@@ -22,7 +22,7 @@ class OutsideEnds {
 /// The paths that were in use when the tap last could see. Its blind batches carry an empty slice for each.
 class ActivePaths {
  public:
-  using Path = std::pair<config::SiteId, Direction>;
+  using Path = std::pair<Peer, Direction>;
 
   void note(Path path);
   /// Call it once for each batch. Returns those that the batch must name.

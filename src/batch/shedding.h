@@ -10,14 +10,14 @@ namespace sojourn::batch {
 
 /// A slice on its way to being encoded. The vectors have an item for each run.
 struct Draft {
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   Slice slice;
   std::vector<uint32_t> numbers;
   std::vector<uint16_t> key_bits;  ///< What sending the run's key will take; 0 if the far end knows it.
 
   /// Keeps the memory.
-  void start_over(config::SiteId new_peer, Direction new_direction) {
+  void start_over(Peer new_peer, Direction new_direction) {
     peer = new_peer;
     direction = new_direction;
     slice = {.runs = std::move(slice.runs), .records = std::move(slice.records)};

@@ -10,6 +10,7 @@
 namespace sojourn::batch {
 
 using packet::Direction;
+using packet::Peer;
 
 inline constexpr int least_digest_bits = packet::portable_bits;
 inline constexpr int most_shed_bits = 16;
@@ -32,7 +33,7 @@ struct Record {
   uint16_t check = 0;      ///< Meaningful if the run has checks.
   uint8_t copies = 0;      ///< Extra copies folded in.
   bool watch_only = false;
-  uint8_t hop_limit = 0;  ///< Given only if it is packet::low_hop_limit or less.
+  uint8_t hop_limit = 0;  ///< Given only if it is packet::low_hop_limit or less, or the packet is in transit.
   Fall fall;
   uint8_t later_fragments = 0;  ///< Of its datagram, as far as they passed this tap in the slot.
   bool is_late_repeat = false;  ///< The same bytes last passed this tap about a loss wait ago, or longer.

@@ -43,7 +43,7 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
   for (const Kept& kept : records) {
     const packet::Sample& sample = *kept.sample;
     const auto direction = static_cast<size_t>(sample.direction);
-    if (sample.digest > bars[direction]) continue;
+    if (!is_own(sample.direction) || sample.digest > bars[direction]) continue;
     std::vector<HopSample>& chosen = smallest[direction];
     const auto place = std::ranges::lower_bound(chosen, sample.digest, {}, &HopSample::digest);
     if (place != chosen.end() && place->digest == sample.digest) {
@@ -80,13 +80,13 @@ struct Slicer::State {
   };
 
   /// Null if it has none, and there are `most_drafts` already.
-  Draft* find_draft(config::SiteId peer, Direction direction, size_t most_drafts) {
+  Draft* find_draft(Peer peer, Direction direction, size_t most_drafts) {
     const auto place = [](const Draft& draft) { return std::pair(draft.peer, draft.direction); };
     const auto draft = std::ranges::lower_bound(drafts, std::pair(peer, direction), {}, place);
     if (draft != drafts.end() && place(*draft) == std::pair(peer, direction)) return &*draft;
     return drafts.size() < most_drafts ? &*drafts.insert(draft, {peer, direction}) : nullptr;
   }
-  Draft& draft_for(config::SiteId peer, Direction direction) { return *find_draft(peer, direction, SIZE_MAX); }
+  Draft& draft_for(Peer peer, Direction direction) { return *find_draft(peer, direction, SIZE_MAX); }
 
   void open_runs(std::span<const NumberedFlow> flows, uint8_t base_log2) {
     cursors.resize(flows.size());
@@ -132,16 +132,17 @@ struct Slicer::State {
       Cursor& cursor = cursors[kept.flow];
       Slice& slice = drafts[cursor.draft].slice;
       const uint8_t hop_limit = kept.sample->hop_limit;
+      // Clocks cannot tell in which order a hub's taps saw a packet.
+      const bool tells_hop_limit = hop_limit <= packet::low_hop_limit || packet::source_in(kept.sample->peer) != 0;
       if (kept.unrecorded > 0) slice.floods.push_back({cursor.index, kept.unrecorded});
-      slice.records[cursor.index++] = {
-          .digest = kept.sample->digest,
-          .offset_us = offset_in(clock, kept.sample->stamp),
-          .check = static_cast<uint16_t>(kept.sample->check & cursor.check_mask),
-          .copies = kept.copies,
-          .watch_only = kept.sample->watch_only,
-          .hop_limit = hop_limit > packet::low_hop_limit ? uint8_t{0} : std::max<uint8_t>(hop_limit, 1),
-          .fall = kept.fall,
-          .is_late_repeat = kept.is_late_repeat};
+      slice.records[cursor.index++] = {.digest = kept.sample->digest,
+                                       .offset_us = offset_in(clock, kept.sample->stamp),
+                                       .check = static_cast<uint16_t>(kept.sample->check & cursor.check_mask),
+                                       .copies = kept.copies,
+                                       .watch_only = kept.sample->watch_only,
+                                       .hop_limit = tells_hop_limit ? std::max<uint8_t>(hop_limit, 1) : uint8_t{0},
+                                       .fall = kept.fall,
+                                       .is_late_repeat = kept.is_late_repeat};
       note_hops(slice.evidence, hop_limit);
     }
     for (Draft& draft : drafts) std::ranges::sort(draft.slice.floods, {}, &Flood::record);
@@ -206,7 +207,7 @@ struct Slicer::State {
     for (size_t opened = 0; Draft & draft : drafts) {
       if (draft.slice.records.empty()) continue;
       Bytes sizes = sizes_of(std::move(samples[opened++]), clock);
-      if (sizes.size() > allowance) continue;
+      if (sizes.size() > allowance || !is_own(draft.direction)) continue;
       allowance -= sizes.size();
       draft.slice.evidence.sizes = std::move(sizes);
     }
@@ -296,11 +297,9 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   state.add_sizes(records, header.clock, wire_budget_bytes / evidence_share);
-  state.reassembly.follow(sidelights.fragments, header.clock, loss_wait,
-                          wire_budget_bytes / evidence_share / orphan_bytes,
-                          [&](config::SiteId peer, Direction direction) -> Evidence& {
-                            return state.draft_for(peer, direction).slice.evidence;
-                          });
+  state.reassembly.follow(
+      sidelights.fragments, header.clock, loss_wait, wire_budget_bytes / evidence_share / orphan_bytes,
+      [&](Peer peer, Direction direction) -> Evidence& { return state.draft_for(peer, direction).slice.evidence; });
   for (Draft& draft : state.drafts) state.reassembly.count_fragments(draft.slice.records);
   state.name_active_paths(header.unhealthy);
   state.outside_ends.fill(header, wire_budget_bytes / evidence_share);

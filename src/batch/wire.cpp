@@ -124,7 +124,7 @@ Result<Bytes> WireEncoder::encode(const Report& report) {
 struct WireDecoder::State {
   /// A slice as it arrived.
   struct Arrival {
-    config::SiteId peer = 0;
+    Peer peer = 0;
     Direction direction = Direction::outbound;
     ByteView bytes;
     std::optional<SliceFront> front;  ///< Unset if the slice came verbatim.
@@ -137,10 +137,10 @@ struct WireDecoder::State {
 
   bool read_arrivals(ByteReader& in) {
     arrivals.clear();
-    config::SiteId peer = 0;
+    Peer peer = 0;
     while (!in.rest().empty() && arrivals.size() < most_slices) {
       const uint64_t start = in.varint();
-      if ((start & names_peer) != 0) peer = in.fixed<config::SiteId>();
+      if ((start & names_peer) != 0) peer = in.fixed<Peer>();
       Arrival& arrival =
           arrivals.emplace_back(Arrival{.peer = peer,
                                         .direction = (start & inbound) != 0 ? Direction::inbound : Direction::outbound,

@@ -28,7 +28,7 @@ std::optional<uint8_t> protocol_number(std::string_view name) {
 }
 
 bool FlowFilter::matches(const FlowKey& flow) const {
-  return (!dst_port || *dst_port == flow.dst_port) && (!src_port || *src_port == flow.src_port) &&
+  return (!dst_port || dst_port->contains(flow.dst_port)) && (!src_port || src_port->contains(flow.src_port)) &&
          (!proto || *proto == flow.proto) && (!src || src->contains(flow.src)) && (!dst || dst->contains(flow.dst));
 }
 

@@ -19,7 +19,9 @@ using ProbeId = uint32_t;
 [[nodiscard]] uint32_t id_of(std::string_view name);
 
 inline constexpr size_t most_probes_per_site = 16;
-inline constexpr size_t most_sites = 1024;
+inline constexpr size_t most_sites = 2048;
+inline constexpr size_t most_via_sites = 8;
+inline constexpr size_t most_multicast_tables = 256;
 inline constexpr size_t most_watches = 256;
 inline constexpr size_t largest_file_bytes = size_t{4} << 20;
 inline constexpr uint32_t largest_one_in = uint32_t{1} << 16;
@@ -61,6 +63,7 @@ struct Probe {
   Position position = Position::edge;
   ClockSettings clock;
   std::string carrier;  ///< A label for reports; may be empty.
+  std::string circuit;  ///< Hand-offs with the same are the ends of one circuit. Empty if it may reach any.
 };
 
 /// Two taps of one stage, either of which may be the other's standby.
@@ -76,6 +79,22 @@ struct Site {
   std::vector<ProbeId> probes;   ///< In order of name.
   std::string link_declared_at;  ///< File and line, for errors that only later checks find.
   bool link_assumed = false;     ///< The file does not give `link_mbps`.
+  std::vector<SiteId> via;       ///< The other sites that its traffic may pass through, in order of id.
+};
+
+/// Each receiver is owed what any other site sends to these groups. Among tables, the longest prefix wins.
+struct Multicast {
+  std::vector<Prefix> groups;
+  std::vector<SiteId> receivers;  ///< In order of id.
+};
+
+/// Both ends belong to it.
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+
+  [[nodiscard]] bool contains(uint16_t port) const { return first <= port && port <= last; }
+  auto operator<=>(const PortRange&) const = default;
 };
 
 /// Matches the flows that meet every condition given.
@@ -83,17 +102,18 @@ struct FlowFilter {
   std::optional<Prefix> src;
   std::optional<Prefix> dst;
   std::optional<uint8_t> proto;
-  std::optional<uint16_t> src_port;
-  std::optional<uint16_t> dst_port;
+  std::optional<PortRange> src_port;
+  std::optional<PortRange> dst_port;
 
   [[nodiscard]] bool matches(const FlowKey& flow) const;
+  auto operator<=>(const FlowFilter&) const = default;
 };
 
-/// A [[watch]] that lists several prefixes becomes one of these for each pair, all under its name.
+/// A [[watch]] with lists becomes one of these for each combination, all under its name.
 struct Watch {
   std::string name;
   FlowFilter flows;
-  uint32_t one_in = 1;  ///< Never more than the network's.
+  uint32_t one_in = 1;  ///< Never more than the network's, unless that is automatic.
   /// It narrows what is shown under the name, and not what is sampled, since a carrier may change it on the way.
   std::optional<uint8_t> dscp;
 
@@ -150,11 +170,14 @@ struct Maintenance {
 struct Network {
   std::string text;  ///< The file as written, which is the form in which it is stored and passed on.
   uint32_t one_in = 16;
+  /// `one_in = "auto"`: `one_in` is 1, and each probe thins flows to fit its budget, the fastest first.
+  bool is_auto = false;
   uint32_t key_epoch = 0;  ///< Changing it rotates both hash keys.
   Nanos loss_wait = 2s;
   std::vector<Site> sites;    ///< In order of id.
   std::vector<Probe> probes;  ///< In order of id.
   std::vector<Watch> watches;
+  std::vector<Multicast> multicast;
   std::vector<MinDelay> min_delays;
   std::vector<Collector> collectors;
   std::vector<Sla> slas;

@@ -6,14 +6,16 @@
 #include <cstring>
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "config/network.h"
+#include "config/routes.h"
 #include "config/section.h"
 
 namespace sojourn::config {
 namespace {
 
-constexpr size_t most_probes = 4096;
+constexpr size_t most_probes = 8192;
 constexpr size_t most_collectors = 48;
 constexpr size_t most_windows = 4096;
 constexpr size_t most_rules = 65'536;
@@ -64,15 +66,19 @@ class Names {
 
   [[nodiscard]] std::optional<uint32_t> refer(const Section& section, std::string_view key) const {
     const auto name = section.text(key);
-    if (!name) return std::nullopt;
-    if (const auto found = by_id_.find(id_of(*name)); found != by_id_.end() && found->second.name == *name) {
+    return name ? std::optional(refer({*name, section.line(key)})) : std::nullopt;
+  }
+
+  [[nodiscard]] uint32_t refer(const Section::NameAt& reference) const {
+    const std::string& name = reference.name;
+    if (const auto found = by_id_.find(id_of(name)); found != by_id_.end() && found->second.name == name) {
       return found->first;
     }
     std::vector<std::string_view> known;
     known.reserve(by_id_.size());
     for (const auto& [id, declared] : by_id_) known.emplace_back(declared.name);
     std::ranges::sort(known);
-    section.refuse(key, "no [[{}]] is named \"{}\"{}", kind_, *name, suggest(*name, known));
+    throw Mistake{reference.line, fmt::format("no [[{}]] is named \"{}\"{}", kind_, name, suggest(name, known))};
   }
 
  private:
@@ -145,17 +151,51 @@ std::vector<std::optional<Prefix>> read_watched_prefixes(const Section& section,
   return prefixes;
 }
 
+/// A circuit's far end may have no probe yet. But where hand-offs of two sites can each reach nothing, they are one
+/// circuit under two names. `sections` and the network's probes are both in the file's order.
+void refuse_misspelt_circuits(const Network& network, std::span<const Section> sections) {
+  std::map<std::string_view, std::set<SiteId>> sites_by_circuit;
+  std::set<SiteId> with_handoffs;
+  for (const Probe& probe : network.probes) {
+    if (probe.position == Position::handoff) with_handoffs.insert(probe.site);
+  }
+  for (const Probe& probe : network.probes) {
+    if (probe.position == Position::handoff || !with_handoffs.contains(probe.site))
+      sites_by_circuit[probe.circuit].insert(probe.site);
+  }
+  const auto is_stranded = [&](const Probe& probe) {
+    const auto is_own = [&](SiteId site) { return site == probe.site; };
+    return !probe.circuit.empty() && sites_by_circuit[probe.circuit].size() == 1 &&
+           std::ranges::all_of(sites_by_circuit[""], is_own);
+  };
+  const auto first = std::ranges::find_if(network.probes, is_stranded);
+  std::vector<std::string_view> others;
+  for (auto other = first; other != network.probes.end(); ++other) {
+    if (other->site != first->site && is_stranded(*other)) others.emplace_back(other->circuit);
+  }
+  if (others.empty()) return;
+  sections[first - network.probes.begin()].refuse("circuit", "no other site has a hand-off on circuit \"{}\"{}",
+                                                  first->circuit, suggest(first->circuit, others));
+}
+
+std::optional<PortRange> read_port(const Section& section, std::string_view key) {
+  const auto port = section.integer<uint16_t>(key);
+  return port ? std::optional(PortRange{*port, *port}) : std::nullopt;
+}
+
 class NetworkReader {
  public:
   explicit NetworkReader(const toml::table& document)
       : top_(document, "the file's top level",
-             {"sampling", "matching", "site", "probe", "watch", "min_delay", "collector", "sla", "maintenance",
-              "retention"}) {}
+             {"sampling", "matching", "site", "probe", "watch", "multicast", "min_delay", "collector", "sla",
+              "maintenance", "retention"}) {}
 
   Network read() && {
     read_settings();
     read_sites();
     read_probes();
+    read_vias();
+    read_multicast();
     read_watches();
     read_min_delays();
     read_collectors();
@@ -175,9 +215,14 @@ class NetworkReader {
     }
   }
 
+  [[nodiscard]] std::vector<Section> site_tables() const {
+    return top_.tables("site", most_sites, {"name", "prefixes", "link_mbps", "via"});
+  }
+  Site& site_with(SiteId id) { return *std::ranges::lower_bound(network_.sites, id, {}, &Site::id); }
+
   void read_sites() {
     std::map<Prefix, std::pair<std::string, size_t>> owners;
-    for (const Section& section : top_.tables("site", most_sites, {"name", "prefixes", "link_mbps"})) {
+    for (const Section& section : site_tables()) {
       Site& site = network_.sites.emplace_back();
       site.name = sites_.declare(section);
       site.id = id_of(site.name);
@@ -198,7 +243,9 @@ class NetworkReader {
   }
 
   void read_probes() {
-    for (const Section& section : top_.tables("probe", most_probes, {"name", "site", "position", "clock", "carrier"})) {
+    const std::vector<Section> sections =
+        top_.tables("probe", most_probes, {"name", "site", "position", "clock", "carrier", "circuit"});
+    for (const Section& section : sections) {
       Probe& probe = network_.probes.emplace_back();
       probe.name = probes_.declare_process(section);
       probe.id = id_of(probe.name);
@@ -208,8 +255,11 @@ class NetworkReader {
       probe.position = static_cast<Position>(*section.choice("position", position_names));
       probe.clock = read_clock(section);
       probe.carrier = read_label(section, "carrier").value_or("");
+      probe.circuit = read_label(section, "circuit").value_or("");
+      if (!probe.circuit.empty() && probe.position != Position::handoff)
+        section.refuse("circuit", R"(only a hand-off ends a circuit; remove circuit, or set position = "handoff")");
 
-      Site& site = *std::ranges::lower_bound(network_.sites, probe.site, {}, &Site::id);
+      Site& site = site_with(probe.site);
       if (site.probes.size() == most_probes_per_site) {
         section.refuse("site", "site \"{}\" already has the limit of {} probes; split it into two sites", site.name,
                        most_probes_per_site);
@@ -219,9 +269,57 @@ class NetworkReader {
     if (network_.probes.empty()) {
       top_.refuse("probe", "the file has no probe; add a [[probe]] with a name, site and position");
     }
+    refuse_misspelt_circuits(network_, sections);
     std::ranges::sort(network_.probes, {}, &Probe::id);
     for (Site& site : network_.sites) {
       std::ranges::sort(site.probes, {}, [&](ProbeId id) -> const std::string& { return network_.probe(id)->name; });
+    }
+  }
+
+  void read_vias() {
+    const auto is_handoff = [&](ProbeId id) { return network_.probe(id)->position == Position::handoff; };
+    for (const Section& section : site_tables()) {
+      Site& site = site_with(*sites_.refer(section, "name"));
+      for (const Section::NameAt& named : section.names("via")) {
+        const Site& hub = site_with(sites_.refer(named));
+        if (hub.id == site.id)
+          throw Mistake{named.line,
+                        fmt::format("site \"{}\" cannot pass through itself; remove it from via", hub.name)};
+        if (std::ranges::none_of(hub.probes, is_handoff)) {
+          throw Mistake{named.line, fmt::format("site \"{}\" has no hand-off probe to see traffic pass; add one, or "
+                                                "remove the site from via",
+                                                hub.name)};
+        }
+        site.via.push_back(hub.id);
+      }
+      if (site.via.size() > most_via_sites)
+        section.refuse("via", "via may list at most {} sites; keep those that its traffic passes", most_via_sites);
+      std::ranges::sort(site.via);
+    }
+  }
+
+  void read_multicast() {
+    std::map<Prefix, size_t> lines;
+    for (const Section& section : top_.tables("multicast", most_multicast_tables, {"groups", "receivers"})) {
+      section.require("groups", R"(["239.1.0.0/16"])");
+      section.require("receivers", fmt::format("[\"{}\"]", network_.sites.front().name));
+      Multicast& multicast = network_.multicast.emplace_back();
+      for (const auto& [groups, line] : section.prefixes("groups")) {
+        const std::string text = format_prefix(groups);
+        if (!is_multicast(groups))
+          throw Mistake{line, fmt::format("{} is not multicast; use groups within 224.0.0.0/4 or ff00::/8", text)};
+        if (is_link_local_multicast(groups))
+          throw Mistake{line, fmt::format("traffic to {} never leaves its link; remove it from groups", text)};
+        if (const auto [earlier, fresh] = lines.try_emplace(groups, line); !fresh) {
+          throw Mistake{line, fmt::format("{} is already listed on line {}; list it once, with all its receivers", text,
+                                          earlier->second)};
+        }
+        multicast.groups.push_back(groups);
+      }
+      for (const Section::NameAt& named : section.names("receivers"))
+        multicast.receivers.push_back(sites_.refer(named));
+      if (multicast.receivers.empty()) section.refuse("receivers", "receivers is empty; list at least one site");
+      std::ranges::sort(multicast.receivers);
     }
   }
 
@@ -230,8 +328,8 @@ class NetworkReader {
              "watch", most_watches, {"name", "src", "dst", "proto", "src_port", "dst_port", "dscp", "one_in"})) {
       Watch watch{.name = watches_.declare(section),
                   .flows = {.proto = read_protocol(section),
-                            .src_port = section.integer<uint16_t>("src_port"),
-                            .dst_port = section.integer<uint16_t>("dst_port")},
+                            .src_port = read_port(section, "src_port"),
+                            .dst_port = read_port(section, "dst_port")},
                   .one_in = std::min(read_one_in(section).value_or(1), network_.one_in),
                   .dscp = section.integer<uint8_t>("dscp", 0, 63)};
       if (std::ranges::none_of(Section::Keys{"src", "dst", "proto", "src_port", "dst_port"},

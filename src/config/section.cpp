@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 namespace sojourn::config {
 namespace {
@@ -129,6 +130,25 @@ std::vector<Section::PrefixAt> Section::prefixes(std::string_view key) const {
   };
   if (const toml::array* list = (*table_)[key].as_array()) {
     if (list->empty()) refuse(key, "{} is empty; list at least one prefix, such as \"10.2.0.0/16\"", key);
+    std::ranges::for_each(*list, add);
+  } else if (has(key)) {
+    add(*table_->get(key));
+  }
+  return found;
+}
+
+std::vector<Section::NameAt> Section::names(std::string_view key) const {
+  std::vector<NameAt> found;
+  std::set<std::string_view> seen;
+  const auto add = [&](const toml::node& node) {
+    const size_t line = node.source().begin.line;
+    if (!node.is_string()) throw Mistake{line, fmt::format("{0} must hold names in quotes, as {0} = [\"hub\"]", key)};
+    const std::string& name = node.as_string()->get();
+    if (!seen.insert(name).second)
+      throw Mistake{line, fmt::format("{} names \"{}\" twice; list it only once", key, name)};
+    found.push_back({name, line});
+  };
+  if (const toml::array* list = (*table_)[key].as_array()) {
     std::ranges::for_each(*list, add);
   } else if (has(key)) {
     add(*table_->get(key));

@@ -58,6 +58,13 @@ class Section {
   /// Takes one prefix or a list that is not empty.
   [[nodiscard]] std::vector<PrefixAt> prefixes(std::string_view key) const;
 
+  struct NameAt {
+    std::string name;
+    size_t line = 0;
+  };
+  /// Takes one name or a list, in which none may recur.
+  [[nodiscard]] std::vector<NameAt> names(std::string_view key) const;
+
   /// The key's line, or the table's if the key is absent.
   [[nodiscard]] size_t line(std::string_view key) const;
   template <typename... Args>

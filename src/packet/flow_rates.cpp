@@ -13,8 +13,9 @@ FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>
     if (!host) continue;
     const bool ipv6 = !is_ipv4(host->address);
     if (sites.find(&host->address[ipv6 ? 0 : 12], ipv6) == SiteTable::no_site) continue;
-    rules_.push_back({.flows = {.dst = *host, .proto = protocol::tcp, .dst_port = collector.port}});
-    rules_.push_back({.flows = {.src = *host, .proto = protocol::tcp, .src_port = collector.port}});
+    const config::PortRange port{collector.port, collector.port};
+    rules_.push_back({.flows = {.dst = *host, .proto = protocol::tcp, .dst_port = port}});
+    rules_.push_back({.flows = {.src = *host, .proto = protocol::tcp, .src_port = port}});
   }
   for (const config::Watch& watch : network.watches) {
     if (watch.one_in < network.one_in) rules_.push_back({watch.flows, std::countr_zero(watch.one_in)});
@@ -30,7 +31,7 @@ FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>
   for (const Rule& rule : rules_) {
     const config::FlowFilter& flows = rule.flows;
     if (const auto port = flows.dst_port ? flows.dst_port : flows.src_port) {
-      named_ports_.set(*port);
+      for (size_t each = port->first; each <= port->last; ++each) named_ports_.set(each);
     } else if (flows.src || flows.dst) {
       const bool source_is_narrower = !flows.dst || (flows.src && flows.src->length > flows.dst->length);
       prefixes.emplace_back(source_is_narrower ? *flows.src : *flows.dst, 0);

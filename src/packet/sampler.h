@@ -17,7 +17,21 @@ namespace sojourn::packet {
 using HashSecret = std::array<uint8_t, 32>;
 
 /// Seen from the probe's site.
-enum class Direction : uint8_t { outbound, inbound };
+enum class Direction : uint8_t {
+  outbound,
+  inbound,
+  through,   ///< Between two other sites, one of which lists this one in `via`.
+  multicast  ///< To declared groups, and owed to other sites. It is reported once for all their paths.
+};
+/// Whether the path begins or ends at the probe's site.
+constexpr bool is_own(Direction direction) { return direction <= Direction::inbound; }
+
+/// With a direction, it says what traffic is filed under. Of the site's own paths it is the other site. Otherwise its
+/// high half is the source's site, and its low half the destination's, or the index of a [[multicast]] table.
+using Peer = uint64_t;
+constexpr Peer peer_between(config::SiteId source, uint32_t destination) { return Peer{source} << 32 | destination; }
+constexpr config::SiteId source_in(Peer peer) { return static_cast<config::SiteId>(peer >> 32); }
+constexpr uint32_t destination_in(Peer peer) { return static_cast<uint32_t>(peer); }
 
 /// A packet with no more hops to live than this may be a traceroute's. Hosts begin with 32 or more.
 inline constexpr uint8_t low_hop_limit = 30;
@@ -33,7 +47,7 @@ struct Sample {
   uint64_t digest = 0;
   FlowKey flow;
   uint16_t check = 0;  ///< The transport checksum, which can tell apart packets that differ beyond the hashed bytes.
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   uint8_t one_in_log2 = 0;  ///< This flow's rate: a watch's, or the base rate.
   bool watch_only = false;  ///< The base rate alone would not have kept it.
@@ -80,7 +94,7 @@ inline constexpr Nanos lane_frame_gap = 100ms;
 /// nothing.
 struct LaneFrame {
   Nanos stamp{};
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   // These are set only if it has more data than a link of the usual MTU can carry. One tap cannot tell a jumbo frame
   // from packets that offload merged, but two taps can.
@@ -93,7 +107,7 @@ struct LaneFrame {
 /// A direction's packets, kept or not, that share a place.
 struct PlaceFrames {
   Nanos stamp{};
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   Place place = 0;
   uint32_t packets = 0;
@@ -107,7 +121,7 @@ struct FragmentFrame {
   uint32_t end = 0;
   bool is_last = false;
   bool is_on_lane = false;  ///< Otherwise it has no peer and no direction.
-  config::SiteId peer = 0;
+  Peer peer = 0;
   Direction direction = Direction::outbound;
   uint32_t content = 0;            ///< Of a first fragment: bits of its selection hash.
   std::optional<uint64_t> digest;  ///< If it was kept.
@@ -123,6 +137,15 @@ struct ForeignFrame {
   uint8_t hop_limit = 0;
 };
 
+/// A sign of whether the probe's site wants a group that it is declared to receive (packet/membership.h).
+struct GroupSign {
+  enum Kind : uint8_t { left, joined, arrived };
+
+  Nanos stamp{};
+  Address group{};
+  Kind kind = left;
+};
+
 struct Sampled {
   std::vector<Sample> samples;
   std::vector<Impairment> impairments;  ///< From frames that were merged, encrypted or cut short.
@@ -134,6 +157,7 @@ struct Sampled {
   std::vector<Sample> unsampled;
   std::vector<FragmentFrame> fragments;
   std::vector<ForeignFrame> foreign_frames;
+  std::vector<GroupSign> group_signs;
   std::vector<Nanos> hollow_frames;   ///< Their stamps, in the order of the frames (packet/hollow.h).
   std::vector<std::string> warnings;  ///< About frames that cannot be read. Each comes at most once a minute.
   std::vector<std::pair<config::SiteId, config::SiteId>> passing;  ///< Paths between other sites (packet/unmeasured.h).

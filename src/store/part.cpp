@@ -17,7 +17,7 @@ size_t Parcel::bytes() const {
 }
 
 Shard shard_of(const batch::Header& header, const batch::EncodedSlice& slice) {
-  return shard_of(config::Lane::between(header.site, slice.peer));
+  return shard_of(batch::lane_of(header.site, slice));
 }
 
 Holding holding_of(const BatchId& id, ShardSet shards) {
@@ -25,7 +25,7 @@ Holding holding_of(const BatchId& id, ShardSet shards) {
 }
 
 Parcel pack_parcel(const batch::Batch& batch, ShardSet shards) {
-  constexpr size_t most_bytes_beside_a_slice = 12;
+  constexpr size_t most_bytes_beside_a_slice = 16;
   const batch::Header& header = batch.header;
   std::array<boost::container::small_vector<const batch::EncodedSlice*, 16>, shard_count> by_shard;
   ShardSet filled = 0;
