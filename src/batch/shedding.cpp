@@ -119,15 +119,20 @@ void remove_shed_evidence(Evidence& evidence, int shed_bits) {
 
 }  // namespace
 
+void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits) {
+  slice.shed_bits = shed_bits;
+  slice.watch_shed_bits = watch_shed_bits;
+  if (shed_bits > 0 || watch_shed_bits > 0) remove_shed_records(slice);
+  remove_shed_evidence(slice.evidence, shed_bits);
+}
+
 void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2) {
   const bool has_watch =
       std::ranges::any_of(slice.runs, [&](const FlowRun& run) { return run.one_in_log2 < base_one_in_log2; });
   int bits = has_watch ? thinning.watch_halvings() : thinning.halvings();
   while (bits > 0 && slice.records.size() >> bits < least_thinned_records) --bits;
   if (bits == 0) return;
-  slice.shed_bits = slice.watch_shed_bits = bits;
-  remove_shed_records(slice);
-  remove_shed_evidence(slice.evidence, bits);
+  shed_to(slice, bits, bits);
 }
 
 bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {
@@ -149,13 +154,8 @@ bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) 
   const size_t spare = budget - std::min(budget, total_cost(base));
   if (!lighten(watch, std::max(spare, budget / watch_share))) return false;
   if (!lighten(base, budget - total_cost(watch))) return false;
-  for (size_t i = 0; i < drafts.size(); ++i) {
-    Slice& slice = drafts[i].slice;
-    slice.shed_bits = base[i].shed_bits;
-    slice.watch_shed_bits = std::max(base[i].shed_bits, watch[i].shed_bits);
-    if (slice.watch_shed_bits > 0) remove_shed_records(slice);
-    remove_shed_evidence(slice.evidence, slice.shed_bits);
-  }
+  for (size_t i = 0; i < drafts.size(); ++i)
+    shed_to(drafts[i].slice, base[i].shed_bits, std::max(base[i].shed_bits, watch[i].shed_bits));
   return true;
 }
 

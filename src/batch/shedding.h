@@ -28,6 +28,9 @@ struct Draft {
   }
 };
 
+/// Sets the slice's shed bits, and removes the records and evidence that fail them. Runs stay, even if empty.
+void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits);
+
 /// Sheds as overloaded collectors ask, but stops while the slice still has a few records. One with a watched flow takes
 /// only the watches' halvings, since a watch cannot shed less than the rest of its slice.
 void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2);
