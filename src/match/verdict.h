@@ -30,6 +30,7 @@ struct Counts {
   uint32_t lost_fragments = 0;
   uint32_t companions =
       0;  ///< For each sample, the others of its flow that share its core, and so were selected with it.
+  uint32_t reordered = 0;  ///< Delivered samples that arrived after a sample of their flow that left later.
 
   [[nodiscard]] uint32_t sent() const { return delivered + lost + unknown + pending; }
   bool operator==(const Counts&) const = default;
@@ -97,6 +98,10 @@ struct Entry {
   /// If not 0, only a guess places `from` in time, and its packets may have passed this long before or after the
   /// second.
   uint32_t time_error_ms = 0;
+  std::optional<batch::Traffic> traffic;  ///< All packets of the direction that `from` saw, if it counted them.
+  /// The path's samples by DSCP, which each has as its `flow`, in order. A sole class has nothing else: it is the path.
+  /// The delays of several lie within the path's.
+  std::vector<Tally> classes;
 
   bool operator==(const Entry&) const = default;
 };
