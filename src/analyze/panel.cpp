@@ -24,7 +24,7 @@ size_t Panel::member_of(config::Lane lane) {
 void Panel::add(const batch::Batch& batch) {
   std::vector<std::vector<batch::EncodedSlice>> shares(members_.size());
   for (const batch::EncodedSlice& slice : batch.slices) {
-    const auto lane = config::Lane::between(batch.header.site, slice.peer);
+    const auto lane = batch::lane_of(batch.header.site, slice);
     shares[member_of(lane)].push_back(slice);
   }
   const auto header = std::make_shared<const batch::Header>(batch.header);

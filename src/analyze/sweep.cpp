@@ -79,7 +79,7 @@ class Sweep {
     std::set<config::Lane>& lanes = lanes_by_second_[second_of(batch.header.slot)];
     std::set<config::Lane>& unscouted = unscouted_[second_of(batch.header.slot)];
     for (const batch::EncodedSlice& slice : batch.slices)
-      unscouted.insert(*lanes.insert(config::Lane::between(batch.header.site, slice.peer)).first);
+      unscouted.insert(*lanes.insert(batch::lane_of(batch.header.site, slice)).first);
     for (const batch::Passing& passing : batch.header.passing)
       unscouted.insert(config::Lane::between(batch.header.site, passing.dst));
   }

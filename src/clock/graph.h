@@ -13,7 +13,8 @@
 
 namespace sojourn::clock {
 
-using NodeSet = std::bitset<256>;
+/// Has room for every probe, and for true time.
+using NodeSet = std::bitset<257>;
 
 /// Claims that are left out after a contradiction.
 struct Doubts {

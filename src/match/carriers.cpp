@@ -42,17 +42,10 @@ void name_entry(Entry& entry, const config::Network& network, Segment segment, s
   entry.other_carriers = std::move(others);
 }
 
-bool counts_against_a_carrier(const Entry& entry, const config::Network& network, const config::Probe& from,
-                              config::SiteId peer) {
+/// Any delay can become an incident.
+bool counts_against_a_carrier(const Entry& entry) {
   const auto has_loss = [](const Tally& tally) { return tally.counts.lost > 0; };
-  if (entry.vanished > 0 || std::ranges::any_of(entry.flows, has_loss)) return true;
-  if (entry.delays_us.empty()) return false;
-  const auto delays = std::ranges::minmax(entry.delays_us);
-  return std::ranges::any_of(network.slas, [&](const config::Sla& sla) {
-    return sla.src_site.value_or(from.site) == from.site && sla.dst_site.value_or(peer) == peer &&
-           (delays.max * 1us > sla.max_p99_delay.value_or(Nanos::max()) ||
-            delays.max * 1us - delays.min * 1us > sla.max_p99_variation.value_or(Nanos::max()));
-  });
+  return entry.vanished > 0 || !entry.delays_us.empty() || std::ranges::any_of(entry.flows, has_loss);
 }
 
 std::vector<config::ProbeId> probes_on_the_way(Window& window, Node from, const Entry& entry, config::SiteId peer) {
@@ -72,7 +65,7 @@ std::vector<config::ProbeId> probes_on_the_way(Window& window, Node from, const 
   }
   if (!probes.empty() || !was_out_of_touch || route.reviews == nullptr || route.network->sites.size() < 3)
     return probes;
-  if (window.lacking() != 0 || !counts_against_a_carrier(entry, *route.network, *tap.probe, peer)) return {};
+  if (window.lacking() != 0 || !counts_against_a_carrier(entry)) return {};
   std::ignore = window.require_review(from);
   if (const auto review = route.reviews->find(tap.probe->id); review != route.reviews->end())
     read(review->second.vias_in(window.second));
@@ -124,7 +117,7 @@ void name_carriers(Verdict& verdict, const config::Network& network, const OnThe
 
 void name_carriers(Window& window, SegmentVerdict& segment) {
   const Route& route = window.route;
-  const config::Site& far = *route.network->site(route.taps[std::countr_zero(route.stages[window.to])].probe->site);
+  const config::Site& far = *route.network->site(route.taps[first_of(route.stages[window.to])].probe->site);
   for_each_node(route.stages[window.from], [&](Node from) {
     const auto entry = std::ranges::find(segment.entries, route.taps[from].probe->name, &Entry::from);
     if (entry == segment.entries.end()) return;

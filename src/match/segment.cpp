@@ -159,7 +159,7 @@ class SegmentJudge {
     });
     if (is_pointless()) return judgement;
     if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
-    judgement.verdict.entries.reserve(std::popcount(entries));
+    judgement.verdict.entries.reserve(size_of(entries));
     for_each_node(route_.stages[ends_.from], [&](Node from) {
       const bool has_row = (entries & only(from)) != 0;
       if (!has_row && !unsampled[from].shows_anything()) return;
@@ -192,8 +192,8 @@ class SegmentJudge {
 
   /// A sender that is absent cannot show that the path was idle.
   [[nodiscard]] bool may_be_in_use(const Window& window) const {
-    return has_traffic(window) ||
-           (segment_ == Segment::ingress && (absent_ & (route_.stages[0] | route_.stages[1])) != 0);
+    return has_traffic(window) || (segment_ == Segment::ingress &&
+                                   (absent_ & (route_.stages[source_edges] | route_.stages[source_handoffs])) != 0);
   }
 
   [[nodiscard]] bool gives(std::initializer_list<Reason> reasons) const {

@@ -21,6 +21,14 @@ std::vector<MarkedFlow> separate_dscps(std::span<PlainTrip> trips, const PlainEn
   return added;
 }
 
+/// For a far stage with more probes than a census tells apart.
+void name_far_nodes(std::span<const PlainTrip> trips, PlainEntry& entry) {
+  std::vector<NodeSet> by_key(entry.keys);
+  for (const PlainTrip& trip : trips) by_key[trip.key().id()] |= only(trip.arrival().node);
+  entry.to = 0;
+  for (PlainFlow& flow : entry.flows) entry.to |= flow.to = by_key[flow.key];
+}
+
 }  // namespace
 
 FlowCounter::Pen FlowCounter::begin(size_t keys, size_t trips) {
@@ -32,7 +40,13 @@ FlowCounter::Pen FlowCounter::begin(size_t keys, size_t trips) {
 }
 
 void FlowCounter::finish(const Pen& pen, std::span<PlainTrip> trips, NodeSet far, PlainEntry& entry) {
-  if (list_flows(pen, far, entry)) return;
+  if (!list_flows(pen, far, entry)) list_each_dscp(trips, far, entry);
+  bool is_ambiguous = false;
+  for_each_node(entry.to, [&](Node node) { is_ambiguous |= node >= first_of(entry.to) + ones_shift; });
+  if (is_ambiguous) name_far_nodes(trips, entry);
+}
+
+void FlowCounter::list_each_dscp(std::span<PlainTrip> trips, NodeSet far, PlainEntry& entry) {
   const std::vector<MarkedFlow> added = separate_dscps(trips, entry);
   const size_t ids = std::exchange(entry.keys, entry.keys + added.size());
   Pen again = begin(entry.keys, trips.size());
@@ -46,13 +60,12 @@ bool FlowCounter::list_flows(const Pen& pen, NodeSet far, PlainEntry& entry) {
   const std::span keys(keys_.data(), pen.next_key_);
   Census* const censuses = censuses_.data();
   uint32_t* const duplicates = duplicates_.data();
-  const unsigned first_at_site = std::countr_zero(far) / config::most_probes_per_site * config::most_probes_per_site;
   entry.flows.resize(keys.size(), boost::container::default_init);
   Census unsteady_bits = 0;
   NodeSet all_to = 0;
   for (PlainFlow* flow = entry.flows.data(); const MarkedFlow key : keys) {
     const Census census = std::exchange(censuses[key.id()], 0);
-    const auto to = static_cast<NodeSet>((census & low_bits(ones_shift)) << first_at_site);
+    const NodeSet to = NodeSet::by_remainder(static_cast<uint16_t>(census)) & far;
     *flow++ = {key, key.id(), to, static_cast<uint32_t>(census >> count_shift), std::exchange(duplicates[key.id()], 0)};
     unsteady_bits |= census >> ones_shift & census >> zeros_shift;
     all_to |= to;

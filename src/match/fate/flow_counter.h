@@ -8,9 +8,9 @@ namespace sojourn::match {
 /// It keeps its memory from one entry to the next, since most are too small to repay an allocation.
 class FlowCounter {
   /// What is known of a flow's packets, in a word that one OR and one addition bring up to date. From the bottom: the
-  /// far probes' positions at their site, the bits that were 1 in some DSCP, those that were 0, and the count.
+  /// far nodes' remainders by 16, the bits that were 1 in some DSCP, those that were 0, and the count.
   using Census = uint64_t;
-  static constexpr unsigned ones_shift = config::most_probes_per_site;
+  static constexpr unsigned ones_shift = 16;
   static constexpr unsigned zeros_shift = ones_shift + 6;
   static constexpr unsigned count_shift = 32;
   static_assert(zeros_shift + 6 <= count_shift);
@@ -18,8 +18,8 @@ class FlowCounter {
  public:
   /// What a trip adds to its flow's census. Never 0.
   [[gnu::always_inline]] static uint64_t marks_of(const PlainTrip& trip) {
-    const uint32_t position = static_cast<uint32_t>(trip.arrived().node()) % config::most_probes_per_site;
-    return 1U << position | trip.dscp() << ones_shift | (trip.dscp() ^ 63) << zeros_shift;
+    const uint32_t remainder = static_cast<uint32_t>(trip.arrived().node()) % ones_shift;
+    return 1U << remainder | trip.dscp() << ones_shift | (trip.dscp() ^ 63) << zeros_shift;
   }
 
   /// A loop may work on a copy, which stays in registers, and assign it back.
@@ -49,6 +49,7 @@ class FlowCounter {
   void finish(const Pen& pen, std::span<PlainTrip> trips, NodeSet far, PlainEntry& entry);
 
  private:
+  void list_each_dscp(std::span<PlainTrip> trips, NodeSet far, PlainEntry& entry);
   bool list_flows(const Pen& pen, NodeSet far, PlainEntry& entry);
 
   // By key. All zeros between entries.

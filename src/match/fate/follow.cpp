@@ -51,7 +51,7 @@ class Follower {
   /// Where one carrier's tap was blind, its copy of a packet may be all that a later stage saw. In `ingress`, it may be
   /// what the far stage saw first.
   void doubt_unseen_copies(bool is_troubled) {
-    if (std::has_single_bit(window_.route.stages[window_.from])) return;
+    if (is_single(window_.route.stages[window_.from])) return;
     for (Packet& packet : followed_.packets) {
       const bool is_in_wan = window_.segment == Segment::wan && packet.seen_later;
       const bool is_timed = is_troubled && packet.fate == Fate::delivered && packet.arrival != nullptr;
@@ -119,7 +119,7 @@ class Follower {
   }
 
   void follow_each_carriers_copy(std::span<const Block> blocks) {
-    if (std::has_single_bit(window_.route.stages[window_.from])) return;
+    if (is_single(window_.route.stages[window_.from])) return;
     Carriers carriers(window_);
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
     std::erase_if(others_, [&](const Group* group) { return carriers.split(*group, followed_.shares); });

@@ -11,7 +11,7 @@ struct DelayRange {
 };
 
 /// For each probe.
-using ExtraFrames = std::array<uint8_t, node_count>;
+using ExtraFrames = ByNode<uint8_t>;
 
 inline constexpr uint8_t tcp = 6;
 inline constexpr uint8_t udp = 17;

@@ -95,8 +95,7 @@ struct GroupTable::Work {
   void mark_records(const batch::SliceView& slice) {
     for (const batch::LikeRuns& stretch : slice.stretches) {
       for (uint32_t at = stretch.records.begin; stretch.checks != nullptr && at < stretch.records.end; ++at) {
-        sightings[at].place |= bits_of(Place{.has_check = true});
-        sightings[at].detail |= stretch.check(at) * bits_of(Detail{.check = 1});
+        sightings[at].detail |= bits_of(Detail{.has_check = true}) | stretch.check(at) * bits_of(Detail{.check = 1});
       }
     }
     for (const auto [records, copies, watch_only] : slice.marked) {
@@ -105,7 +104,7 @@ struct GroupTable::Work {
         sighting.detail |= bits_of(Detail{.copies = copies});
       }
     }
-    for (const batch::Flood& flood : slice.floods) sightings[flood.record].place |= bits_of(Place{.flooded = true});
+    for (const batch::Flood& flood : slice.floods) sightings[flood.record].detail |= bits_of(Detail{.flooded = true});
   }
 };
 
@@ -289,6 +288,13 @@ void GroupTable::drop_before(Slot slot) {
     crowds_[number].clear();
     free_pages_.push_back(number);
   }
+}
+
+size_t GroupTable::bytes() const {
+  constexpr size_t index_bytes_a_group = 12;
+  constexpr size_t bytes_a_flow = sizeof(FlowKey) + 24;
+  return (pages_.size() - free_pages_.size()) * sizeof(Groups) + pages_.size() * page_size * index_bytes_a_group +
+         flows_.size() * bytes_a_flow;
 }
 
 void GroupTable::make_room(size_t groups) {

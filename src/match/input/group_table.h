@@ -38,6 +38,8 @@ class GroupTable {
   /// Sightings before `slot` may vanish, and no more may be added.
   void drop_before(Slot slot);
 
+  /// About how much memory it takes.
+  [[nodiscard]] size_t bytes() const;
   [[nodiscard]] const FlowTable& flows() const { return flows_; }
   [[nodiscard]] FlowTable& flows() { return flows_; }
 

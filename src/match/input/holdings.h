@@ -28,7 +28,7 @@ struct AxisError {
 /// A hop sample that the site's other stage lacks (hop_audit.h).
 struct Unshared {
   batch::HopSample sample;
-  uint32_t source_at = 0;  ///< A bit for the position of each of that stage's probes that lists the same host.
+  NodeSet source_at = 0;  ///< The positions, at their site, of that stage's probes that list the same host.
 };
 
 /// A batch's header, beside what every verdict asks of it.

@@ -46,7 +46,7 @@ Batches batches_around(const Route& route, NodeSet others, const Held& held, Slo
         batches.emplace_back(node, other.header.get());
     }
   });
-  return std::ssize(batches) == (2 * reach + 1) * std::popcount(others) ? batches : Batches();
+  return std::ssize(batches) == (2 * reach + 1) * size_of(others) ? batches : Batches();
 }
 
 /// Whether the header would list this digest, had its probe seen it.
@@ -76,9 +76,9 @@ const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, con
     if (sample.source == 0 || sample.repeated || std::ranges::any_of(batches, lists(&batch::HopSample::digest)) ||
         !std::ranges::all_of(batches, [&](const auto& batch) { return covers(*batch.second, sample); }))
       continue;
-    uint32_t positions = 0;
+    NodeSet positions = 0;
     for (const auto& batch : batches)
-      positions |= lists(&batch::HopSample::source)(batch) ? only(batch.first % config::most_probes_per_site) : 0;
+      positions |= lists(&batch::HopSample::source)(batch) ? only(route.taps[batch.first].position) : 0;
     unshared.push_back({sample, positions});
   }
   return *(held.unshared = std::make_shared<const std::vector<Unshared>>(std::move(unshared)));
@@ -182,16 +182,19 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   const NodeSet audited = window.route.stages[stage];
   const NodeSet others = window.route.stages[sibling];
   if (others == 0) return {};
-  const bool is_edge = stage == 0 || stage == stage_count - 1;
+  const bool is_edge = is_edges(stage);
   const auto direction = is_edge ? batch::Direction::outbound : batch::Direction::inbound;
-  const unsigned first_node = std::countr_zero(audited) / config::most_probes_per_site * config::most_probes_per_site;
 
   std::vector<std::pair<batch::HopSample, Blindness>> lacked;
   for_each_unshared(window, others, audited, direction, [&](const Held& held, const Unshared& one) {
     // Rewriting can be told from misses only where the samples can be compared the other way too.
     if (batches_around(window.route, others, held, 1).empty()) return;
     const Time at = time_of(held.slot) + one.sample.offset_us;
-    lacked.push_back({one.sample, {at, at, Reason::inconclusive, one.source_at << first_node}});
+    NodeSet listing = 0;
+    for_each_node(audited, [&](Node node) {
+      listing |= one.source_at.contains(window.route.taps[node].position) ? only(node) : 0;
+    });
+    lacked.push_back({one.sample, {at, at, Reason::inconclusive, listing}});
   });
   if (lacked.size() < least_misses_of_known_hosts) return {};
 

@@ -7,6 +7,8 @@
 #include <cstring>
 
 #include "batch/slice.h"
+#include "match/input/nodes.h"
+#include "match/input/stages.h"
 
 namespace sojourn::match {
 
@@ -18,35 +20,15 @@ inline constexpr Time slot_time = in_micros(slot_length);
 constexpr Time time_of(Slot slot) { return slot * slot_time; }
 constexpr Slot slot_holding(Time time) { return time / slot_time - (time % slot_time < 0 ? 1 : 0); }
 
-/// A probe's place in its lane: its position at the low site, or most_probes_per_site more at the high site.
-using Node = uint8_t;
-using NodeSet = uint32_t;
-inline constexpr size_t node_count = 2 * config::most_probes_per_site;
-constexpr NodeSet only(Node node) { return NodeSet{1} << node; }
-
-template <typename Visit>
-void for_each_node(NodeSet nodes, Visit&& visit) {
-  for (; nodes != 0; nodes &= nodes - 1) visit(static_cast<Node>(std::countr_zero(nodes)));
-}
-
-/// Source edges, source hand-offs, destination hand-offs, destination edges.
-using Stage = int;
-inline constexpr Stage stage_count = 4;
-using StageSet = uint8_t;
-/// The same probes, for traffic in the other direction.
-constexpr Stage opposite(Stage stage) { return stage_count - 1 - stage; }
-
-inline constexpr int tail_bits = 24;
+inline constexpr int tail_bits = 22;
 static_assert(tail_bits + batch::least_digest_bits >= 64);
 
 // The fields that are read most lie at the ends of their words or fill whole bytes, where one instruction gets them.
 struct Place {
-  uint64_t node : 5;
+  uint64_t node : 8;
   uint64_t watch_only : 1;
-  uint64_t flooded : 1;  ///< Later sightings in its slot were left without records.
-  uint64_t has_check : 1;
   uint64_t offset_us : 20;
-  Slot slot : 36;
+  Slot slot : 35;
 
   [[nodiscard]] Time at() const { return time_of(slot) + static_cast<Time>(offset_us); }
 };
@@ -57,6 +39,8 @@ struct Detail {
   uint64_t dscp : 6;
   uint64_t check : 16;
   uint64_t copies : 8;
+  uint64_t flooded : 1;  ///< Later sightings in its slot were left without records.
+  uint64_t has_check : 1;
   uint64_t tail : tail_bits;  ///< The digest's last bits, among them all that its group's key lacks.
 };
 

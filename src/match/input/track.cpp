@@ -37,6 +37,15 @@ void Track::forget(SlotRange slots) {
   groups_.drop_before(kept_from_);
 }
 
+size_t Track::bytes() const {
+  size_t bytes = groups_.bytes();
+  for (const BlockList& blocks : blocks_) {
+    for (const Block& block : blocks.within({earliest_slot, latest_slot}))
+      bytes += sizeof block + block.encoded.view().size() + block.groups.capacity() * sizeof(const Group*);
+  }
+  return bytes;
+}
+
 SlotRange Track::unsure(SlotRange slots) const {
   return {joined_.contains(slots.begin) ? joined_.end : slots.begin, slots.end};
 }

@@ -31,6 +31,9 @@ class Track {
 
   [[nodiscard]] bool empty() const { return std::ranges::all_of(blocks_, &BlockList::empty); }
   [[nodiscard]] StageSet stages() const { return stages_; }
+  [[nodiscard]] Stage first_stage() const { return std::countr_zero(stages_); }
+  /// About how much memory its slices and its join take.
+  [[nodiscard]] size_t bytes() const;
   /// In order of slot and node.
   [[nodiscard]] std::span<const Block> blocks(Stage stage, SlotRange slots) const {
     return blocks_[stage].within(slots);

@@ -6,10 +6,7 @@
 
 #include <array>
 
-#include "clock/timeline.h"
-#include "match/input/holdings.h"
-#include "match/input/track.h"
-#include "match/notices/review.h"
+#include "match/input/route.h"
 #include "match/verdict.h"
 
 namespace sojourn::match {
@@ -24,31 +21,6 @@ inline constexpr Time late_memory = 4'000'000;
 
 /// No verdict on `second` is taken before this slot begins.
 constexpr Slot first_horizon(Second second) { return first_slot_of(second + 1) + 1; }
-
-struct Tap {
-  const config::Probe* probe = nullptr;
-  const Holdings* holdings = nullptr;
-  clock::SiteMemo* memo = nullptr;
-};
-
-/// A version of the network file under which probes filed the lane's packets otherwise, and slots that are not its own.
-struct Superseded {
-  uint64_t version = 0;
-  SlotRange slots;
-};
-
-/// One direction of a lane.
-struct Route {
-  const config::Network* network = nullptr;
-  std::array<Tap, node_count> taps;
-  std::array<NodeSet, stage_count> stages{};  ///< Empty for a stage that the site lacks.
-  Track* track = nullptr;
-  Track* reverse = nullptr;
-  std::span<const Superseded> superseded;
-  const Reviews* reviews = nullptr;  ///< Null where none are kept.
-  OpenReview open_review = OpenReview::await;
-  mutable NodeSet unreviewed = 0;  ///< The probes whose reviews verdicts have found open.
-};
 
 /// A stretch of time for which some probes do not vouch.
 struct Blindness {
@@ -121,7 +93,7 @@ class Window {
 
  private:
   NodeSet lacking_ = 0;
-  std::array<Slot, node_count> first_lacking_{};
+  ByNode<Slot> first_lacking_;
 };
 
 }  // namespace sojourn::match

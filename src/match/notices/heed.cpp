@@ -113,8 +113,7 @@ class Hearing {
   /// The trait under which a third site has named packets to this host, or 0.
   [[nodiscard]] batch::Trait name_of(const Address& host) const {
     const Route& route = window_.route;
-    const batch::Bound bound =
-        batch::bound_from(route.taps[std::countr_zero(route.stages[window_.from])].probe->site, host);
+    const batch::Bound bound = batch::bound_from(route.taps[first_of(route.stages[window_.from])].probe->site, host);
     for (const batch::Trait trait : {bound.for_host, bound.for_subnet}) {
       if (about(Kind::host_elsewhere, trait) != 0) return trait;
     }

@@ -60,7 +60,7 @@ bool has_lately_been_blind(const Window& window) {
 
 /// The far probes at which more packets arrive after they left than before. A thin lane needs its witnesses for that.
 NodeSet probes_on_time(const Stretch& stretch) {
-  std::array<ptrdiff_t, node_count> votes{};
+  ByNode<ptrdiff_t> votes;
   const auto vote = [&](Node node, Time delay) {
     votes[node] += delay >= -stretch.slack - copy_spacing - batch::witness_step_us ? 1 : -1;
   };
@@ -80,7 +80,10 @@ NodeSet probes_on_time(const Stretch& stretch) {
     });
   }
   NodeSet nodes = 0;
-  for (Node node = 0; node < node_count; ++node) nodes |= votes[node] > 0 ? only(node) : 0;
+  for (Node node = 0; const ptrdiff_t balance : votes) {
+    nodes |= balance > 0 ? only(node) : 0;
+    ++node;
+  }
   return nodes;
 }
 
@@ -150,7 +153,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
 bool may_be_forwarded(const Route& route, batch::Passing passing, SlotRange slots) {
   const auto names_it = [&](const Held& held) { return std::ranges::count(held.header->passing, passing) > 0; };
   size_t handoffs = 0;
-  for_each_node(route.stages[1], [&](Node node) {
+  for_each_node(route.stages[source_handoffs], [&](Node node) {
     const Holdings& holdings = *route.taps[node].holdings;
     if (holdings.first_lacking(slots) < slots.end || std::ranges::any_of(holdings.batches(slots), names_it)) ++handoffs;
   });
@@ -178,10 +181,10 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
 }
 
 void scout_passing(const Route& route, Second second, Scouting& found) {
-  const NodeSet far = route.stages[2] | route.stages[3];
+  const NodeSet far = route.stages[destination_handoffs] | route.stages[destination_edges];
   if (far == 0) return;
-  const config::SiteId destination = route.taps[std::countr_zero(far)].probe->site;
-  for_each_node(route.stages[0] | route.stages[1], [&](Node node) {
+  const config::SiteId destination = route.taps[first_of(far)].probe->site;
+  for_each_node(route.stages[source_edges] | route.stages[source_handoffs], [&](Node node) {
     for (const Held& held : route.taps[node].holdings->batches({first_slot_of(second), first_slot_of(second + 1)})) {
       const SlotRange slots{slot_holding(time_of(held.slot) - usual_longest_delay), held.slot + named_within_slots};
       for (const batch::Passing& passing : held.header->passing) {

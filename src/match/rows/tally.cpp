@@ -33,7 +33,8 @@ struct RowSum {
 struct Timed {
   int32_t delay_us;
   uint32_t row;  // Among the sums.
-  NodeSet to;    // One probe, and the entry's own too if the packet is not in the path's row.
+  Node to;
+  bool is_in_path;
 };
 
 /// Kept from one entry to the next, since most are too small to repay an allocation.
@@ -125,7 +126,7 @@ class Tallier {
     }
 
     entry_.from = window_.route.taps[from_].probe->name;
-    entry_.circumstances.reserve(std::popcount(path_.situation.to) > 1 ? 4 : 1);
+    entry_.circumstances.reserve(size_of(path_.situation.to) > 1 ? 4 : 1);
     entry_.path.circumstances = index_of(path_.situation);
     if (!write_rows(sum_all ? std::span<const PlainFlow>() : std::span(plain_->flows.data(), plain_->flows.size())))
       return std::nullopt;
@@ -170,7 +171,7 @@ class Tallier {
       const uint32_t row = scratch_.places[trip.key().id()];
       sums_[row].situation.timed_to |= to;
       ++sums_[row].timed;
-      timed_.push_back({static_cast<int32_t>(delay_us), row, to});
+      timed_.push_back({static_cast<int32_t>(delay_us), row, static_cast<Node>(trip.arrival().node), true});
       return true;
     });
   }
@@ -205,7 +206,7 @@ class Tallier {
     if (!sent.watch_only) count(packet, path_);
     if (packet.arrival != nullptr) arrived_at_ |= only(packet.arrival->node);
     if (packet.fate != Fate::delivered || !packet.delay_us) return;
-    timed_.push_back({*packet.delay_us, row, only(packet.arrival->node) | (sent.watch_only ? only(from_) : 0)});
+    timed_.push_back({*packet.delay_us, row, static_cast<Node>(packet.arrival->node), !sent.watch_only});
     if (row != no_row) ++sums_[row].timed;
     shares_delays_ &= !sent.watch_only && row != no_row;
   }
@@ -250,7 +251,7 @@ class Tallier {
     path_.situation.timed_to &= bounded;
     for (RowSum& sum : sums_) sum.situation.timed_to &= bounded;
     std::erase_if(timed_, [&](const Timed& timed) {
-      const bool dropped = (timed.to & bounded) == 0;
+      const bool dropped = !bounded.contains(timed.to);
       if (dropped && timed.row != no_row) --sums_[timed.row].timed;
       return dropped;
     });
@@ -275,7 +276,7 @@ class Tallier {
       for (size_t row = 0; row < plain.size(); ++row)
         std::copy_n(&delays[entry_.flows[row].first_delay], plain[row].packets, std::back_inserter(delays));
       for (const Timed& timed : timed_) {
-        if ((timed.to & only(from_)) == 0) delays.push_back(timed.delay_us);
+        if (timed.is_in_path) delays.push_back(timed.delay_us);
       }
     }
     entry_.path.timed = delays.size() - entry_.path.first_delay;
@@ -285,7 +286,7 @@ class Tallier {
   /// Returns how many delays they have.
   [[gnu::noinline]] uint32_t write_plain_rows(std::span<const PlainFlow> plain) {
     // The circumstances of plain rows, by the lowest probe that they went to.
-    std::array<std::pair<NodeSet, uint32_t>, node_count> known{};
+    ByNode<std::pair<NodeSet, uint32_t>> known;
     uint32_t* const places = scratch_.places.data();
     const uint32_t* const sum_of = scratch_.sum_of.data();
     uint32_t first = 0;
@@ -300,7 +301,7 @@ class Tallier {
         first += write_row(sum, first, flow.packets);
         continue;
       }
-      auto& [to, circumstances] = known[std::countr_zero(flow.to)];
+      auto& [to, circumstances] = known[first_of(flow.to)];
       if (to != flow.to) [[unlikely]] {
         to = flow.to;
         circumstances = index_of({to, to, 0, plain_one_in_log2_});
@@ -344,7 +345,7 @@ class Tallier {
   [[nodiscard]] Circumstances circumstances_of(const Situation& situation) const {
     const auto name_of = [&](Node node) -> const std::string& { return window_.route.taps[node].probe->name; };
     Circumstances circumstances{.one_in = 1U << std::min<int>(situation.one_in_log2, batch::most_one_in_log2)};
-    circumstances.to.reserve(std::popcount(situation.to));
+    circumstances.to.reserve(size_of(situation.to));
     for_each_node(situation.to, [&](Node to) { circumstances.to.push_back(name_of(to)); });
 
     if (situation.timed_to != 0) circumstances.basis = batch::Basis::anchor;
@@ -355,7 +356,7 @@ class Tallier {
       circumstances.basis = std::max(circumstances.basis, bound.basis);
     });
     // The fastest packet may have left by another probe, so the offset between two clocks no longer cancels.
-    if (std::popcount(situation.timed_to) > 1) {
+    if (size_of(situation.timed_to) > 1) {
       circumstances.variation_error = circumstances.delay_error
                                           ? 2 * *circumstances.delay_error
                                           : timing_.variation_error_across(from_, situation.timed_to);

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t most_checks = 24;
 constexpr size_t most_witnesses = 192;
 
-constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
-
 Time at(clock::Stamp stamp) { return time_of(stamp.slot) + stamp.offset_us; }
 Time delay_on_axis(const clock::Crossing& witness) { return at(witness.received) - at(witness.sent); }
 
@@ -115,8 +113,24 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
   decide_borderline(followed);
 }
 
+Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<const PlainPacket> witnesses)
+    : window_(window), memo_(memo) {
+  NodeSet nodes = 0;
+  for (const Packet& packet : followed.packets) {
+    if (packet.arrival != nullptr) nodes |= only(packet.sent->node) | only(packet.arrival->node);
+  }
+  if (nodes == 0) return;
+  for (const PlainPacket& witness : witnesses) nodes |= only(witness.sent.node) | only(witness.arrival.node);
+  include_nodes(nodes);
+  for (const PlainPacket& witness : witnesses) add_crossing(witness.sent, witness.arrival);
+  solve(followed.packets);
+  if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
+  time_packets(followed);
+  decide_borderline(followed);
+}
+
 void Timing::time_packets(Followed& followed) {
-  std::array<NodeSet, node_count> contested{};
+  ByNode<NodeSet> contested;
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
     const bool is_first = (is_anchored_ && solution_->anchors_sufficed()) || choose_first_arrival(packet);
@@ -132,7 +146,7 @@ void Timing::time_packets(Followed& followed) {
 /// Its sighting at each far probe, if several saw it, and the axis can tell it from a twin's.
 boost::container::small_vector<const Sighting*, 2> Timing::copies_of(const Packet& packet) const {
   boost::container::small_vector<const Sighting*, 2> copies;
-  if (std::has_single_bit(packet.to) || packet.arrival == nullptr) return copies;
+  if (is_single(packet.to) || packet.arrival == nullptr) return copies;
   const auto far = packet.group->within(window_.to, window_.slots);
   const Time doubt = 2 * window_.axis_error(window_.to).largest;
   for_each_node(packet.to, [&](Node node) {
@@ -173,9 +187,9 @@ std::optional<clock::Span> Timing::possible_delays(const Sighting& sent, const S
 /// The axis cannot tell which of two copies came first. The one that can have been fastest has a bound that holds for
 /// both. Returns whether it surely was.
 bool Timing::choose_first_arrival(Packet& packet) const {
-  if (std::popcount(packet.to) < 2) return true;
+  if (size_of(packet.to) < 2) return true;
   const auto copies = copies_of(packet);
-  if (std::ssize(copies) < std::popcount(packet.to)) {
+  if (std::ssize(copies) < size_of(packet.to)) {
     forget_arrival(packet);
     return false;
   }
@@ -197,8 +211,7 @@ bool Timing::choose_first_arrival(Packet& packet) const {
 /// two probes have every packet: then it matters only how far apart they have them.
 void Timing::widen_variation(const Followed& followed, Node from, NodeSet to) {
   if (to == 0) return;
-  bool is_mirrored =
-      std::popcount(to) == 2 && std::ranges::count(followed.plain.entries(), from, &PlainEntry::node) == 0;
+  bool is_mirrored = size_of(to) == 2 && std::ranges::count(followed.plain.entries(), from, &PlainEntry::node) == 0;
   clock::Span lags;
   for (const Packet& packet : followed.packets) {
     if (!is_mirrored || !packet.delay_us || packet.sent->node != from) continue;
@@ -311,12 +324,12 @@ void Timing::read_on_if_suspect() {
   });
 }
 
-void Timing::include(Stage stage) {
-  for_each_node(window_.route.stages[stage] & ~included_, [&](Node node) {
+void Timing::include_nodes(NodeSet nodes) {
+  for_each_node(nodes & ~included_, [&](Node node) {
     places_[node] = timelines_.size();
     timelines_.push_back(timeline_of(node, window_.slots));
   });
-  included_ |= window_.route.stages[stage];
+  included_ |= nodes;
 }
 
 /// Packets from one stage's probes to another's, in whichever direction of the lane that is.

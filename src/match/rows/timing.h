@@ -15,6 +15,8 @@ class Timing {
   /// Sets the delay of each packet that can be timed, except the plain ones, and decides the borderline ones. Where the
   /// segment's own probes have no good anchors, their sites' other probes are required too.
   Timing(Window& window, Followed& followed, WitnessMemo& memo);
+  /// The same for packets that each left by one probe. `witnesses` tie the clocks together, in either direction.
+  Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<const PlainPacket> witnesses);
 
   /// For two probes between which a packet has an arrival.
   [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const {
@@ -56,7 +58,8 @@ class Timing {
   [[nodiscard]] std::optional<Shift> shift_between(Node from, Node first, Node to) const;
   [[nodiscard]] Fastest fastest_delays(const Followed& followed) const;
   [[nodiscard]] clock::Timeline timeline_of(Node node, SlotRange slots) const;
-  void include(Stage stage);
+  void include(Stage stage) { include_nodes(window_.route.stages[stage]); }
+  void include_nodes(NodeSet nodes);
   void read_on_if_suspect();
   void add_witnesses(Stage from, Stage to, size_t most);
   void add_witnesses_from_sites();
@@ -69,7 +72,7 @@ class Timing {
   WitnessMemo& memo_;
   bool is_anchored_ = false;
   NodeSet included_ = 0;
-  std::array<clock::Node, node_count> places_{};
+  ByNode<clock::Node> places_;
   boost::container::small_vector<clock::Timeline, 8> timelines_;
   std::vector<clock::Crossing> crossings_;
   std::optional<clock::Solution> solution_;

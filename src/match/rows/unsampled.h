@@ -24,7 +24,7 @@ struct Unsampled {
   [[nodiscard]] bool shows_anything() const { return vanished > 0 || passed || untold || deserted; }
   void add_to(Entry& entry, bool has_row) const;
 };
-using UnsampledByNode = std::array<Unsampled, node_count>;
+using UnsampledByNode = ByNode<Unsampled>;
 
 /// For each probe of the near stage. Between sites, the packets of a second with no sample hold the verdict up as
 /// samples do, until enough have arrived. The window must lack nothing so far, and losses must have been decided.

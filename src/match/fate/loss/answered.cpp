@@ -159,7 +159,7 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && packet::is_tunnel(route.track->flow(packet.group->flow));
   };
-  if (window.to != stage_count - 1 || std::ranges::none_of(packets, is_suspect) || !window.require(window.to - 1))
+  if (window.to != destination_edges || std::ranges::none_of(packets, is_suspect) || !window.require(window.to - 1))
     return;
   const auto tunnels_at = [&](const Track& track, Stage stage) {
     boost::unordered_flat_set<std::pair<Address, Address>> ends;

@@ -64,7 +64,7 @@ NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) 
   size_t kept_to_one = 0;
   for (const Account& account : ledger.accounts()) {
     if (account.trail.nodes == 0) continue;
-    if (!std::has_single_bit(account.trail.nodes)) return stage;
+    if (!is_single(account.trail.nodes)) return stage;
     kept_to_one += account.trail.matched.size() - 1;
   }
   return named != 0 && kept_to_one >= steady_matches ? named : stage;
@@ -222,12 +222,11 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
 
 /// Whether this lane has so many packets on the hop that a leak of `share` would show in their own flows.
 bool would_show(const Window& window, const Ledger& hop, NodeSet suspects, double share) {
-  std::array<size_t, node_count> followed{};
+  ByNode<size_t> followed;
   for (const Account& account : hop.accounts()) {
     const Trail& trail = account.trail;
     if (trail.matched.empty()) continue;
-    for_each_node(trail.nodes,
-                  [&](Node node) { followed[node] += (trail.matched.size() - 1) / std::popcount(trail.nodes); });
+    for_each_node(trail.nodes, [&](Node node) { followed[node] += (trail.matched.size() - 1) / size_of(trail.nodes); });
   }
   // A probe that this lane's packets do not come by may leak as it likes.
   const auto arrivals = window.route.track->blocks(window.to, window.slots);
@@ -446,7 +445,7 @@ std::vector<Blindness> misses_at_entry(Window& window) {
 
 std::vector<Blindness> misses_within_site(Window& window, const std::function<double()>& share_missing) {
   const Route& route = window.route;
-  const Stage sibling = window.to ^ 1;
+  const Stage sibling = sibling_of(window.to);
   window.require(sibling);
   for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
   if (window.lacking() != 0) return {};

@@ -19,10 +19,10 @@ struct Witnesses {
   Time slowest = 0;
   Time last_timely = INT64_MIN;
   Time last_untimely = INT64_MIN;
-  std::array<std::optional<Time>, node_count> fastest_at;  // Of the timely ones, by each probe that had a copy.
+  ByNode<std::optional<Time>> fastest_at;  // Of the timely ones, by each probe that had a copy.
 
   Witnesses(Window& window, const Stretch& stretch) {
-    std::array<size_t, node_count> runs{};
+    ByNode<size_t> runs;
     std::optional<Spells> blind;
     const auto is_a_twins = [&](const Group& group, const Sighting& sent, const Sighting& seen) {
       if (!blind) blind.emplace(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));

@@ -56,7 +56,7 @@ class Inquiry {
     if (usual().left(answerer) > 0) return std::nullopt;
     // A router's answer that is lost on its way back has still passed its site's hand-offs.
     if (usual().is_behind(host) && usual().strangers(answerer, window_.slots) == 0 &&
-        at_far_handoffs(*window_.route.reverse)[answerer].peak() == 0)
+        at_destination_handoffs(*window_.route.reverse)[answerer].peak() == 0)
       return std::nullopt;
     const Whereabouts* counts = deep();
     if (counts == nullptr || counts->left(answerer) > 0) return std::nullopt;
@@ -124,8 +124,8 @@ class Inquiry {
   [[nodiscard]] bool is_near_blind(SlotRange slots) const { return !window_.blindness(window_.from, slots).empty(); }
 
   /// Of either track. Empty unless the segment runs from them, or past them, to the edges.
-  [[nodiscard]] Volumes at_far_handoffs(const Track& track) const {
-    const Stage handoffs = stage_count - 2;
+  [[nodiscard]] Volumes at_destination_handoffs(const Track& track) const {
+    const Stage handoffs = destination_handoffs;
     const bool are_passed = window_.from <= handoffs && handoffs < window_.to && window_.require(handoffs);
     const SlotRange slots = are_passed ? window_.slots : SlotRange();
     const Stage stage = window_.stage_of(track, handoffs);
@@ -135,7 +135,7 @@ class Inquiry {
   /// Whether packets to the subnet came as far as its site's hand-offs, and next to no others that could show an outage
   /// there.
   [[nodiscard]] bool ends_within_site(const Address& host) {
-    const Volumes entered = at_far_handoffs(*window_.route.track);
+    const Volumes entered = at_destination_handoffs(*window_.route.track);
     const int64_t own = entered[to_subnet(host)].sum(window_.slots);
     return own > 0 && entered.all().sum(window_.slots) - own < least_run;
   }

@@ -17,9 +17,11 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
       }
     });
     if (cells.size() != block.evidence.sizes.size()) continue;
-    std::ranges::sort(cells, {}, [](const auto& cell) {
+    std::ranges::sort(cells, {}, [&](const auto& cell) {
       const auto& [group, sighting] = cell;
-      return std::pair(batch::column_order(sighting->offset_us, group->leading_zeros, sighting->tail), group->key);
+      return std::pair(batch::column_order(sighting->offset_us, group->leading_zeros,
+                                           window.route.track->groups().digest_of(*group, *sighting)),
+                       group->key);
     });
     for (size_t index = 0; const auto& [group, sighting] : cells) {
       const uint8_t size = block.evidence.sizes[index++];

@@ -16,7 +16,7 @@ void excuse_only_mirrored(const Window& window, const std::function<Ledger&()>& 
     if (packet.fate != Fate::missing) continue;
     const Time sent = packet.sent->at();
     const uint32_t end = packet::mirrored_end(window.route.track->flow(packet.group->flow), packet.group->leading_zeros,
-                                              packet.sent->tail);
+                                              window.route.track->groups().digest_of(*packet.group, *packet.sent));
     const Time delay = std::max(ledger().delays().most, usual_longest_delay);
     // A batch that is being steered takes the outside frames of its neighbour.
     const SlotRange due{slot_holding(sent - window.slack) - 1, slot_holding(sent + delay + window.slack) + 2};

@@ -57,7 +57,7 @@ std::map<uint32_t, Series> frames_by_end(const Window& window, Stage stage, Slot
 }
 
 TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage, SlotRange slots) {
-  const auto direction = stage < stage_count / 2 ? batch::Direction::outbound : batch::Direction::inbound;
+  const auto direction = at_source(stage) ? batch::Direction::outbound : batch::Direction::inbound;
   const auto for_each_header = [&](Stage at, auto visit) {
     for_each_node(window.route.stages[at], [&](Node node) {
       for (const Held& held : window.route.taps[node].holdings->batches(slots)) visit(*held.header);
@@ -72,7 +72,7 @@ TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage
     }
   });
   // Nothing joins a tunnel that has come in by the site's hand-offs.
-  if (&track == window.route.track && window.from == stage_count / 2) {
+  if (&track == window.route.track && window.from == destination_handoffs) {
     for_each_header(window.from, [&](const batch::Header& header) {
       for (const batch::Tunnel& tunnel : header.tunnels) kinds[tunnel.ends] = nullptr;
     });

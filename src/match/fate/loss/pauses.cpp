@@ -29,7 +29,7 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
     return span.reason == Reason::tap_silent && span.begin > window.begin() && span.end - span.begin <= longest_pause;
   };
   // A partner's answers say nothing of this tap.
-  if (!std::has_single_bit(window.route.stages[window.to]) || std::ranges::none_of(blind, is_brief)) return;
+  if (!is_single(window.route.stages[window.to]) || std::ranges::none_of(blind, is_brief)) return;
   const Ledger back(window, reverse_stretch(window, window.from, window.to), lead);
   const std::vector<Time>& answers = back.all_matches();
   if (answers.size() < long_run || !back.strangers().empty() || like_numbers * back.missing().size() > answers.size())

@@ -61,7 +61,8 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   StrangersByCore partners(
       track, strangers.unsent([&](const Stranger& one) { return cores.contains(core_of(one.group, one.sighting)); }));
   const StageTraces traces(window.route, far, window.slots);
-  const StageTraces near_traces(window.route, window.from > 0 ? window.route.stages[window.from] : 0, seen_in);
+  const StageTraces near_traces(window.route, window.from != source_edges ? window.route.stages[window.from] : 0,
+                                seen_in);
   // The first piece of a datagram that the near tap saw merged has its core.
   const bool splits_datagrams =
       std::ranges::any_of(track.blocks(window.from, window.slots), &Block::has_large_datagram) &&

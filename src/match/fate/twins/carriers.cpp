@@ -72,9 +72,9 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
   NodeSet edges = window.route.stages[window.stage_of(stretch.track, stretch.to)];
   for (const Blindness& span : window.blindness(window.stage_of(stretch.track, stretch.to), stretch.slots))
     edges &= drops_frames(span) ? ~span.nodes : edges;
-  std::array<std::vector<Blindness>, node_count> halved;
-  std::array<size_t, node_count> whole{};
-  std::array<size_t, node_count> whole_at_once{};
+  ByNode<std::vector<Blindness>> halved;
+  ByNode<size_t> whole;
+  ByNode<size_t> whole_at_once;
   stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
     const auto sent = group.within(stretch.from, stretch.slots);
     const auto far = group.within(stretch.to, stretch.slots);
@@ -117,16 +117,16 @@ struct Carriers::Votes {
   Set working = 0;  ///< Something arrived by these.
   /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
   std::array<size_t, 2> shared{};
-  std::array<std::array<size_t, node_count>, 2> alone{};
+  std::array<ByNode<size_t>, 2> alone{};
 
-  void pass(size_t site, Set carriers) {
-    ++(std::has_single_bit(carriers) ? alone[site][std::countr_zero(carriers)] : shared[site]);
-  }
+  void pass(size_t site, Set carriers) { ++(is_single(carriers) ? alone[site][first_of(carriers)] : shared[site]); }
   /// A tap that sees another carrier's frames, and misses some, leaves a few of them alone too.
   [[nodiscard]] Set exclusive(size_t site) const {
     Set carriers = 0;
-    for (Node first = 0; first < node_count; ++first)
-      carriers |= 2 * alone[site][first] > shared[site] ? only(first) : 0;
+    for (Node first = 0; const size_t packets : alone[site]) {
+      carriers |= 2 * packets > shared[site] ? only(first) : 0;
+      ++first;
+    }
     return carriers;
   }
 };
@@ -157,7 +157,7 @@ Carriers::Set Carriers::carriers_of(std::span<const Sighting> sightings) const {
 
 const Blindness* Carriers::blindness_on(Set carriers) const {
   const auto found = std::ranges::find_if(
-      blind_, [&](const Blindness& span) { return (carrier_of_[std::countr_zero(span.nodes)] & carriers) != 0; });
+      blind_, [&](const Blindness& span) { return (carrier_of_[first_of(span.nodes)] & carriers) != 0; });
   return found != blind_.end() ? &*found : nullptr;
 }
 
@@ -194,7 +194,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     if (exit_saw_all) votes.pass(forward ? 1 : 0, came);
     if (entry_saw_all && (came & left) == 0) {
       ++votes.astray;
-    } else if (!std::has_single_bit(came)) {
+    } else if (!is_single(came)) {
       const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
       const bool is_one_frame_at_near = std::abs(lag_of(near)) <= 2 * way.slack + steady_lag;
       const bool jitters =
@@ -207,7 +207,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
         ++(left == came ? votes.alike : entry_saw_all ? votes.astray : votes.unseen);
       }
       last_change = change;
-    } else if (!std::has_single_bit(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
+    } else if (!is_single(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
                !exit_blind.find(sent->at(), arrival->at() + window_.loss_wait / 4, drops_frames)) {
       ++votes.halved;
       votes.halved_by |= came;
@@ -223,7 +223,7 @@ bool Carriers::arrive_as_one(SlotRange seen_in) const {
   std::array<size_t, 2> votes{};
   for_each_sample(window_.route.reverse->blocks(stage, seen_in), most_votes, [&](const Group& group, const Block&) {
     const auto seen = group.within(stage, seen_in);
-    if (lone_sighting(seen, window_.loss_wait) != nullptr && std::popcount(carriers_of(seen)) > 1)
+    if (lone_sighting(seen, window_.loss_wait) != nullptr && size_of(carriers_of(seen)) > 1)
       ++votes[std::abs(lag_of(seen)) <= doubt ? 1 : 0];
   });
   return doubt <= in_micros(batch::fold_window) && votes[0] == 0 && votes[1] >= 2 * convincing_votes;
@@ -261,7 +261,7 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   if (votes.apart > 0) return Taps::separate;
   if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
   // A carrier that works would have delivered some copies. One that delivers nothing may be down, or idle.
-  return std::has_single_bit(votes.working) ? Taps::unclear : Taps::overlapping;
+  return is_single(votes.working) ? Taps::unclear : Taps::overlapping;
 }
 
 bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
@@ -280,11 +280,11 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const auto far = group.within(window_.to, window_.slots);
   const Set left = carriers_of(near);
   const Set came = carriers_of(far);
-  if (left == 0 || std::has_single_bit(left | came)) return false;
+  if (left == 0 || is_single(left | came)) return false;
   if ((left & unmatched_) != 0 || (came == 0 && !far.empty())) return split_by_count(group, shares);
   if (!taps_) taps_ = survey();
   const bool is_one_packet = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() <= near.size();
-  const bool halved = is_one_packet && std::has_single_bit(came);
+  const bool halved = is_one_packet && is_single(came);
   const bool separate = taps_ == Taps::separate ||
                         (halved ? came & ~exclusive_[0] : (left | came) & ~(exclusive_[0] & exclusive_[1])) == 0;
   const auto side_by_side = [&](const Sighting& a, const Sighting& b) {
@@ -299,7 +299,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   if (taps_ == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
   if (strayed && !left_unseen && taps_ != Taps::separate && (!separate || (came & left) == 0)) return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
-  const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);
+  const Node counted = first_of((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
     shares.back().may_be_image = !separate && left_together && first != counted;
@@ -315,7 +315,7 @@ bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
   const auto left_once_by_each = [&](const Group& other) {
     const auto near = other.within(window_.from, window_.slots);
     return near.size() > 1 && lone_sighting(near, copy_spacing + window_.slack) != nullptr &&
-           std::cmp_equal(std::popcount(carriers_of(near)), near.size());
+           std::cmp_equal(size_of(carriers_of(near)), near.size());
   };
   const auto all_arrived = [&](const Group& other) {
     const auto near = other.within(window_.from, window_.slots);
@@ -337,7 +337,7 @@ bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
     copies_arrive_ = votes[1] >= convincing_votes && 3 * votes[1] >= votes[0];
   }
   const Set left = carriers_of(group.within(window_.from, window_.slots));
-  if (!*copies_arrive_ || std::has_single_bit(left)) return false;
+  if (!*copies_arrive_ || is_single(left)) return false;
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
     if (group.within(window_.to, window_.slots).empty()) return;
@@ -352,7 +352,8 @@ void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shar
   share.group.sole &= earlier;
   share.group.crowded &= earlier;
   share.group.ordinary = false;
-  for (Node node = 0; node < node_count; ++node) share.probes |= carrier_of_[node] == carrier ? only(node) : 0;
+  for_each_node(window_.route.stages[window_.from] | window_.route.stages[window_.to],
+                [&](Node node) { share.probes |= carrier_of_[node] == carrier ? only(node) : 0; });
   for (const Stage stage : {window_.from, window_.to}) {
     Crowd& crowd = share.crowds[stage == window_.from ? 0 : 1];
     // As far back as a verdict may ask. It reads only what it has required.
@@ -366,9 +367,11 @@ void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shar
 
 std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretch) {
   const Stage stage = window.stage_of(stretch.track, stretch.from);
-  if (stretch.to != stretch.from + 1 || stretch.from == 0 || std::has_single_bit(window.route.stages[stage])) return {};
-  std::vector<Blindness> misses = (stretch.from == 1 ? missed_departures : missed_arrivals)(window, stretch);
-  if (stretch.from == 1 && misses.size() < fewest_misses)
+  if (stretch.to != stretch.from + 1 || stretch.from == source_edges || is_single(window.route.stages[stage]))
+    return {};
+  std::vector<Blindness> misses =
+      (stretch.from == source_handoffs ? missed_departures : missed_arrivals)(window, stretch);
+  if (stretch.from == source_handoffs && misses.size() < fewest_misses)
     std::ranges::copy(missed_witnesses(window, stretch), std::back_inserter(misses));
   if (misses.empty()) return misses;
   const Spells blind(window.blindness(stage, stretch.slots));

@@ -54,9 +54,9 @@ class Carriers {
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
 
   Window& window_;
-  std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
-  Set unmatched_ = 0;                         // No far probe has their names.
-  std::vector<Blindness> blind_;              // The near taps, by their own word.
+  ByNode<Set> carrier_of_;        // 0 for a probe that is on none of them.
+  Set unmatched_ = 0;             // No far probe has their names.
+  std::vector<Blindness> blind_;  // The near taps, by their own word.
   std::optional<Taps> taps_;
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.

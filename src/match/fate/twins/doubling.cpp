@@ -82,7 +82,7 @@ void include(Pattern& pattern, const Frames& frames) {
   pattern = {frames.count,
              {std::min(pattern.gaps.least, gap), std::max(pattern.gaps.most, gap)},
              pattern.firsts | only(frames.first_node),
-             (pattern.frames == 0 || pattern.changes_probes) && !std::has_single_bit(frames.nodes)};
+             (pattern.frames == 0 || pattern.changes_probes) && !is_single(frames.nodes)};
 }
 
 /// Makes one packet of the senders that fit a pattern. A few examples show only part of its gaps.

@@ -122,7 +122,7 @@ bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest) {
 
 /// Whether one probe of a stage saw the group's bytes more often than its doubling explains.
 bool saw_several(const Window& window, const Group& group, Stage stage) {
-  std::array<uint32_t, node_count> frames{};
+  ByNode<uint32_t> frames;
   return std::ranges::any_of(group.within(stage, window.slots), [&](const Sighting& sighting) {
     const uint32_t seen = frames[sighting.node] += 1 + sighting.copies;
     if (seen > 2 && seen == 1U + sighting.copies) return !copies_every_frame(window, only(sighting.node), copied_share);
@@ -147,7 +147,7 @@ void follow_frames(Window& window, const Group& group, Stage stage, FrameVote& v
   const auto far = group.within(window.to, window.slots);
   if (own.size() > most_frames || far.size() > 2 * most_frames) return;
   const auto has_one_each = [&](std::span<const Sighting> later) {
-    std::array<ptrdiff_t, node_count> frames{};
+    ByNode<ptrdiff_t> frames;
     const auto packets = std::ranges::count_if(own, [&](const Sighting& seen) { return seen.node == vote.node; });
     return !later.empty() && std::ranges::all_of(later, [&](const Sighting& seen) {
       return seen.copies == 0 && ++frames[seen.node] <= packets;
@@ -227,9 +227,9 @@ bool makes_frames(const Window& window, Stage stage, std::span<const FrameVote> 
 void learn_copying(Window& window, Stage stage, Habits& habits) {
   const std::vector<FrameVote> votes = frame_votes(window, stage);
   const NodeSet all = window.route.stages[stage];
-  const bool is_first = std::countr_zero(window.route.track->stages()) == stage;
+  const bool is_first = window.route.track->first_stage() == stage;
   habits.copy_gap = in_micros(batch::fold_window);
-  habits.laps_once = !is_first && stage >= stage_count / 2;
+  habits.laps_once = !is_first && !at_source(stage);
   NodeSet stamped_apart = 0;
   for_each_node(all, [&](Node node) {
     const auto laps =
@@ -320,7 +320,7 @@ std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Ha
 
 Crowd without_trails(std::span<const Sighting> sightings, const Habits& habits) {
   Crowd kept;
-  std::array<uint32_t, node_count> frames{};
+  ByNode<uint32_t> frames;
   for (const Sighting& sighting : sightings) {
     const Trailing& trail = habits.trails[sighting.node];
     const auto is_its_packet = [&](const Sighting& first) {

@@ -42,7 +42,7 @@ struct Habits {
   /// scattered for twins. These are the steady ones.
   std::vector<Lag> lags;
   NodeSet trailing = 0;  ///< These probes' copies come later than copy_gap, as `trails` says.
-  std::array<Trailing, node_count> trails{};
+  ByNode<Trailing> trails;
 
   /// For sightings within mirror_gap: whether those of mirrored packets are otherwise.
   [[nodiscard]] bool is_unusual(const Lag& lag) const {

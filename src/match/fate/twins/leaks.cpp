@@ -135,7 +135,7 @@ bool is_thin_and_has_twins(const Window& window, Stage stage) {
 bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to, const Habits& far) {
   const Track& track = *window.route.track;
   const auto packets_in = [](std::span<const Sighting> sightings, const Habits& habits) {
-    std::array<size_t, node_count> frames{};
+    ByNode<size_t> frames;
     size_t most = 0;
     for (const Sighting& sighting : sightings) {
       frames[sighting.node] += 1 + sighting.copies;

@@ -81,7 +81,7 @@ PairingRules widest_rules(const Window& window, Stage from, Stage to) {
 /// A missed twin's arrival may give its lost sibling the delay of another carrier, which only a stage in between tells.
 std::optional<Stage> stage_that_names_carriers(Window& window, Stage from, Stage to, const Spells& blind) {
   const Stage via = to - 1;
-  if (from != 0 || to != stage_count - 1 || std::popcount(window.route.stages[via]) < 2 ||
+  if (from != source_edges || to != destination_edges || size_of(window.route.stages[via]) < 2 ||
       std::ranges::none_of(blind.all(), drops_frames))
     return std::nullopt;
   window.require(via);
@@ -103,14 +103,14 @@ Leg::Leg(Window& window, Survey& survey, Stage from, Stage to)
   };
   trailing_ = {if_trailing(from), if_trailing(to)};
   if (trailing_[0] != nullptr || trailing_[1] != nullptr) add_witnesses_with_copies(survey);
-  if (from == stage_count / 2 && neighbours_.spread_between(Neighbours::all_nodes).packets < Spread::ample)
+  if (from == destination_handoffs && neighbours_.spread_between(Neighbours::all_nodes).packets < Spread::ample)
     add_witnesses_by_two_carriers();
 }
 
 /// Nor is one that each carrier brings. Its copies keep their distance on the hop.
 void Leg::add_witnesses_by_two_carriers() {
   const Track& track = *window_.route.track;
-  if (std::has_single_bit(window_.route.stages[from_])) return;
+  if (is_single(window_.route.stages[from_])) return;
   const SlotRange sent_in = slots_to_sample(window_, track, from_, most_witnesses);
   for_each_sample(track.blocks(from_, sent_in), most_witnesses, [&](const Group& group, const Block& block) {
     const auto near = group.within(from_, window_.slots);
@@ -146,7 +146,7 @@ void Leg::add_witnesses_with_copies(Survey& survey) {
 
 bool Leg::crosses_carriers() const {
   const auto& stages = window_.route.stages;
-  return std::any_of(&stages[from_] + 1, &stages[to_], [](NodeSet nodes) { return std::popcount(nodes) > 1; });
+  return std::any_of(&stages[from_] + 1, &stages[to_], [](NodeSet nodes) { return size_of(nodes) > 1; });
 }
 
 /// The witnesses of a few flows may all have taken one carrier. Only the stages in between can tell.

@@ -92,8 +92,7 @@ std::vector<Blindness> missed_witnesses(const Window& window, const Stretch& str
   for (const auto& [key, passage] : passages_of(stretch)) {
     const NodeSet owed = on_carriers_of(route, stage, passage.far);
     const NodeSet seen = on_carriers_of(route, stage, passage.near);
-    if (passage.has_twins || (owed & seen) == 0 || owed == on_carriers_of(route, stage, only(std::countr_zero(owed))))
-      continue;
+    if (passage.has_twins || (owed & seen) == 0 || owed == on_carriers_of(route, stage, only(first_of(owed)))) continue;
     const NodeSet lacking = owed & ~seen;
     if (lacking == 0) {
       ++flows[key.second].whole;

@@ -11,8 +11,6 @@ constexpr size_t most_stragglers = 256;
 /// So many records show a loss of one in a hundred at each of two probes.
 constexpr size_t enough_records = 2048;
 constexpr size_t fewest_for_a_habit = 4;
-constexpr Stage near_handoffs = 1;
-constexpr Stage far_handoffs = 2;
 
 NodeSet probes_of(std::span<const Sighting> sightings) {
   NodeSet nodes = 0;
@@ -26,23 +24,22 @@ DelayRange times_of(std::span<const Sighting> sightings) {
   return {first.at(), last.at()};
 }
 
-Stage first_stage(const Window& window) { return std::countr_zero(window.route.track->stages()); }
+Stage first_stage(const Window& window) { return window.route.track->first_stage(); }
 
 }  // namespace
 
 bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   const Track& track = *window_.route.track;
   const Stage before = window_.from - 1;
-  if (window_.from != stage_count / 2 || first_stage(window_) == window_.from) return false;
+  if (window_.from != destination_handoffs || first_stage(window_) == window_.from) return false;
   const Stage upstream = window_.route.stages[before] != 0 ? before : first_stage(window_);
   // A probe marks the bytes that pass it again. It cannot know of those that passed another.
   const auto blocks = track.blocks(window_.from, window_.own_slots);
   const bool is_marked = std::ranges::any_of(blocks, [](const Block& one) { return one.remarks.has_late_repeat(); });
-  if ((!is_marked && std::has_single_bit(window_.route.stages[window_.from])) || !window_.require(upstream))
-    return false;
+  if ((!is_marked && is_single(window_.route.stages[window_.from])) || !window_.require(upstream)) return false;
   const auto came_by_several = [&](const Group* group) {
     const auto near = group->within(window_.from, window_.slots);
-    if (std::has_single_bit(probes_of(near))) return false;
+    if (is_single(probes_of(near))) return false;
     const bool at_once = std::abs(near[1].at() - near[0].at()) <= in_micros(batch::fold_window);
     // Sightings at once are taps that see each other's frames, unless the bytes also left by several.
     const auto sent = group->within(upstream, window_.slots);
@@ -96,7 +93,7 @@ Origins::Repeat Origins::overdue(const Group& group) {
     sent = std::max(sent, seen.size());
   }
   const bool has_surplus = sent > 0 && near.size() > sent;
-  return has_surplus || !std::has_single_bit(probes_of(near)) ? Repeat::unclear : Repeat::no;
+  return has_surplus || !is_single(probes_of(near)) ? Repeat::unclear : Repeat::no;
 }
 
 bool Origins::left_once(const Group& group) {
@@ -128,7 +125,7 @@ bool Origins::left_once(const Group& group) {
     // A run that a later stage saw only one of has as many frames again here.
     if (is_earliest && !has_one_each(stage, sent) && !has_one_each(window_.from, near)) return false;
     if (!has_one_each(stage, sent) ||
-        !(is_one || std::has_single_bit(probes_of(sent)) || (is_earliest && are_images(group, stage, sent))))
+        !(is_one || is_single(probes_of(sent)) || (is_earliest && are_images(group, stage, sent))))
       continue;
     is_one = true;
     if (stage == window_.from - 1 && (sent.size() > 1 || !survey_.sends_runs(stage, group.flow)) &&
@@ -158,23 +155,23 @@ bool Origins::are_images(const Group& group, Stage stage, std::span<const Sighti
 /// Whether each near probe has one sighting, as long after the bytes left as other packets take by its carrier. A twin
 /// would have to pass unseen, and just then.
 bool Origins::came_by_each_carrier(Time left, std::span<const Sighting> near) {
-  if (window_.from != stage_count / 2 || !has_one_each(window_.from, near)) return false;
+  if (window_.from != destination_handoffs || !has_one_each(window_.from, near)) return false;
   return std::ranges::all_of(near,
                              [&](const Sighting& seen) { return delays_to(seen.node).oddness(seen.at() - left) == 0; });
 }
 
 const Custom& Origins::delays_to(Node node) {
   if (carriers_delays_.empty()) {
-    std::array<std::vector<Witness>, node_count> witnesses;
+    ByNode<std::vector<Witness>> witnesses;
     const Track& track = *window_.route.track;
     const auto witness = [&](const Group& group, const Block& block) {
-      const auto sent = group.within(near_handoffs, window_.slots);
-      if (sent.empty() || !are_side_by_side(near_handoffs, sent)) return;
-      for (const Sighting& seen : group.within(far_handoffs, {block.slot, block.slot + 1})) {
+      const auto sent = group.within(source_handoffs, window_.slots);
+      if (sent.empty() || !are_side_by_side(source_handoffs, sent)) return;
+      for (const Sighting& seen : group.within(destination_handoffs, {block.slot, block.slot + 1})) {
         if (seen.node == block.node) witnesses[seen.node].push_back({seen.at() - times_of(sent).least, group.flow});
       }
     };
-    for_each_sample(track.blocks(far_handoffs, window_.witness_slots()), most_stragglers, witness);
+    for_each_sample(track.blocks(destination_handoffs, window_.witness_slots()), most_stragglers, witness);
     for (std::vector<Witness>& each : witnesses)
       carriers_delays_.emplace_back(each.size() >= Spread::fewest ? std::move(each) : std::vector<Witness>());
   }
@@ -226,25 +223,24 @@ std::vector<std::optional<size_t>> Origins::first_copies(const Group& group, con
       continue;
     auto& [first, nodes] = traced[senders.data() - left.data()];
     if (nodes == 0) first = index;
-    if ((nodes & passage.seen_by) == 0 && std::popcount(nodes) < std::popcount(senders[0].seen_by))
-      firsts[index] = first;
+    if ((nodes & passage.seen_by) == 0 && size_of(nodes) < size_of(senders[0].seen_by)) firsts[index] = first;
     nodes |= passage.seen_by;
   }
   return firsts;
 }
 
 bool Origins::may_be_missed_twins(const Group& group) {
-  const Stage handoffs = 1;
+  const Stage handoffs = source_handoffs;
   const auto repeats = [&](const Group& other) {
     const auto seen = other.within(handoffs, window_.slots);
-    return seen.size() > other.within(0, window_.slots).size() && std::has_single_bit(probes_of(seen)) &&
+    return seen.size() > other.within(source_edges, window_.slots).size() && is_single(probes_of(seen)) &&
            !are_side_by_side(handoffs, seen);
   };
   if (window_.from < handoffs || !window_.require(handoffs) || !repeats(group)) return false;
   if (!site_repeats_) {
     site_repeats_ = 0;
     window_.route.track->groups().for_each_irregular(window_.slots, any_scatter, [&](const Group& other) {
-      *site_repeats_ += !other.within(0, window_.slots).empty() && repeats(other) ? 1 : 0;
+      *site_repeats_ += !other.within(source_edges, window_.slots).empty() && repeats(other) ? 1 : 0;
     });
   }
   // A first stage that misses many packets leaves many such repeats too.
@@ -268,7 +264,7 @@ bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings)
 
 /// Whether no probe has more frames than it makes of one packet.
 bool Origins::has_one_each(Stage stage, std::span<const Sighting> sightings) {
-  std::array<uint32_t, node_count> frames{};
+  ByNode<uint32_t> frames;
   return std::ranges::all_of(sightings, [&](const Sighting& sighting) {
     const uint32_t seen = frames[sighting.node] += 1 + sighting.copies;
     return seen == 1 || seen <= 1U + survey_.habits(stage).copies[sighting.node];
@@ -303,26 +299,26 @@ Origins::Word Origins::word_of(Stage stage, Time from, Time to) {
 }
 
 bool Origins::took_several_carriers(const Group& group) {
-  return window_.from == far_handoffs && passed_several_at_once(group, near_handoffs);
+  return window_.from == destination_handoffs && passed_several_at_once(group, source_handoffs);
 }
 
 bool Origins::copies_may_pass_for_twins(const Group& group, std::span<const Passage> senders) {
-  if (window_.from > near_handoffs || window_.to <= far_handoffs || senders.size() < 2) return false;
+  if (window_.from > source_handoffs || window_.to <= destination_handoffs || senders.size() < 2) return false;
   // The hand-offs are awaited only where something arrives twice.
   size_t frames = 0;
   for (const Sighting& seen : group.within(window_.to, window_.slots)) frames += 1 + seen.copies;
   if (frames <= senders.size() && survey_.habits(window_.to).trailing == 0) return false;
-  if (!passed_several_at_once(group, near_handoffs) || !window_.require(far_handoffs)) return false;
+  if (!passed_several_at_once(group, source_handoffs) || !window_.require(destination_handoffs)) return false;
   Spread delays;
-  for_each_node(window_.route.stages[far_handoffs], [&](Node node) {
+  for_each_node(window_.route.stages[destination_handoffs], [&](Node node) {
     if (!delays_to(node).empty()) delays.include({delays_to(node).hull(), 1});
   });
   if (delays.packets > 1) return shortest_gap(senders) <= delays.width();
-  return shortest_gap(senders) <= usual_longest_delay && passed_several_at_once(group, far_handoffs);
+  return shortest_gap(senders) <= usual_longest_delay && passed_several_at_once(group, destination_handoffs);
 }
 
 bool Origins::passed_several_at_once(const Group& group, Stage handoffs) {
-  if (std::popcount(window_.route.stages[handoffs]) < 2) return false;
+  if (size_of(window_.route.stages[handoffs]) < 2) return false;
   window_.require(handoffs);
   const auto sent = group.within(handoffs, window_.slots)
                         .first(std::min(group.within(handoffs, window_.slots).size(), most_stragglers));
@@ -344,10 +340,10 @@ bool Origins::twins_mingle(const Group& group, Stage stage) {
     if (is_flood(sent)) return true;
     match::find_passages(window_, group, origin, sightings[0], survey_.habits(origin), false, passages_);
     // The gap has room for twice the lag between two copies.
-    const Time jitter = origin < stage_count / 2 && stage >= stage_count / 2 ? side_by_side : 0;
+    const Time jitter = at_source(origin) && !at_source(stage) ? side_by_side : 0;
     if (shortest_gap(passages_) > std::max(survey_.habits(stage).mirror_gap * 3 / 2, jitter)) return false;
     // If each probe has a copy of every twin, their order tells.
-    std::array<size_t, node_count> frames{};
+    ByNode<size_t> frames;
     for (const Sighting& sighting : sightings) frames[sighting.node] += 1 + sighting.copies;
     return origin == stage || std::ranges::any_of(sightings, [&](const Sighting& sighting) {
              return frames[sighting.node] != passages_.size() * (1 + survey_.habits(stage).copies[sighting.node]);
@@ -368,8 +364,7 @@ bool Origins::has_separate_ways(Stage stage) {
                     if (sightings.size() == 1 && sightings[0].at() < inner_end) alone |= only(sightings[0].node);
                   });
   const std::optional<Time> at_once = survey_.habits(stage).at_once;
-  return separate_[stage].emplace(std::popcount(alone) > 1 ||
-                                  (at_once && survey_.habits(stage).mirror_gap > 3 * *at_once));
+  return separate_[stage].emplace(size_of(alone) > 1 || (at_once && survey_.habits(stage).mirror_gap > 3 * *at_once));
 }
 
 bool Origins::is_mirrored(Stage stage, FlowId flow) {

@@ -76,7 +76,7 @@ class Pairer {
     delays.most += widest_blur(senders_);
     delays.least -= widest_blur(arrivals_);
     // What several probes saw leave may come by several ways.
-    const bool left_by_several = !std::has_single_bit(seeing_all(senders_)) && seeing_all(senders_) != 0;
+    const bool left_by_several = !is_single(seeing_all(senders_)) && seeing_all(senders_) != 0;
     uint32_t first = 0;
     uint32_t end = 0;
     uint32_t last_bunched = none;  // The latest sender so far that closely follows another.

@@ -245,8 +245,8 @@ class PassageFinder {
   bool mingle_;
   std::vector<Passage>& passages_;
   ExtraFrames copies_;  // With the packet's own hop limit.
-  std::array<uint8_t, node_count> entry_falls_{};
-  std::array<Time, node_count> last_at_{};
+  ByNode<uint8_t> entry_falls_;
+  ByNode<Time> last_at_;
   boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
   boost::container::small_vector<NodeSet, 16> lapped_;          // Likewise.
 };
@@ -316,9 +316,9 @@ void find_passages(Window& window, const Group& group, Stage stage, const Sighti
     return remark != nullptr ? Hops{track.fall_of(group, stage, sighting), remark->hop_limit} : Hops();
   };
   const auto packets_sent = [&]() -> size_t {
-    const Stage first = std::countr_zero(track.stages());
+    const Stage first = track.first_stage();
     if (first >= stage || !window.require(first)) return 0;
-    std::array<size_t, node_count> sent{};
+    ByNode<size_t> sent;
     for (const Sighting& one : group.within(first, window.slots))
       sent[one.node] += track.fall_of(group, first, one).hops == 0 ? 1 : 0;
     return std::ranges::max(sent);

@@ -17,7 +17,7 @@ Time keep_the_first(std::vector<Passage>& senders) {
 
 /// Even where few packets pass two probes, that is the likeliest reading if nothing else speaks for twins.
 bool are_mirror_images(const Habits& habits, std::span<const Passage> senders) {
-  return std::cmp_equal(std::popcount(nodes_of(senders)), senders.size()) && habits.at_once &&
+  return std::cmp_equal(size_of(nodes_of(senders)), senders.size()) && habits.at_once &&
          senders.back().at - senders.front().at <= *habits.at_once;
 }
 
@@ -136,7 +136,7 @@ std::optional<Copying> gather_carriers_copies(Window& window, Survey& survey, co
   if (copies == 0 || senders.size() - copies < fewest_in_a_stream) return std::nullopt;
   // Where most packets come twice, the far tap seems to make late copies of its own, or laps.
   Habits habits = survey.habits(window.to);
-  for_each_node(std::exchange(habits.trailing, 0), [&](Node node) { habits.copies[node] = 0; });
+  for_each_node(std::exchange(habits.trailing, {}), [&](Node node) { habits.copies[node] = 0; });
   habits.trails = {};
   habits.falling = habits.lapping = 0;
   find_passages(window, group, window.to, kind, habits, false, arrivals);
@@ -230,7 +230,7 @@ Copying find_senders(Window& window, Survey& survey, Origins& origins, const Gro
       echo = sort_out_carriers_copies(upstream, group.within(window.from, window.slots), survey.habits(window.from),
                                       senders);
     } else {
-      echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
+      echo = drop_copies_made_upstream(upstream, *stage == source_edges && origins.may_be_missed_twins(group), senders);
     }
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
@@ -238,8 +238,8 @@ Copying find_senders(Window& window, Survey& survey, Origins& origins, const Gro
     drop_copies_at_first_stage(window, survey, origins, group, arrivals, senders);
   }
   const bool may_be_images =
-      std::popcount(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);
-  if (!std::has_single_bit(nodes_of(earlier)) && may_be_images) doubt_mirror_images(senders);
+      size_of(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);
+  if (!is_single(nodes_of(earlier)) && may_be_images) doubt_mirror_images(senders);
   trust_a_rhythm(senders);
   return {echo, mingle_with_their_copies(arrivals) || origins.copies_may_pass_for_twins(group, senders)};
 }

@@ -125,8 +125,7 @@ std::optional<DelayRange> Shortcuts::plain_delays(const Sighting& sent, const Si
 }
 
 std::optional<Stage> Shortcuts::upstream() {
-  const auto& stages = window_.route.stages;
-  const Stage first = std::ranges::find_if(stages, std::identity()) - stages.begin();
+  const Stage first = window_.route.track->first_stage();
   if (first == window_.from) return std::nullopt;
   window_.require(first);
   return first;

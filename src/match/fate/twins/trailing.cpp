@@ -128,8 +128,7 @@ class Testimony {
       for_each_node(there.nodes,
                     [&](Node node) { most_at_one = std::max(most_at_one, Frames(sightings, only(node)).count); });
       is_seen = true;
-      const bool is_fewer =
-          (std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count;
+      const bool is_fewer = (size_of(there.nodes) <= size_of(beside) ? most_at_one : there.count) < voter.all.count;
       has_fewer |= is_fewer;
       // Twins that each have a close copy here are fewer frames there, but just as far apart.
       are_twins |= is_fewer && most_at_one > 1 && there.span() > side_by_side &&
@@ -225,8 +224,8 @@ bool saw_arrivals_once(Window& window, Stage stage, Node node) {
 
 /// `ayes` have as many frames each, and hardly any other packet has fewer.
 bool are_a_habit(Window& window, Stage stage, Node node, std::span<const Voter> ayes) {
-  const size_t inbound = std::ranges::count_if(
-      ayes, [&](const Voter& voter) { return window.stage_of(*voter.track, stage) >= stage_count / 2; });
+  const size_t inbound =
+      std::ranges::count_if(ayes, [&](const Voter& voter) { return !at_source(window.stage_of(*voter.track, stage)); });
   // One way alone, the frames may be lost packets and their retransmissions.
   const bool is_two_way = inbound > 0 && inbound < ayes.size();
   if (is_two_way && are_of_many_flows(ayes)) return true;
@@ -259,12 +258,11 @@ bool hint_at_a_habit(Window& window, Stage stage, Node node, std::span<const Vot
 
 /// Whether the site's hand-offs each brought an edge a copy of most packets that come in.
 bool came_by_several_carriers(Window& window, std::span<const Voter> inbound) {
-  constexpr Stage handoffs = 1;
-  if (std::popcount(window.route.stages[handoffs]) < 2 || inbound.empty() || !window.require(handoffs)) return false;
+  constexpr Stage handoffs = source_handoffs;
+  if (size_of(window.route.stages[handoffs]) < 2 || inbound.empty() || !window.require(handoffs)) return false;
   const auto has_one_by_each = [&](const Voter& voter) {
     const Frames there(voter.group->within(opposite(handoffs), window.slots), ~NodeSet{0});
-    return there.count > 1 && voter.all.count % there.count == 0 &&
-           std::cmp_equal(std::popcount(there.nodes), there.count) &&
+    return there.count > 1 && voter.all.count % there.count == 0 && std::cmp_equal(size_of(there.nodes), there.count) &&
            (voter.all.count > there.count ||
             std::abs(there.span() - voter.all.span()) <= at_once + 2 * window.axis_error(handoffs).largest);
   };
@@ -335,7 +333,7 @@ Crowd without_stated_copies(const Window& window, std::span<const Sighting> sigh
 
 NodeSet may_trail(const Window& window, Stage stage) {
   const Track& track = *window.route.track;
-  std::array<int, node_count> lead{};
+  ByNode<int> lead;
   NodeSet late = 0;
   for_each_sample(track.blocks(stage, window.witness_slots()), quick_look, [&](const Group& group, const Block& block) {
     const auto seen = group.within(stage, window.slots);
@@ -363,10 +361,10 @@ Trailing trailing_of(Window& window, Stage stage, Node node) {
   const auto is_ours = [&](const Voter& voter) { return voter.track == window.route.track; };
   const std::span ours(voters.begin(), std::ranges::find_if_not(voters, is_ours));
   // Such copies say nothing of what goes out.
-  if (trail.frames > 0 && stage == 0 && came_by_several_carriers(window, std::span(voters).subspan(ours.size())))
+  if (trail.frames > 0 && stage == source_edges &&
+      came_by_several_carriers(window, std::span(voters).subspan(ours.size())))
     trail = {};
-  if (trail.frames == 0 && ours.size() >= 4 * convincing_packets &&
-      stage == std::countr_zero(window.route.track->stages()))
+  if (trail.frames == 0 && ours.size() >= 4 * convincing_packets && stage == window.route.track->first_stage())
     trail = trailing_among(window, stage, node, ours, true);
   if (trail.reach == 0) trail = by_the_probes_word(copy_lag_of(window, node), ours, trail.are_runs);
   trail.overruns = trail.frames > 0 && std::ranges::any_of(blind.all(), hides_frames);

@@ -22,7 +22,7 @@ void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
 }  // namespace
 
 void TwinFollower::prepare(std::span<const Group* const> groups) {
-  const Stage first = std::countr_zero(window_.route.track->stages());
+  const Stage first = window_.route.track->first_stage();
   const auto has_a_copy = [&](const Group* group) {
     const auto near = group->within(window_.from, window_.slots);
     const auto far = group->within(window_.to, window_.slots);
@@ -96,7 +96,7 @@ bool TwinFollower::count_lone_stream(const Group& group, const Sighting& kind) {
   patience_.await_the_whole_wait();
   const Time beat = 2 * (near.back().at() - near.front().at()) / std::ssize(near);
   if (near.size() < fewest_in_a_rhythm || beat > slot_time) return false;
-  const Node counted = std::countr_zero(window_.route.stages[window_.from]);
+  const Node counted = first_of(window_.route.stages[window_.from]);
   const Habits& habits = survey_.habits(window_.from);
   const Time apart = std::max({beat * 2 / 3, habits.copy_gap, habits.trails[counted].reach});
   for (Time last = window_.begin(); const Sighting& sighting : near) {

@@ -234,7 +234,7 @@ bool Wildcards::is_seen_more_often(const Group& group, size_t senders, Stage end
     if (is_flood(sightings)) return true;
     std::vector<Passage> passages;
     find_passages(window_, group, stage, sightings[0], survey_.habits(stage), false, passages);
-    std::array<size_t, node_count> seen{};
+    ByNode<size_t> seen;
     for (const Passage& passage : passages) {
       // Closer ones may be a tap's copies, split by a slot's edge.
       for_each_node(passage.seen_by, [&](Node node) { seen[node] += passage.unclear && seen[node] > 0 ? 0 : 1; });

@@ -1,0 +1,57 @@
+// What the matcher keeps for one lane: its probes, a join for each direction, and how far its open seconds have got.
+#pragma once
+
+#include "match/input/site_input.h"
+#include "match/matcher.h"
+#include "match/notices/scout.h"
+#include "match/segment.h"
+
+namespace sojourn::match {
+
+/// A second that was judged, and did not settle.
+struct OpenSecond {
+  Second second = 0;
+  std::array<std::array<Progress, segment_count>, 2> progress;  ///< By direction and segment.
+};
+
+/// Direction 0 runs from the lane's low site to its high site.
+class LaneInput {
+ public:
+  /// `sites` are those of sites_of(). They, `network` and `reread` must outlive it.
+  LaneInput(const config::Network& network, std::vector<SiteInput*> sites, const Reread& reread);
+  LaneInput(const LaneInput&) = delete;
+  LaneInput& operator=(const LaneInput&) = delete;
+
+  void add(const config::Probe& probe, Slot slot, const batch::EncodedSlice& slice);
+  void forget(SlotRange slots);
+  [[nodiscard]] bool empty() const { return std::ranges::all_of(tracks_, &Track::empty); }
+  [[nodiscard]] size_t bytes() const;
+
+  /// Valid until the next call.
+  [[nodiscard]] Route route(int direction);
+  [[nodiscard]] NodeSet absent_probes(Second second) const;
+  [[nodiscard]] Scouted& scouted(Second second, int direction) { return scouted_[second][direction]; }
+
+  /// Progress holds only while the matcher's count of `revisions` stays the same.
+  [[nodiscard]] OpenSecond resume(Second second, uint64_t revisions);
+  /// Lets go of the join as far as the seconds still to be judged allow.
+  void note_judged(const OpenSecond& judged, bool settled);
+
+ private:
+  [[nodiscard]] Track make_track(int direction, const Reread& reread) const;
+
+  const config::Network& network_;
+  std::vector<SiteInput*> sites_;
+  std::vector<Tap> taps_;                      // By node.
+  std::vector<NodeSet> stops_;                 // Each site's nodes.
+  std::array<NodeSet, stage_count> stages_{};  // In direction 0.
+  std::vector<Track> tracks_;                  // By direction.
+  std::vector<Superseded> superseded_;
+  Second latest_judged_ = second_of(earliest_slot);
+  Second gave_up_at_ = second_of(earliest_slot);  // `latest_judged_`, when patience last ran out.
+  std::vector<OpenSecond> unsettled_;
+  std::map<Second, std::array<Scouted, 2>> scouted_;
+  uint64_t revisions_ = 0;  // When the open seconds' progress was made.
+};
+
+}  // namespace sojourn::match
