@@ -175,7 +175,8 @@ const Custom& Origins::delays_to(Node node) {
     for (std::vector<Witness>& each : witnesses)
       carriers_delays_.emplace_back(each.size() >= Spread::fewest ? std::move(each) : std::vector<Witness>());
   }
-  return carriers_delays_[node];
+  static const Custom unknown({});
+  return node < carriers_delays_.size() ? carriers_delays_[node] : unknown;
 }
 
 std::vector<Passage> Origins::departures(const Group& group, const Sighting& kind) {
