@@ -49,6 +49,7 @@ Any change shifts a seed, so the three seeds' case is also a unit test, `Recover
 ## What is left
 
 - [K4](K4.md): with no witness, nobody knows of a loss.
-- A mark is too low if its folder was put back, or if the probe's disk refused writes and it restarted before the next pong. The lane's other probes usually cover that.
-- A probe that is used with two folders gets its floor from those that are heard first.
-- The digests do not cover carriers or limits, so `recover` believes its `--config` about those, and says that it took the file.
+- A mark is too low if its folder was put back, is one of two, or refused writes. The lane's other probes usually cover that. Where none does, it is a limit:
+  `RestoredDisk.CannotTellSpoolsThatWereNeverSentFromCopiesOfSpoolsThatWere`.
+
+The digests first left out carriers, so `recover` believed its `--config` about them. The roster now has them, and one probe that differs is enough to refuse a file (`Restore.RefusesAFileInWhichOneProbeHasAnotherCarrier`).

@@ -26,10 +26,8 @@ Only hand-offs on a carrier by which the hub saw the path are told, unless the h
 |---|---|
 | Read the word in all the batches that the verdict reads | Built. A loss waits 2 s by default, which the word has for going round. |
 | Put it in the source probe's review, as that closes | Built. A review is saved input, so replicas agree. It goes by the statuses heard since the second, and so errs towards shared. |
-| Make every second of a backlog wait for that review | Argued. Each backlog would wait for all others. Only seconds with loss, or with delay over a limit, can breach anything. |
+| Make every second of a backlog wait for that review | Built at the second try. At first only seconds with loss, or with delay over a limit, waited. But any delay can become an incident, which then named the first carrier alone. |
 | Keep the word in the probe's folder | Argued. It helps neither a replay nor a path that takes the hub while the probe is out of reach. |
-
-A delay incident of a backlog, on a path with no limit on delay, can still name the first carrier alone.
 
 **Grouping.** An incident took in any path that crossed its carrier, whatever else it crossed. Now its paths all cross the same carriers.
 A carrier's fault that also hits shared paths is therefore two incidents. Letting a shared path join if it enters at the same hand-off would still bill the first carrier for a second fault of the same time.

@@ -76,7 +76,7 @@ def test_loss_in_the_first_seconds_through_a_hub_is_not_the_first_carriers(start
     assert carriers_in([row for row in rows if row["lost"]], start) == {("ops", "Red", "site hub")}
 
 
-@pytest.mark.parametrize("trouble, quiet_after", [("loss", 0), ("delay", 0), ("loss", 300)])
+@pytest.mark.parametrize("trouble, quiet_after", [("loss", 0), ("delay", 0), ("any delay", 0), ("loss", 300)])
 def test_trouble_in_a_backlog_that_heard_of_no_hub_is_not_the_first_carriers(
     start_cluster, tmp_path, trouble, quiet_after
 ):
