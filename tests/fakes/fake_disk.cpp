@@ -41,6 +41,7 @@ struct FakeDisk::State {
   uint64_t capacity = uint64_t{1} << 40;
   bool failing = false;
   uint64_t bytes_read = 0;
+  uint64_t bytes_written = 0;
   uint64_t reads = 0;
   std::pair<uint64_t, uint64_t> failing_reads;
 
@@ -67,6 +68,7 @@ class FakeDisk::FakeFile final : public File {
     const auto lock = disk_->begin_change();
     if (bytes.size() > disk_->free_bytes()) return fail("No space left on device");
     content_->bytes.insert(content_->bytes.end(), bytes.begin(), bytes.end());
+    disk_->bytes_written += bytes.size();
     return {};
   }
 
@@ -140,6 +142,11 @@ void FakeDisk::set_unreadable(const std::string& name, uint64_t begin, uint64_t 
 void FakeDisk::set_failing(bool failing) {
   const std::scoped_lock lock(state_->mutex);
   state_->failing = failing;
+}
+
+uint64_t FakeDisk::bytes_written() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->bytes_written;
 }
 
 uint64_t FakeDisk::bytes_read() const {

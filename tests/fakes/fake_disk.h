@@ -31,6 +31,7 @@ class FakeDisk final : public Disk {
   void watch_changes(std::function<void()> watcher);
   [[nodiscard]] uint64_t used_bytes() const;
   [[nodiscard]] uint64_t bytes_read() const;
+  [[nodiscard]] uint64_t bytes_written() const;
   /// A separate disk with the same content, as a backup would be.
   [[nodiscard]] std::unique_ptr<FakeDisk> clone() const;
 

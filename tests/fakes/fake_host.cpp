@@ -39,7 +39,7 @@ void FakeHost::charge_loop(Nanos effort) {
 void FakeHost::run(const Task& task) {
   charge_loop(price::task);
   world.running = this;
-  task();
+  world.task_wrapper ? world.task_wrapper(identity.role, task) : task();
   world.running = nullptr;
 }
 

@@ -58,6 +58,8 @@ void World::watch_wire(std::function<void(const std::string&, const std::string&
   state_->wire_watcher = std::move(watcher);
 }
 
+void World::wrap_tasks(std::function<void(Role, const Task&)> wrapper) { state_->task_wrapper = std::move(wrapper); }
+
 Nanos World::now() const { return state_->now; }
 std::string_view World::running() const {
   return state_->running != nullptr ? state_->running->identity.name : std::string_view();

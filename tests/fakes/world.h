@@ -76,6 +76,8 @@ class World {
   EtcdState& etcd();
   /// Called as each message, or each bare handshake, goes on the wire.
   void watch_wire(std::function<void(const std::string& from, const std::string& to, size_t wire_bytes)> watcher);
+  /// From now on `wrapper` is given each host's tasks, and must run them.
+  void wrap_tasks(std::function<void(Role, const Task&)> wrapper);
 
   [[nodiscard]] Nanos now() const;
   /// The name of the host whose task is running. Empty in the test's own steps.

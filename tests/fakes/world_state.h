@@ -97,6 +97,7 @@ struct World::State {
   std::map<std::pair<std::string, std::string>, Link> links;
   EtcdState etcd;
   std::function<void(const std::string&, const std::string&, size_t)> wire_watcher;
+  std::function<void(Role, const Task&)> task_wrapper;
   std::map<std::string, FakeHost*> latest_hosts;
   std::vector<std::unique_ptr<FakeHost>> hosts;
   std::multimap<Nanos, Event> events;  // Events due together keep their order.

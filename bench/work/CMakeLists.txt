@@ -1,0 +1,5 @@
+add_executable(count_work count_work_main.cpp)
+target_link_libraries(count_work PRIVATE cluster probe emulator fakes CLI11::CLI11)
+if(NOT SOJOURN_SANITIZE)
+  target_link_libraries(count_work PRIVATE PkgConfig::jemalloc)
+endif()
