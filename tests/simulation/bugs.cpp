@@ -1,7 +1,7 @@
 #include "simulation/bugs.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
+#include <regex>
 
 #include "cluster/charter/charter_keys.h"
 
@@ -98,8 +98,8 @@ std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host) {
 
 config::NetworkPtr bend_network(Bug bug, config::NetworkPtr network) {
   if (bug != Bug::overrate_links) return network;
-  const std::string speed = fmt::format("link_mbps = {}", network->sites.front().link_mbps);
-  return or_throw(config::parse_network(boost::replace_all_copy(network->text, speed, speed + "0"), "overrated"));
+  const std::regex speed("link_mbps = [0-9]+");
+  return or_throw(config::parse_network(std::regex_replace(network->text, speed, "$&0"), "overrated"));
 }
 
 void bend_answer(Bug bug, results::Answer& answer) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "results/row_text.h"
 #include "store/inventory.h"
@@ -34,6 +35,17 @@ bool is_named(const results::Answer& answer, const GroupKey& key, const config::
     return (says(results::unheard_sites) && (is_unheard(key.src_site) || is_unheard(key.dst_site))) ||
            std::ranges::any_of(names, says);
   });
+}
+
+/// An entry lists only so many lanes, and counts the rest. The lane that a query asks for is always listed.
+size_t lanes_only_counted(const results::Answer& answer, const results::Query& query) {
+  size_t count = 0;
+  for (const std::string& entry : answer.unavailable) {
+    const size_t end = entry.find(" more site pairs");
+    if (end != std::string::npos && entry.find(" <-> ") < end)
+      count += std::stoul(entry.substr(entry.rfind(' ', end - 1)));
+  }
+  return query.src_site && query.dst_site ? 0 : count;
 }
 
 uint64_t packets_in(std::span<const Row> rows) {
@@ -77,6 +89,13 @@ void History::observe(const std::string& collector, const results::Query& query,
   const auto where = [&](const GroupKey& key) {
     return fmt::format("{}, asked at {} for {}", collector, run_time(asked_at), describe(key));
   };
+  const size_t counted = lanes_only_counted(answer, query);
+  std::set<std::pair<std::string, std::string>> unlisted;
+  const auto owns_up_to = [&](const GroupKey& key) {
+    if (is_named(answer, key, *stage_.network)) return true;
+    unlisted.insert(std::minmax(key.src_site, key.dst_site));
+    return unlisted.size() <= counted;
+  };
   Groups groups = group(answer.rows);
   stage_.outcome.counts["rows read"] += answer.rows.size();
   ++stage_.outcome.counts[answer.unavailable.empty() ? "whole answers" : "answers that name a lack"];
@@ -85,8 +104,8 @@ void History::observe(const std::string& collector, const results::Query& query,
     if (stage_.plan.may_have_expired(key.time, stage_.world.now()) &&
         std::ranges::any_of(answer.unavailable, names_expiry))
       continue;
-    if (asks_for(query, key) && !groups.contains(key) && !is_named(answer, key, *stage_.network)) {
-      if (const auto promise = broken_by_absence(entry->second, query, asked_at))
+    if (asks_for(query, key) && !groups.contains(key)) {
+      if (const auto promise = broken_by_absence(entry->second, query, asked_at); promise && !owns_up_to(key))
         stage_.report(*promise, where(key) + ": the rows are gone");
     }
   }
@@ -94,10 +113,11 @@ void History::observe(const std::string& collector, const results::Query& query,
     for (const Row& row : rows) stage_.trace(row.delivered << 32 | row.lost << 16 | row.pending);
     Known& group = known[key];
     const bool was_final = group.final_at.has_value();
-    check_group(key, group, std::move(rows), asked_at, is_named(answer, key, *stage_.network),
-                [&, &key = key](Promise promise, const std::string& what) {
-                  stage_.report(promise, where(key) + ": " + what);
-                });
+    check_group(
+        key, group, std::move(rows), asked_at, [&, &key = key] { return owns_up_to(key); },
+        [&, &key = key](Promise promise, const std::string& what) {
+          stage_.report(promise, where(key) + ": " + what);
+        });
     if (!was_final && group.final_at) final_at_.try_emplace(key, *group.final_at);
   }
 }
@@ -117,14 +137,14 @@ std::optional<Promise> History::broken_by_absence(const Known& known, const resu
   return showed_loss && !query.state ? std::optional(Promise::no_false_loss) : std::nullopt;
 }
 
-void History::check_group(const GroupKey& key, Known& known, std::vector<Row> rows, Nanos binding_before, bool is_named,
-                          const Complain& complain) {
+void History::check_group(const GroupKey& key, Known& known, std::vector<Row> rows, Nanos binding_before,
+                          const std::function<bool()>& is_named, const Complain& complain) {
   const auto twin = std::ranges::adjacent_find(rows, {}, [](const Row& row) { return std::tie(row.flow, row.from); });
   if (twin != rows.end()) return complain(Promise::counts_once, "twice in one answer: " + json_of(*twin));
   const auto finals = static_cast<size_t>(std::ranges::count(rows, State::final, &Row::state));
   if (finals != 0 && finals != rows.size()) return complain(Promise::final_stays, "only some rows are final");
   if (const auto at = final_at_.find(key);
-      finals == 0 && !is_named && at != final_at_.end() && at->second < binding_before)
+      finals == 0 && at != final_at_.end() && at->second < binding_before && !is_named())
     complain(Promise::final_stays, fmt::format("final at {}, and now {}", run_time(at->second), json_of(rows.front())));
   if (finals != 0 && known.final_at && rows != known.final_rows)
     complain(Promise::final_stays, "a final row changed:" + difference(known.final_rows, rows));
@@ -139,7 +159,7 @@ void History::check_group(const GroupKey& key, Known& known, std::vector<Row> ro
   for (const auto& [position, loss] : known.losses) {
     const auto row = std::ranges::find(rows, position, results::position_of);
     if ((finals != 0 || loss.at < binding_before) &&
-        (row == rows.end() ? finals != 0 || !is_named : row->lost < loss.lost)) {
+        (row == rows.end() ? finals != 0 || !is_named() : row->lost < loss.lost)) {
       complain(Promise::no_false_loss, fmt::format("{} were lost at {}, and now {}", loss.lost, run_time(loss.at),
                                                    row == rows.end() ? "there is no row" : json_of(*row)));
     }

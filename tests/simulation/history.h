@@ -59,7 +59,7 @@ class History {
   /// The rows must bear out whatever was read before `binding_before`. If their lane `is_named` they may be
   /// provisional again or absent, but may show no less loss.
   void check_group(const GroupKey& key, Known& known, std::vector<results::Row> rows, Nanos binding_before,
-                   bool is_named, const Complain& complain);
+                   const std::function<bool()>& is_named, const Complain& complain);
   [[nodiscard]] static std::optional<Promise> broken_by_absence(const Known& known, const results::Query& query,
                                                                 Nanos asked_at);
 

@@ -23,7 +23,8 @@ void LinkMeter::count(size_t site, size_t bytes) {
   window.bytes += bytes;
   for (; window.messages.front().first <= now - length; window.messages.pop_front())
     window.bytes -= window.messages.front().second;
-  const double link_bytes = stage_.plan.emulation->scenario().sites.link_mbps * 1e6 / 8 * emulator::in_seconds(length);
+  const double link_bytes =
+      stage_.plan.emulation->scenario().group_of(site).link_mbps * 1e6 / 8 * emulator::in_seconds(length);
   if (const double percent = 100 * static_cast<double>(window.bytes) / link_bytes; percent >= 1) {
     stage_.report(Promise::within_budget,
                   fmt::format("{} sent {} bytes in {} messages within 100 ms: {:.2f}% of its link",

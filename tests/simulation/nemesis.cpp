@@ -16,8 +16,6 @@ constexpr Nanos tick_period = 50ms;
 constexpr Nanos quiet_after_damage = 1500ms;
 /// For a fault to show in what the cluster says of itself.
 constexpr Nanos time_to_rest = 1s;
-constexpr size_t most_collectors = 7;
-constexpr size_t most_members = 5;
 constexpr Nanos longest_election = 2s;
 
 }  // namespace
@@ -200,7 +198,7 @@ void Nemesis::strike_collector(Trouble trouble, CollectorMachine& machine) {
       });
     }
     case Trouble::wrong_clock: {
-      const bool may_mislead_probes = stage_.plan.skewed_clocks && stage_.plan.mode != Mode::single;
+      const bool may_mislead_probes = stage_.plan.skewed_clocks && !stage_.plan.is_always_in_time();
       const Nanos most = may_mislead_probes ? small_clock_error : dice_.choose<Nanos>({500ms, 10s, 48h});
       const Nanos offset = dice_.between(-most, most);
       return cast(fmt::format("{}'s clock is off by {} ms", name, offset / 1ms),
@@ -364,7 +362,7 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   if (trouble == Trouble::old_disk && !backup) {
     spdlog::info("* {} is backed up", machine.name());
     backup = machine.disk().clone();
-    if (stage_.plan.mode == Mode::single) return;
+    if (stage_.plan.is_always_in_time()) return;
     return world_.schedule(dice_.between(0s, 6s), [this, &machine] {
       if (world_.now() < stage_.plan.faults_end - 500ms) lose_data(Trouble::old_disk, machine), reimpose();
     });
@@ -373,7 +371,7 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   if (short_of_copies_ || stage_.members.size() < (ever_damaged_ ? 3 : 2)) return;
   CollectorMachine* victim = &machine;
   if (trouble == Trouble::member_destroyed) {
-    if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
+    if (administrator_.is_changing_members() || collectors_.size() >= stage_.plan.most_collectors) return;
     if (victim = administrator_.pick_leaver(); victim == nullptr) return;
   }
   const char* what = boost::describe::enum_to_string(trouble, "");
@@ -481,10 +479,11 @@ bool Nemesis::has_witnesses() const {
 }
 
 void Nemesis::change_members() {
-  if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
+  if (administrator_.is_changing_members() || collectors_.size() >= stage_.plan.most_collectors) return;
   CollectorMachine* leaver = dice_.one_in(3) ? nullptr : administrator_.pick_leaver();
   const size_t members = stage_.members.size();
-  const bool add = leaver == nullptr ? members < most_members : members <= (ever_damaged_ ? 3 : 2) || dice_.one_in(2);
+  const bool add =
+      leaver == nullptr ? members < stage_.plan.most_members : members <= (ever_damaged_ ? 3 : 2) || dice_.one_in(2);
   if (add || leaver != nullptr) administrator_.change_members(add, leaver);
 }
 

@@ -205,6 +205,32 @@ Plan draw_uneven_zones(Dice& dice) {
   return plan;
 }
 
+Plan draw_wide(Dice& dice) {
+  using enum Trouble;
+  Plan plan = dice.one_in(3) ? draw_single_faults(dice) : draw_mixed_faults(dice);
+  plan.mode = Mode::wide;
+  plan.founders = 9;
+  plan.most_members = 11;
+  plan.most_collectors = 13;
+  plan.zones = 3;
+  if (dice.one_in(2))
+    std::ranges::copy(draw_some(dice, {zone_crash, zone_pause, zone_cut, zone_emptied}),
+                      std::back_inserter(plan.armed));
+  return plan;
+}
+
+/// Nearly every shard gets several lanes. Those between spokes are idle, as most are in a large network.
+void add_spokes(Dice& dice, emulator::Scenario& scenario) {
+  const auto sites = dice.choose({12U, 12U, 16U, 20U, 30U});
+  emulator::Spokes& spokes = scenario.spokes.emplace_back(emulator::Spokes{{sites - scenario.sites.count}, 0.25});
+  spokes.edges = scenario.sites.edges;
+  spokes.handoffs = 1;
+  spokes.link_mbps = scenario.sites.link_mbps;
+  spokes.hubs = dice.choose({1U, 2U});
+  // A hub's batch has a slice for each of its spokes.
+  scenario.sites.link_mbps *= sites / 4.0;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -226,6 +252,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::expiring ? draw_expiring(dice)
               : mode == Mode::zones    ? draw_zone_faults(dice)
               : mode == Mode::uneven   ? draw_uneven_zones(dice)
+              : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
               : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);
@@ -236,6 +263,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
+  if (mode == Mode::wide) add_spokes(dice, scenario);
   if (mode == Mode::aged || mode == Mode::expiring) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.
   if (mode == Mode::split) scenario.clock.front().probe = dice.choose({"*", "!(north-*)"});

@@ -15,7 +15,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     member_change, member_destroyed, network_change, retirement, input_ends,
     // Only `upkeep` draws these.
     failing_reads, probe_failing_reads, bare_folder, bare_folders, stream_returns, change_while_away,
-    // Only `zones` and `uneven` draw these.
+    // Only `zones`, `uneven` and `wide` draw these.
     zone_crash, zone_pause, zone_cut, zone_emptied)
 // clang-format on
 
@@ -30,8 +30,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `expiring`: seconds are kept only briefly, so shards move and disks are refilled while history expires.
 /// `zones`: one of three equal zones suffers at a time, and every second must be final in time throughout.
 /// `uneven`: two to four zones of any size suffer among other faults, while collectors come and go.
+/// `wide`: 12 to 30 sites and nine collectors in three zones, under the faults of `single` and `zones`, or of `mixed`.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven)
+                              expiring, zones, uneven, wide)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -63,6 +64,8 @@ struct Plan {
   uint64_t emulation_seed = 0;
   config::NetworkPtr network;
   int founders = 3;
+  size_t most_members = 5;     ///< None is added beyond this, unless another leaves.
+  size_t most_collectors = 7;  ///< Those that have left count too.
   int zones = 0;
   /// Some probes have no clock source, and so take the axis from collectors.
   bool skewed_clocks = false;
@@ -90,7 +93,9 @@ struct Plan {
 
   /// Empty if there are no zones.
   [[nodiscard]] std::string zone_of(const std::string& collector) const;
-  [[nodiscard]] bool is_always_in_time() const { return armed.empty() || mode == Mode::single || mode == Mode::zones; }
+  [[nodiscard]] bool is_always_in_time() const {
+    return armed.empty() || mode == Mode::single || mode == Mode::zones || (mode == Mode::wide && one_at_a_time);
+  }
   [[nodiscard]] bool has_disaster() const { return mode == Mode::disaster || mode == Mode::restore; }
   [[nodiscard]] bool may_have_expired(Second second, Nanos now) const {
     return now - std::chrono::seconds(second + 1) > network->retention.flow_seconds;

@@ -61,6 +61,8 @@ TEST_F(Simulation, KeepsAProbesStandbyInAnotherZone) {
 
 TEST_F(Simulation, KeepsEveryPromiseInUnevenZones) { expect_promises_kept(seeds / 6, {}, Mode::uneven); }
 
+TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
+
 TEST_F(Simulation, CatchesUpWithLittleHeadroom) { expect_promises_kept(seeds / 25 + 1, {}, Mode::overload); }
 
 TEST_F(Simulation, KeepsEveryPromiseWhileCollectorsClocksAreWrong) {
@@ -147,6 +149,16 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{Bug::ignore_zones, {Trouble::zone_crash}, Promise::final_in_time, Mode::zones},
         Planted{Bug::give_no_milestones, {Trouble::slow_links}, Promise::final_stays, Mode::restore}),
     [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
+
+#ifndef SOJOURN_SANITIZED
+// These runs are slow, so only the bugs that many lanes, links of several speeds, or nine collectors could hide.
+INSTANTIATE_TEST_SUITE_P(
+    Wide, PlantedBug,
+    testing::Values(Planted{Bug::serve_before_commit, {Trouble::collector_crash}, Promise::final_stays, Mode::wide},
+                    Planted{Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget, Mode::wide},
+                    Planted{Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives, Mode::wide}),
+    [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
+#endif
 
 }  // namespace
 }  // namespace sojourn::simulation
