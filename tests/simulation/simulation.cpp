@@ -130,7 +130,6 @@ class Run {
         std::erase_if(answer->unavailable,
                       [](const std::string& lack) { return lack.find("has lost") != std::string::npos; });
       }
-      if (!answer->unavailable.empty()) return "lacks " + answer->unavailable.front();
       for (results::Row& row : answer->rows) {
         if (row.state == results::State::provisional) {
           awaits_what_was_acknowledged_ = !row.waiting_for.empty();
@@ -140,6 +139,7 @@ class Run {
         }
         rows_.push_back(std::move(row));
       }
+      if (!answer->unavailable.empty()) return "lacks " + answer->unavailable.front();
     }
     return {};
   }
