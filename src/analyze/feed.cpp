@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "batch/multicast.h"
+
 namespace sojourn::analyze {
 
 Feed::Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source,
@@ -108,6 +110,7 @@ void Feed::collect(Reports& out, bool stretch_ends) {
     auto* gap = std::get_if<batch::Gap>(&sealed.report);
     if (gap != nullptr && stretch_ > 0 && gap->slots.begin == settings_.resume_at) gap->reason = Reason::clock_step;
     if (auto* batch = std::get_if<batch::Batch>(&sealed.report)) {
+      or_throw(batch::deal_multicast(*batch));
       transits_.note(capture_.probe, batch->header.slot, sealer_.passing());
       // The sealer takes the ends of a stretch for the ends of the capture.
       const bool is_first = !std::exchange(has_sealed_, true);

@@ -14,7 +14,7 @@ namespace {
 
 uint8_t stage_of(config::Position position, packet::Direction direction) {
   const bool edge = position == config::Position::edge;
-  if (direction == packet::Direction::outbound) return edge ? 0 : 1;
+  if (direction != packet::Direction::inbound) return edge ? 0 : 1;
   return edge ? 3 : 2;
 }
 
@@ -150,7 +150,8 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
     size_t frame = 0;
     for (const packet::Sample& sample : sampled.samples) {
       while (frame + 1 < block.frames.size() && block.frames[frame].stamp != sample.stamp) ++frame;
-      if (sample.digest > largest_digest) continue;
+      // A packet in transit may be coming or going, so it does not tell which of two captures is ahead.
+      if (sample.digest > largest_digest || packet::source_in(sample.peer) != 0) continue;
       // Another frame may have the same stamp.
       const packet::IpPacket* seen = innermost_of(block.frames[frame], layers);
       landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction),

@@ -11,7 +11,6 @@ namespace {
 constexpr Format report_format{"a report", 6};
 
 bool is_named(Reason reason) { return boost::describe::enum_to_string(reason, nullptr) != nullptr; }
-bool is_named(Direction direction) { return direction <= Direction::inbound; }
 
 bool on_axis(Slot slot) { return earliest_slot <= slot && slot <= latest_slot; }
 bool on_axis(SlotRange slots) { return on_axis(slots.begin) && on_axis(slots.end) && slots.begin <= slots.end; }
@@ -39,6 +38,19 @@ bool is_too_long(const OutsideTraffic& traffic) {
   return traffic.ends.size() > most_outside_ends || traffic.unnamed_ends.size() > most_unnamed_end_bytes;
 }
 
+Result<> check_multicast(const Header& header) {
+  size_t paths = 0;
+  for (const Audience& audience : header.audiences) {
+    paths += audience.paths.size();
+    if (audience.paths.size() > config::most_sites) return fail("a batch has too many multicast receivers");
+    if (std::ranges::any_of(audience.paths, [](const Filing& path) { return path.second > Direction::through; }))
+      return fail("a batch names an unknown direction");
+  }
+  if (paths > most_slices || header.memberships.size() > most_memberships)
+    return fail("a batch has too many multicast receivers or groups");
+  return {};
+}
+
 Result<> check(const Batch& batch) {
   const Header& header = batch.header;
   if (!on_axis(header.slot)) return fail("a batch's slot {} is off the time axis", header.slot);
@@ -61,11 +73,13 @@ Result<> check(const Batch& batch) {
   for (const Unhealthy& range : header.unhealthy) {
     if (range.begin_us > range.end_us || !is_named(range.reason)) return fail("a batch has a bad unhealthy range");
   }
-  const auto has_direction = [](const auto& item) { return is_named(item.direction); };
-  if (!std::ranges::all_of(header.hop_samples, has_direction) || !std::ranges::all_of(batch.slices, has_direction) ||
+  const auto has_direction = [](const auto& item) { return is_own(item.direction); };
+  const auto is_filed = [](const EncodedSlice& slice) { return slice.direction <= Direction::multicast; };
+  if (!std::ranges::all_of(header.hop_samples, has_direction) || !std::ranges::all_of(batch.slices, is_filed) ||
       !std::ranges::all_of(header.tunnels, has_direction)) {
     return fail("a batch names an unknown direction");
   }
+  SOJOURN_TRY(check_multicast(header));
   const auto place = [](const EncodedSlice& slice) { return std::pair(slice.peer, slice.direction); };
   if (std::ranges::adjacent_find(batch.slices, std::greater_equal(), place) != batch.slices.end()) {
     return fail("a batch's slices are repeated or out of order");

@@ -30,7 +30,8 @@ uint32_t CopyHabit::learn(std::span<const packet::Sample> samples, std::span<con
   for (const std::span<const packet::Sample> some : {samples, unsampled}) {
     for (const packet::Sample& sample : some) {
       const uint64_t rank = scattered(sample.digest);
-      if (rank > most_followed) continue;
+      // A hub may turn a packet round, and then its tap rightly sees it twice.
+      if (rank > most_followed || packet::source_in(sample.peer) != 0) continue;
       const uint16_t flow = flow_tag(sample.flow);
       const uint64_t key = rank ^ uint64_t { flow } << 16 ^ sample.check;
       if ((rank > most_begun || packets_.size() >= most_packets) && !packets_.contains(key)) continue;

@@ -15,7 +15,7 @@ class FlowDictionary {
   /// The keys of one lane, direction and family, by number. It has room for `size` of them, or for most_flow_numbers if
   /// that is less. Entries start as zeros. Valid until the next call.
   [[nodiscard]] std::span<uint8_t> table(Peer peer, Direction direction, size_t family, uint64_t size) {
-    const uint64_t name = uint64_t{peer} << 2 | static_cast<uint64_t>(direction) << 1 | family;
+    const std::pair<Peer, size_t> name(peer, static_cast<size_t>(direction) * family_count + family);
     const size_t wanted = std::min<uint64_t>(size, most_flow_numbers) * key_bytes[family];
     Bytes* table = &tables_[name];
     if (wanted <= table->size()) return *table;
@@ -36,7 +36,7 @@ class FlowDictionary {
   static constexpr size_t most_bytes = 8 << 20;
   static constexpr size_t bytes_for_a_table = 64;
 
-  boost::unordered_flat_map<uint64_t, Bytes> tables_;
+  boost::unordered_flat_map<std::pair<Peer, size_t>, Bytes> tables_;
   size_t bytes_ = 0;
 };
 

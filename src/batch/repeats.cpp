@@ -67,8 +67,9 @@ void RepeatFinder::make_room(size_t samples) {
   if (group.records > 0) {
     Kept& last = kept_[group.last];
     const bool has_fallen = sample.hop_limit < last.sample->hop_limit;
-    const bool is_close =
-        sample.stamp - last.sample->stamp <= fold_window && sample.hop_limit <= last.sample->hop_limit;
+    const bool has_turned_round = has_fallen && packet::source_in(sample.peer) != 0;
+    const bool is_close = sample.stamp - last.sample->stamp <= fold_window &&
+                          sample.hop_limit <= last.sample->hop_limit && !has_turned_round;
     // The laps of a routing loop are no flood.
     if ((is_close || (has_fallen && group.records == most_repeats)) && last.copies < UINT8_MAX) {
       ++last.copies;

@@ -10,8 +10,8 @@ namespace {
 constexpr uint8_t wire_version = 8;
 
 /// The low bits of the number that starts each slice. The rest is the length of its front.
-enum SliceFlag : uint8_t { inbound = 1, names_peer = 2, verbatim = 4, has_new_keys = 8 };
-constexpr int slice_flag_bits = 4;
+enum SliceFlag : uint8_t { direction_mask = 3, names_peer = 4, verbatim = 8, has_new_keys = 16 };
+constexpr int slice_flag_bits = 5;
 
 /// What the first key of a family is compared with.
 constexpr std::array<uint8_t, sizeof(FlowKey)> blank_key{};
@@ -26,6 +26,38 @@ uint64_t read_numbers(BitReader& in, uint32_t count, std::vector<uint32_t>& numb
   }
   return next;
 }
+
+/// A list of receivers seldom changes, so a connection carries it once, and then an empty one in its place.
+class KnownAudiences {
+ public:
+  void leave_out_known(std::vector<Audience>& audiences) {
+    for (Audience& audience : audiences) {
+      if (std::exchange(last_of(audience.peer), audience.paths) == audience.paths) audience.paths.clear();
+    }
+  }
+  /// False if they come to more than a batch may have.
+  bool restore(std::vector<Audience>& audiences) {
+    size_t paths = 0;
+    for (Audience& audience : audiences) {
+      std::vector<Filing>& last = last_of(audience.peer);
+      if (!audience.paths.empty()) last = audience.paths;
+      paths += last.size();
+      if (paths > most_slices) return false;
+      audience.paths = last;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr size_t most_known = 1024;
+
+  std::vector<Filing>& last_of(Peer peer) {
+    if (known_.size() == most_known && !known_.contains(peer)) known_.clear();
+    return known_[peer];
+  }
+
+  boost::unordered_flat_map<Peer, std::vector<Filing>> known_;
+};
 
 }  // namespace
 
@@ -64,9 +96,10 @@ struct WireEncoder::State {
       any_new = write_new_keys<0>(slice, *front, keys, new_keys);
       any_new |= write_new_keys<1>(slice, *front, keys + front->runs[0] * key_bytes[0], new_keys);
     }
-    out.varint(bytes.size() << slice_flag_bits | (slice.direction == Direction::inbound ? inbound : 0) |
+    out.varint(bytes.size() << slice_flag_bits | static_cast<uint8_t>(slice.direction) |
                (peer_is_new ? names_peer : 0) | (front ? 0 : verbatim) | (any_new ? has_new_keys : 0));
-    if (peer_is_new) out.fixed(slice.peer);
+    if (peer_is_new) out.fixed(packet::destination_in(slice.peer));
+    if (!is_own(slice.direction)) out.fixed(packet::source_in(slice.peer));
     out.raw(bytes);
     if (any_new) out.sized(new_keys.view());
   }
@@ -96,6 +129,7 @@ struct WireEncoder::State {
 
   FlowDictionary dictionary;
   KeyCoder coder;
+  KnownAudiences audiences;
   std::vector<uint32_t> numbers;
   Bytes key_bits;
 };
@@ -109,7 +143,9 @@ Result<Bytes> WireEncoder::encode(const Report& report) {
   SOJOURN_TRY(check_report(report));
   const auto* batch = std::get_if<Batch>(&report);
   const auto slices = batch != nullptr ? std::span(batch->slices) : std::span<const EncodedSlice>();
-  const Bytes head = encode_report(batch != nullptr ? Batch{.header = batch->header} : report);
+  Report bare = batch != nullptr ? Batch{.header = batch->header} : report;
+  if (batch != nullptr) state_->audiences.leave_out_known(std::get<Batch>(bare).header.audiences);
+  const Bytes head = encode_report(bare);
   size_t stored_bytes = head.size();
   for (const EncodedSlice& slice : slices) stored_bytes += slice.bytes.size();
   ByteWriter out;
@@ -137,14 +173,15 @@ struct WireDecoder::State {
 
   bool read_arrivals(ByteReader& in) {
     arrivals.clear();
-    Peer peer = 0;
+    config::SiteId far_end = 0;
     while (!in.rest().empty() && arrivals.size() < most_slices) {
       const uint64_t start = in.varint();
-      if ((start & names_peer) != 0) peer = in.fixed<Peer>();
-      Arrival& arrival =
-          arrivals.emplace_back(Arrival{.peer = peer,
-                                        .direction = (start & inbound) != 0 ? Direction::inbound : Direction::outbound,
-                                        .bytes = in.raw(start >> slice_flag_bits)});
+      if ((start & names_peer) != 0) far_end = in.fixed<config::SiteId>();
+      const auto direction = static_cast<Direction>(start & direction_mask);
+      const config::SiteId source = is_own(direction) ? 0 : in.fixed<config::SiteId>();
+      Arrival& arrival = arrivals.emplace_back(Arrival{.peer = packet::peer_between(source, far_end),
+                                                       .direction = direction,
+                                                       .bytes = in.raw(start >> slice_flag_bits)});
       if ((start & verbatim) != 0) continue;
       arrival.front = SliceFront::read(arrival.bytes);
       if (!arrival.front) return false;
@@ -199,6 +236,7 @@ struct WireDecoder::State {
 
   FlowDictionary dictionary;
   KeyCoder coder;
+  KnownAudiences audiences;
   std::vector<Arrival> arrivals;
   std::vector<uint32_t> numbers;
 };
@@ -217,9 +255,10 @@ Result<Report> WireDecoder::decode(const SharedBytes& bytes) {
   auto report = decode_report(in.shared());
   SOJOURN_TRY(report);
   auto* batch = std::get_if<Batch>(&*report);
-  if (batch != nullptr ? !state_->read_arrivals(in) || !state_->restore(batch->slices) : !in.rest().empty()) {
-    return fail("a report is damaged or cut short");
-  }
+  const bool is_whole = batch == nullptr ? in.rest().empty()
+                                         : state_->read_arrivals(in) && state_->restore(batch->slices) &&
+                                               state_->audiences.restore(batch->header.audiences);
+  if (!is_whole) return fail("a report is damaged or cut short");
   SOJOURN_TRY(check_report(*report));
   return report;
 }

@@ -58,7 +58,7 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
       is_mirror_protocol(outermost) ||
       (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost, packet, out));
   if (!is_readable) return refuse(frame, Found::cut_short, out);
-  if (route.is_lane_of(home_)) {
+  if (is_reported(route)) {
     const PassingMirrors::Ruling ruling = blind_spots_.rule_on_copy(layers_, frame.stamp, out);
     if (ruling.is_left_out) return leave_out(frame, sighting, ruling.is_only_mirrored, out);
   }
@@ -68,13 +68,17 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   sighting.one_in_log2 = rate.value_or(0);
   note_outside(carrier, route, frame.stamp, out);
   if (layers_.is_tunnel() && !route.crosses()) note_wrapping(outermost, frame.stamp, out);
-  if (!rate || !route.is_lane_of(home_)) {
+  const bool is_in_transit = is_reported(route) && !route.is_lane_of(home_);
+  if (!rate && is_in_transit) return skip(counts_.off_lane);
+  if (!rate || !is_reported(route)) {
     refuse_off_lane(frame, carrier, route, out);
     return rate && can_hash(packet) && !carrier.is_multicast() ? trace(frame, packet, route) : Fate::skipped;
   }
   const bool is_the_hosts =
       !layers_.is_tunnel() && blind_spots_.may_bypass_mirror(frame) && blind_spots_.is_the_hosts(frame, packet);
   if (is_the_hosts || (!layers_.is_tunnel() && blind_spots_.is_fed())) note_if_hollow(frame, &carrier, out);
+  // A router may join and prune through a tunnel between two sites.
+  if (&packet != &carrier && route.src == home_) group_watch_.note_message(packet, frame.stamp, out.group_signs);
   if (is_mirror_protocol(packet)) {
     blind_spots_.note_shut_mirror(frame);
   } else if (packet.fragment != Fragment::later && !is_the_hosts) {
@@ -85,13 +89,15 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   const bool is_merged =
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
   if (!is_merged && can_hash(packet)) {
-    count(way_of(route, home_), carrier, packet, frame, out);
+    count(route, carrier, packet, frame, out);
     return Fate::hashed;
   }
 
   const bool is_later = packet.fragment == Fragment::later;
-  census_.count_unhashed(way_of(route, home_), is_later ? 0 : 1, is_later ? carrier.length : bytes_of(carrier),
-                         frame.stamp, out);
+  if (!is_in_transit) {
+    census_.count_unhashed(way_of(route, home_), is_later ? 0 : 1, is_later ? carrier.length : bytes_of(carrier),
+                           frame.stamp, out);
+  }
   if (is_later) return skip(counts_.later_fragments);
   if (is_merged) {
     impair(out.impairments, frame.stamp, Reason::offload);
@@ -142,7 +148,7 @@ bool Admission::is_on_a_lane(const Frame& frame) {
   if (layers_.read_outermost(frame) != Found::ip) return false;
   Sighting sighting;
   open_tunnels(frame, sighting);
-  return sighting.route.is_lane_of(home_);
+  return is_reported(sighting.route);
 }
 
 bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) {
@@ -154,13 +160,10 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
   const bool is_outer = outer.fragment != Fragment::whole && !stays_here;
   const IpPacket& split = is_outer ? outer : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
-  FragmentFrame seen{.stamp = frame.stamp, .is_on_lane = sighting.route.is_lane_of(home_)};
+  FragmentFrame seen{.stamp = frame.stamp, .is_on_lane = is_reported(sighting.route)};
   if (is_outer && outer.proto == protocol::udp && !route.crosses())
     seen.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
-  if (seen.is_on_lane) {
-    seen.peer = peer_of(sighting.route);
-    seen.direction = direction_of(sighting.route);
-  }
+  if (seen.is_on_lane) std::tie(seen.peer, seen.direction) = filing_of(sighting.route);
   if (fragments_->note(split, *sighting.packet, seen, network_->loss_wait, out.fragments) && route.is_outside())
     out.outside_frames.push_back({frame.stamp, orphans_end, true});
   return true;
@@ -171,9 +174,10 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
   const bool is_datagram = packet.proto == protocol::udp && packet.fragment == Fragment::whole;
   const uint32_t data_bytes = tcp_data_of(packet);
   if (data_bytes <= usual_segment && !is_datagram) return;
+  const auto [peer, direction] = filing_of(sighting.route);
   out.lane_frames.push_back({.stamp = stamp,
-                             .peer = peer_of(sighting.route),
-                             .direction = direction_of(sighting.route),
+                             .peer = peer,
+                             .direction = direction,
                              .data_bytes = static_cast<uint16_t>(std::min(data_bytes, longest_unmerged)),
                              .is_datagram = is_datagram});
 }
@@ -227,7 +231,7 @@ void Admission::note_if_hollow(const Frame& frame, const IpPacket* packet, Sampl
 }
 
 Fate Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {
-  unmeasured_.note(carrier, route, frame.stamp);
+  note_unreported(carrier, route, frame.stamp, out);
   if (is_foreign_due(route, frame.stamp)) {
     last_foreign_ = frame.stamp.count();
     const FlowKey flow = carrier.flow();

@@ -11,6 +11,7 @@
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
 #include "packet/layers.h"
+#include "packet/membership.h"
 #include "packet/merge_signs.h"
 #include "packet/sampler.h"
 #include "packet/unanswered.h"
@@ -63,8 +64,8 @@ class Admission {
       return Fate::hashed;
     }
     const Route route = route_of(carrier);
-    if (route.is_lane_of(home_)) [[likely]] {
-      count(way_of(route, home_), carrier, innermost, frame, out);
+    if (is_reported(route)) [[likely]] {
+      count(route, carrier, innermost, frame, out);
       return Fate::hashed;
     }
     // Any protocol but TCP may be a tunnel that is not known.
@@ -73,7 +74,7 @@ class Admission {
       return Fate::unusual;
     if (is_foreign_due(route, frame.stamp)) return Fate::unusual;
     if (route.is_outside() || is_local(route) || reaches_any_port(frame)) on_outside(route);
-    unmeasured_.note(carrier, route, frame.stamp);
+    note_unreported(carrier, route, frame.stamp, out);
     ++counts_.off_lane;
     return carrier.is_multicast() ? Fate::skipped : trace(frame, innermost, route);
   }
@@ -90,14 +91,16 @@ class Admission {
     return route_of(tunnel).crosses() && !is_mirror_protocol(tunnel);
   }
   [[nodiscard, gnu::always_inline]] Route route_of(const IpPacket& packet) const {
-    return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
+    Route route{sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
+    if (route.dst == SiteTable::no_site && packet.is_multicast()) [[unlikely]]
+      route.dst = declared_.destination_of(packet, route.src);
+    return route;
   }
 
   [[gnu::always_inline]] void describe(const Sighting& sighting, Sample& sample) const {
     sighting.carrier->write_flow(sample.flow);
     sample.check = check_of(*sighting.packet, checked_udp_bytes_);
-    sample.peer = peer_of(sighting.route);
-    sample.direction = direction_of(sighting.route);
+    std::tie(sample.peer, sample.direction) = filing_of(sighting.route);
     sample.one_in_log2 = sighting.one_in_log2;
     sample.hop_limit = hop_limit_of(*sighting.carrier);
     constexpr uint32_t step = 6;
@@ -144,6 +147,25 @@ class Admission {
     census_.count(way, carrier, frame, out);
     merge_signs_.note(way, innermost, frame, out.impairments);
   }
+  /// For a route that is reported. Packets in transit are not counted, since a tap may see each of them twice.
+  [[gnu::always_inline]] void count(Route route, const IpPacket& carrier, const IpPacket& innermost, const Frame& frame,
+                                    Sampled& out) {
+    if (!route.is_lane_of(home_)) {
+      if (!declared_.receives(route.dst)) return;
+      route.dst = home_;
+    }
+    count(way_of(route, home_), carrier, innermost, frame, out);
+    if (carrier.is_multicast() && route.dst == home_) [[unlikely]]
+      group_watch_.note_arrival(carrier, frame.stamp, out.group_signs);
+  }
+  [[gnu::always_inline]] void note_unreported(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) {
+    if (packet.is_multicast()) [[unlikely]] {
+      if (declared_.is_table(route.dst)) return;
+      if (route.src == home_ || route.src == SiteTable::no_site)
+        group_watch_.note_message(packet, stamp, out.group_signs);
+    }
+    unmeasured_.note(packet, route, stamp);
+  }
   [[gnu::always_inline]] Fate trace(const Frame& frame, const IpPacket& packet, Route route) {
     if (packet.proto == protocol::udp && (is_local(route) || (route.is_outside() && route.src != home_)) &&
         !is_answer({.src_port = packet.src_port(), .dst_port = packet.dst_port()}) &&
@@ -167,13 +189,17 @@ class Admission {
   [[nodiscard, gnu::always_inline]] bool is_foreign_due(Route route, Nanos stamp) const {
     constexpr Nanos gap = 1ms;
     // A stamp that runs backwards wraps round, and so is due too.
-    return route.src != home_ && !route.is_outside() && route.dst != home_ &&
+    return route.src != home_ && !route.is_outside() && route.dst != home_ && !declared_.is_table(route.dst) &&
            static_cast<uint64_t>(stamp.count()) - last_foreign_ >= gap.count();
   }
 
-  [[nodiscard]] config::SiteId peer_of(Route lane) const { return network_->sites[lane.src ^ lane.dst ^ home_].id; }
-  [[nodiscard]] Direction direction_of(Route lane) const {
-    return lane.src == home_ ? Direction::outbound : Direction::inbound;
+  [[nodiscard, gnu::always_inline]] bool is_reported(Route route) const {
+    return route.is_lane_of(home_) || (route.crosses() && declared_.passes_through(route));
+  }
+  /// For a route that is reported.
+  [[nodiscard, gnu::always_inline]] Filing filing_of(Route route) const {
+    if (!route.is_lane_of(home_)) return declared_.filing_in_transit(route);
+    return packet::filing_of(*network_, way_of(route, home_));
   }
 
   config::NetworkPtr network_;
@@ -181,6 +207,8 @@ class Admission {
   FlowRates rates_;
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
+  DeclaredWays declared_{network_, home_};
+  GroupWatch group_watch_{declared_};
   BlindSpots blind_spots_;
   uint32_t hashed_limit_;
   uint32_t checked_udp_bytes_;  // The settings' limit, if that lies beyond the hashed bytes.

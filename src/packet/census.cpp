@@ -1,5 +1,7 @@
 #include "packet/census.h"
 
+#include "packet/declared_ways.h"
+
 namespace sojourn::packet {
 namespace {
 
@@ -16,13 +18,11 @@ bool is_slot_over(Nanos since, Nanos stamp) {
   return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >= slot_length.count();
 }
 
-Direction direction_of(Way way) { return way % 2 == 1 ? Direction::outbound : Direction::inbound; }
-
 }  // namespace
 
 Census::Census(config::NetworkPtr network)
     : network_(std::move(network)),
-      paces_(2 * network_->sites.size()),
+      paces_(2 * (network_->sites.size() + network_->multicast.size())),
       by_place_(paces_.size()),
       was_quiet_(paces_.size()) {}
 
@@ -66,13 +66,13 @@ void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
   for (Way way = 0; way < by_place_.size(); ++way) {
     if (sums_[way] == 0 && !was_quiet_[way]) continue;
     was_quiet_[way] = false;
+    const auto [peer, direction] = filing_of(*network_, way);
     for (size_t first = 0; first < place_count; first += stride) {
       uint32_t* const counts = &by_place_[way][first];
       if (std::memcmp(counts, zeros.data(), sizeof zeros) == 0) continue;
       for (size_t index = 0; index < stride; ++index) {
         if (counts[index] == 0) continue;
-        out.push_back({stamp, network_->sites[way / 2].id, direction_of(way), static_cast<Place>(first + index),
-                       std::exchange(counts[index], 0)});
+        out.push_back({stamp, peer, direction, static_cast<Place>(first + index), std::exchange(counts[index], 0)});
       }
     }
   }
@@ -88,11 +88,8 @@ void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sample
   if (is_slot_over(all_.since, stamp) && is_slot_over(stamp, all_.since))
     frames_before_ = std::exchange(all_, {stamp}).frames;
   all_.frames += paces_[way].is_beyond_witnesses ? 0 : packets;
-  out.lane_frames.push_back({.stamp = stamp,
-                             .peer = network_->sites[way / 2].id,
-                             .direction = direction_of(way),
-                             .packets = packets,
-                             .bytes = bytes});
+  const auto [peer, direction] = filing_of(*network_, way);
+  out.lane_frames.push_back({.stamp = stamp, .peer = peer, .direction = direction, .packets = packets, .bytes = bytes});
 }
 
 }  // namespace sojourn::packet

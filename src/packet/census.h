@@ -77,7 +77,8 @@ class Census {
   /// In a slot.
   [[nodiscard]] uint64_t most_quiet_frames() const;
 
-  std::array<uint64_t, 2 * config::most_sites> sums_{};  // Zero for a quiet way. Otherwise `busy`, packets and bytes.
+  // Zero for a quiet way. Otherwise `busy`, packets and bytes.
+  std::array<uint64_t, 2 * (config::most_sites + config::most_multicast_tables)> sums_{};
   config::NetworkPtr network_;
   Pace all_;                    // Of all directions together, but for those beyond witnesses.
   uint64_t frames_before_ = 0;  // In the slot before that.

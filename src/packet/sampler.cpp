@@ -50,7 +50,9 @@ struct Sampler::State {
       std::vector<Prefix> prefixes = site.prefixes;
       std::ranges::sort(prefixes);
       put(rules, std::pair(site.id, prefixes));
+      if (!site.via.empty()) put(rules, site.via);
     }
+    if (!settings.network->multicast.empty()) put(rules, settings.network->multicast);
     derive(settings.secret, "fingerprint", rules.view(),
            {reinterpret_cast<uint8_t*>(&fingerprint), sizeof fingerprint});
   }

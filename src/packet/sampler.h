@@ -70,9 +70,10 @@ struct FrameCounts {
 
 /// What a tap has learned of the remote mirrors that bring it frames, and could not learn again while they are down.
 struct Feeds {
-  bool is_fed = false;             ///< By mirrors alone, so that no other frames show that it can see.
-  std::vector<uint64_t> sessions;  ///< The numbered ones whose silence another feed would hide. Stored keys.
-  bool has_plain_port = false;     ///< Beside those sessions.
+  bool is_fed = false;                ///< By mirrors alone, so that no other frames show that it can see.
+  std::vector<uint64_t> sessions;     ///< The numbered ones whose silence another feed would hide. Stored keys.
+  bool has_plain_port = false;        ///< Beside those sessions.
+  std::vector<uint32_t> left_groups;  ///< Nobody says twice that they have left one. By batch::group_tag().
 };
 
 struct SamplerSettings {

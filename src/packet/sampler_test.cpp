@@ -50,8 +50,8 @@ TEST(Sampler, BothEndsDescribeAPacketAlike) {
   const Sample sent = run(settings_at("a"), std::vector<Bytes>{packet}).samples.at(0);
   const Sample received = run(settings_at("b"), std::vector<Bytes>{packet}).samples.at(0);
   EXPECT_EQ(sent.flow, (FlowKey{*parse_address("10.1.0.1"), *parse_address("10.2.0.1"), 5000, 4991, 17, 46}));
-  EXPECT_EQ(std::pair(sent.peer, sent.direction), std::pair(config::id_of("b"), Direction::outbound));
-  EXPECT_EQ(std::pair(received.peer, received.direction), std::pair(config::id_of("a"), Direction::inbound));
+  EXPECT_EQ(std::pair(sent.peer, sent.direction), std::pair(Peer{config::id_of("b")}, Direction::outbound));
+  EXPECT_EQ(std::pair(received.peer, received.direction), std::pair(Peer{config::id_of("a")}, Direction::inbound));
   EXPECT_EQ(sent.digest, received.digest);
   // Probes of different releases must agree: if this changes, so must profile_version.
   EXPECT_EQ(sent.digest, 9917160251480061310ULL);

@@ -2,14 +2,20 @@
 
 #include <algorithm>
 
+#include "config/routes.h"
+
 namespace sojourn::packet {
 namespace {
 
 auto prefixes_of(const config::Network& network) {
   std::vector<std::pair<Prefix, SiteTable::Index>> prefixes;
   for (SiteTable::Index site = 0; site < network.sites.size(); ++site) {
-    for (const Prefix& prefix : network.sites[site].prefixes) prefixes.emplace_back(prefix, site);
+    for (const Prefix& prefix : network.sites[site].prefixes) {
+      if (!config::is_multicast(prefix)) prefixes.emplace_back(prefix, site);
+    }
   }
+  for (const char* group : {"224.0.0.0/4", "255.255.255.255", "ff00::/8"})
+    prefixes.emplace_back(*parse_prefix(group), SiteTable::no_site);
   return prefixes;
 }
 
@@ -21,7 +27,6 @@ SiteTable::SiteTable(std::vector<std::pair<Prefix, Index>> prefixes) : nodes_(2)
   for (Node& root : nodes_) root.fill(no_site);
   std::ranges::stable_sort(prefixes, {}, [](const auto& entry) { return entry.first.length; });
   for (const auto& [prefix, site] : prefixes) insert(prefix, site);
-  for (const char* group : {"224.0.0.0/4", "255.255.255.255", "ff00::/8"}) insert(*parse_prefix(group), no_site);
   stems_ = {stem_from(0), stem_from(1)};
 }
 

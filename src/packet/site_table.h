@@ -17,13 +17,14 @@ class SiteTable {
   using Index = uint32_t;
   static constexpr Index no_site = INT32_MAX;
 
+  /// Multicast and broadcast addresses belong to no site.
   explicit SiteTable(const config::Network& network);
-  /// For any other set of prefixes.
+  /// For any other set of prefixes. Of two equal ones, the later counts.
   explicit SiteTable(std::vector<std::pair<Prefix, Index>> prefixes);
   SiteTable(const SiteTable&) = delete;
   SiteTable& operator=(const SiteTable&) = delete;
 
-  /// `address` is 4 or 16 bytes in network order. Multicast and broadcast addresses belong to no site.
+  /// `address` is 4 or 16 bytes in network order.
   [[nodiscard, gnu::always_inline]] Index find(const uint8_t* address, bool ipv6) const {
     const Stem& stem = stems_[ipv6 ? 1 : 0];
     const uint64_t lead = ipv6 ? load<uint64_t>(address) : load<uint32_t>(address);

@@ -15,18 +15,21 @@ bool may_leave_the_site(const uint8_t* group, bool is_ipv6) {
 
 }  // namespace
 
-bool is_multicast(const Prefix& prefix) {
-  if (is_ipv4(prefix.address)) return prefix.length >= 96 + 4 && prefix.address[12] >> 4 == 0xe;
-  return prefix.length >= 8 && prefix.address[0] == UINT8_MAX;
+bool is_undeclared_multicast(const config::Network& network, const Prefix& prefix) {
+  const auto overlaps = [&](const Prefix& groups) {
+    return groups.contains(prefix.address) || prefix.contains(groups.address);
+  };
+  const auto has_some = [&](const config::Multicast& table) { return std::ranges::any_of(table.groups, overlaps); };
+  return config::is_multicast(prefix) && std::ranges::none_of(network.multicast, has_some);
 }
 
 std::set<Prefix> multicast_in(const config::Network& network) {
   std::set<Prefix> groups;
-  for (const config::Site& site : network.sites)
-    std::ranges::copy_if(site.prefixes, std::inserter(groups, groups.end()), is_multicast);
+  for (const config::Site& site : network.sites) groups.insert(site.prefixes.begin(), site.prefixes.end());
   for (const config::Watch& watch : network.watches) {
-    if (watch.flows.dst && is_multicast(*watch.flows.dst)) groups.insert(*watch.flows.dst);
+    if (watch.flows.dst) groups.insert(*watch.flows.dst);
   }
+  std::erase_if(groups, [&](const Prefix& prefix) { return !is_undeclared_multicast(network, prefix); });
   return groups;
 }
 
@@ -55,8 +58,9 @@ void Unmeasured::report(std::vector<std::pair<config::SiteId, config::SiteId>>& 
   for (const Route route : passed_) passing.emplace_back(network_->sites[route.src].id, network_->sites[route.dst].id);
   passed_.clear();
   if (!std::exchange(owes_warning_, false)) return;
-  warnings.push_back(fmt::format("{}, as to {}; it is not measured, so its loss is in no row", multicast_warning,
-                                 format_address(first_group_.value())));
+  warnings.push_back(
+      fmt::format("{}, as to {}; it is not measured, so its loss is in no row; list it in a [[multicast]] table",
+                  multicast_warning, format_address(first_group_.value())));
 }
 
 }  // namespace sojourn::packet

@@ -1,9 +1,10 @@
-// Traffic that passes a tap, is on none of its lanes, and yet bears on the results: other sites' packets in transit,
-// and routed multicast (docs/results.md#carriers).
+// Traffic that passes a tap, is on none of its lanes, and yet bears on the results: transit and routed multicast
+// that the network file does not declare (docs/results.md#carriers).
 #pragma once
 
 #include <set>
 
+#include "config/routes.h"
 #include "packet/ip_header.h"
 #include "packet/site_table.h"
 
@@ -12,7 +13,9 @@ namespace sojourn::packet {
 /// How a probe's warning of it begins.
 inline constexpr std::string_view multicast_warning = "multicast passes here";
 
-[[nodiscard]] bool is_multicast(const Prefix& prefix);
+using config::is_multicast;
+/// Whether it is multicast, and no [[multicast]] table has any of it.
+[[nodiscard]] bool is_undeclared_multicast(const config::Network& network, const Prefix& prefix);
 /// The groups that the file gives to a site or a watch, in vain.
 [[nodiscard]] std::set<Prefix> multicast_in(const config::Network& network);
 

@@ -11,6 +11,7 @@ using Names = std::set<std::string>;
 
 constexpr const char* fed_marker = "fed-by-mirror";
 constexpr std::string_view sessions_folder = "mirror-sessions/";
+constexpr std::string_view groups_folder = "left-groups/";
 constexpr const char* plain_port_marker = "mirror-sessions/beside-a-plain-port";
 
 Names names_of(const packet::Feeds& feeds) {
@@ -18,7 +19,22 @@ Names names_of(const packet::Feeds& feeds) {
   if (feeds.is_fed) names.insert(fed_marker);
   if (feeds.has_plain_port && !feeds.sessions.empty()) names.insert(plain_port_marker);
   for (const uint64_t key : feeds.sessions) names.insert(fmt::format("{}{:016x}", sessions_folder, key));
+  for (const uint32_t tag : feeds.left_groups) names.insert(fmt::format("{}{:08x}", groups_folder, tag));
   return names;
+}
+
+/// Those of the folder's files whose names are numbers.
+template <typename Number>
+std::vector<Number> numbers_in(const Names& names, std::string_view folder) {
+  std::vector<Number> numbers;
+  for (const std::string& name : names) {
+    if (!name.starts_with(folder)) continue;
+    Number number = 0;
+    const char* end = name.data() + name.size();
+    const auto [stop, error] = std::from_chars(name.data() + folder.size(), end, number, 16);
+    if (error == std::errc() && stop == end) numbers.push_back(number);
+  }
+  return numbers;
 }
 
 /// Returns the files that are there afterwards.
@@ -34,23 +50,20 @@ Names save(Disk& disk, Names saved, const Names& wanted) {
 }  // namespace
 
 FeedMemory::FeedMemory(Loop& loop, Disk& disk) : loop_(loop), disk_(disk) {
-  for (const FileInfo& file : disk.list(std::string(sessions_folder)).value_or(std::vector<FileInfo>()))
-    saved_.insert(file.name);
+  for (const std::string_view folder : {sessions_folder, groups_folder}) {
+    for (const FileInfo& file : disk.list(std::string(folder)).value_or(std::vector<FileInfo>()))
+      saved_.insert(file.name);
+  }
   if (!disk.open(fed_marker).has_value()) return;
   saved_.insert(fed_marker);
   spdlog::info("a remote mirror last fed this tap; if none does now, delete {} in the data folder", fed_marker);
 }
 
 packet::Feeds FeedMemory::feeds() const {
-  packet::Feeds feeds{.is_fed = saved_.contains(fed_marker), .has_plain_port = saved_.contains(plain_port_marker)};
-  for (const std::string& name : saved_) {
-    if (!name.starts_with(sessions_folder)) continue;
-    uint64_t key = 0;
-    const char* end = name.data() + name.size();
-    const auto [stop, error] = std::from_chars(name.data() + sessions_folder.size(), end, key, 16);
-    if (error == std::errc() && stop == end) feeds.sessions.push_back(key);
-  }
-  return feeds;
+  return {.is_fed = saved_.contains(fed_marker),
+          .sessions = numbers_in<uint64_t>(saved_, sessions_folder),
+          .has_plain_port = saved_.contains(plain_port_marker),
+          .left_groups = numbers_in<uint32_t>(saved_, groups_folder)};
 }
 
 void FeedMemory::note(const packet::Feeds& feeds) {

@@ -1,5 +1,6 @@
 // A probe that starts while a remote mirror is down sees only its own LAN and its other feeds, which would vouch for
-// the tap. So the data folder remembers the mirrors that feed it (docs/capture-health.md#silence).
+// the tap. So the data folder remembers the mirrors that feed it (docs/capture-health.md#silence), and likewise
+// the multicast groups that its site has left.
 #pragma once
 
 #include <set>

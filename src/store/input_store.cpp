@@ -19,7 +19,7 @@ void Needs::thin(batch::Batch& batch) const {
   const batch::Header& header = batch.header;
   std::erase_if(batch.slices, [&](const batch::EncodedSlice& slice) {
     return std::ranges::none_of(sites_of(header), [&](config::SiteId site) {
-      const auto lane = lanes.find(config::Lane::between(site, slice.peer));
+      const auto lane = lanes.find(batch::lane_of(site, slice));
       return lane != lanes.end() && lane->second.contains(header.slot);
     });
   });

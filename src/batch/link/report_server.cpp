@@ -4,6 +4,7 @@
 
 #include "batch/link/directory_codec.h"
 #include "batch/link/turnstile.h"
+#include "batch/multicast.h"
 #include "batch/wire.h"
 
 namespace sojourn::batch {
@@ -104,7 +105,10 @@ class Session : public std::enable_shared_from_this<Session> {
     inflow.whole.pop_front();
     if (!inflow.whole.empty()) shared_.waiting.at(channel).push_back(weak_from_this());
     auto report = inflow.decoder.decode(bytes);
-    report ? save(std::move(*report), channel, bytes.size(), came_at) : expel(report.error().message);
+    if (!report) return expel(report.error().message);
+    auto* batch = std::get_if<Batch>(&*report);
+    const Result<> dealt = batch != nullptr ? deal_multicast(*batch) : Result<>();
+    dealt ? save(std::move(*report), channel, bytes.size(), came_at) : expel(dealt.error().message);
   }
 
  private:

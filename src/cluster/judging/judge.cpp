@@ -28,8 +28,8 @@ SlotRange reaching(SlotRange slots, Slot awaited, SlotRange widest) {
   return {std::clamp(awaited, widest.begin, slots.begin), awaited >= slots.end ? widest.end : slots.end};
 }
 
-/// The sites of `now` whose addresses may have been others under `before`. The longest prefix counts, so one that
-/// comes or goes also changes any site with a prefix around it.
+/// The sites of `now` whose addresses or hubs may have been others under `before`. The longest prefix counts, so
+/// one that comes or goes also changes any site with a prefix around it.
 std::vector<config::SiteId> readdressed_sites(const config::Network& before, const config::Network& now) {
   const auto prefixes_of = [](const config::Network& network) {
     std::set<std::pair<Prefix, config::SiteId>> prefixes;
@@ -47,7 +47,9 @@ std::vector<config::SiteId> readdressed_sites(const config::Network& before, con
                return own.length <= change.first.length && own.contains(change.first.address);
              });
     };
-    if (std::ranges::any_of(changes, touches_site)) sites.push_back(site.id);
+    const config::Site* earlier = before.site(site.id);
+    if (std::ranges::any_of(changes, touches_site) || (earlier != nullptr && earlier->via != site.via))
+      sites.push_back(site.id);
   }
   return sites;
 }

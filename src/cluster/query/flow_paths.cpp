@@ -19,6 +19,9 @@ std::set<config::SiteId> sites_with(const Atlas& atlas, const std::optional<Pref
     for (const config::Site& site : era.network->sites) {
       if (std::ranges::any_of(site.prefixes, overlaps)) sites.insert(site.id);
     }
+    for (const config::Multicast& table : era.network->multicast) {
+      if (std::ranges::any_of(table.groups, overlaps)) sites.insert(table.receivers.begin(), table.receivers.end());
+    }
   }
   return sites;
 }

@@ -66,7 +66,9 @@ Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
     heard.frames += block->frames.size();
     heard.hollow_frames += sampled.hollow_frames.size();
     std::ranges::move(sampled.warnings, std::back_inserter(heard.warnings));
-    for (const packet::Sample& sample : sampled.samples) ++heard.by_direction.at(static_cast<size_t>(sample.direction));
+    for (const packet::Sample& sample : sampled.samples) {
+      if (is_own(sample.direction)) ++heard.by_direction.at(static_cast<size_t>(sample.direction));
+    }
     for (const packet::Impairment& impairment : sampled.impairments) {
       if (impairment.reason != Reason::not_capturing) heard.impaired = impairment.reason;
     }

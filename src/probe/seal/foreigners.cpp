@@ -57,7 +57,7 @@ void Foreigners::note(std::span<const packet::ForeignFrame> frames, std::span<co
   if (by_subnets_.empty() || samples.empty() || samples[0].stamp - tidied_at_ > memory) return;
   for (const packet::Sample& sample : samples.first(std::min(samples.size(), most_samples))) {
     const std::optional<uint8_t> hops = packet::hops_taken(sample.hop_limit);
-    if (!hops) continue;
+    if (!hops || !is_own(sample.direction)) continue;
     if (sample.direction == packet::Direction::outbound) {
       most_hops_out_ = std::max(most_hops_out_, hops);
     } else {

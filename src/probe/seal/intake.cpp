@@ -132,6 +132,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   move_shifted(sampled_.fragments, shift, fragments_.tail());
   move_shifted(sampled_.traces, shift, traces_.tail());
   move_shifted(sampled_.tunnel_frames, shift, tunnel_frames_.tail());
+  move_shifted(sampled_.group_signs, shift, groups_.signs());
   move_shifted(sampled_.outside_frames, shift, outside_frames_);
   for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
   foreigners_.note(std::exchange(sampled_.foreign_frames, {}), std::span(held).subspan(known));
@@ -187,6 +188,7 @@ void Intake::count_directions(std::span<Tick> ticks) {
   auto sample = std::ranges::lower_bound(samples, ticks.front().stamp, {}, &packet::Sample::stamp);
   for (Tick& tick : ticks) {
     for (; sample != samples.end() && sample->stamp <= tick.last; ++sample) {
+      if (!is_own(sample->direction)) continue;
       const uint32_t frames = uint32_t{1} << sample->one_in_log2;
       tick.by_direction[static_cast<size_t>(sample->direction)] += frames;
       if (sample->direction == packet::Direction::outbound) {
@@ -241,6 +243,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.fingerprint = regime.sampler.fingerprint();
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);
+  groups_.write(header, regime.wire_budget_bytes);
   samples_.take_before(first);
   return samples_.take_before(last);
 }

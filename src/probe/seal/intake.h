@@ -6,6 +6,7 @@
 #include "batch/slicer.h"
 #include "probe/seal/capture_clock.h"
 #include "probe/seal/foreigners.h"
+#include "probe/seal/group_memory.h"
 #include "probe/seal/health.h"
 #include "probe/seal/passers_by.h"
 #include "probe/seal/samplers.h"
@@ -17,7 +18,7 @@ namespace sojourn::probe {
 class Intake {
  public:
   Intake(const packet::SamplerSettings& settings, size_t wire_budget_bytes, TapKind kind)
-      : samplers_(settings, wire_budget_bytes), silence_(kind) {}
+      : samplers_(settings, wire_budget_bytes), silence_(kind), groups_(settings.feeds.left_groups) {}
 
   /// `to_axis` is about what must be added to the own clock to give the axis.
   void add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift, Nanos to_axis);
@@ -33,6 +34,11 @@ class Intake {
 
   [[nodiscard]] Samplers& samplers() { return samplers_; }
   [[nodiscard]] const Samplers& samplers() const { return samplers_; }
+  [[nodiscard]] packet::Feeds feeds() const {
+    packet::Feeds feeds = samplers_.feeds();
+    feeds.left_groups = groups_.left_groups();
+    return feeds;
+  }
   [[nodiscard]] size_t samples_held() const {
     return samples_.size() + unsampled_.size() + fragments_.size() + traces_.size();
   }
@@ -73,6 +79,7 @@ class Intake {
   std::optional<config::SiteId> last_sender_;  // Of the samples that it has been told of.
   Health health_;
   Foreigners foreigners_;
+  GroupMemory groups_;
   PassersBy passers_by_;
   StampQueue<packet::Sample> samples_;
   StampQueue<Tick> ticks_;

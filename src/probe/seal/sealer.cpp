@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "batch/multicast.h"
 #include "batch/slicer.h"
 #include "probe/seal/axis.h"
 #include "probe/seal/intake.h"
@@ -271,6 +272,7 @@ struct Sealer::State {
     notices.write(batch.header, budget_bytes, consumed_at);
     batch.header.passing = intake.foreigners().hosts().take(*regime.settings.network, batch.header, budget_bytes);
     slicer.fill(batch, samples, budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
+    batch::name_audiences(batch, *regime.settings.network);
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
     finished.push_back({std::move(batch), renumbering.has_value()});
@@ -409,7 +411,7 @@ std::optional<Nanos> Sealer::present() const {
   return *state_->newest + state_->offset_at(*state_->newest).offset;
 }
 
-packet::Feeds Sealer::feeds() const { return state_->intake.samplers().feeds(); }
+packet::Feeds Sealer::feeds() const { return state_->intake.feeds(); }
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
 bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }

@@ -9,6 +9,7 @@
 #include "match/fate/loss/cover.h"
 #include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/expired.h"
+#include "match/fate/loss/left_group.h"
 #include "match/fate/loss/merged.h"
 #include "match/fate/loss/only_mirrored.h"
 #include "match/fate/loss/pauses.h"
@@ -218,6 +219,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
 
 void decide_losses(Window& window, std::span<Packet> packets) {
   if (std::ranges::none_of(packets, undecided)) return;
+  excuse_left_groups(window, packets);
   excuse_expired(window, packets);
   const ClockAgreement agreement = agreement_of(window);
   const Suspects suspects(window, agreement, packets);

@@ -1,0 +1,97 @@
+#include "match/fate/loss/left_group.h"
+
+#include <map>
+
+#include "batch/multicast.h"
+#include "config/routes.h"
+
+namespace sojourn::match {
+namespace {
+
+using packet::GroupSign;
+
+/// A join must travel towards the source before the group comes back.
+constexpr Time time_to_join = 1'000'000;
+/// A leave acts on packets that are already on their way, but by no more than a path's usual delay.
+constexpr Time longest_lead = 1'000'000;
+
+/// When the receiver's taps saw signs of one group, on the axis, by packet::GroupSign::Kind.
+using Signs = std::array<std::vector<Time>, 3>;
+
+Signs signs_of(const Window& window, uint32_t group) {
+  constexpr uint64_t oldest_ms = uint64_t{1} << 40;
+  Signs signs;
+  for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
+    for_each_node(window.route.stages[stage], [&](Node node) {
+      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+        for (const batch::Membership& membership : held.header->memberships) {
+          if (membership.group != group && membership.group != 0) continue;
+          for (size_t kind = 0; kind < signs.size(); ++kind) {
+            // A router may go on taking a group that no host behind it wants.
+            if (membership.ages_ms[kind] == 0 || (kind == GroupSign::arrived && stage < window.to)) continue;
+            const auto age = static_cast<Time>(std::min(membership.ages_ms[kind], oldest_ms)) * 1000;
+            signs[kind].push_back(time_of(held.slot + 1) - age);
+          }
+        }
+      }
+    });
+  }
+  return signs;
+}
+
+bool had_left(const Signs& signs, Time sent, Time slack) {
+  const Time lead = longest_lead + slack;
+  return std::ranges::any_of(signs[GroupSign::left], [&](Time left) {
+    const auto joined_within = [&](Time until) {
+      return std::ranges::any_of(signs[GroupSign::joined],
+                                 [&](Time joined) { return left < joined && joined <= until; });
+    };
+    // An arrival that no join brought back shows that the group never stopped.
+    const auto goes_on = [&](Time arrived) {
+      return arrived > left + in_micros(batch::time_to_leave) && (arrived <= sent || !joined_within(arrived + lead));
+    };
+    return left <= sent + lead && !joined_within(sent - time_to_join - slack) &&
+           std::ranges::none_of(signs[GroupSign::arrived], goes_on);
+  });
+}
+
+/// A receiver's probe that has no batch in the window, and so cannot tell of a leave that it saw.
+std::optional<Blindness> absentee(const Window& window) {
+  std::optional<Blindness> found;
+  for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
+    for_each_node(window.route.stages[stage], [&](Node node) {
+      const Holdings& holdings = *window.route.taps[node].holdings;
+      const std::optional<Reason> reason = holdings.gap_reason(window.own_slots.begin);
+      if (reason && holdings.batches(window.slots).empty()) found = {.reason = *reason, .nodes = only(node)};
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
+void excuse_left_groups(Window& window, std::span<Packet> packets) {
+  if (window.route.network->multicast.empty() || window.to < destination_handoffs) return;
+  std::map<Address, Signs> by_group;
+  std::optional<Blindness> absent;
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::missing) continue;
+    const Address& group = window.route.track->flow(packet.group->flow).dst;
+    if (!config::is_multicast({group, 128})) continue;
+    if (by_group.empty()) {
+      // Hosts leave at the edge, and routers at the hand-off.
+      for (Stage stage = destination_handoffs; stage < stage_count; ++stage) window.require(stage);
+      absent = absentee(window);
+    }
+    const auto [signs, is_new] = by_group.try_emplace(group);
+    if (is_new) signs->second = signs_of(window, batch::group_tag(group));
+    if (had_left(signs->second, packet.sent->at(), window.slack)) {
+      packet.give_up(Reason::left_group, window.route.stages[window.to]);
+    } else if (absent && std::ranges::none_of(signs->second[GroupSign::arrived],
+                                              [&](Time at) { return at > packet.sent->at(); })) {
+      packet.give_up(absent->reason, absent->nodes);
+    }
+  }
+}
+
+}  // namespace sojourn::match

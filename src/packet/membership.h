@@ -1,0 +1,26 @@
+// Reads from IGMP, MLD and PIM which multicast groups a site joins and leaves (docs/routes.md#multicast).
+#pragma once
+
+#include "packet/declared_ways.h"
+
+namespace sojourn::packet {
+
+/// Whether it is one of those messages. Some are addressed to the group, and yet are not its traffic.
+[[nodiscard]] bool is_about_membership(const IpPacket& packet);
+
+/// Notes the signs for the groups that the tap's site is declared to receive.
+class GroupWatch {
+ public:
+  explicit GroupWatch(const DeclaredWays& ways) : ways_(ways) {}
+
+  /// For any packet. It reads as much of a message as the capture holds.
+  void note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const;
+  /// For a packet of a received group. Each group gives about ten signs a second.
+  void note_arrival(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out);
+
+ private:
+  const DeclaredWays& ways_;
+  std::vector<GroupSign> last_arrivals_;  // By a hash of the group. Empty until one arrives.
+};
+
+}  // namespace sojourn::packet

@@ -1,0 +1,41 @@
+// What a tap last saw of each multicast group that its site receives. A verdict reads only a few seconds, and a site
+// may have left a group days ago, so every batch says it again.
+#pragma once
+
+#include <map>
+
+#include "batch/batch.h"
+#include "probe/seal/stamp_queue.h"
+
+namespace sojourn::probe {
+
+class GroupMemory {
+ public:
+  /// With left_groups() as the probe's last run ended.
+  explicit GroupMemory(std::vector<uint32_t> left_before) : left_before_(std::move(left_before)) {}
+
+  [[nodiscard]] std::vector<uint32_t> left_groups() const;
+  /// Append signs here, with stamps of the probe's own clock.
+  [[nodiscard]] std::vector<packet::GroupSign>& signs() { return signs_.tail(); }
+
+  /// Fills in the memberships as of the batch's end, in about a sixteenth of its budget. Groups that were left come
+  /// first, and the others take turns.
+  void write(batch::Header& header, size_t budget_bytes);
+
+ private:
+  struct Group {
+    std::array<std::optional<Nanos>, 3> last;  ///< By packet::GroupSign::Kind.
+    int late_arrivals = 0;                     ///< Since it was left, and routers had time to stop it.
+
+    [[nodiscard]] bool is_left() const;
+  };
+
+  void note(const packet::GroupSign& sign);
+
+  StampQueue<packet::GroupSign> signs_;
+  std::vector<uint32_t> left_before_;
+  std::map<uint32_t, Group> groups_;  // By tag.
+  size_t turn_ = 0;
+};
+
+}  // namespace sojourn::probe

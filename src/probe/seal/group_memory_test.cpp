@@ -1,0 +1,40 @@
+#include "probe/seal/group_memory.h"
+
+#include <gmock/gmock.h>
+
+#include "batch/multicast.h"
+
+namespace sojourn::probe {
+namespace {
+
+using packet::GroupSign;
+using namespace testing;
+
+Address group(uint8_t number) { return {0xff, 0x3e, number}; }
+
+std::vector<batch::Membership> listed_at(GroupMemory& memory, Nanos end) {
+  batch::Header header{.clock = {.start = end - slot_length}};
+  memory.write(header, 0);
+  return header.memberships;
+}
+
+TEST(GroupMemory, ALeaveOutlastsStragglersAndARestart) {
+  GroupMemory memory({});
+  memory.signs() = {
+      {1s, group(1), GroupSign::left}, {3s, group(1), GroupSign::arrived}, {9s, group(1), GroupSign::arrived}};
+  EXPECT_THAT(listed_at(memory, 100s), ElementsAre(batch::Membership{batch::group_tag(group(1)), {99'001, 0, 97'001}}));
+  GroupMemory restarted(memory.left_groups());
+  EXPECT_THAT(listed_at(restarted, 200s), ElementsAre(batch::Membership{batch::group_tag(group(1)), {251}}));
+  for (const Nanos time : {210s, 211s, 212s}) restarted.signs().push_back({time, group(1), GroupSign::arrived});
+  listed_at(restarted, 213s);
+  EXPECT_THAT(restarted.left_groups(), IsEmpty());
+}
+
+TEST(GroupMemory, OneEntryStandsForTheLeavesThatDoNotFit) {
+  GroupMemory memory({});
+  for (uint8_t number = 0; number < 50; ++number) memory.signs().push_back({1s, group(number), GroupSign::left});
+  EXPECT_THAT(listed_at(memory, 2s), AllOf(SizeIs(Le(8)), Contains(batch::Membership{0, {1001}})));
+}
+
+}  // namespace
+}  // namespace sojourn::probe
