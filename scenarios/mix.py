@@ -168,7 +168,39 @@ def detour(chance: Random) -> str:
     )
 
 
-def mix(number: int, background: bool = True, hard: bool = True, detour_share: float = 0) -> str:
+def routing(chance: Random, has_handoffs: bool, may_leave: bool) -> str:
+    """A hub, a standby circuit or a multicast group, with a fault of its own."""
+    pick = chance.choice
+
+    def hub() -> str:
+        way = table(
+            "[[via]]",
+            hubs=["south"],
+            turn_round=pick([False, False, True]),
+            flow_share=pick([1, 1, 0.5]),
+            one_way=pick([False, False, True]),
+            **pick([{}, window(chance)]),
+        )
+        harm: list[Keys] = [{"loss_share": 0.05}, {"loss_share": 1, **window(chance)}, {"delay_ms": 30}]
+        hop, leg = pick([("wan", 1), ("wan", 2), ("transit", 1)])
+        return way + table("[[path]]", hop=hop, leg=leg, **pick(harm))
+
+    def standby() -> str:
+        return table("[[standby]]", between=["north", "ops"], **sometimes(chance))
+
+    def multicast() -> str:
+        rules = table("[[stream]]", dst="*", group=1, dst_port=7030, per_second=pick([20, 800]), flows=pick([1, 8]))
+        rules += table("[[path]]", dst="ops", multicast_only=True, loss_share=pick([0.05, 1]), **sometimes(chance))
+        if may_leave:
+            rules += table("[[leave]]", site="south", lingers_s=pick([0, 2]), **window(chance))
+        return rules
+
+    return pick([hub, hub, standby, multicast] if has_handoffs else [multicast])()
+
+
+def mix(
+    number: int, background: bool = True, hard: bool = True, detour_share: float = 0, route_share: float = 0
+) -> str:
     chance = Random(number)
     pick = chance.choice
     edges, handoffs = pick([(2, 2)] * 4 + [(1, 1), (1, 0), (0, 2), (1, 2)])
@@ -215,6 +247,10 @@ def mix(number: int, background: bool = True, hard: bool = True, detour_share: f
     way = Random(f"detour {number}")
     if way.random() < detour_share:
         rules += detour(way)
+    route = Random(f"route {number}")
+    if route.random() < route_share:
+        # A leave that no tap reports looks the same as a receiver that is cut off.
+        rules += routing(route, handoffs > 0, may_leave="missed_share" not in rules)
     if "both_carriers" in rules:
         # Hand-offs that see each other's copies give the captures of a second truth (second_truth_test.cpp).
         rules = re.sub(r'-[*h].?"\nsees_siblings', '-e*"\nsees_siblings', rules)
@@ -235,11 +271,14 @@ def main() -> None:
     parser.add_argument(
         "--detours", type=float, default=0, metavar="SHARE", help="give this share of mixes a tunnel or a failover too"
     )
+    parser.add_argument(
+        "--routes", type=float, default=0, metavar="SHARE", help="give this share a hub, a standby or multicast too"
+    )
     arguments = parser.parse_args()
     arguments.folder.mkdir(parents=True, exist_ok=True)
     for number in range(arguments.first, arguments.first + arguments.count):
         (arguments.folder / f"{number}.toml").write_text(
-            mix(number, not arguments.no_background, not arguments.three_faults, arguments.detours)
+            mix(number, not arguments.no_background, not arguments.three_faults, arguments.detours, arguments.routes)
         )
 
 

@@ -8,6 +8,7 @@
 
 #include "emulator/chance.h"
 #include "emulator/demand.h"
+#include "emulator/layout.h"
 
 namespace sojourn::emulator {
 namespace {
@@ -16,7 +17,7 @@ using config::Position;
 
 /// Rules may name this many sites, however few the run has.
 constexpr size_t nameable_sites = 255;
-constexpr uint32_t most_taps_per_stage = 8;
+constexpr size_t most_taps_at_hubs = 56;      // With the source's, one for each bit of Passage::from.
 constexpr uint32_t sparsest_sampling = 1024;  // Sparser, and some packet would have no nonce that gets it kept.
 constexpr uint32_t most_copies = 4;
 constexpr double least_chatter_gap_ms = 0.001;
@@ -42,15 +43,19 @@ Result<> check_names(const Scenario& scenario) {
   Result<> outcome;
   const auto check = [&](const auto& rules, auto field, const std::vector<std::string>& names) {
     for (const auto& rule : rules) {
-      if (std::ranges::any_of(names, [&](const std::string& name) { return name_matches(rule.*field, name); }))
-        continue;
-      outcome = fail(R"("{}" matches no name; they are like "{}")", rule.*field, names.front());
+      const std::string& pattern = std::invoke(field, rule);
+      if (std::ranges::any_of(names, [&](const std::string& name) { return name_matches(pattern, name); })) continue;
+      outcome = fail(R"("{}" matches no name; they are like "{}")", pattern, names.front());
     }
   };
   for (const auto end : {&PathRule::src, &PathRule::dst}) check(scenario.path, end, sites);
   for (const auto end : {&StreamRule::src, &StreamRule::dst}) check(scenario.stream, end, sites);
   auto moves = scenario.stream | std::views::filter([](const StreamRule& rule) { return !rule.moved_to.empty(); });
   check(std::vector(moves.begin(), moves.end()), &StreamRule::moved_to, sites);
+  for (const auto end : {&ViaRule::src, &ViaRule::dst}) check(scenario.via, end, sites);
+  for (const ViaRule& rule : scenario.via) check(rule.hubs, std::identity(), sites);
+  for (const StandbyRule& rule : scenario.standby) check(rule.between, std::identity(), sites);
+  check(scenario.leave, &LeaveRule::site, sites);
   check(scenario.tap, &TapRule::probe, probes);
   check(scenario.framing, &FramingRule::probe, probes);
   check(scenario.clock, &ClockRule::probe, probes);
@@ -79,6 +84,7 @@ Result<> check_limits(const Scenario& scenario) {
   const Sites& sites = scenario.sites;
   const Traffic& traffic = scenario.traffic;
   SOJOURN_TRY(check_sites(scenario));
+  SOJOURN_TRY(check_layout(scenario));
   if (sites.peers < 2) return fail("`peers` must be at least 2");
   if (std::min({sites.least_delay_ms, sites.least_report_round_trip_ms, traffic.least_repeat_ms}) <= 0) {
     return fail("the least delay, round trip and repeat must be above 0");
@@ -155,6 +161,7 @@ Route make_route(const Scenario& scenario, uint64_t seed, size_t src, size_t dst
               .key = key_of(seed, route_draw, src, dst),
               .packets_per_second = weight * scenario.traffic.packets_per_second,
               .flows = std::max(4U, static_cast<uint32_t>(weight * scenario.traffic.flows / scenario.total_weight()))};
+  route.source_key = key_of(seed, route_draw, src, src);
 
   const double lane_ms = Chance(key_of(seed, lane_draw, std::min(src, dst), std::max(src, dst)))
                              .log_between(sites.least_delay_ms, sites.most_delay_ms);
@@ -219,7 +226,12 @@ Result<std::shared_ptr<Emulation>> Emulation::create(Scenario scenario, uint64_t
   if (const Result<> limits = check_limits(scenario); !limits)
     return fail("{}: {}", scenario.name, limits.error().message);
   if (scenario.seed != 0) seed = key_of(seed, scenario.seed);
-  return std::shared_ptr<Emulation>(new Emulation(std::move(scenario), seed, start));
+  std::shared_ptr<Emulation> emulation(new Emulation(std::move(scenario), seed, start));
+  for (const Route& route : emulation->routes()) {
+    if (route.stages.back().size() > most_taps_at_hubs)
+      return fail("{}: a route's hubs may have {} hand-offs at most", emulation->scenario().name, most_taps_at_hubs);
+  }
+  return emulation;
 }
 
 Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
@@ -240,6 +252,11 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
         taps_.push_back(make_tap(scenario_, seed, index, position, static_cast<uint8_t>(ordinal)));
       }
     }
+    for (size_t standby = 0; standby < scenario_.standby.size(); ++standby) {
+      if (!ends_at(scenario_.standby[standby], index)) continue;
+      site.taps.push_back(taps_.size());
+      taps_.push_back(make_tap(scenario_, seed, index, Position::handoff, standby_ordinal(scenario_, standby)));
+    }
   }
 
   const Demand demand = draw_demand(scenario_, seed);
@@ -248,11 +265,11 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
       if (scenario_.traffic.one_way && dst < src) continue;
       sites_[src].routes.push_back(routes_.size());
       sites_[dst].routes.push_back(routes_.size());
-      Route& route = routes_.emplace_back(make_route(scenario_, seed, src, dst, weight));
-      for (size_t tap : sites_[src].taps) route.stages[taps_[tap].position == Position::edge ? 0 : 1].push_back(tap);
-      for (size_t tap : sites_[dst].taps) route.stages[taps_[tap].position == Position::edge ? 3 : 2].push_back(tap);
+      routes_.push_back(make_route(scenario_, seed, src, dst, weight));
     }
   }
+  lay_out_detours(scenario_, sites_, routes_);
+  for (Route& route : routes_) lay_out_stages(scenario_, sites_, taps_, route);
   link_routes();
 }
 
@@ -274,18 +291,23 @@ void Emulation::link_routes() {
 }
 
 Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock_folder) const {
-  std::string text = fmt::format("[sampling]\none_in = {}\n\n[matching]\nloss_wait_ms = {}\n", scenario_.one_in,
-                                 scenario_.loss_wait_ms);
+  std::string text =
+      fmt::format("[sampling]\none_in = {}\n\n[matching]\nloss_wait_ms = {}\n",
+                  scenario_.is_auto ? "\"auto\"" : std::to_string(scenario_.one_in), scenario_.loss_wait_ms);
   for (size_t site = 0; site < sites_.size(); ++site) {
     text += fmt::format("\n[[site]]\nname = \"{}\"\nprefixes = [\"{}/16\", \"2001:db8:{:x}::/48\"]\nlink_mbps = {}\n",
                         sites_[site].name, format_address(host_address(site, 0, false)), site + 1,
                         scenario_.group_of(site).link_mbps);
+    std::vector<std::string> hubs;
+    std::ranges::transform(sites_[site].via, std::back_inserter(hubs), site_name);
+    if (!hubs.empty()) text += fmt::format("via = [\"{}\"]\n", fmt::join(hubs, "\", \""));
   }
   for (const Tap& tap : taps_) {
     const bool edge = tap.position == Position::edge;
     text += fmt::format("\n[[probe]]\nname = \"{}\"\nsite = \"{}\"\nposition = \"{}\"\n{}", tap.name,
                         sites_[tap.site].name, edge ? "edge" : "handoff", clock_setting(tap, clock_folder));
     if (!edge) text += fmt::format("carrier = \"carrier-{:c}\"\n", 'a' + tap.ordinal);
+    if (!edge && !scenario_.standby.empty()) text += fmt::format("circuit = \"circuit-{:c}\"\n", 'a' + tap.ordinal);
   }
   const auto watch = [&](uint32_t port, uint32_t one_in) {
     text += fmt::format("\n[[watch]]\nname = \"port-{0}\"\ndst_port = {0}\none_in = {1}\n", port, one_in);
@@ -294,6 +316,7 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
     if (stream.watch_one_in > 0) watch(stream.dst_port, stream.watch_one_in);
   }
   if (scenario_.traffic.watched_share > 0) watch(watched_port, 1);
+  text += multicast_tables(scenario_);
   if (!scenario_.network.empty()) text += "\n" + scenario_.network;
   return config::parse_network(std::move(text), "the network of " + scenario_.name);
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <set>
 
 #include "config/network.h"
 #include "emulator/scenario.h"
@@ -17,6 +18,14 @@ inline constexpr Nanos tick_length = 20ms;
 
 /// Source edges, source hand-offs, destination hand-offs, destination edges.
 inline constexpr int stage_count = 4;
+/// Between the two sites' hand-offs a packet may pass hubs. Each adds two stages, for the hand-offs by which the packet
+/// comes and leaves, and they are numbered after the ends' four.
+inline constexpr int most_hubs = 2;
+inline constexpr int stage_count_with_hubs = stage_count + 2 * most_hubs;
+constexpr int stage_into_hub(int hub) { return stage_count + 2 * hub; }
+constexpr bool is_at_a_hub(int stage) { return stage >= stage_count; }
+/// The ends' stage at which a packet looks as it does at this one. Nothing alters it before its last leg.
+constexpr int like_stage(int stage) { return is_at_a_hub(stage) ? 1 : stage; }
 
 /// 2026-01-01 00:00:00 UTC, for runs that are not in real time.
 inline constexpr Second default_start = 1767225600;
@@ -46,6 +55,18 @@ struct Site {
   std::vector<size_t> routes;        ///< To it and from it.
   std::vector<size_t> guest_routes;  ///< Between other sites, to or from a subnet that has moved here.
   Nanos report_round_trip{};
+  std::set<size_t> via;             ///< The hubs that it lists in the network file.
+  std::set<size_t> transit_routes;  ///< Those that may pass through it.
+};
+
+struct Detour {
+  ViaRule rule;
+  std::vector<size_t> hubs;
+};
+
+struct Standby {
+  StandbyRule rule;
+  uint8_t ordinal = 0;
 };
 
 /// One direction between two sites.
@@ -56,10 +77,15 @@ struct Route {
   double packets_per_second = 0;  ///< Before sampling.
   uint32_t flows = 1;
   std::vector<Nanos> carrier_delays;
-  std::array<std::vector<size_t>, stage_count> stages;  ///< Taps, by ordinal. A stage may have none.
+  /// The taps that it can use. A stage may have none. Each stage at a hub has those of all that its ends list.
+  std::array<std::vector<size_t>, stage_count_with_hubs> stages;
   std::vector<PathRule> rules;
   std::vector<StreamRule> streams;
   std::optional<size_t> reverse;  ///< The route that replies take.
+  std::vector<Detour> detours;
+  std::vector<Standby> standbys;
+  bool has_legs = false;    ///< An end lists a hub.
+  uint64_t source_key = 0;  ///< The same for all routes from its source.
 };
 
 /// Any thread may use an emulation.

@@ -3,6 +3,8 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "emulator/layout.h"
+
 namespace sojourn::emulator {
 namespace {
 
@@ -115,6 +117,7 @@ void FrameBytes::cut_to_snap_length(const FramingRule& framing) {
 
 /// The payload is a counter, the nonce, the sender and then zeros: as hard on a hash as real telemetry.
 void FrameBytes::add_transport(const Datagram& datagram, bool finish) {
+  if (datagram.says != Says::nothing) return add_group_message(datagram);
   const FlowKey& flow = datagram.flow;
   const size_t length = datagram.merged ? merged_payload_length : datagram.payload_length;
   std::memset(&bytes_[payload_at], 0, captured_payload);
@@ -146,6 +149,21 @@ void FrameBytes::add_transport(const Datagram& datagram, bool finish) {
                        : 0;
   finish_checksum(checksum_at, finish ? end_ - begin_ : 0,
                   pseudo_header + (finish && uncaptured_ > 0 ? datagram.tail : 0));
+}
+
+/// IGMPv2, or MLDv1.
+void FrameBytes::add_group_message(const Datagram& datagram) {
+  const FlowKey& flow = datagram.flow;
+  const bool leaves = datagram.says == Says::leave;
+  const bool ipv6 = !is_ipv4(flow.src);
+  const Address group = group_address(static_cast<uint32_t>(datagram.identity), ipv6);
+  prepend_bytes(address_bytes(group));
+  if (ipv6) {
+    prepend(leaves ? U8{132} : U8{131}, U8{0}, U16{0}, U32{0});
+  } else {
+    prepend(leaves ? U8{0x17} : U8{0x16}, U8{0}, U16{0});
+  }
+  finish_checksum(2, wire_length(), ipv6 ? sum_of(flow.src) + sum_of(flow.dst) + flow.proto + wire_length() : 0);
 }
 
 void FrameBytes::add_tcp_header(const Datagram& datagram) {

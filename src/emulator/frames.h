@@ -31,6 +31,7 @@ class FrameBytes {
   uint16_t cut_to_fragment(int fragment, bool ipv6);
   void cut_to_snap_length(const FramingRule& framing);
   void add_transport(const Datagram& datagram, bool finish_checksum);
+  void add_group_message(const Datagram& datagram);
   void add_tcp_header(const Datagram& datagram);
   void add_ipv4_header(const Datagram& datagram, uint16_t fragment_field);
   void add_ipv6_header(const Datagram& datagram, uint16_t fragment_field);

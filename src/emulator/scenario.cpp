@@ -24,8 +24,12 @@ BOOST_DESCRIBE_STRUCT(Traffic, (),
                        identical_share, retransmitted_share, least_repeat_ms, most_repeat_ms, one_way, every_frame,
                        unkept_apart, chatter, chatter_gap_ms, jitter, browsing_per_second, vpn_per_second, vpn_from_s))
 BOOST_DESCRIBE_STRUCT(PathRule, (Window),
-                      (src, dst, hop, carrier, share, loss_share, burst_ms, delay_ms, jitter_ms, queue_ms,
-                       duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share, both_carriers))
+                      (src, dst, hop, carrier, leg, multicast_only, share, loss_share, burst_ms, delay_ms, jitter_ms,
+                       queue_ms, duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share,
+                       both_carriers))
+BOOST_DESCRIBE_STRUCT(ViaRule, (Window), (src, dst, hubs, one_way, turn_round, flow_share))
+BOOST_DESCRIBE_STRUCT(StandbyRule, (Window), (between))
+BOOST_DESCRIBE_STRUCT(LeaveRule, (Window), (site, group, lingers_s, others_stay))
 BOOST_DESCRIBE_STRUCT(TapRule, (Window),
                       (probe, missed_share, declared, doubled, sees_siblings, offload, copies, each_copy, inbound_only,
                        disguise, lldp_gap_s, most_copy_gap_ms, copies_lose_hops))
@@ -35,12 +39,13 @@ BOOST_DESCRIBE_STRUCT(ClockRule, (),
                        slew_ppm, slew_at_s, slew_for_s))
 BOOST_DESCRIBE_STRUCT(StreamRule, (Window),
                       (src, dst, per_second, dst_port, cycle, run, run_gap_ms, tail_differs, scan, watch_one_in, flows,
-                       fragmented, least_ttl, most_ttl, answered, to_router, stray, moved_to, moved_at_s))
+                       fragmented, least_ttl, most_ttl, answered, to_router, stray, moved_to, moved_at_s, group))
 BOOST_DESCRIBE_STRUCT(CutRule, (Window), (probe))
 BOOST_DESCRIBE_STRUCT(KillRule, (Window), (collector))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (about, seed, seconds, one_in, loss_wait_ms, least_decided_share, axis_tolerance_ms, network,
-                       cluster, sites, spokes, traffic, path, tap, framing, clock, stream, cut, kill))
+                       cluster, sites, spokes, traffic, path, via, standby, leave, tap, framing, clock, stream, cut,
+                       kill))
 
 namespace {
 
@@ -156,7 +161,9 @@ std::span<const BuiltInScenario> built_in_scenarios() { return built_in; }
 Result<Scenario> parse_scenario(std::string_view text, const std::string& name) {
   Scenario scenario{.name = name};
   try {
-    const toml::table table = toml::parse(text);
+    toml::table table = toml::parse(text);
+    scenario.is_auto = table["one_in"] == "auto";
+    if (scenario.is_auto) table.insert_or_assign("one_in", 1);
     if (const Result<> outcome = read(table, "", scenario); !outcome)
       return fail("{}, {}", name, outcome.error().message);
   } catch (const toml::parse_error& error) {

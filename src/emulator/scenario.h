@@ -21,8 +21,8 @@ constexpr Nanos from_seconds(double seconds) { return Nanos(static_cast<int64_t>
 constexpr Nanos from_millis(double millis) { return from_seconds(millis / 1e3); }
 constexpr double in_seconds(Nanos time) { return static_cast<double>(time.count()) / 1e9; }
 
-/// Hop n leads from stage n to stage n + 1.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Hop, uint8_t, egress, wan, ingress)
+/// Hop n leads from stage n to stage n + 1. `transit` is across a hub.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Hop, uint8_t, egress, wan, ingress, transit)
 /// `payload` edits TCP's timestamps and data, and so its core. The last two use public addresses, which belong to no
 /// site.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Rewrite, uint8_t, none, nat, sequence, payload, ipsec, public_nat, public_ipsec)
@@ -114,7 +114,10 @@ struct PathRule : Window {
   std::string dst = "*";
   Hop hop = Hop::wan;
   uint32_t carrier = 0;  ///< From 1. 0 is all of them.
-  double share = 1;      ///< Of packets, each picked on its own.
+  /// Which leg of `wan`, or which hub of `transit`, from 1. 0 is the last leg, or every hub.
+  uint32_t leg = 0;
+  bool multicast_only = false;
+  double share = 1;  ///< Of packets, each picked on its own.
   double loss_share = 0;
   double burst_ms = 0;  ///< If not 0, loss takes whole spells of this length.
   double delay_ms = 0;
@@ -128,6 +131,31 @@ struct PathRule : Window {
   double host_share = 1;       ///< The rule holds for this share of the source site's hosts.
   double torn_share = 0;       ///< Of fragmented datagrams, those that lose one of their later fragments.
   bool both_carriers = false;  ///< A copy of each packet takes the next carrier, and both go on to the far edge.
+};
+
+/// Sends the traffic between two sites through others. The last rule that covers a packet's departure applies.
+struct ViaRule : Window {
+  std::string src = "north";
+  std::string dst = "ops";
+  std::vector<std::string> hubs;  ///< In the order in which packets from `src` pass them.
+  bool one_way = false;           ///< Packets from `dst` do not come back by the same hubs.
+  bool turn_round = false;        ///< A hub sends packets on by the hand-off that brought them, and not by its next.
+  double flow_share = 1;
+};
+
+/// One more hand-off at each of two sites. It carries nothing, but for their traffic while the window lasts.
+struct StandbyRule : Window {
+  StandbyRule() { from_s = forever; }
+
+  std::vector<std::string> between;
+};
+
+/// A receiver leaves a multicast group, and joins again at the window's end.
+struct LeaveRule : Window {
+  std::string site = "ops";
+  uint32_t group = 1;
+  double lingers_s = 2;      ///< The group goes on arriving for this long.
+  bool others_stay = false;  ///< It never stops, since other hosts there still want it.
 };
 
 struct TapRule : Window {
@@ -196,6 +224,7 @@ struct StreamRule : Window {
   bool stray = false;      ///< They reach the far site without passing any tap of their own.
   std::string moved_to;    ///< From `moved_at_s` on, the destinations' subnet is at this site.
   double moved_at_s = 0;
+  uint32_t group = 0;  ///< If not 0, each source sends one stream to this multicast group, and all of `dst` receive it.
 };
 
 /// Cuts probes off from the collectors.
@@ -214,6 +243,7 @@ struct Scenario {
   uint32_t seed = 0;  ///< Mixed into the run's seed, so that scenarios that run together differ in their packets.
   double seconds = 8;
   uint32_t one_in = 16;
+  bool is_auto = false;  ///< one_in = "auto": one_in is 1, so every packet is made, and probes choose their rates.
   uint32_t loss_wait_ms = 2000;
   double least_decided_share = 0.999;  ///< Of distinct packets.
   /// How far from true time a probe with no clock source may place a packet.
@@ -224,6 +254,9 @@ struct Scenario {
   std::vector<Spokes> spokes;
   Traffic traffic;
   std::vector<PathRule> path;
+  std::vector<ViaRule> via;
+  std::vector<StandbyRule> standby;
+  std::vector<LeaveRule> leave;
   std::vector<TapRule> tap;
   std::vector<FramingRule> framing;
   std::vector<ClockRule> clock;

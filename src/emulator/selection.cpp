@@ -41,6 +41,7 @@ void NonceSearch::try_nonce(uint16_t nonce) {
   }
   sampled_.samples.clear();
   sampled_.traces.clear();
+  sampled_.group_signs.clear();
   sampler_.sample(frames_, sampled_);
   for (const packet::Sample& sample : sampled_.samples) {
     looks_[sample.stamp.count()].outcome = sample.watch_only ? Keep::for_watch : Keep::at_base_rate;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "emulator/chance.h"
+#include "emulator/layout.h"
 
 namespace sojourn::emulator {
 namespace {
@@ -31,6 +32,27 @@ Datagram from_the_internet(size_t site, Nanos time, bool is_vpn) {
                    .proto = is_vpn ? proto_udp : proto_tcp},
           .payload_length = 1000,
           .identity = static_cast<uint64_t>(time.count())};
+}
+
+Datagram group_message(size_t site, uint32_t group, Says says, bool ipv6) {
+  static const std::array all_routers{or_throw(parse_address("224.0.0.2")), or_throw(parse_address("ff02::2"))};
+  static const Address link_local = or_throw(parse_address("fe80::4"));
+  return {.flow = {.src = ipv6 ? link_local : host_address(site, 4, false),
+                   .dst = says == Says::leave ? all_routers[ipv6 ? 1 : 0] : group_address(group, ipv6),
+                   .proto = ipv6 ? uint8_t{58} : proto_igmp},
+          .identity = group,
+          .ttl = 1,
+          .says = says};
+}
+
+/// Calls `visit` with each time, from `from` up to `until`, at which a round of the window passes `edge_s`.
+template <typename Visit>
+void for_each_round(const Window& window, double edge_s, Nanos from, Nanos until, const Visit& visit) {
+  if (edge_s == forever) return;
+  const Nanos period = from_seconds(window.every_s);
+  Nanos time = from_seconds(edge_s);
+  if (period > 0ns && time < from) time += (from - time + period - 1ns) / period * period;
+  for (; from <= time && time<until; time = period> 0ns ? time + period : until) visit(time);
 }
 
 /// Calls `visit` with each multiple of `gap` since the capture began, from `from` up to `until`.
@@ -150,6 +172,8 @@ Result<> SiteFeed::make_tick() {
   for (const std::vector<size_t>* routes : {&site.routes, &site.guest_routes}) {
     for (const size_t route : *routes) SOJOURN_TRY(make_route(emulation_->routes()[route]));
   }
+  for (const size_t route : site.transit_routes) SOJOURN_TRY(make_transit(emulation_->routes()[route]));
+  multicast_sent_.clear();
   ++next_tick_;
   return {};
 }
@@ -163,6 +187,9 @@ Result<> SiteFeed::make_route(const Route& route) {
   packets_.clear();
   make_packets(*emulation_, route, next_tick_, packets_);
   if (is_guest) std::erase_if(packets_, [&](const Packet& packet) { return packet.guest_of != site_; });
+  if (route.src == site_ && !route.streams.empty())
+    std::erase_if(packets_,
+                  [&](const Packet& one) { return one.group != 0 && !multicast_sent_.insert(one.key).second; });
   if (queues_.size() == 1) {
     const Tap& tap = emulation_->taps()[queues_.begin()->first];
     std::erase_if(packets_, [&](const Packet& packet) { return !sight(tap, packet, stage_of(tap, packet)).captured; });
@@ -171,6 +198,20 @@ Result<> SiteFeed::make_route(const Route& route) {
   for (auto& [tap_index, queue] : queues_) {
     const Tap& tap = emulation_->taps()[tap_index];
     for (const Packet& packet : packets_) enqueue(route, packet, stage_of(tap, packet), tap, queue);
+  }
+  return {};
+}
+
+Result<> SiteFeed::make_transit(const Route& route) {
+  packets_.clear();
+  make_packets(*emulation_, route, next_tick_, packets_);
+  std::erase_if(packets_, [](const Packet& packet) { return packet.hub_count == 0; });
+  SOJOURN_TRY(nonces_.at(site_).settle(route, packets_));
+  for (auto& [tap, queue] : queues_) {
+    for (const Packet& packet : packets_) {
+      for (int stage = stage_into_hub(0); stage < stage_into_hub(packet.hub_count); ++stage)
+        enqueue(route, packet, stage, emulation_->taps()[tap], queue);
+    }
   }
   return {};
 }
@@ -187,7 +228,7 @@ void SiteFeed::enqueue(const Route& route, const Packet& packet, int stage, cons
       .disguise = sighting.disguise};
   passing.datagram.merged = sighting.merged;
   const int ttl = passing.datagram.ttl;
-  for (int duplicate = 0; duplicate < (stage >= packet.duplicated_from ? 2 : 1); ++duplicate) {
+  for (int duplicate = 0; duplicate < (packet.is_duplicated_at(stage) ? 2 : 1); ++duplicate) {
     records_ += sighting.seen && !packet.is_public_at(stage) && !packet.bypasses(stage) ? 1 : 0;
     for (int copy = 0; copy < sighting.copies; ++copy) {
       passing.time =
@@ -243,6 +284,15 @@ void SiteFeed::add_local_frames(const Tap& tap, Nanos from, Nanos until) {
     for_each_beat(from, until, from_seconds(1 / rate), [&](Nanos time) {
       if (!is_vpn || in_seconds(time) >= traffic.vpn_from_s) add(time, from_the_internet(site_, time, is_vpn));
     });
+  }
+  const bool hears_hosts = tap.position == config::Position::edge || emulation_->scenario().sites.edges == 0;
+  for (const LeaveRule& rule : emulation_->scenario().leave) {
+    if (!hears_hosts || tap.ordinal != 0 || !name_matches(rule.site, emulation_->sites()[site_].name)) continue;
+    for (const Says says : {Says::leave, Says::join}) {
+      for_each_round(rule, says == Says::leave ? rule.from_s : rule.until_s, from, until, [&](Nanos time) {
+        for (const bool ipv6 : {false, true}) add(time, group_message(site_, rule.group, says, ipv6));
+      });
+    }
   }
   for (const TapRule& rule : tap.rules) {
     if (rule.lldp_gap_s == 0) continue;

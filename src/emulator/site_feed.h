@@ -41,6 +41,7 @@ class SiteFeed {
 
   [[nodiscard]] Result<> make_tick();
   [[nodiscard]] Result<> make_route(const Route& route);
+  [[nodiscard]] Result<> make_transit(const Route& route);
   void enqueue(const Route& route, const Packet& packet, int stage, const Tap& tap, Queue& queue);
   void collect_due(const Tap& tap, Queue& queue, Nanos until);
   void add_local_frames(const Tap& tap, Nanos from, Nanos until);
@@ -60,6 +61,7 @@ class SiteFeed {
   uint64_t records_ = 0;
 
   std::vector<Packet> packets_;
+  std::set<uint64_t> multicast_sent_;  // In this tick, by key.
   std::vector<Passing> due_;
   Bytes bytes_;
   size_t bytes_used_ = 0;

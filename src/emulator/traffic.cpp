@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "emulator/chance.h"
+#include "emulator/layout.h"
 
 namespace sojourn::emulator {
 namespace {
@@ -18,7 +19,8 @@ enum Draw : uint8_t {
   host_draw,
   copy_draw,
   reply_draw,
-  watched_flow_draw
+  watched_flow_draw,
+  detour_draw
 };
 
 constexpr uint16_t gateway_host = 1;
@@ -26,7 +28,7 @@ constexpr uint16_t router_host = 254;
 constexpr uint16_t moving_subnet = 200 << 8;
 /// A route or stream of up to this many packets a second also has those that sampling does not keep.
 constexpr double thin_rate = 1000;
-constexpr std::array<uint8_t, stage_count> hops_to{0, 1, 8, 9};
+constexpr std::array<uint8_t, stage_count_with_hubs> hops_to{0, 1, 8, 9, 3, 4, 6, 7};
 constexpr uint8_t source_edge = 0b0001;
 constexpr uint8_t source_site = 0b0011;
 constexpr uint8_t far_site = 0b1100;
@@ -62,7 +64,12 @@ void move_to_watched_port(FlowKey& flow) {
   flow.dst_port = watched_port;
 }
 
+bool is_multicast(const FlowKey& flow) { return is_ipv4(flow.dst) ? flow.dst[12] >= 224 : flow.dst[0] == UINT8_MAX; }
+
 bool picks(const PathRule& rule, const FlowKey& flow) {
+  if (rule.multicast_only && !is_multicast(flow)) return false;
+  // Within its source's site a multicast packet has one fate for all its receivers.
+  if (rule.hop == Hop::egress && rule.dst != "*" && is_multicast(flow)) return false;
   return rule.host_share == 1 || Chance(key_of(host_draw, flow.src[14], flow.src[15])).happens(rule.host_share);
 }
 
@@ -76,27 +83,71 @@ class Journey {
 
   void travel(Nanos departure, uint64_t flow_key) {
     choose_taps(departure, flow_key);
-    packet_.at = {departure, never, never, never};
-    if (packet_.sent.ttl <= hops_to.back())
-      packet_.expired_from =
-          static_cast<uint8_t>(std::ranges::lower_bound(hops_to, packet_.sent.ttl) - hops_to.begin());
-    for (int hop = 0; hop < stage_count - 1; ++hop) {
-      const Nanos entered = packet_.at[hop];
-      constexpr std::array loss_by_hop{0.1, 0.8, 0.1};
-      bool lost = chance_.happens(scenario_.traffic.loss_share * loss_by_hop[hop]);
-      Nanos delay = usual_delay(static_cast<Hop>(hop), entered);
-      for (const PathRule& rule : route_.rules) {
-        if (static_cast<int>(rule.hop) != hop || !applies(rule, entered)) continue;
-        lost = lost || drops(rule, entered);
-        delay += extra_delay(rule, entered);
-        alter(rule, static_cast<uint8_t>(hop + 1));
-      }
-      if (lost || hop + 1 >= packet_.expired_from) return;
-      packet_.at[hop + 1] = entered + delay;
+    packet_.at.fill(never);
+    packet_.at[0] = departure;
+    for (uint8_t stage = stage_count - 1; packet_.expires_before(stage); --stage) packet_.expired_from = stage;
+    if (!cross(Hop::egress, 0, 1)) return;
+    if (packet_.group != 0) chance_ = Chance(key_of(packet_.key, route_.key));
+    int stage = 1;
+    for (int hub = 0; hub < packet_.hub_count; ++hub) {
+      const int into = stage_into_hub(hub);
+      if (!cross(Hop::wan, stage, into, hub + 1) || !cross(Hop::transit, into, into + 1, hub + 1)) return;
+      stage = into + 1;
+      carrier_ = packet_.via[stage];
     }
+    packet_.is_unwanted = packet_.group != 0 && is_unwanted(packet_.at[stage] + carrier_delay());
+    if (!packet_.is_unwanted && cross(Hop::wan, stage, 2, packet_.hub_count + 1)) cross(Hop::ingress, 2, 3);
   }
 
  private:
+  /// False if it does not arrive. `number` counts legs, or hubs, from 1.
+  bool cross(Hop hop, int from, int to, uint32_t number = 0) {
+    const Nanos entered = packet_.at[from];
+    constexpr std::array loss_by_hop{0.1, 0.8, 0.1, 0.1};
+    bool lost = chance_.happens(scenario_.traffic.loss_share * loss_by_hop[static_cast<size_t>(hop)]);
+    Nanos delay = usual_delay(hop, entered);
+    for (const PathRule& rule : route_.rules) {
+      const bool is_here = rule.leg == 0 ? hop != Hop::wan || !is_at_a_hub(to) : rule.leg == number;
+      if (rule.hop != hop || !is_here || !applies(rule, entered)) continue;
+      lost = lost || drops(rule, entered);
+      delay += extra_delay(rule, entered);
+      if (!is_at_a_hub(to)) alter(rule, static_cast<uint8_t>(to));
+    }
+    if (lost || packet_.expires_before(to)) return false;
+    packet_.at[to] = entered + delay;
+    return true;
+  }
+
+  [[nodiscard]] bool is_unwanted(Nanos due) const {
+    return std::ranges::any_of(scenario_.leave, [&](const LeaveRule& rule) {
+      return rule.group == packet_.group && !rule.others_stay && rule.covers(due - from_seconds(rule.lingers_s)) &&
+             rule.covers(due - time_to_join) && name_matches(rule.site, site_name(route_.dst));
+    });
+  }
+
+  /// Of one leg. A standby circuit is the slowest.
+  [[nodiscard]] Nanos carrier_delay() const {
+    if (carrier_ < route_.carrier_delays.size()) return route_.carrier_delays[carrier_] / (packet_.hub_count + 1);
+    return std::min(2 * route_.carrier_delays[0], from_millis(scenario_.sites.most_delay_ms));
+  }
+
+  void choose_hubs(Nanos departure, uint64_t flow_key) {
+    const auto detour = std::find_if(route_.detours.rbegin(), route_.detours.rend(), [&](const Detour& one) {
+      return one.rule.covers(departure) && Chance(key_of(flow_key, detour_draw)).happens(one.rule.flow_share);
+    });
+    if (detour == route_.detours.rend() || packet_.bypasses(1) || packet_.bypasses(2)) return;
+    const size_t carriers = std::min<size_t>(route_.carrier_delays.size(), scenario_.sites.handoffs);
+    uint8_t& carrier = packet_.via[2];
+    carrier %= carriers;
+    for (const size_t hub : detour->hubs) {
+      const int into = stage_into_hub(packet_.hub_count);
+      packet_.hubs[packet_.hub_count++] = static_cast<uint16_t>(hub);
+      packet_.via[into] = carrier;
+      if (!detour->rule.turn_round) carrier = (carrier + 1) % carriers;
+      packet_.via[into + 1] = carrier;
+    }
+  }
+
   void choose_taps(Nanos departure, uint64_t flow_key) {
     const uint64_t bits = scramble(flow_key);
     const auto pick = [&](int shift, size_t count) {
@@ -105,9 +156,19 @@ class Journey {
     const size_t carriers = route_.carrier_delays.size();
     carrier_ = pick(0, carriers);
     const auto fails_over = [&](const PathRule& rule) { return rule.fail_over && applies(rule, departure); };
-    if (std::ranges::any_of(route_.rules, fails_over)) carrier_ = (carrier_ + 1) % carriers;
+    if (packet_.group != 0) {
+      // All its receivers must have the carrier.
+      if (!scenario_.spokes.empty()) carrier_ = 0;
+    } else if (std::ranges::any_of(route_.rules, fails_over)) {
+      carrier_ = (carrier_ + 1) % carriers;
+    }
+    for (const Standby& standby : route_.standbys) {
+      if (packet_.group == 0 && standby.rule.covers(departure)) carrier_ = standby.ordinal;
+    }
     if (packet_.is_second_copy) carrier_ = (packet_.via[1] + 1) % carriers;
     packet_.via = {pick(16, route_.stages[0].size()), carrier_, carrier_, pick(32, route_.stages[3].size())};
+    packet_.hub_count = 0;
+    if (packet_.group == 0 && carrier_ < carriers) choose_hubs(departure, flow_key);
   }
 
   bool applies(const PathRule& rule, Nanos time) {
@@ -121,7 +182,7 @@ class Journey {
     if (hop != Hop::wan) return 25us + from_millis(0.012 * luck);
     const double phase = in_seconds(time) / 7 + static_cast<double>((route_.key >> carrier_) & 0xff) / 256;
     const double swell = std::abs(2 * (phase - std::floor(phase)) - 1);
-    return route_.carrier_delays[carrier_] + from_millis((0.1 + 0.9 * swell * swell) * luck);
+    return carrier_delay() + from_millis((0.1 + 0.9 * swell * swell) * luck);
   }
 
   bool drops(const PathRule& rule, Nanos time) {
@@ -177,7 +238,8 @@ class Stream {
       : scenario_(scenario),
         route_(route),
         rule_(route.streams[index]),
-        key_(key_of(route.key, stream_draw, index)),
+        key_(rule_.group == 0 ? key_of(route.key, stream_draw, index)
+                              : key_of(route.source_key, stream_draw, rule_.group, rule_.dst_port)),
         phase_(Chance(key_).unit()),
         new_home_(new_home(scenario, route, rule_)) {}
 
@@ -214,7 +276,8 @@ class Stream {
                   .watched = rule_.watch_one_in > 0 && !rule_.to_router && rule_.most_ttl == 0,
                   .identical = rule_.run > 1 || (rule_.cycle > 0 && !rule_.tail_differs),
                   .same_hash = rule_.cycle > 0,
-                  .stray = rule_.stray};
+                  .stray = rule_.stray,
+                  .group = static_cast<uint8_t>(rule_.group)};
     if (rule_.stray) {
       packet.bypassed = source_site;
     } else if (rule_.to_router) {
@@ -246,6 +309,7 @@ class Stream {
     flow.dst_port = static_cast<uint16_t>(rule_.dst_port);
     if (rule_.scan) flow.dst = host_address(route_.dst, static_cast<uint16_t>(flow_key), !is_ipv4(flow.src));
     if (!rule_.moved_to.empty()) flow.dst = host_address(route_.dst, moving_subnet | flow.dst[15], false);
+    if (rule_.group != 0) flow.dst = group_address(rule_.group, !is_ipv4(flow.src));
     if (rule_.fragmented) {
       // A host that fragments gives each datagram an ID of its own.
       flow.dst[15] |= 1;
@@ -322,7 +386,7 @@ class TickMaker {
       }
       const size_t first = out_.size();
       const auto [flow_key, departure] = send_usual(packet);
-      const bool resent = out_[first].at.back() == never && packet.sent.flow.proto == proto_tcp &&
+      const bool resent = out_[first].at[stage_count - 1] == never && packet.sent.flow.proto == proto_tcp &&
                           chance_.happens(scenario_.traffic.retransmitted_share);
       if (resent || chance_.happens(repeated / (1 - repeated))) {
         out_[first].identical = out_.back().identical = packet.identical = true;
@@ -358,9 +422,9 @@ class TickMaker {
       Packet request = stream.packet(number);
       Packet reply = reply_to(request);
       Journey(scenario_, back, request).travel(departure, stream.flow_key(number));
-      if (request.at.back() != never && request.torn_from == stage_count &&
+      if (request.at[stage_count - 1] != never && request.torn_from == stage_count &&
           stream.sample(reply, Chance(key_of(reply.key, reply_draw))))
-        send(reply, request.at.back() + 200us, stream.flow_key(number));
+        send(reply, request.at[stage_count - 1] + 200us, stream.flow_key(number));
     });
   }
 
@@ -409,7 +473,8 @@ class TickMaker {
       return rule.both_carriers && rule.covers(departure) && picks(rule, packet.sent.flow) &&
              Chance(key_of(packet.key, copy_draw, 0)).happens(rule.share);
     };
-    if (std::ranges::any_of(route_.rules, copies_it) && route_.carrier_delays.size() > 1 && packet.bypassed == 0)
+    if (std::ranges::any_of(route_.rules, copies_it) && route_.carrier_delays.size() > 1 && packet.bypassed == 0 &&
+        packet.group == 0)
       send_second_copy(packet, departure, flow_key);
   }
 
@@ -493,7 +558,16 @@ void make_packets(const Emulation& emulation, const Route& route, Tick tick, std
   }
 }
 
+std::optional<int> Packet::stage_after(int stage) const {
+  if (stage == stage_count - 1) return std::nullopt;
+  const int next = stage == 1 ? stage_into_hub(0) : stage + 1;
+  return next == stage_into_hub(hub_count) ? 2 : next;
+}
+
+bool Packet::expires_before(int stage) const { return sent.ttl <= hops_to[stage]; }
+
 bool rewrites(const PathRule& rule, const FlowKey& flow) {
+  if (is_multicast(flow)) return false;
   const bool is_for_tcp = rule.rewrite == Rewrite::sequence || rule.rewrite == Rewrite::payload;
   return (is_for_tcp ? flow.proto == proto_tcp : rule.rewrite != Rewrite::none) && picks(rule, flow);
 }
@@ -501,6 +575,7 @@ bool rewrites(const PathRule& rule, const FlowKey& flow) {
 Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
   Datagram datagram = packet.sent;
   datagram.ttl -= std::min<uint8_t>(hops_to[stage], datagram.ttl - 1);
+  stage = like_stage(stage);
   // Copies of one datagram lose the same fragment, or together they would make it whole.
   if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (scramble(packet.sent.identity) & 1);
   datagram.fragmented = stage >= packet.fragmented_from;
@@ -516,10 +591,13 @@ Sighting sight(const Tap& tap, const Packet& packet, int stage) {
   const Nanos time = packet.at[stage];
   Sighting sighting{.captured = packet.via[stage] == tap.ordinal,
                     .seen = packet.keep_at(stage) != Keep::no || packet.is_public_at(stage)};
-  if (time == never || packet.bypasses(stage) != (tap.site == packet.guest_of)) return {};
+  const bool passes_site =
+      is_at_a_hub(stage) ? tap.site == packet.hub_at(stage) : packet.bypasses(stage) == (tap.site == packet.guest_of);
+  if (time == never || !passes_site) return {};
+  const bool is_inbound = is_at_a_hub(stage) ? stage % 2 == 0 : stage >= 2;
   for (size_t index = 0; index < tap.rules.size(); ++index) {
     const TapRule& rule = tap.rules[index];
-    if (!rule.covers(time) || (rule.inbound_only && stage < 2)) continue;
+    if (!rule.covers(time) || (rule.inbound_only && !is_inbound)) continue;
     Chance chance(key_of(packet.key, tap_draw, stage, tap.ordinal, index));
     sighting.captured = sighting.captured || rule.sees_siblings;
     const bool missed = !rule.each_copy && chance.happens(rule.missed_share);

@@ -15,9 +15,16 @@ inline constexpr uint8_t usual_ttl = 64;
 inline constexpr uint16_t no_site = UINT16_MAX;
 
 inline constexpr uint8_t proto_icmp = 1;
+inline constexpr uint8_t proto_igmp = 2;
 inline constexpr uint8_t proto_tcp = 6;
 inline constexpr uint8_t proto_udp = 17;
 inline constexpr uint8_t proto_esp = 50;
+
+/// A receiver's routers take this long to bring back a group that it joins.
+inline constexpr Nanos time_to_join = 50ms;
+
+/// What an IGMP or MLD message says of the group whose number is its datagram's identity.
+enum class Says : uint8_t { nothing, leave, join };
 
 /// All that decides the bytes of an IP packet.
 struct Datagram {
@@ -35,15 +42,18 @@ struct Datagram {
   bool remarked = false;
   bool fragmented = false;
   bool merged = false;
+  Says says = Says::nothing;
 };
 
 enum class Keep : uint8_t { no, for_watch, at_base_rate };
 
 struct Packet {
   Datagram sent;
-  uint64_t key = 0;                        ///< Differs even between identical packets.
-  std::array<Nanos, stage_count> at{};     ///< When it passes each stage, or `never`.
-  std::array<uint8_t, stage_count> via{};  ///< The ordinal of the tap that it passes there.
+  uint64_t key = 0;                                  ///< Differs even between identical packets.
+  std::array<Nanos, stage_count_with_hubs> at{};     ///< When it passes each stage, or `never`.
+  std::array<uint8_t, stage_count_with_hubs> via{};  ///< The ordinal of the tap that it passes there.
+  std::array<uint16_t, most_hubs> hubs{};            ///< The sites that it is bound to pass, in order.
+  uint8_t hub_count = 0;
   /// The first stage with a change in force, or stage_count.
   uint8_t remarked_from = stage_count;
   uint8_t fragmented_from = stage_count;
@@ -68,11 +78,21 @@ struct Packet {
   bool stray = false;
   uint8_t tunnelled_past = 0;  ///< A bit for each stage that it would have bypassed but for a tunnel.
   bool before_move = false;    ///< Its destination moves so soon that its verdict can see that.
+  uint8_t group = 0;           ///< If not 0, it is multicast, and the routes to its other receivers have it too.
+  bool is_unwanted = false;    ///< Its receiver has left the group, so no router takes it there.
 
-  [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
+  [[nodiscard]] Keep keep_at(int stage) const { return like_stage(stage) >= rewritten_from ? keep_rewritten : keep; }
   [[nodiscard]] bool bypasses(int stage) const { return (bypassed >> stage & 1) != 0; }
+  [[nodiscard]] bool is_duplicated_at(int stage) const { return like_stage(stage) >= duplicated_from; }
+  [[nodiscard]] size_t hub_at(int stage) const { return hubs[(stage - stage_count) / 2]; }
+  /// The stage that it is bound for next, or nothing after the last.
+  [[nodiscard]] std::optional<int> stage_after(int stage) const;
+  /// Whether its TTL cannot take it that far.
+  [[nodiscard]] bool expires_before(int stage) const;
   /// Taps see such a packet, but it is on no lane.
-  [[nodiscard]] bool is_public_at(int stage) const { return stage >= rewritten_from && rewrite >= Rewrite::public_nat; }
+  [[nodiscard]] bool is_public_at(int stage) const {
+    return like_stage(stage) >= rewritten_from && rewrite >= Rewrite::public_nat;
+  }
 };
 
 /// Appends the packets that the route's source starts in `tick`. None passes a tap before the tick begins.

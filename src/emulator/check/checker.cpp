@@ -4,6 +4,7 @@
 #include <bit>
 #include <valarray>
 
+#include "config/routes.h"
 #include "results/row_text.h"
 
 namespace sojourn::emulator {
@@ -27,9 +28,18 @@ Doubts doubts_among(std::span<const Passage> passages) {
         doubts.twins || passage.identical || passage.same_hash || passage.near_copies + passage.far_copies > 0;
     doubts.borderline = doubts.borderline || passage.borderline;
     doubts.short_lived = doubts.short_lived || passage.short_lived;
+    doubts.near_a_leave = doubts.near_a_leave || passage.is_near_a_leave;
+    doubts.multicast = doubts.multicast || config::is_multicast({passage.flow.dst, 128});
     doubts.bypassed = doubts.bypassed || passage.bypassed;
   }
   return doubts;
+}
+
+bool is_on(const Emulation& emulation, const Route& route, const Tap& tap) {
+  const auto is_or_lists_it = [&](size_t end) {
+    return end == tap.site || emulation.sites()[end].via.contains(tap.site);
+  };
+  return is_or_lists_it(route.src) || is_or_lists_it(route.dst);
 }
 
 bool has_loose_edges(const Emulation& emulation, const Route& route) {
@@ -37,7 +47,7 @@ bool has_loose_edges(const Emulation& emulation, const Route& route) {
                           [](const PathRule& rule) { return rule.duplicate_after_ms > 0 || rule.both_carriers; }))
     return true;
   return std::ranges::any_of(emulation.taps(), [&](const Tap& tap) {
-    return (tap.site == route.src || tap.site == route.dst) &&
+    return is_on(emulation, route, tap) &&
            (tap.clock.rule.source != Source::declared || std::ranges::any_of(tap.rules, &TapRule::sees_siblings));
   });
 }
@@ -68,7 +78,7 @@ void RouteChecker::check_next(std::span<const Row> rows) {
   const Passages passages = truth_.take(second_);
   size_t placed = 0;
   for (const SegmentEnds& ends : segments_of(route_)) {
-    const std::vector<size_t>& near_taps = route_.stages[ends.near_stage];
+    const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
     std::vector<Cells> cells(near_taps.size());
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
@@ -108,7 +118,7 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
 }
 
 void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals) {
-  const std::vector<size_t>& near_taps = route_.stages[ends.near_stage];
+  const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
   const auto from = std::ranges::find(
       near_taps, row.from, [&](size_t tap) -> auto& { return emulation_.taps()[tap].name; });
   if (from == near_taps.end()) return score_.report(Fault::extra_row, json_of(row));
@@ -237,15 +247,15 @@ Score RouteChecker::finish() {
 
 bool RouteChecker::has_good_clocks(const Tap& from, const SegmentEnds& ends) const {
   const bool any_false_clock = std::ranges::any_of(emulation_.taps(), [&](const Tap& tap) {
-    return (tap.site == route_.src || tap.site == route_.dst) && tap.clock.rule.source == Source::declared &&
-           !is_true_to_its_word(tap);
+    return (tap.site == route_.src || tap.site == route_.dst ||
+            (is_step(ends.segment) && is_on(emulation_, route_, tap))) &&
+           tap.clock.rule.source == Source::declared && !is_true_to_its_word(tap);
   });
-  return !any_false_clock && is_true_to_its_word(from) &&
-         std::ranges::all_of(route_.stages[ends.far_stage], [&](size_t index) {
-           const Tap& to = emulation_.taps()[index];
-           return is_true_to_its_word(to) &&
-                  from.clock.rule.max_error_us + to.clock.rule.max_error_us <= good_errors_sum_us;
-         });
+  std::vector<size_t> exits = route_.stages[ends.far_stage];
+  return !any_false_clock && is_true_to_its_word(from) && std::ranges::all_of(exits, [&](size_t index) {
+    const Tap& to = emulation_.taps()[index];
+    return is_true_to_its_word(to) && from.clock.rule.max_error_us + to.clock.rule.max_error_us <= good_errors_sum_us;
+  });
 }
 
 std::string RouteChecker::name_row(Segment segment, const FlowKey* flow) const {

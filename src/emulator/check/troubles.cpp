@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/routes.h"
+
 namespace sojourn::emulator {
 namespace {
 
@@ -123,8 +125,10 @@ bool Troubles::has_any(size_t tap, Span span) const {
 bool Troubles::rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const {
   return std::ranges::any_of(route_.rules, [&](const PathRule& rule) {
     const int hop = static_cast<int>(rule.hop);
-    return rule.rewrite != Rewrite::none && ends.near_stage <= hop && hop < ends.far_stage &&
-           rule.overlaps(span.from_s, span.until_s) && (flow == nullptr || emulator::rewrites(rule, *flow));
+    const bool is_within =
+        is_step(ends.segment) ? rule.hop == Hop::wan : ends.near_stage <= hop && hop < ends.far_stage;
+    return rule.rewrite != Rewrite::none && is_within && rule.overlaps(span.from_s, span.until_s) &&
+           (flow == nullptr || emulator::rewrites(rule, *flow));
   });
 }
 
@@ -133,6 +137,19 @@ bool Troubles::has_strays(const SegmentEnds& ends, Span span) const {
   return crosses_wan(ends) && std::ranges::any_of(route_.streams, [&](const StreamRule& rule) {
            return rule.stray && rule.overlaps(span.from_s, span.until_s);
          });
+}
+
+bool Troubles::is_near_a_leave(uint32_t group, Nanos entered) const {
+  // Routers may go on sending for 5 s after a leave, and take a moment to heed a join.
+  constexpr double longest_lingering_s = 6;
+  constexpr double longest_joining_s = 1;
+  const double time_s = in_seconds(entered);
+  const double slack_s = 0.01 + 2 * axis_error_s_;
+  return std::ranges::any_of(emulation_.scenario().leave, [&](LeaveRule rule) {
+    if (rule.others_stay) rule.until_s = std::min(rule.until_s, rule.from_s + longest_lingering_s);
+    return rule.group == group && name_matches(rule.site, site_name(route_.dst)) &&
+           rule.overlaps(time_s - longest_joining_s - slack_s, time_s + loss_wait_s_ + slack_s);
+  });
 }
 
 bool Troubles::has_strays_around(Nanos entered, const SegmentEnds& ends) const {
@@ -173,6 +190,24 @@ double Troubles::stated_slack_s(const SegmentEnds& ends, Span span) const {
 
 bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
                         Doubts doubts) const {
+  // Either stage of a receiver may be the one that knows of a leave.
+  const auto is_named_and_absent = [&](size_t tap) {
+    return emulation_.taps()[tap].name == cause.probe && has(tap, {Kind::absence}, around(row.time, 0, 0));
+  };
+  for (const int stage : {2, 3}) {
+    if (doubts.multicast && ends.far_stage >= 2 && std::ranges::any_of(route_.stages[stage], is_named_and_absent))
+      return bear_out_between(cause, row, {ends.segment, ends.near_stage, stage}, doubts);
+  }
+  if (!is_step(ends.segment)) return bear_out_between(cause, row, ends, doubts);
+  // A packet that is missing from a leg may have gone by any of the route's hand-offs.
+  const int hubs = stage_into_hub(0);
+  return bear_out_between(cause, row, {ends.segment, 1, 2}, doubts) ||
+         bear_out_between(cause, row, {ends.segment, 1, hubs}, doubts) ||
+         bear_out_between(cause, row, {ends.segment, hubs, 2}, doubts);
+}
+
+bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
+                                Doubts doubts) const {
   const auto is_named = [&](size_t tap) { return emulation_.taps()[tap].name == cause.probe; };
   const int stage = std::ranges::any_of(route_.stages[ends.near_stage], is_named) ? ends.near_stage : ends.far_stage;
   const auto named = std::ranges::find_if(route_.stages[stage], is_named);
@@ -225,6 +260,8 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
       return has(tap, {Kind::disguise, Kind::cut_short}, span);
     case Reason::ttl_expired:
       return doubts.short_lived;
+    case Reason::left_group:
+      return doubts.near_a_leave && stage == ends.far_stage;
     case Reason::address_moved:
       return doubts.bypassed;
     case Reason::inconclusive:
@@ -268,6 +305,14 @@ bool Troubles::leave_measurable(const FlowKey& flow, Nanos entered, const Segmen
                         span)
                   : has_any(tap, span);
   };
+  const auto is_away = [&](size_t tap) { return has(tap, {Kind::absence}, span); };
+  if (!saw_it && ends.far_stage >= 2 && config::is_multicast({flow.dst, 128}) &&
+      (std::ranges::any_of(route_.stages[2], is_away) || std::ranges::any_of(route_.stages[3], is_away)))
+    return false;
+  // Only if all of a route's hand-offs vouch is it known where a missing packet ended.
+  const auto has_trouble = [&](int stage) { return std::ranges::any_of(route_.stages[stage], is_troubled); };
+  if (is_step(ends.segment) && !saw_it && (has_trouble(1) || has_trouble(2) || has_trouble(stage_into_hub(0))))
+    return false;
   return !any_spell_ || (std::ranges::none_of(route_.stages[ends.near_stage], is_troubled) &&
                          std::ranges::none_of(route_.stages[ends.far_stage], is_far_and_troubled));
 }

@@ -15,7 +15,11 @@ struct SegmentEnds {
   int far_stage;
 };
 
-[[nodiscard]] inline bool crosses_wan(const SegmentEnds& ends) { return ends.near_stage < 2 && ends.far_stage >= 2; }
+/// Whether it is one of those into which hubs cut `wan`.
+[[nodiscard]] inline bool is_step(results::Segment segment) { return segment > results::Segment::end_to_end; }
+[[nodiscard]] inline bool crosses_wan(const SegmentEnds& ends) {
+  return is_step(ends.segment) || (ends.near_stage < 2 && ends.far_stage >= 2);
+}
 
 /// What analyze announces of a capture that it places by a guess.
 struct GuessedPlace {
@@ -46,6 +50,8 @@ struct Doubts {
   bool borderline = false;  ///< One took so nearly the loss wait that the clocks cannot tell.
   bool short_lived = false;
   bool bypassed = false;
+  bool multicast = false;
+  bool near_a_leave = false;
 };
 
 class Troubles {
@@ -63,6 +69,8 @@ class Troubles {
   /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
   /// Far taps that merely miss frames are no hindrance if one of them `saw_it`.
   [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends, bool saw_it) const;
+  /// Whether the route's receiver may seem not to want a packet of the group that left then.
+  [[nodiscard]] bool is_near_a_leave(uint32_t group, Nanos entered) const;
   /// Within the loss wait of that time's second.
   [[nodiscard]] bool has_strays_around(Nanos entered, const SegmentEnds& ends) const;
   /// Whether twins that left so far apart count in one row, and neither can pass for a copy of the other.
@@ -93,6 +101,8 @@ class Troubles {
     double until_s;
   };
 
+  [[nodiscard]] bool bear_out_between(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
+                                      Doubts doubts) const;
   [[nodiscard]] std::vector<Spell> spells_of(const Tap& tap) const;
   [[nodiscard]] Span around(Second second, double before_s, double after_s) const;
   [[nodiscard]] bool has(size_t tap, std::initializer_list<Kind> kinds, Span span) const;

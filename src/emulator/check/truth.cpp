@@ -54,7 +54,7 @@ std::pair<Second, Second> possible_seconds(const Emulation& emulation, const Tap
 
 int frames_of(const Sighting& sighting, const Packet& packet, int stage) {
   if (!sighting.seen) return 0;
-  return sighting.copies * (stage >= packet.duplicated_from ? 2 : 1);
+  return sighting.copies * (packet.is_duplicated_at(stage) ? 2 : 1);
 }
 
 }  // namespace
@@ -68,6 +68,11 @@ std::vector<SegmentEnds> segments_of(const Route& route) {
   return segments;
 }
 
+std::vector<size_t> entrances_of(const Route& route, const SegmentEnds& ends) {
+  std::vector<size_t> taps = route.stages[ends.near_stage];
+  return taps;
+}
+
 RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mishaps& mishaps)
     : emulation_(emulation),
       route_(route),
@@ -76,6 +81,7 @@ RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mis
       time_errors_(emulation.taps().size()),
       widest_shift_(widest_shift(emulation, mishaps)),
       segments_(segments_of(route)) {
+  for (const SegmentEnds& ends : segments_) entrances_[static_cast<size_t>(ends.segment)] = entrances_of(route, ends);
   for (const auto& [tap, guess] : mishaps.guesses)
     time_errors_[tap] = {guess.stated_error_ms, misplacement_ms(emulation, tap, guess)};
 }
@@ -110,7 +116,9 @@ Passages RouteTruth::take(Second second) {
   return passages;
 }
 
-Nanos RouteTruth::enter(std::span<const Packet> copies, int stage, Passage& passage) const {
+Nanos RouteTruth::enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const {
+  const int stage = ends.near_stage;
+  const std::vector<size_t>& entrances = entrances_[static_cast<size_t>(ends.segment)];
   Nanos entered = never;
   int frames = 0;
   for (const Packet& packet : copies) {
@@ -125,12 +133,12 @@ Nanos RouteTruth::enter(std::span<const Packet> copies, int stage, Passage& pass
       const auto [first, last] = possible_seconds(emulation_, tap, time, time_errors_[index].allowed_ms);
       passage.first = std::min(passage.first, first);
       // A copy that nothing tells from a packet is a repeat in its own second.
-      const Nanos copy_after = (stage >= packet.duplicated_from ? packet.duplicate_after : 0ns) +
+      const Nanos copy_after = (packet.is_duplicated_at(stage) ? packet.duplicate_after : 0ns) +
                                (sighting.copies - 1) * sighting.doubled_after;
       passage.last =
           std::max({passage.last, last,
                     possible_seconds(emulation_, tap, time + copy_after, time_errors_[index].allowed_ms).second});
-      passage.from |= 1U << tap.ordinal;
+      passage.from |= uint64_t{1} << (std::ranges::find(entrances, index) - entrances.begin());
       passage.may_be_absent = passage.may_be_absent || sighting.merged;
     }
   }
@@ -143,7 +151,8 @@ void RouteTruth::leave(std::span<const Packet> copies, const SegmentEnds& ends, 
   Nanos seen = never;
   int frames = 0;
   for (const Packet& packet : copies) {
-    const bool is_torn = ends.near_stage < packet.torn_from && packet.torn_from <= ends.far_stage;
+    const bool is_torn =
+        like_stage(ends.near_stage) < packet.torn_from && packet.torn_from <= like_stage(ends.far_stage);
     // A copy that the near stage missed says nothing of the delay of a later one that it saw.
     const bool slipped_in = packet.at[ends.near_stage] < entered - tap_copies_span;
     if (!is_torn) left = std::min(left, packet.at[ends.far_stage]);
@@ -165,14 +174,16 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   const Packet& packet = copies.front();
   if (packet.is_public_at(ends.near_stage)) return;
   Passage passage{.first = std::numeric_limits<Second>::max(), .last = std::numeric_limits<Second>::min()};
-  const Nanos entered = enter(copies, ends.near_stage, passage);
+  const Nanos entered = enter(copies, ends, passage);
   if (entered == never) return;
   leave(copies, ends, entered, passage);
-  passage.expired = packet.expired_from <= ends.far_stage;
+  passage.expired = packet.expires_before(ends.far_stage) || (packet.is_unwanted && ends.far_stage >= 2);
+  passage.is_near_a_leave =
+      packet.group != 0 && ends.far_stage >= 2 && troubles_.is_near_a_leave(packet.group, entered);
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) ||
-                     ((packet.tunnelled_past >> ends.far_stage & 1) != 0 && ends.near_stage < packet.rewritten_from &&
-                      crosses_wan(ends)) ||
+                     ((packet.tunnelled_past >> ends.far_stage & 1) != 0 &&
+                      like_stage(ends.near_stage) < packet.rewritten_from && crosses_wan(ends)) ||
                      (packet.before_move && crosses_wan(ends) && !passage.delivered);
   passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
   passage.identical = packet.identical;
@@ -181,7 +192,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
   const bool is_distinct = !packet.identical || troubles_.leave_twins_apart(entered, packet.twin_gap);
   passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&
-                       (passage.delivered || !passage.short_lived) &&
+                       (passage.delivered || !(passage.short_lived || passage.is_near_a_leave)) &&
                        troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
   passage.is_beside_strays = !passage.delivered && troubles_.has_strays_around(entered, ends);
   passage.witnessed = !has_absences_ || is_witnessed(packet);
@@ -221,17 +232,23 @@ bool RouteTruth::are_copies_moot(std::span<const Packet> copies, const SegmentEn
 bool RouteTruth::seems_lost(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered) {
   bool unnoticed = false;
   for (const Packet& packet : copies) {
-    for (int stage = ends.far_stage; stage < stage_count; ++stage) {
+    for (std::optional next = ends.far_stage; next; next = packet.stage_after(*next)) {
+      const int stage = *next;
       const auto saw_it = [&](size_t tap) { return sight(emulation_.taps()[tap], packet, stage).seen; };
-      const bool is_rewritten = ends.near_stage < packet.rewritten_from && packet.rewritten_from <= stage;
+      const bool is_rewritten =
+          like_stage(ends.near_stage) < packet.rewritten_from && packet.rewritten_from <= like_stage(stage);
       const bool in_time =
           packet.at[stage] != never && packet.at[stage] - entered <= from_millis(emulation_.scenario().loss_wait_ms);
-      if (in_time && !(is_rewritten && stage > ends.far_stage) && std::ranges::any_of(route_.stages[stage], saw_it))
+      if (in_time && !(is_rewritten && stage != ends.far_stage) && std::ranges::any_of(route_.stages[stage], saw_it))
         return false;
     }
     const Nanos time = packet.at[ends.far_stage];
     if (time == never || packet.bypasses(ends.far_stage)) continue;
-    const size_t index = route_.stages[ends.far_stage][packet.via[ends.far_stage]];
+    const size_t index = *std::ranges::find_if(route_.stages[ends.far_stage], [&](size_t one) {
+      const Tap& tap = emulation_.taps()[one];
+      return tap.ordinal == packet.via[ends.far_stage] &&
+             (!is_at_a_hub(ends.far_stage) || tap.site == packet.hub_at(ends.far_stage));
+    });
     const Tap& tap = emulation_.taps()[index];
     const Nanos deadline = entered + from_millis(emulation_.scenario().loss_wait_ms);
     unnoticed = unnoticed || (!sight(tap, packet, ends.far_stage).captured &&

@@ -12,18 +12,21 @@ using results::Segment;
 
 /// The segments that exist on the route.
 [[nodiscard]] std::vector<SegmentEnds> segments_of(const Route& route);
+/// The taps at which packets may enter the segment.
+[[nodiscard]] std::vector<size_t> entrances_of(const Route& route, const SegmentEnds& ends);
 
 /// One packet's way across one segment. A packet that no tap of the near stage saw has none.
 struct Passage {
   FlowKey flow;
-  uint8_t from = 0;         ///< A bit for the ordinal of each near tap that saw it.
+  uint64_t from = 0;        ///< A bit for each near tap that saw it, by its place in entrances_of().
   uint8_t near_copies = 0;  ///< Sightings at the near stage beyond the first.
   uint8_t far_copies = 0;
-  bool delivered = false;    ///< It reached the far stage within the loss wait, seen or not.
-  bool expired = false;      ///< Its TTL could not take it that far, so it is neither delivered nor lost.
-  bool short_lived = false;  ///< It left with a TTL that a long path might use up.
-  bool bypassed = false;     ///< Its way leads past none of the far stage's taps, or may seem to.
-  bool seems_lost = false;   ///< It was delivered, but a far tap missed it and nothing gives that tap away.
+  bool delivered = false;  ///< It reached the far stage within the loss wait, seen or not.
+  bool expired = false;    ///< Its TTL, or a leave, kept it from going that far: it is neither delivered nor lost.
+  bool is_near_a_leave = false;  ///< It is multicast, and its receiver had left or may seem to have.
+  bool short_lived = false;      ///< It left with a TTL that a long path might use up.
+  bool bypassed = false;         ///< Its way leads past none of the far stage's taps, or may seem to.
+  bool seems_lost = false;       ///< It was delivered, but a far tap missed it and nothing gives that tap away.
   bool identical = false;
   bool same_hash = false;        ///< It differs from others only beyond the hashed bytes.
   bool copies_are_moot = false;  ///< Its copies may as well be other packets (second_truth_test.cpp).
@@ -49,6 +52,10 @@ class RouteTruth {
 
   [[nodiscard]] const Troubles& troubles() const { return troubles_; }
 
+  [[nodiscard]] const std::vector<size_t>& entrances(Segment segment) const {
+    return entrances_[static_cast<size_t>(segment)];
+  }
+
   /// What the rows of the packets that entered at a tap must state.
   [[nodiscard]] uint32_t time_error_ms(size_t tap) const { return time_errors_[tap].stated_ms; }
 
@@ -66,8 +73,10 @@ class RouteTruth {
 
   /// `copies` are those of one packet, on different carriers.
   void file(std::span<const Packet> copies, const SegmentEnds& ends);
+  /// Each of its legs, or its way across each hub.
+  void file_steps(const Packet& packet, Segment segment);
   /// Fills in what the near stage saw. Returns when it first did, or `never`.
-  [[nodiscard]] Nanos enter(std::span<const Packet> copies, int stage, Passage& passage) const;
+  [[nodiscard]] Nanos enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const;
   void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
   [[nodiscard]] bool are_copies_moot(std::span<const Packet> copies, const SegmentEnds& ends) const;
   [[nodiscard]] bool seems_lost(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered);
@@ -80,6 +89,7 @@ class RouteTruth {
   std::vector<TimeError> time_errors_;  // For each tap.
   Nanos widest_shift_;
   std::vector<SegmentEnds> segments_;
+  std::array<std::vector<size_t>, match::segment_count> entrances_;
   Tick next_tick_ = 0;
   uint64_t strays_ = 0;
   uint64_t kept_strays_ = 0;
