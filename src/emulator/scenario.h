@@ -114,10 +114,7 @@ struct PathRule : Window {
   std::string dst = "*";
   Hop hop = Hop::wan;
   uint32_t carrier = 0;  ///< From 1. 0 is all of them.
-  /// Which leg of `wan`, or which hub of `transit`, from 1. 0 is the last leg, or every hub.
-  uint32_t leg = 0;
-  bool multicast_only = false;
-  double share = 1;  ///< Of packets, each picked on its own.
+  double share = 1;      ///< Of packets, each picked on its own.
   double loss_share = 0;
   double burst_ms = 0;  ///< If not 0, loss takes whole spells of this length.
   double delay_ms = 0;
@@ -131,6 +128,9 @@ struct PathRule : Window {
   double host_share = 1;       ///< The rule holds for this share of the source site's hosts.
   double torn_share = 0;       ///< Of fragmented datagrams, those that lose one of their later fragments.
   bool both_carriers = false;  ///< A copy of each packet takes the next carrier, and both go on to the far edge.
+  /// Which leg of `wan`, or which hub of `transit`, from 1. 0 is the last leg, or every hub.
+  uint32_t leg = 0;
+  bool multicast_only = false;
 };
 
 /// Sends the traffic between two sites through others. The last rule that covers a packet's departure applies.
