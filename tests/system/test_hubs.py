@@ -92,7 +92,8 @@ def test_trouble_in_a_backlog_that_heard_of_no_hub_is_not_the_first_carriers(
             assert probe.wait(60) == 0
     final_rows(cluster, T0, T0 + 14 * S)
     report = cluster.get("report", start=T0 // S, end=T0 // S + 14, carrier="Red", dst_site="ops")
-    assert (report["lines"], report["shared_paths"], report["total"]["outcome"]) == ([], 1, "inconclusive")
+    outcome = "no_threshold" if trouble == "any delay" else "inconclusive"
+    assert (report["lines"], report["shared_paths"], report["total"]["outcome"]) == ([], 1, outcome)
 
 
 def test_the_two_ends_alone_cannot_show_that_a_path_passes_a_hub():
