@@ -160,7 +160,7 @@ Window read_window(Parameters& parameters, Second usual_seconds) {
 }
 
 std::optional<results::Segment> read_segment(Parameters& parameters) {
-  return parameters.choice<results::Segment>("segment", {"egress", "wan", "ingress", "end_to_end"});
+  return parameters.choice<results::Segment>("segment", {"egress", "wan", "ingress", "end_to_end", "leg", "transit"});
 }
 
 results::Query read_filters(Parameters& parameters, results::RowKind kind, const config::Network& network) {

@@ -27,7 +27,8 @@ LaneInput::LaneInput(const config::Network& network, std::vector<SiteInput*> sit
 }
 
 Track LaneInput::make_track(int direction, const Reread& reread) const {
-  const StageSet stages = sites_[direction]->stages(true) | sites_[1 - direction]->stages(false);
+  const StageSet stages =
+      stages_of(network_, *sites_[direction]->site, true) | stages_of(network_, *sites_[1 - direction]->site, false);
   if (!reread) return Track(stages);
   return Track(stages, [this, direction, &reread](const Block& block) {
     const bool is_source = stops_[direction].contains(block.node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/blame.h"
+#include "config/routes.h"
 #include "match/lane_input.h"
 #include "match/rows/unsampled.h"
 
@@ -57,6 +58,25 @@ uint64_t key_of(config::Lane lane) { return uint64_t{lane.low} << 32 | lane.high
 SlotRange reach(const config::Network& network, Second second, Nanos axis_error) {
   const SlotRange slots = full_window(second, in_micros(network.loss_wait), 2 * error_allowed(axis_error, true));
   return {slots.begin - late_memory / slot_time, slots.end};
+}
+
+std::vector<config::SiteId> sites_of(const config::Network& network, config::Lane lane) {
+  std::vector<config::SiteId> sites = config::sites_on_the_way(network, lane);
+  sites.insert(sites.begin(), {lane.low, lane.high});
+  return sites;
+}
+
+SegmentSet segments_of(const config::Network& network, config::Lane lane) {
+  const std::array sites{network.site(lane.low), network.site(lane.high)};
+  if (sites[0] == nullptr || sites[1] == nullptr) return 0;
+  SegmentSet segments = config::has_legs(network, lane) ? all_segments & ~main_segments : 0;
+  for (const int direction : {0, 1}) {
+    const StageSet stages =
+        stages_of(network, *sites[direction], true) | stages_of(network, *sites[1 - direction], false);
+    for (const Segment segment : {Segment::egress, Segment::wan, Segment::ingress, Segment::end_to_end})
+      segments |= ends_of(stages, segment) ? segment_bit(direction, segment) : 0;
+  }
+  return (segments & main_segments) != 0 ? segments : 0;
 }
 
 struct Matcher::State {
@@ -158,6 +178,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
   const config::Network& network = *state_->network;
   const std::array sites{state_->site(lane.low), state_->site(lane.high)};
   if (sites[0] == nullptr || sites[1] == nullptr || lane.low >= lane.high) return judgement;
+  const SegmentSet existing = segments_of(network, lane);
   // In a large network most lanes have no slice at all.
   const auto is_troubled = [&](const SiteInput* site) {
     return !site->superseded.empty() || site->has_absent_probe(second);
@@ -168,10 +189,10 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     Verdict& verdict = judgement.verdicts[direction];
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,
                static_cast<uint32_t>(network.loss_wait / 1ms)};
-    verdict.segments.reserve(segment_count);
-    const StageSet stages = sites[direction]->stages(true) | sites[1 - direction]->stages(false);
-    for (const Segment segment : {Segment::egress, Segment::wan, Segment::ingress, Segment::end_to_end}) {
-      if ((wanted & segment_bit(direction, segment)) != 0 && ends_of(stages, segment))
+    verdict.segments.reserve(std::popcount<unsigned>(wanted & existing & segments_in_direction(direction)));
+    for (int index = 0; index < main_segment_count; ++index) {
+      const auto segment = static_cast<Segment>(index);
+      if ((wanted & existing & segment_bit(direction, segment)) != 0)
         verdict.segments.push_back({.segment = segment, .settled = true});
     }
   }
@@ -196,6 +217,8 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
       add_blame(judgement.clock_blame[direction], judged.clock_blame);
       verdict = std::move(judged.verdict);
     }
+    const SegmentSet own = segments_in_direction(direction);
+    if ((wanted & own & ~judgement.settled) != 0) judgement.settled &= ~own | main_segments | existing;
     for_each_node(route.unreviewed, [&](Node node) { judgement.unreviewed.push_back(route.taps[node].probe->id); });
     tally_watches(judgement.verdicts[direction], network);
   }

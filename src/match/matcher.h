@@ -10,15 +10,25 @@
 
 namespace sojourn::match {
 
-/// A set of a lane's eight verdicts. Direction 0 runs from the lane's low site to its high site.
-using SegmentSet = uint8_t;
-inline constexpr SegmentSet all_segments = 0xff;
+/// A set of a lane's verdicts. Direction 0 runs from the lane's low site to its high site. The low byte has the main
+/// segments of both directions, as stored data does.
+using SegmentSet = uint16_t;
+inline constexpr SegmentSet all_segments = (1U << 2 * segment_count) - 1;
+inline constexpr SegmentSet main_segments = (1U << 2 * main_segment_count) - 1;
 constexpr SegmentSet segment_bit(int direction, Segment segment) {
-  return static_cast<SegmentSet>(1U << (direction * segment_count + static_cast<int>(segment)));
+  const int index = static_cast<int>(segment);
+  return 1U << (is_part_of_wan(segment) ? 2 * index + direction : direction * main_segment_count + index);
+}
+constexpr SegmentSet segments_in_direction(int direction) {
+  SegmentSet segments = 0;
+  for (int index = 0; index < segment_count; ++index) segments |= segment_bit(direction, static_cast<Segment>(index));
+  return segments;
 }
 
-/// The sites whose probes a verdict on `lane` reads.
-constexpr std::array<config::SiteId, 2> sites_of(config::Lane lane) { return {lane.low, lane.high}; }
+/// The sites whose probes a verdict on `lane` reads: its low end, its high end, and then those on the way.
+[[nodiscard]] std::vector<config::SiteId> sites_of(const config::Network& network, config::Lane lane);
+/// The segments that the lane's paths have.
+[[nodiscard]] SegmentSet segments_of(const config::Network& network, config::Lane lane);
 
 /// What to give for a segment that is not settled.
 enum class Unsettled : uint8_t {
@@ -29,7 +39,8 @@ enum class Unsettled : uint8_t {
 struct Judgement {
   /// By direction. Each holds the segments that were asked for and that exist.
   std::array<Verdict, 2> verdicts;
-  /// Of those asked for. A segment that does not exist is settled at once.
+  /// Of those asked for. A main segment that does not exist is settled at once. The legs and transits of a lane with
+  /// none settle with the last of their direction's others, so that they add no step to what is final.
   SegmentSet settled = 0;
   /// Nothing more can settle until one of these has been added, as a batch or as a gap. For each probe, the first slot
   /// that is lacking.

@@ -9,8 +9,13 @@
 
 namespace sojourn::match {
 
-enum class Segment : uint8_t { egress, wan, ingress, end_to_end };
-inline constexpr int segment_count = 4;
+enum class Segment : uint8_t { egress, wan, ingress, end_to_end, leg, transit };
+inline constexpr int segment_count = 6;
+/// Those before `leg`, which need only the probes at a path's two ends.
+inline constexpr int main_segment_count = 4;
+
+/// Only a path with a `via` has these.
+constexpr bool is_part_of_wan(Segment segment) { return segment == Segment::leg || segment == Segment::transit; }
 
 struct Counts {
   uint32_t delivered = 0;

@@ -5,7 +5,7 @@
 namespace sojourn::results {
 namespace {
 
-constexpr std::array segment_names{"egress", "wan", "ingress", "end_to_end"};
+constexpr std::array segment_names{"egress", "wan", "ingress", "end_to_end", "leg", "transit"};
 constexpr std::array state_names{"provisional", "final"};
 constexpr std::array basis_names{"anchor", "declared", "holdover", "traffic"};
 

@@ -21,6 +21,14 @@ inline constexpr Segments every_segment = (1U << match::segment_count) - 1;
 
 constexpr Segments only(Segment segment) { return 1U << static_cast<unsigned>(segment); }
 
+/// What lets a reader skip a sheet knows only the main segments, and files legs and transits under `wan`.
+constexpr Segment filed_under(Segment segment) { return match::is_part_of_wan(segment) ? Segment::wan : segment; }
+inline constexpr Segments filed_segments = (1U << match::main_segment_count) - 1;
+/// All that are filed under these.
+constexpr Segments unfiled(Segments filed) {
+  return filed | ((filed & only(Segment::wan)) != 0 ? only(Segment::leg) | only(Segment::transit) : 0);
+}
+
 inline constexpr int32_t no_peak = std::numeric_limits<int32_t>::min();
 
 constexpr int32_t as_peak(int64_t value) {
@@ -31,11 +39,12 @@ constexpr int32_t as_peak(int64_t value) {
 struct Outline {
   FlowKey first;
   FlowKey last;
-  /// By segment, the highest maximum of any row, cut off at the ends of the type.
-  std::array<int32_t, match::segment_count> delay_peaks{no_peak, no_peak, no_peak, no_peak};
-  std::array<int32_t, match::segment_count> variation_peaks{no_peak, no_peak, no_peak, no_peak};
+  /// By filed_under(), the highest maximum of any row, cut off at the ends of the type.
+  std::array<int32_t, match::main_segment_count> delay_peaks{no_peak, no_peak, no_peak, no_peak};
+  std::array<int32_t, match::main_segment_count> variation_peaks{no_peak, no_peak, no_peak, no_peak};
 
   void raise(size_t segment, int32_t delay, int32_t variation) {
+    segment = static_cast<size_t>(filed_under(static_cast<Segment>(segment)));
     delay_peaks[segment] = std::max(delay_peaks[segment], delay);
     variation_peaks[segment] = std::max(variation_peaks[segment], variation);
   }

@@ -7,6 +7,23 @@ namespace {
 constexpr Format format{"a block's final ranges", 1};
 /// The same, and then the write-offs. A shard with none keeps to version 1, so that earlier releases read its blocks.
 constexpr Format format_with_write_offs{format.name, 2};
+/// The same again, where a set of segments takes more than a byte: only while a lane with legs is partly final.
+constexpr Format format_with_legs{format.name, 3};
+
+/// In one byte, all the main segments stand for all.
+void write_set(ByteWriter& out, match::SegmentSet segments, const RangeSet& seconds, bool is_wide) {
+  is_wide ? put(out, segments) : put(out, static_cast<uint8_t>(segments));
+  put(out, seconds);
+}
+
+std::pair<match::SegmentSet, RangeSet> read_set(ByteReader& in, bool is_wide) {
+  const uint64_t segments = is_wide ? in.varint() : in.fixed<uint8_t>();
+  if (segments > match::all_segments) in.reject();
+  RangeSet seconds;
+  get(in, seconds);
+  return {!is_wide && segments == match::main_segments ? match::all_segments : segments, std::move(seconds)};
+}
+
 }  // namespace
 
 FinalRanges::Seconds& FinalRanges::seconds_of(config::Lane lane) {
@@ -89,44 +106,43 @@ Bytes FinalRanges::encode() const {
   constexpr size_t usual_bytes_for_a_lane = 32;
   ByteWriter out;
   out.reserve(lanes_.size() * usual_bytes_for_a_lane);
-  out.fixed(write_offs.empty() ? format.version : format_with_write_offs.version);
+  const bool is_wide = std::ranges::any_of(seconds_, [](const Seconds& held) {
+    return !held.partly.empty() && held.partly.back().first >= match::main_segments;
+  });
+  out.fixed((is_wide ? format_with_legs : write_offs.empty() ? format : format_with_write_offs).version);
   out.varint(lanes_.size());
   for (size_t index = 0; index < lanes_.size(); ++index) {
     const Seconds& held = seconds_[index];
     put(out, lanes_[index]);
     out.varint(held.partly.size() + (held.wholly.empty() ? 0 : 1));
-    for (const auto& set : held.partly) put(out, set);
-    if (!held.wholly.empty()) put(out, std::pair(match::all_segments, held.wholly));
+    for (const auto& [segments, seconds] : held.partly) write_set(out, segments, seconds, is_wide);
+    if (!held.wholly.empty()) write_set(out, match::all_segments, held.wholly, is_wide);
   }
-  if (!write_offs.empty()) put(out, write_offs);
+  if (is_wide || !write_offs.empty()) put(out, write_offs);
   return out.take();
 }
 
 Result<FinalRanges> FinalRanges::decode(ByteView bytes) {
-  using Sets = std::vector<std::pair<match::SegmentSet, RangeSet>>;
-  using Lanes = std::vector<std::pair<config::Lane, Sets>>;
-  using Both = std::pair<Lanes, std::vector<WriteOff>>;
+  ByteReader in(bytes);
+  const auto version = in.fixed<uint8_t>();
+  if (version < format.version || version > format_with_legs.version)
+    return fail("{} have version {}, and this release reads up to {}", format.name, version, format_with_legs.version);
   FinalRanges ranges;
-  const auto keep_write_offs = [&ranges](Both both) {
-    ranges.write_offs = std::move(both.second);
-    return std::move(both.first);
-  };
-  auto lanes = !bytes.empty() && bytes[0] == format.version
-                   ? unpack<Lanes>(format, bytes)
-                   : unpack<Both>(format_with_write_offs, bytes).map(keep_write_offs);
-  SOJOURN_TRY(lanes);
-  ranges.lanes_.reserve(lanes->size());
-  ranges.seconds_.reserve(lanes->size());
-  for (auto& [lane, sets] : *lanes) {
-    if (!ranges.lanes_.empty() && lane <= ranges.lanes_.back()) return fail("{} are out of order", format.name);
-    ranges.lanes_.push_back(lane);
+  ranges.lanes_.resize(in.count());
+  ranges.seconds_.reserve(ranges.lanes_.size());
+  for (config::Lane& lane : ranges.lanes_) {
+    get(in, lane);
     Seconds& held = ranges.seconds_.emplace_back();
-    if (!sets.empty() && sets.back().first == match::all_segments) {
-      held.wholly = std::move(sets.back().second);
-      sets.pop_back();
+    for (size_t left = in.count(); left > 0 && !in.failed(); --left) {
+      auto set = read_set(in, version == format_with_legs.version);
+      set.first == match::all_segments ? void(held.wholly = std::move(set.second))
+                                       : held.partly.push_back(std::move(set));
     }
-    if (!sets.empty()) held.partly = std::move(sets);
   }
+  if (version >= format_with_write_offs.version) get(in, ranges.write_offs);
+  if (in.failed() || !in.rest().empty()) return fail("{} are damaged", format.name);
+  if (std::ranges::adjacent_find(ranges.lanes_, std::greater_equal()) != ranges.lanes_.end())
+    return fail("{} are out of order", format.name);
   return ranges;
 }
 

@@ -3,7 +3,7 @@
 namespace sojourn::store {
 
 Needs Needs::within(const RangeSet& slots) const {
-  Needs some{.any = any & slots, .appends = appends, .moved = moved};
+  Needs some{.any = any & slots, .appends = appends, .moved = moved, .on_the_way = on_the_way};
   for (const auto& [lane, needed] : lanes) {
     if (RangeSet common = needed & slots; !common.empty()) some.lanes.emplace(lane, std::move(common));
   }

@@ -18,6 +18,8 @@ struct Needs {
   uint64_t appends = 0;
   /// The probes that have been at more than one site, with all of those. Each site's lanes read such a probe's batches.
   std::map<config::ProbeId, std::vector<config::SiteId>> moved;
+  /// Each site that is on the way of one of these lanes, which reads its batches too.
+  std::vector<std::pair<config::Lane, config::SiteId>> on_the_way;
 
   /// Only the lanes that need some of `slots`.
   [[nodiscard]] Needs within(const RangeSet& slots) const;

@@ -13,6 +13,10 @@ Remnant::Remnant(const File& file, const SegmentIndex& index, const Needs& needs
   for (const auto& [lane, slots] : needs.lanes) {
     for (const config::SiteId site : {lane.low, lane.high}) by_site[site][shard_of(lane)] |= slots;
   }
+  for (const auto& [lane, site] : needs.on_the_way) {
+    if (const auto needed = needs.lanes.find(lane); needed != needs.lanes.end())
+      by_site[site][shard_of(lane)] |= needed->second;
+  }
   for (const SegmentEntry& entry : index.entries()) {
     if (!needs.any.contains(entry.id.slot)) continue;
     auto label = read_label(file, entry);

@@ -87,6 +87,7 @@ void Atlas::add_lanes() {
   for (const Era& era : eras_) {
     for (const config::Site& site : era.network->sites) {
       lives[site.id].add(era.seconds);
+      for (const config::SiteId via : site.via) vias_.emplace(site.id, via);
       std::vector<config::ProbeId>& probes = sites_[site.id];
       for (const config::ProbeId probe : site.probes) {
         if (std::ranges::find(probes, probe) == probes.end()) probes.push_back(probe);
@@ -99,6 +100,16 @@ void Atlas::add_lanes() {
       if (!life.seconds.empty()) lanes_[store::shard_of(life.lane)].push_back(life);
     }
   }
+}
+
+std::vector<config::SiteId> Atlas::sites_of(config::Lane lane) const {
+  std::vector<config::SiteId> sites{lane.low, lane.high};
+  for (const config::SiteId end : {lane.low, lane.high}) {
+    for (auto via = vias_.lower_bound({end, 0}); via != vias_.end() && via->first == end; ++via) {
+      if (std::ranges::count(sites, via->second) == 0) sites.push_back(via->second);
+    }
+  }
+  return sites;
 }
 
 void Atlas::add_floors(const LostTime& lost) {

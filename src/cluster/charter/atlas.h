@@ -75,6 +75,8 @@ class Atlas {
   /// See Charter.
   [[nodiscard]] uint64_t last_unnamed_version() const { return last_unnamed_version_; }
   [[nodiscard]] const std::vector<LaneLife>& lanes(Shard shard) const { return lanes_[shard]; }
+  /// Its two ends, and then every site that is on its way in any era.
+  [[nodiscard]] std::vector<config::SiteId> sites_of(config::Lane lane) const;
   /// For each site, every probe that it has in any era.
   [[nodiscard]] const std::map<config::SiteId, std::vector<config::ProbeId>>& sites() const { return sites_; }
   /// From the newest era that has it, or null.
@@ -102,6 +104,7 @@ class Atlas {
   uint64_t last_unnamed_version_ = 0;
   std::array<std::vector<LaneLife>, shard_count> lanes_;
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
+  std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
   std::map<config::SiteId, BelowFloors> below_floors_;
   std::set<config::ProbeId> floorless_;
   std::vector<uint64_t> heights_at_last_loss_;

@@ -8,8 +8,9 @@
 namespace sojourn::cluster {
 
 struct Unfinished {
-  config::Lane lane;
-  match::SegmentSet segments = 0;  ///< These are open in all of `seconds`.
+  config::Lane lane;  ///< With its sites swapped if the entry is about legs and transits.
+  uint8_t segments =
+      0;  ///< The low byte of a match::SegmentSet, or else the high one. These are open in all of `seconds`.
   RangeSet seconds;
 };
 

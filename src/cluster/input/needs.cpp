@@ -27,6 +27,8 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
       if (open.empty()) continue;
       if (open != last_open) needs.any |= reach = atlas.reach(last_open = std::move(open), Reach::widest);
       needs.lanes.emplace(lane, reach);
+      const std::vector<config::SiteId> sites = atlas.sites_of(lane);
+      for (const config::SiteId site : std::span(sites).subspan(2)) needs.on_the_way.emplace_back(lane, site);
     }
   }
   return needs;

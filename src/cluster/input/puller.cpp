@@ -209,7 +209,7 @@ Puller::Needed Puller::needed_by_probe() const {
   const Atlas& atlas = *agreement_.atlas();
   std::map<config::SiteId, std::map<Shard, RangeSet>> by_site;
   for (const auto& [lane, slots] : work_out_needs(atlas, intake_, chains_).lanes) {
-    for (const config::SiteId site : match::sites_of(lane)) by_site[site][store::shard_of(lane)] |= slots;
+    for (const config::SiteId site : atlas.sites_of(lane)) by_site[site][store::shard_of(lane)] |= slots;
   }
   Needed needed;
   for (const auto& [site, probes] : atlas.sites()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/routes.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -60,7 +62,7 @@ void Agenda::review(const Coverage& coverage, const store::FinalRanges& final, c
   }
   if (!sweeping && !gathers && !survey_.has_news()) return;
   for (size_t index = 0; index < states_.size(); ++index) {
-    if (sweeping || survey_.site(index, 0).has_news || survey_.site(index, 1).has_news ||
+    if (sweeping || std::ranges::any_of(survey_.sites(index), &Survey::Site::has_news) ||
         (gathers && states_[index].stale.overlaps(seconds_before(live_from_))))
       review_lane(index, final, sweeping);
   }
@@ -73,8 +75,11 @@ void Agenda::review_lane(size_t index, const store::FinalRanges& final, bool swe
   const Survey::Site& high = survey_.site(index, 1);
   LaneState& lane = states_[index];
   review_open(index, final);
-  RangeSet changed = low.changed | high.changed;
-  if (!lane.wide.empty()) changed |= lane.wide & (low.changed_widely | high.changed_widely);
+  RangeSet changed;
+  for (const Survey::Site& site : survey_.sites(index)) {
+    changed |= site.changed;
+    if (!lane.wide.empty()) changed |= lane.wide & site.changed_widely;
+  }
   changed &= lane.open;
   lane.stale |= changed;
   if (!lane.shown.empty()) lane.premature |= (low.filled | high.filled) & lane.shown;
@@ -117,6 +122,7 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
     }
   }
   lane.ripe = complete & lane.open;
+  for (const Survey::Site& site : survey_.on_the_way(index)) lane.ripe &= site.complete | site.unlisted;
 }
 
 /// An operator who replays a capture into lost time wants its rows, so only what was surely sent is barred from that.
@@ -340,13 +346,13 @@ std::optional<Docket> Agenda::docket(std::span<const RangeSet> seconds, const st
       for (const uint32_t index : asked) {
         if (!seconds[index].contains(second)) continue;
         const config::Lane lane = lanes()[index].lane;
-        docket.questions.push_back({second, index, lane, static_cast<match::SegmentSet>(~final.at(lane, second))});
+        docket.questions.push_back(
+            {second, index, lane, static_cast<match::SegmentSet>(match::all_segments & ~final.at(lane, second))});
       }
     }
   }
   for (const uint32_t index : asked) {
-    for (const size_t end : {0, 1})
-      docket.input.try_emplace(survey_.site(index, end).id, survey_.site(index, end).input);
+    for (const Survey::Site& site : survey_.sites(index)) docket.input.try_emplace(site.id, site.input);
   }
   return docket;
 }
@@ -432,7 +438,8 @@ RangeSet Agenda::unshown(size_t lane_index, results::RowKind kind) const {
 
 RangeSet Agenda::outdated(size_t lane_index) const {
   const LaneState& lane = states_[lane_index];
-  const RangeSet added = survey_.site(lane_index, 0).added | survey_.site(lane_index, 1).added;
+  RangeSet added;
+  for (const Survey::Site& site : survey_.sites(lane_index)) added |= site.added;
   return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & atlas_->readers(added, Reach::usual));
 }
 
@@ -471,17 +478,22 @@ bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
   const auto has_lost = [&](const auto& probe) {
     return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
   };
-  return std::ranges::any_of(survey_.site(lane_index, 0).input->probes, has_lost) ||
-         std::ranges::any_of(survey_.site(lane_index, 1).input->probes, has_lost);
+  return std::ranges::any_of(survey_.sites(lane_index), [&](const Survey::Site& site) {
+    return std::ranges::any_of(site.input->probes, has_lost);
+  });
 }
 
 std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
   const Era& era = atlas_->era_at(second);
   std::vector<std::string> names;
-  for (const size_t end : {0, 1}) {
-    for (const auto& [id, usable] : survey_.site(lane_index, end).input->probes) {
-      const config::Probe* probe = era.network->probe(id);
-      if (probe != nullptr && !usable.covered.contains(era.reach(second, Reach::usual))) names.push_back(probe->name);
+  const config::Lane lane = lanes()[lane_index].lane;
+  const std::vector<config::SiteId> route = match::sites_of(*era.network, lane);
+  for (const Survey::Site& site : survey_.sites(lane_index)) {
+    if (std::ranges::count(route, site.id) == 0) continue;
+    const std::vector<config::ProbeId> used = config::probes_of(*era.network, lane, site.id);
+    for (const auto& [id, usable] : site.input->probes) {
+      if (std::ranges::count(used, id) > 0 && !usable.covered.contains(era.reach(second, Reach::usual)))
+        names.push_back(era.network->probe(id)->name);
     }
   }
   return names;

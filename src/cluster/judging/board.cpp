@@ -46,12 +46,12 @@ void drop_flows(Finding& finding) {
 /// One segment's rows say nothing of another's: the far site has blind rows of its own for a sender that is late.
 bool has_silent_segment(const Finding& finding) {
   return std::ranges::any_of(std::array{0, 1}, [&](int direction) {
-    const int open = finding.question.wanted >> (direction * match::segment_count) & ((1 << match::segment_count) - 1);
+    const int open = finding.question.wanted & match::segments_in_direction(direction);
     const auto is_silent = [&](const match::SegmentVerdict& one) {
-      return (open & match::segment_bit(0, one.segment)) != 0 && one.entries.empty();
+      return (open & match::segment_bit(direction, one.segment)) != 0 && one.entries.empty();
     };
     const VerdictPtr& verdict = finding.verdicts.at(direction);
-    return open != 0 && (!verdict || std::ranges::any_of(verdict->segments, is_silent));
+    return verdict ? std::ranges::any_of(verdict->segments, is_silent) : (open & match::main_segments) != 0;
   });
 }
 

@@ -58,7 +58,7 @@ bool has_gaps_in_reach(const Docket& docket, const Question& question) {
   const auto is_in_reach = [reach = docket.era.reach(question.second, Reach::widest)](const batch::Gap& gap) {
     return gap.slots.begin < reach.end && reach.begin < gap.slots.end;
   };
-  return std::ranges::any_of(match::sites_of(question.lane), [&](config::SiteId site) {
+  return std::ranges::any_of(match::sites_of(*docket.era.network, question.lane), [&](config::SiteId site) {
     return std::ranges::any_of(docket.input.at(site)->probes,
                                [&](const auto& probe) { return std::ranges::any_of(probe.second.gaps, is_in_reach); });
   });
@@ -159,7 +159,7 @@ void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
 
 bool Judge::feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings) {
   bool fed = false;
-  for (const config::SiteId site : match::sites_of(lane)) {
+  for (const config::SiteId site : match::sites_of(*network_, lane)) {
     const std::vector<config::ProbeId>& present = network_->site(site)->probes;
     for (const auto& [probe, usable] : docket.input.at(site)->probes) {
       if (std::ranges::count(present, probe) > 0) fed |= feed(probe, usable, slots_of(probe), findings);

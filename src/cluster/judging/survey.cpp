@@ -32,7 +32,8 @@ Survey::Survey(const Atlas& atlas, Shard shard) : atlas_(atlas), shard_(shard) {
     if (is_new) sites_.push_back({.id = id});
     return place->second;
   };
-  for (const LaneLife& life : atlas.lanes(shard)) ends_.push_back({place_of(life.lane.low), place_of(life.lane.high)});
+  for (const LaneLife& life : atlas.lanes(shard))
+    std::ranges::transform(atlas.sites_of(life.lane), std::back_inserter(routes_.emplace_back()), place_of);
 }
 
 void Survey::update(const Coverage& coverage, Nanos wall_now, bool reader_waits) {
@@ -101,10 +102,13 @@ void Survey::make_news(Site& site) const {
       std::ranges::any_of(site.input->probes, [](const auto& probe) { return probe.second.may_resume; });
   site.may_resume_from = may_resume && !known.empty() ? second_of(end_of(known) - 1) + 1 : latest_slot;
   site.near -= SlotRange{site.may_resume_from, latest_slot};
-  site.complete = site.nearly_complete = site.holed = {};
+  site.complete = site.nearly_complete = site.holed = site.unlisted = {};
   for (const Era& era : atlas_.eras()) {
     const config::Site* then = era.network->site(site.id);
-    if (then == nullptr) continue;
+    if (then == nullptr) {
+      site.unlisted |= era.seconds;
+      continue;
+    }
     RangeSet slots(all_time);
     for (const auto& [probe, usable] : site.input->probes) {
       if (std::ranges::count(then->probes, probe) > 0) slots &= usable.covered;

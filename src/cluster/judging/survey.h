@@ -2,6 +2,8 @@
 // input has changed, so its lanes need look only then.
 #pragma once
 
+#include <ranges>
+
 #include "cluster/judging/coverage.h"
 
 namespace sojourn::cluster {
@@ -20,6 +22,7 @@ class Survey {
     RangeSet near;             ///< Seconds with a batch in their usual reach.
     RangeSet replayed;         ///< Those that read a capture which is replayed after a loss.
     RangeSet complete;         ///< Seconds with all of their usual reach.
+    RangeSet unlisted;         ///< Those in which the network file lacks the site.
     RangeSet nearly_complete;  ///< With all of their likely reach.
     RangeSet holed;            ///< Their likely reach lacks slots of a probe that has sent later ones.
     /// For the edges and the hand-offs, or whichever the site then had: seconds in the term of such a probe, which has
@@ -48,7 +51,13 @@ class Survey {
   /// If `reader_waits`, old input is news at once: a reader who has seen it acknowledged expects its seconds.
   void update(const Coverage& coverage, Nanos wall_now, bool reader_waits);
 
-  [[nodiscard]] const Site& site(size_t lane_index, size_t end) const { return sites_[ends_[lane_index][end]]; }
+  [[nodiscard]] const Site& site(size_t lane_index, size_t end) const { return sites_[routes_[lane_index][end]]; }
+  /// The lane's two ends, and then the sites on its way.
+  [[nodiscard]] auto sites(size_t lane_index, size_t skipped = 0) const {
+    return std::span(routes_[lane_index].data(), routes_[lane_index].size()).subspan(skipped) |
+           std::views::transform([this](uint32_t place) -> const Site& { return sites_[place]; });
+  }
+  [[nodiscard]] auto on_the_way(size_t lane_index) const { return sites(lane_index, 2); }
   /// Just past the newest batch, or the present if that is earlier or no newer batch has come yet.
   [[nodiscard]] Slot front() const { return front_; }
   /// Every probe that keeps up has reported through this.
@@ -64,7 +73,7 @@ class Survey {
   const Atlas& atlas_;
   Shard shard_;
   std::vector<Site> sites_;
-  std::vector<std::array<uint32_t, 2>> ends_;  // By lane index.
+  std::vector<boost::container::small_vector<uint32_t, 4>> routes_;  // By lane index.
   Slot newest_ = earliest_slot;
   Slot front_ = earliest_slot;
   Slot rear_ = earliest_slot;

@@ -102,7 +102,8 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
       stocks[shard].own_height = own_heights_[shard];
   }
   for (const auto& [lane, slots] : work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).lanes) {
-    for (const config::SiteId site : match::sites_of(lane)) stocks[store::shard_of(lane)].needed[site] |= slots;
+    for (const config::SiteId site : agreement.atlas()->sites_of(lane))
+      stocks[store::shard_of(lane)].needed[site] |= slots;
   }
   the_.loop.compute(
       Pool::disk, [this, stocks = std::move(stocks)] { return with_archive(stocks, the_.archive); }, respond);
@@ -353,7 +354,8 @@ RangeSet Recovery::lost_slots(config::ProbeId probe, Slot owed_from, Shard shard
 Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   const Atlas& atlas = *the_.agreement.atlas();
   std::set<config::SiteId> sites;
-  for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
+  for (const auto& [lane, life] : atlas.lanes(shard))
+    std::ranges::copy(atlas.sites_of(lane), std::inserter(sites, sites.end()));
   Aftermath found;
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;

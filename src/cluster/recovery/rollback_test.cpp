@@ -238,7 +238,7 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
     EXPECT_EQ(followed.rows.size() == rows.size(), witness == prompt);
     if (witness == prompt) {
       EXPECT_EQ(rig.fault_in("c1", rest.start, rest.end), "");
-      EXPECT_EQ(rows.size(), 2U * 6 * match::segment_count);
+      EXPECT_EQ(rows.size(), 2U * 6 * match::main_segment_count);
       // The order of different shards' rows depends on where a cursor stands.
       const auto by_lane = [](std::vector<results::Row> some) {
         std::ranges::stable_sort(some, {},

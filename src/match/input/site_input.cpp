@@ -9,9 +9,9 @@ SiteInput::SiteInput(const config::Network& network, const config::Site& site)
   for (const config::ProbeId probe : site.probes) probes.push_back(network.probe(probe));
 }
 
-StageSet SiteInput::stages(bool is_source) const {
+StageSet stages_of(const config::Network& network, const config::Site& site, bool is_source) {
   StageSet stages = 0;
-  for (const config::Probe* probe : probes) stages |= 1U << stage_of(probe->position, is_source);
+  for (const config::ProbeId probe : site.probes) stages |= 1U << stage_of(network.probe(probe)->position, is_source);
   return stages;
 }
 

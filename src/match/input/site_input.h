@@ -6,11 +6,12 @@
 
 namespace sojourn::match {
 
+/// Those that the site has, as a path's source or as its destination.
+[[nodiscard]] StageSet stages_of(const config::Network& network, const config::Site& site, bool is_source);
+
 struct SiteInput {
   SiteInput(const config::Network& network, const config::Site& site);
 
-  /// Those that it has, as a path's source or as its destination.
-  [[nodiscard]] StageSet stages(bool is_source) const;
   [[nodiscard]] Time largest_axis_error(SlotRange slots) const;
   /// Whether that probe was off, or shed even the slices that say which paths are in use.
   [[nodiscard]] bool is_absent(size_t position, Second second) const;

@@ -21,7 +21,7 @@ enum Start : uint16_t {
 constexpr unsigned start_flag_bits = 2;
 
 /// A label starts with a number: the segment in its lowest two bits, then these, then how many probes are in `to`. In
-/// version 2 the last two flags have moved to the kinds, version 3 has one for carriers, and version 5 keeps one for a
+/// version 2 the last two flags have moved to the kinds, version 3 has one for carriers, and version 5 has one for a
 /// third bit of the segment.
 enum Flag : uint8_t { has_causes = 4, new_settings = 8, new_bounds = 16, has_carriers = 8, is_later_segment = 16 };
 constexpr unsigned flag_bits_of(unsigned version) { return version == 2 ? 3 : version == 3 ? 4 : 5; }
@@ -62,7 +62,9 @@ void write_label(ByteWriter& out, const Label& label, Probes& known, const Label
   const bool has_own = label.carrier != no_carrier;
   const size_t carriers = 2 * label.other_carriers.size() + (has_own ? 1 : 0);
   out.varint(label.to.size() << flag_bits_of(newest_version) | (carriers == 0 ? 0 : has_carriers) |
-             (label.unknown_because.empty() ? 0 : has_causes) | static_cast<unsigned>(label.segment));
+             (label.unknown_because.empty() ? 0 : has_causes) |
+             (match::is_part_of_wan(label.segment) ? is_later_segment : 0) |
+             static_cast<unsigned>(label.segment) % match::main_segment_count);
   write_probe(out, label.from, known, labels);
   for (const ProbeNumber probe : label.to) write_probe(out, probe, known, labels);
   if (!label.unknown_because.empty()) out.varint(label.unknown_because.size());
@@ -80,8 +82,10 @@ class LabelReader {
   LabelReader(Labels& labels, unsigned version) : labels_(labels), version_(version) {}
 
   LabelId read(ByteReader& in, uint64_t start) {
-    label_.segment = static_cast<match::Segment>(start % match::segment_count);
-    if (version_ >= 5 && (start & is_later_segment) != 0) in.reject();
+    const bool is_later = version_ >= 5 && (start & is_later_segment) != 0;
+    const uint64_t segment = start % match::main_segment_count + (is_later ? match::main_segment_count : 0);
+    if (segment >= match::segment_count) in.reject();
+    label_.segment = static_cast<match::Segment>(segment % match::segment_count);
     label_.from = probe(in);
     label_.to.clear();
     for (uint64_t count = start >> flag_bits_of(version_); count > 0 && !in.failed(); --count)
@@ -178,7 +182,7 @@ void read_shapes(ByteReader& in, Legend& legend, size_t count) {
 
 Segments segments_in(ByteView sheet) {
   const bool tells = !sheet.empty() && (sheet.front() & is_second_version) != 0;
-  return tells ? sheet.front() >> start_flag_bits & every_segment : every_segment;
+  return tells ? unfiled(sheet.front() >> start_flag_bits & filed_segments) : every_segment;
 }
 
 bool predates_weights(ByteView sheet) { return !sheet.empty() && (sheet.front() & is_third_version) == 0; }
@@ -186,7 +190,7 @@ bool predates_weights(ByteView sheet) { return !sheet.empty() && (sheet.front() 
 void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
   const auto by_label = kinds_by_label(legend, labels);
   unsigned segments = 0;
-  for (const Kind* kind : by_label) segments |= only(labels[kind->terms.label].segment);
+  for (const Kind* kind : by_label) segments |= only(filed_under(labels[kind->terms.label].segment));
   out.varint(segments << start_flag_bits | is_second_version | is_third_version | is_fourth_version | is_fifth_version |
              (legend.rolled_up ? is_rolled_up : 0));
   thread_local ByteWriter names;

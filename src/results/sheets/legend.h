@@ -23,7 +23,7 @@ struct Kind {
 /// Nearly every flow is plain: it has a few packets, and each was delivered and timed in each of its rows. Such flows
 /// differ only in their delays, and their rows come in a few shapes.
 struct Shape {
-  static constexpr size_t most_rows = match::segment_count;
+  static constexpr size_t most_rows = match::main_segment_count;
   static constexpr size_t most_packets = most_sketch_buckets / 2;
   static constexpr uint32_t most_copies = 3;
 

@@ -56,7 +56,7 @@ void write_entries(ByteWriter& out, const Listing& listing, std::span<const uint
     put(out, entry.time - previous.time);
     put(out, entry.height - previous.height);
     put(out, static_cast<int64_t>(entry.offset - previous.offset));
-    out.varint(uint64_t{entry.size} << match::segment_count | entry.segments);
+    out.varint(uint64_t{entry.size} << match::main_segment_count | (entry.segments & results::filed_segments));
     out.fixed(entry.check);
     if (!listing.outlines.empty())
       results::write_outline(out, std::exchange(outline, listing.outlines[index]), listing.outlines[index]);
@@ -76,8 +76,8 @@ bool read_entries(ByteView bytes, uint32_t direction, bool has_outlines, const a
     add_step(entry.height);
     add_step(entry.offset);
     const uint64_t size_and_segments = in.varint();
-    entry.size = static_cast<uint32_t>(size_and_segments >> match::segment_count);
-    entry.segments = size_and_segments & results::every_segment;
+    entry.size = static_cast<uint32_t>(size_and_segments >> match::main_segment_count);
+    entry.segments = results::unfiled(size_and_segments & results::filed_segments);
     entry.check = in.fixed<uint32_t>();
     if (has_outlines) results::read_outline(in, outline);
     if (!keep(rank, entry, outline)) return false;

@@ -25,7 +25,7 @@ int64_t score_of(Order order, const Figures& figures) {
 
 int64_t score_of(const results::Query& query, const results::Outline& outline) {
   const auto& peaks = query.order == Order::delay ? outline.delay_peaks : outline.variation_peaks;
-  return query.segment ? peaks[index_of(*query.segment) % peaks.size()] : std::ranges::max(peaks);
+  return query.segment ? peaks[index_of(results::filed_under(*query.segment)) % peaks.size()] : std::ranges::max(peaks);
 }
 
 /// The rows with the highest scores so far. A row may be offered again with a higher score.
