@@ -30,6 +30,17 @@ std::vector<Item> by_name(std::vector<Item> items) {
   return items;
 }
 
+json::value levels_json(bool is_known, Levels levels) {
+  return is_known ? json::value{{"oldest", levels.oldest}, {"newest", levels.newest}} : json::value();
+}
+
+json::object level_json(const cluster::LevelView& level) {
+  return {{"in_force", level.in_force},
+          {"next", or_null(level.next)},
+          {"lagging_collectors", json::value_from(level.lagging_collectors)},
+          {"lagging_probes", json::value_from(level.lagging_probes)}};
+}
+
 json::object probe_json(const cluster::ProbeView& probe) {
   const batch::ProbeStatus& status = probe.status;
   const packet::FrameCounts& frames = status.frames;
@@ -40,6 +51,8 @@ json::object probe_json(const cluster::ProbeView& probe) {
           {"silent_seconds", or_null(probe.silent_for, in_seconds)},
           {"reported_through", or_null(probe.reported_through, start_in_seconds)},
           {"network_version", status.network_version},
+          {"version", or_null(status.release)},
+          {"levels", levels_json(probe.silent_for.has_value(), status.levels)},
           {"unhealthy", or_null(status.unhealthy, [](Reason reason) { return name_of(reason); })},
           {"warnings", json::value_from(status.warnings)},
           {"frames",
@@ -85,6 +98,8 @@ json::object collector_json(const cluster::CollectorView& collector) {
   return {{"name", collector.name},
           {"address", format_endpoint(collector.address)},
           {"zone", or_null(collector.zone)},
+          {"version", or_null(collector.release)},
+          {"levels", levels_json(!collector.release.empty(), collector.levels)},
           {"reachable", collector.reachable},
           {"ready", collector.ready},
           {"reaches_etcd", collector.reaches_etcd},
@@ -203,6 +218,7 @@ std::string status_json(const cluster::Status& status) {
                                  {"collectors", array_of(by_name(status.collectors), collector_json)},
                                  {"etcd_members", array_of(status.etcd_members, etcd_member_json)},
                                  {"margin", margin_json(status.margin)},
+                                 {"level", level_json(status.level)},
                                  {"holdups", array_of(status.holdups, holdup_json)},
                                  {"degraded", array_of(status.degraded, degraded_json)},
                                  {"unlisted_holdups", status.unlisted_holdups},

@@ -23,6 +23,7 @@ struct Options {
   std::vector<std::string> without;
   bool without_one = false;
   bool accepts_config = false;
+  bool leaves_probes = false;
 };
 
 void give(const Options& options, const cluster::Order& order) {
@@ -51,6 +52,8 @@ void change_members(const Options& options) {
   if (!options.removed.empty()) change.remove = options.removed;
   give(options, change);
 }
+
+void raise_level(const Options& options) { give(options, order::RaiseLevel{options.leaves_probes}); }
 
 void recover(const Options& options) {
   const Administrator& administrator = options.administrator;
@@ -91,6 +94,9 @@ void add_admin_command(CLI::App& app) {
   replace->add_option("OLD", options->removed, "The name of the one that goes")->required();
   replace->add_option("NEW", options->added, "NAME=HOST:PORT of the one that comes")->required();
   replace->add_option("--zone", options->zone, "NEW's zone [default: as in the cluster's network file, or else OLD's]");
+  add("raise-level", "End an upgrade: use the new release's formats and rules, with no way back", raise_level)
+      ->add_flag("--leave-probes", options->leaves_probes,
+                 "Go ahead though some probes are not upgraded, or not heard");
   CLI::App* recovery = add(
       "recover", "Resume after a loss: rebuild etcd, and name and write off results that no collector holds", recover);
   recovery->add_flag("--without-one", options->without_one, "Go ahead though one collector is gone for good");

@@ -27,7 +27,7 @@ struct Column {
 
 constexpr double mebi = 1 << 20;
 
-constexpr std::array<Column, 10> collector_columns{{{"COLLECTOR", "/name"},
+constexpr std::array<Column, 11> collector_columns{{{"COLLECTOR", "/name"},
                                                     {"ADDRESS", "/address"},
                                                     {"REACHABLE", "/reachable"},
                                                     {"READY", "/ready"},
@@ -36,6 +36,7 @@ constexpr std::array<Column, 10> collector_columns{{{"COLLECTOR", "/name"},
                                                     {"CATCHING UP", "/shards_catching_up"},
                                                     {"RESULTS MiB", "/result_bytes", mebi},
                                                     {"FREE MiB", "/free_bytes", mebi},
+                                                    {"VERSION", "/version"},
                                                     {"ZONE", "/zone"}}};
 
 constexpr std::array<Column, 3> etcd_columns{{{"ETCD MEMBER", "/name"}, {"ADDRESS", "/address"}, {"FAULT", "/fault"}}};
@@ -75,6 +76,22 @@ std::string table_of(const json::value& items, std::span<const Column> columns) 
   return fmt::format("{}\n\n", fmt::join(lines, "\n"));
 }
 
+/// Nothing unless an upgrade is under way.
+std::string upgrade_lines(const json::value& level) {
+  std::string lagging;
+  for (const std::string kind : {"collectors", "probes"}) {
+    const auto names = json::value_to<std::vector<std::string>>(level.at("lagging_" + kind));
+    if (!names.empty()) lagging += fmt::format("Lagging {}: {}\n", kind, fmt::join(names, ", "));
+  }
+  const json::value& next = level.at("next");
+  if (next.is_null() && lagging.empty()) return {};
+  const std::string outlook = next.is_null() ? "some probes lack it"
+                              : lagging.empty()
+                                  ? fmt::format("all have level {}; run `sojourn raise-level`", text_of(next))
+                                  : fmt::format("not all are known to have level {}", text_of(next));
+  return fmt::format("Upgrade: level {} is in force, and {}\n{}", text_of(level.at("in_force")), outlook, lagging);
+}
+
 /// What most needs reading comes last, where a terminal leaves it in sight.
 std::string status_table(const json::value& status) {
   std::string text =
@@ -84,6 +101,7 @@ std::string status_table(const json::value& status) {
     text += fmt::format("Failures to spare: collectors {}, etcd members {}\n", text_of(margin->at("collectors")),
                         text_of(margin->at("etcd_members")));
   }
+  if (const json::value* level = status.as_object().if_contains("level")) text += upgrade_lines(*level);
   for (const json::value& path : status.at("degraded").as_array()) {
     text += fmt::format("Degraded: {} > {}: {}\n", text_of(path.at("src_site")), text_of(path.at("dst_site")),
                         text_of(path.at("blame")));

@@ -65,10 +65,10 @@ class Node final : public Collector {
         succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
                   opened.recalled.memory.generation > 0),
-        steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, chains_, recovery_),
+        steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, roll_, chains_, recovery_),
         overview_({loop, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
                    proposer_, duty_, keeper_, succession_}),
-        porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
+        porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
                  std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
     duty_.crew().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
@@ -250,7 +250,7 @@ class Node final : public Collector {
   void follow_charter() {
     if (!agreement_->founded()) return;
     const Charter& charter = agreement_->charter();
-    batch::Directory directory{.charter_version = charter.version};
+    batch::Directory directory{.charter_version = charter.version, .level = charter.level};
     const Second now = second_of(slot_at(peers_.wall_now()));
     for (const config::Revision& revision : charter.revisions) {
       if (revision.in_force_from <= now) directory.revisions.clear();
@@ -330,7 +330,8 @@ Result<std::unique_ptr<Collector>> Collector::start(Loop& loop, Disk& disk, Tran
   auto opened = open_disk(disk, settings.self.name, draft.seats);
   SOJOURN_TRY(opened);
 
-  auto agreement = std::make_unique<Agreement>(loop, registry, settings.self.name, std::move(draft), *atlas);
+  auto agreement =
+      std::make_unique<Agreement>(loop, registry, settings.self.name, settings.levels, std::move(draft), *atlas);
   if (!opened->recalled.charter.empty()) {
     SOJOURN_TRY(agreement->learn_charter(opened->recalled.charter));
     agreement->learn(opened->recalled.memory.records);

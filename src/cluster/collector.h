@@ -19,6 +19,7 @@ struct CollectorSettings {
   std::map<std::string, std::string> zones;
   MemoryBudget memory;
   MemoryGauge* gauge = nullptr;  ///< With none, only the queues and caches keep to the budget.
+  Levels levels = levels_of_this_release();
 };
 
 /// How often to read probes' sockets. Collectors keep the same beat, so that each disk syncs once for all of them.

@@ -31,6 +31,8 @@ Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Se
 Bytes encode_restored(Charter charter) {
   // The new machines may have other names and addresses. If etcd has survived, its charter counts instead.
   charter.seats.clear();
+  // A backup may be from any earlier release.
+  charter.level = std::max(charter.level, levels_of_this_release().oldest);
   return encode_charter(std::move(charter));
 }
 

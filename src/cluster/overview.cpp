@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/blame.h"
+#include "cluster/admin/fleet.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -90,7 +91,9 @@ CollectorView Overview::self() const {
       .load = the_.scheduler.load(),
       .memory_bytes = the_.scheduler.resident_bytes(),
       .memory_budget_bytes = the_.scheduler.budget().bytes,
-      .shards_without_memory = the_.scheduler.shards_without_memory()};
+      .shards_without_memory = the_.scheduler.shards_without_memory(),
+      .release = SOJOURN_VERSION,
+      .levels = the_.agreement.levels()};
 }
 
 Digest Overview::digest() const {
@@ -189,6 +192,7 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
   count_copies();
   margin_.describe(status);
   status.thinning = the_.scheduler.allowance().thinning;
+  Fleet(the_.agreement, the_.peers, the_.roll).describe(status);
   return status;
 }
 

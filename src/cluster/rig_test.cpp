@@ -75,6 +75,7 @@ void Rig::start(const std::string& name) {
   Server& server = servers[name];
   server.host = &world.boot({Role::collector, name});
   settings_.self = {name, {"host", 1}};
+  settings_.levels = server.levels;
   server.collector = or_throw(Collector::start(*server.host, *server.disk, *server.host, *server.host, settings_));
 }
 
@@ -181,7 +182,8 @@ void Rig::send(const std::string& name, Probe& probe) {
                             .origin = probe.origin,
                             .milestone = {.seal = 1},  // One that proves nothing.
                             .addresses = probe.addresses,
-                            .roster = probe.roster};
+                            .roster = probe.roster,
+                            .levels = probe.levels};
   if (probe.started != 0ns) status.running_seconds = (world.now() - probe.started) / 1s;
   status.owes_earlier_gap = probe.unacknowledged.begin()->first.first == earliest_slot;
   status.unacknowledged_batches = probe.unacknowledged.size();

@@ -19,6 +19,7 @@ class Rig {
  public:
   struct Server {
     std::unique_ptr<fakes::FakeDisk> disk = std::make_unique<fakes::FakeDisk>();
+    Levels levels = levels_of_this_release();  ///< For its next start.
     fakes::Host* host = nullptr;
     std::unique_ptr<Collector> collector;  ///< Null while it is down.
   };
@@ -35,6 +36,7 @@ class Rig {
     uint64_t network_version = 0;
     uint32_t addresses = 0;
     uint32_t roster = 0;
+    Levels levels = levels_of_this_release();
     batch::Pin pin;
     std::optional<batch::Milestone> milestone;  ///< If it has one, it keeps the furthest, as a real probe does.
     Nanos axis_error = 25us;

@@ -44,6 +44,8 @@ struct CollectorView {
   uint64_t memory_bytes = 0;  ///< Resident.
   uint64_t memory_budget_bytes = 0;
   uint32_t shards_without_memory = 0;  ///< Their joins are dropped, and read again every few seconds.
+  std::string release;                 ///< This and the next are known only if it is reachable.
+  Levels levels;
 };
 
 /// Why a lane has seconds that are overdue.
@@ -69,6 +71,15 @@ struct Margin {
   std::vector<std::string> problems;             ///< Those of the status's that name what is spent.
 };
 
+/// How far an upgrade has come (docs/formats/levels.md).
+struct LevelView {
+  Level in_force = first_level;
+  std::optional<Level> next;  ///< Once some collector or probe has it.
+  /// Those not known to have `next`. With no next, the probes that lack the one in force.
+  std::vector<std::string> lagging_collectors;
+  std::vector<std::string> lagging_probes;
+};
+
 struct Status {
   std::string answered_by;
   Nanos now{};
@@ -86,6 +97,7 @@ struct Status {
   std::vector<EtcdMember> etcd_members;
   Margin margin;
   batch::Thinning thinning;  ///< What probes are asked for.
+  LevelView level;
 };
 
 /// Whether it sums or ranks a long period, all in one page. That can take many seconds.

@@ -27,12 +27,12 @@ struct Saved {
   batch::ReignId reign = 0;
 };
 
-Result<Saved> unpack_directory(const SharedBytes& bytes) {
+Result<Saved> unpack_directory(const SharedBytes& bytes, Level newest) {
   using First = std::pair<std::vector<config::Revision>, std::vector<Member>>;
   if (const auto first = unpack<First>({directory_format.name, 1}, bytes)) return Saved{{first->first, first->second}};
   if (const auto second = unpack<std::pair<First, uint64_t>>({directory_format.name, 2}, bytes))
     return Saved{{second->first.first, second->first.second, second->second}};
-  return unpack<Saved>(directory_format, bytes);
+  return unpack<Saved>(directory_format, bytes, newest);
 }
 
 std::pair<uint64_t, uint64_t> versions_of(const batch::Directory& directory) {
@@ -41,15 +41,27 @@ std::pair<uint64_t, uint64_t> versions_of(const batch::Directory& directory) {
 
 }  // namespace
 
+Result<> check_level_of_folder(Disk& disk, Level newest) {
+  const SharedBytes bytes = load_whole(disk, directory_file).value_or(std::nullopt).value_or(SharedBytes());
+  if (bytes.empty() || bytes.view().front() != level_mark) return {};
+  ByteReader in(bytes);
+  return get_heading(in, directory_format, newest);
+}
+
 Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
-               Slot first)
-    : loop_(loop), disk_(disk), probe_(std::move(probe)), given_(std::move(given)), current_{std::move(own_file)} {
+               Slot first, Level newest)
+    : loop_(loop),
+      disk_(disk),
+      probe_(std::move(probe)),
+      newest_level_(newest),
+      given_(std::move(given)),
+      current_{std::move(own_file)} {
   for (const config::Collector& collector : current_.network->collectors) {
     if (given_.empty()) filed_.push_back(collector.member);
   }
   const auto loaded = load_whole(disk_, directory_file).and_then([&](const std::optional<SharedBytes>& bytes) {
     if (!bytes) return Result<>();
-    return unpack_directory(*bytes).map([&](const Saved& saved) { adopt(saved.directory, saved.reign); });
+    return unpack_directory(*bytes, newest).map([&](const Saved& saved) { adopt(saved.directory, saved.reign); });
   });
   if (!loaded) spdlog::warn("starting from the network file given: {}", loaded.error().message);
   while (coming_.size() > 1 && coming_[1].from <= first) coming_.pop_front();
@@ -60,7 +72,7 @@ void Orders::receive(const batch::Directory& directory, batch::ReignId reign) {
   // A collector that lags must not undo what another has said.
   if (directory.revisions.empty() || (reign == reign_ && versions_of(directory) < newest_received_)) return;
   adopt(directory, reign);
-  unsaved_ = pack(directory_format, Saved{directory, reign});
+  unsaved_ = pack(directory_format, Saved{directory, reign}, std::min(directory.level, newest_level_));
   save();
 }
 

@@ -16,13 +16,16 @@ struct Order {
   Slot from = earliest_slot;
 };
 
+/// Fails if a later release has used the folder at a level above `newest`. Its spool would be taken for damage.
+[[nodiscard]] Result<> check_level_of_folder(Disk& disk, Level newest);
+
 /// Use only on the loop's thread, except that the constructor reads the disk.
 class Orders {
  public:
   /// The directory that an earlier run saved, if any, replaces `own_file`, and the first order is its version for
   /// `first`. With no collector `given`, those of `own_file` are used.
   Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
-         Slot first = earliest_slot);
+         Slot first = earliest_slot, Level newest = levels_of_this_release().newest);
 
   /// Saves the directory, unless the same reign has given a newer one. A revision that is faulty, or lacks this probe,
   /// is passed over.
@@ -52,6 +55,7 @@ class Orders {
   Loop& loop_;
   Disk& disk_;
   std::string probe_;
+  Level newest_level_;
   std::vector<Member> given_;
   std::vector<Member> filed_;
   std::vector<Member> listed_;

@@ -34,6 +34,23 @@ TEST_F(OrdersTest, ARestartTakesUpTheClockOfTheVersionInForce) {
   EXPECT_EQ(newest.roster, batch::roster_digest(*probe.settings.network, newest.site));
 }
 
+TEST_F(OrdersTest, AnOlderReleaseTakesTheFolderOnlyUntilTheLevelIsRaised) {
+  const std::string text = network_text();
+  const config::NetworkPtr network = or_throw(config::parse_network(text, "test"));
+  const auto opens_after = [&](Level in_force, Level newest) {
+    fakes::Host& host = world.boot({Role::probe, "p0"});
+    fakes::FakeDisk disk;
+    Orders orders(host, disk, "p0", network, {}, earliest_slot, newest);
+    orders.receive({.revisions = {{1, 0, text}}, .level = in_force}, 1);
+    world.run_for(1s);
+    host.crash(false);
+    return check_level_of_folder(disk, 1);
+  };
+  EXPECT_TRUE(opens_after(1, 2));
+  EXPECT_TRUE(opens_after(2, 1));
+  EXPECT_THAT(opens_after(2, 2).error().message, testing::HasSubstr("is at level 2"));
+}
+
 TEST_F(OrdersTest, ANewAddressOfACollectorIsUsedUnlessOneIsGiven) {
   const Member old{"c1", {"old", 1}};
   const Member moved{"c1", {"new", 1}};

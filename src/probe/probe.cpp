@@ -70,7 +70,8 @@ class Probe::State {
         origin_(spool->ledger().origin),
         started_(loop.steady_now()),
         orders_(loop, disk, settings_.name, settings_.network, settings_.collectors,
-                settings_.capture == CaptureKind::file ? earliest_slot : slot_at(loop.wall_now())),
+                settings_.capture == CaptureKind::file ? earliest_slot : slot_at(loop.wall_now()),
+                settings_.levels.newest),
         own_traffic_(loop, disk, settings_.resolve, orders_.own_traffic()),
         feed_(loop, disk),
         sampling_(sampler_settings()),
@@ -436,6 +437,7 @@ class Probe::State {
       status.frames = sealer.counts();
       status.clock_problem = sealer.clock_problem();
     });
+    status.levels = settings_.levels;
     status.passing = handover_.passing();
     for (const auto& [text, until] : warnings_until_) status.warnings.push_back(text);
     if (const auto newest = handover_.newest_batch()) {
@@ -513,8 +515,10 @@ Result<std::unique_ptr<Probe>> Probe::start(Loop& loop, Disk& disk, Transport& t
   SpoolSettings spooling{.probe = id, .cap_bytes = settings.spool_cap_bytes};
   if (settings.capture == CaptureKind::file)
     spooling = {.probe = id, .cap_bytes = std::nullopt, .unsaved_bytes = SIZE_MAX, .file_begins = settings.file_begins};
-  // By the clock, so that incarnations keep increasing when the disk is replaced.
-  auto spool = Spool::open(disk, spooling, std::max(loop.wall_now() / 1ms, int64_t{1}));
+  auto spool = check_level_of_folder(disk, settings.levels.newest).and_then([&] {
+    // By the clock, so that incarnations keep increasing when the disk is replaced.
+    return Spool::open(disk, spooling, std::max(loop.wall_now() / 1ms, int64_t{1}));
+  });
   if (!spool) return fail("cannot use the data folder: {}", spool.error().message);
   return std::unique_ptr<Probe>(new Probe(
       std::make_unique<State>(loop, disk, transport, std::move(settings), std::move(*spool), std::move(on_end))));

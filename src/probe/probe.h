@@ -18,6 +18,7 @@ struct ProbeSettings {
   uint64_t spool_cap_bytes = usual_spool_cap_bytes;
   Resolver resolve;
   std::optional<Nanos> file_begins;  ///< As in SpoolSettings.
+  Levels levels = levels_of_this_release();
 };
 
 [[nodiscard]] Result<> check_settings(const ProbeSettings& settings);

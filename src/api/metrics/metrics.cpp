@@ -72,9 +72,14 @@ void add_cluster(Exposition& out, const cluster::Status& status) {
           status.degraded.size() + status.unlisted_degraded);
   out.add("cluster_problems", "Problems that the status lists.", {}, status.problems.size());
   for (const cluster::CollectorView& collector : status.collectors) {
-    out.add("cluster_collector_reachable", "1 if this collector reaches that one.", {{"collector", collector.name}},
-            collector.reachable);
+    Labels labels{{"collector", collector.name}};
+    if (!collector.zone.empty()) labels.push_back({"zone", collector.zone});
+    out.add("cluster_collector_reachable", "1 if this collector reaches that one.", labels, collector.reachable);
   }
+  out.add("cluster_level", "The level in force.", {}, status.level.in_force);
+  out.add("cluster_lagging_collectors", "Those that an upgrade has yet to reach.", {},
+          status.level.lagging_collectors.size());
+  out.add("cluster_lagging_probes", "Those that an upgrade has yet to reach.", {}, status.level.lagging_probes.size());
 }
 
 void add_margin(Exposition& out, const cluster::Status& status) {

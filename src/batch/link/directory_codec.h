@@ -8,7 +8,7 @@ namespace sojourn::batch {
 
 [[nodiscard]] uint64_t digest_of_text(std::string_view network_file);
 /// `base` is a text that both ends have, or empty.
-[[nodiscard]] Bytes encode_directory(const Directory& directory, std::string_view base);
-[[nodiscard]] Result<Directory> decode_directory(ByteView bytes, std::string_view base);
+[[nodiscard]] Bytes encode_directory(const Directory& directory, std::string_view base, Level level);
+[[nodiscard]] Result<Directory> decode_directory(ByteView bytes, std::string_view base, Level newest);
 
 }  // namespace sojourn::batch

@@ -5,6 +5,11 @@
 
 namespace sojourn::batch {
 
+std::optional<Level> level_of_link(Level in_force, Levels collector, Levels probe) {
+  const Level level = std::min(in_force, probe.newest);
+  return collector.has(level) && probe.has(level) ? std::optional(level) : std::nullopt;
+}
+
 SlotRange slots_of(const Report& report) {
   if (const auto* gap = std::get_if<Gap>(&report)) return gap->slots;
   const Slot slot = std::get<Batch>(report).header.slot;
@@ -23,7 +28,7 @@ size_t bytes_held_by(const Report& report) {
 }
 
 uint64_t digest_of(const Directory& directory) {
-  const Bytes bytes = pack(link_format, directory);
+  const Bytes bytes = pack(link_format, directory, directory.level);
   return XXH3_64bits(bytes.data(), bytes.size()) | 1;
 }
 

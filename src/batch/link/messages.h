@@ -21,9 +21,12 @@ inline constexpr Nanos future_tolerance = 5s;
 enum class Channel : uint8_t { live, backlog };
 inline constexpr size_t channel_count = 2;
 
+/// Like all that a probe says before its first pong, it is sent at the first level.
 struct Hello {
   uint64_t incarnation = 0;
   uint64_t bytes_per_second = 0;  ///< The probe's share of its link, which binds the collector's replies too.
+  Levels levels = levels_of_this_release();
+  std::string release = SOJOURN_VERSION;
 };
 
 struct Ping {
@@ -74,6 +77,7 @@ struct Pong {
   ReignId reign = 0;                   ///< The one to which the probe may report. 0 while it may not.
   ReignId succeeds = 0;                ///< The reign in the probe's last status, if that was another.
   Thinning thinning;                   ///< What the cluster asks of every probe while it is overloaded.
+  Level level = first_level;           ///< The one at which the probe is to send from now on.
 };
 
 /// Answers one report.
@@ -96,6 +100,9 @@ struct DirectoryPiece {
 inline constexpr Nanos directory_piece_time = 250ms;
 
 using CollectorMessage = std::variant<Pong, Receipt, DirectoryPiece, TooLate, Notice, Vias>;
+
+/// The level at which the two ends speak. With none, the probe must keep its reports.
+[[nodiscard]] std::optional<Level> level_of_link(Level in_force, Levels collector, Levels probe);
 
 [[nodiscard]] SlotRange slots_of(const Report& report);
 /// The last slot that must have begun before a collector takes a report for `slots`.

@@ -31,16 +31,17 @@ size_t chunk_bytes_within(size_t wire_bytes) {
   return std::min(stream_bytes - framing_bytes - chunk_field_bytes, largest_chunk_bytes);
 }
 
-ReportClient::ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status,
+ReportClient::ReportClient(Loop& loop, std::unique_ptr<Connection> connection, const Hello& hello, ProbeStatus status,
                            Events events)
     : loop_(loop),
       connection_(std::move(connection)),
       events_(std::make_shared<const Events>(std::move(events))),
-      bytes_per_second_(hello.bytes_per_second) {
+      bytes_per_second_(hello.bytes_per_second),
+      levels_(status.levels) {
   connection_->start({.on_open =
-                          [this, hello, status = std::move(status)] {
+                          [this, incarnation = hello.incarnation, status = std::move(status)] {
                             open_ = true;
-                            send(Hello{hello.incarnation, bytes_per_second_});
+                            send(Hello{incarnation, bytes_per_second_, levels_});
                             ping(status);
                             const auto events = events_;
                             events->on_open();
@@ -51,7 +52,7 @@ ReportClient::ReportClient(Loop& loop, std::unique_ptr<Connection> connection, H
 }
 
 size_t ReportClient::send(const ProbeMessage& message) {
-  Bytes bytes = pack(link_format, message);
+  Bytes bytes = pack(link_format, message, level_);
   const size_t size = bytes.size();
   cost_ += wire_cost(size);
   connection_->send(std::move(bytes));
@@ -69,7 +70,7 @@ void ReportClient::set_rate(uint64_t bytes_per_second) {
 
 size_t ReportClient::begin_remarks(const Remarks& remarks) {
   remarks_ = remarks;
-  unsent_remarks_ = pack(link_format, remarks);
+  unsent_remarks_ = pack(link_format, remarks, level_);
   if (unsent_remarks_.size() > largest_remarks_bytes) unsent_remarks_ = pack(link_format, Remarks{});
   return unsent_remarks_.size();
 }
@@ -130,7 +131,7 @@ size_t ReportClient::send_chunk(Channel channel, size_t most_bytes) {
 }
 
 void ReportClient::receive(const SharedBytes& bytes) {
-  auto message = unpack<CollectorMessage>(link_format, bytes);
+  auto message = unpack<CollectorMessage>(link_format, bytes, levels_.newest);
   if (!message) return close(message.error(), false);
   if (const auto* pong = std::get_if<Pong>(&*message)) return receive_pong(*pong);
   if (const auto* receipt = std::get_if<Receipt>(&*message)) return receive_receipt(*receipt);
@@ -150,20 +151,22 @@ void ReportClient::receive_piece(const DirectoryPiece& piece) {
     return;
   }
   const config::NetworkPtr held = std::exchange(held_, nullptr);
-  auto directory =
-      decode_directory(std::exchange(directory_, {}), piece.builds_on_held ? std::string_view(held->text) : "");
+  auto directory = decode_directory(std::exchange(directory_, {}),
+                                    piece.builds_on_held ? std::string_view(held->text) : "", levels_.newest);
   if (!directory) return close(directory.error(), false);
   const auto events = events_;
   events->on_directory(std::move(*directory));
 }
 
 void ReportClient::receive_pong(const Pong& pong) {
-  if (pings_.empty() || pong.wall < start_of(earliest_slot) || pong.wall > start_of(latest_slot)) {
+  if (pings_.empty() || pong.wall < start_of(earliest_slot) || pong.wall > start_of(latest_slot) ||
+      pong.level > levels_.newest) {
     return close({"it sent a pong that makes no sense"}, false);
   }
   for (auto& [slots, report] : unanswered_) {
     if (report.next_ping == pongs_) report.arrived = loop_.steady_now();
   }
+  level_ = pong.level;
   const Nanos sent = pings_.front();
   pings_.pop_front();
   ++pongs_;

@@ -22,8 +22,9 @@ class ReportClient {
     std::function<void(Error, bool distrusted)> on_close;
   };
 
-  /// Says hello and pings as soon as the connection opens.
-  ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
+  /// Says hello, with the levels in `status`, and pings as soon as the connection opens.
+  ReportClient(Loop& loop, std::unique_ptr<Connection> connection, const Hello& hello, ProbeStatus status,
+               Events events);
 
   /// Returns its size with the transport's length.
   size_t ping(std::optional<ProbeStatus> status);
@@ -96,6 +97,8 @@ class ReportClient {
   std::array<Outflow, channel_count> outflows_;
   std::map<SlotRange, Unanswered> unanswered_;
   uint64_t bytes_per_second_;
+  Levels levels_;
+  Level level_ = first_level;        // As the last pong said.
   std::optional<Nanos> round_trip_;  // The shortest.
   Nanos backlog_answered_at_{};
   bool refused_ = false;

@@ -43,12 +43,14 @@ class PublishedDirectory {
   }
 
   /// All of it, as one piece.
-  [[nodiscard]] DirectoryPiece for_holder_of(uint64_t held) {
+  [[nodiscard]] DirectoryPiece for_holder_of(uint64_t held, Level level) {
     const bool is_known = bases_.contains(held);
-    SharedBytes& bytes = encoded_[is_known ? std::optional(held) : std::nullopt];
-    if (bytes.empty()) bytes = encode_directory(*source_, is_known ? bases_[held] : "");
+    SharedBytes& bytes = encoded_[{is_known ? std::optional(held) : std::nullopt, level}];
+    if (bytes.empty()) bytes = encode_directory(*source_, is_known ? bases_[held] : "", level);
     return {is_known, true, bytes};
   }
+
+  [[nodiscard]] Level level() const { return source_ ? source_->level : first_level; }
 
   uint64_t digest = 0;
 
@@ -56,7 +58,7 @@ class PublishedDirectory {
   std::shared_ptr<const Directory> source_;
   std::shared_ptr<const Directory> earlier_;
   std::map<uint64_t, std::string_view> bases_;
-  std::map<std::optional<uint64_t>, SharedBytes> encoded_;
+  std::map<std::pair<std::optional<uint64_t>, Level>, SharedBytes> encoded_;
 };
 
 class Session;
@@ -68,6 +70,7 @@ struct Shared {
 
   Loop& loop;
   ReportSink& sink;
+  Levels levels;
   PublishedDirectory directory;
   Turnstile turnstile;
   std::array<std::deque<std::weak_ptr<Session>>, channel_count> waiting;  // They take turns, a report each.
@@ -94,7 +97,7 @@ class Session : public std::enable_shared_from_this<Session> {
   [[nodiscard]] bool over() const { return !connection_ || shared_.loop.steady_now() - last_heard_ > silence_limit; }
 
   void tell(const CollectorMessage& message) {
-    if (connection_ && incarnation_) reply(pack(link_format, message));
+    if (connection_ && incarnation_) reply(message);
   }
 
   /// Hands the channel's oldest whole report to the sink.
@@ -122,7 +125,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void receive(const SharedBytes& bytes) {
     last_heard_ = shared_.loop.steady_now();
-    const auto message = unpack<ProbeMessage>(link_format, bytes);
+    const auto message = unpack<ProbeMessage>(link_format, bytes, shared_.levels.newest);
     if (!message) return expel(message.error().message);
     if (std::holds_alternative<Hello>(*message) == incarnation_.has_value())
       return expel("it must say hello once, first");
@@ -130,7 +133,10 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void handle(const Hello& hello) {
+    if (!config::is_label(hello.release)) return expel("its hello names no release");
     incarnation_ = hello.incarnation;
+    levels_ = hello.levels;
+    release_ = hello.release;
     handle(NewRate{hello.bytes_per_second});
   }
 
@@ -146,12 +152,13 @@ class Session : public std::enable_shared_from_this<Session> {
     if (partial_remarks_.size() + piece.bytes.size() > largest_remarks_bytes) return expel("its remarks are too long");
     partial_remarks_.insert(partial_remarks_.end(), piece.bytes.view().begin(), piece.bytes.view().end());
     if (!piece.last) return;
-    auto remarks = unpack<Remarks>(link_format, std::exchange(partial_remarks_, {}));
+    auto remarks = unpack<Remarks>(link_format, std::exchange(partial_remarks_, {}), shared_.levels.newest);
     if (!remarks) return expel(remarks.error().message);
     remarks_ = std::move(*remarks);
   }
 
-  [[nodiscard]] ProbeStatus with_remarks(ProbeStatus status) const {
+  [[nodiscard]] ProbeStatus completed(ProbeStatus status) const {
+    status.release = release_;
     if (!status.clock_problem.empty() || !status.warnings.empty() || !status.passing.empty()) return status;
     status.clock_problem = remarks_.clock_problem;
     status.warnings = remarks_.warnings;
@@ -160,7 +167,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void handle(const Ping& ping) {
-    if (ping.status) shared_.sink.hear(probe_, *incarnation_, status_.emplace(with_remarks(*ping.status)));
+    if (ping.status) shared_.sink.hear(probe_, *incarnation_, status_.emplace(completed(*ping.status)));
     owes_milestone_ |= ping.status.has_value();
     ++unanswered_pings_;
     answer_pings();
@@ -179,16 +186,17 @@ class Session : public std::enable_shared_from_this<Session> {
     Pong pong{.wall = shared_.sink.agreed_time(steady, wall), .is_confirmed = shared_.sink.confirms_time(steady, wall)};
     pong.thinning = shared_.sink.allowance().thinning;
     if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
-    if (status_) pong.reign = shared_.sink.welcome(probe_, *status_);
+    pong.level = level().value_or(first_level);
+    if (status_ && level()) pong.reign = shared_.sink.welcome(probe_, *status_);
     if (status_ && pong.reign != 0 && pong.reign != status_->pin.reign) pong.succeeds = status_->pin.reign;
     if (std::exchange(owes_milestone_, false)) pong.milestone = shared_.sink.milestone();
-    for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pack(link_format, CollectorMessage(pong)));
+    for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pong);
   }
 
   void handle(const DirectoryRequest& request) {
     if (!shared_.sink.lists(probe_)) return expel("it is not in the network file");
     if (shared_.directory.digest == 0) return;
-    if (request.held) unsent_directory_ = shared_.directory.for_holder_of(*request.held);
+    if (request.held) unsent_directory_ = shared_.directory.for_holder_of(*request.held, level().value_or(first_level));
     const Nanos wait = piece_sent_at_ + piece_spacing - shared_.loop.steady_now();
     if (!spaces_pieces_ || wait <= 0ns) return send_piece();
     piece_timer_ = shared_.loop.after(wait, [this] { send_piece(); });
@@ -202,7 +210,7 @@ class Session : public std::enable_shared_from_this<Session> {
     const DirectoryPiece piece{unsent_directory_.builds_on_held, size == rest.size(),
                                rest.share(rest.view().first(size))};
     rest = rest.share(rest.view().subspan(size));
-    reply(pack(link_format, CollectorMessage(piece)));
+    reply(piece);
   }
 
   void handle(const Chunk& chunk) {
@@ -246,12 +254,16 @@ class Session : public std::enable_shared_from_this<Session> {
     --unanswered_reports_;
     unanswered_bytes_ -= size;
     Receipt receipt{slots, outcome ? std::nullopt : std::optional(outcome.error().message)};
-    reply(pack(link_format, CollectorMessage(std::move(receipt))));
+    reply(std::move(receipt));
   }
 
-  void reply(SharedBytes message) {
+  [[nodiscard]] std::optional<Level> level() const {
+    return level_of_link(shared_.directory.level(), shared_.levels, levels_);
+  }
+
+  void reply(const CollectorMessage& message) {
     if (connection_->queued_bytes() > most_unread_reply_bytes) return expel("it does not read its replies");
-    connection_->send(std::move(message));
+    connection_->send(pack(link_format, message, level().value_or(first_level)));
   }
 
   void expel(std::string_view why) {
@@ -267,6 +279,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Connection> connection_;
   Nanos last_heard_;
   std::optional<uint64_t> incarnation_;
+  Levels levels_;
+  std::string release_;
   std::array<Inflow, channel_count> inflows_;
   std::optional<ProbeStatus> status_;
   Remarks remarks_;
@@ -322,7 +336,8 @@ struct ReportServer::State {
   Timer sweep_timer;
 };
 
-ReportServer::ReportServer(Loop& loop, ReportSink& sink) : state_(std::make_unique<State>(State{{loop, sink}})) {}
+ReportServer::ReportServer(Loop& loop, ReportSink& sink, Levels levels)
+    : state_(std::make_unique<State>(State{{loop, sink, levels}})) {}
 ReportServer::~ReportServer() = default;
 
 void ReportServer::tell_too_late(const std::string& probe, Slot slot) { state_->tell(probe, TooLate{slot}); }

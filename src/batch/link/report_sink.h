@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/level.h"
 #include "base/loop.h"
 #include "base/transport.h"
 #include "batch/batch.h"
@@ -57,6 +58,8 @@ struct ProbeStatus {
   Pin pin;
   uint32_t addresses = 0;  ///< These two are the digests of its network file (batch/roster.h).
   uint32_t roster = 0;
+  Levels levels = levels_of_this_release();
+  std::string release;  ///< The collector fills it in from the hello, to spare the link.
 };
 
 /// What the cluster tells its probes.
@@ -65,6 +68,7 @@ struct Directory {
   std::vector<Member> collectors;
   uint64_t charter_version = 0;              ///< Orders directories that have the same network file.
   std::map<std::string, std::string> zones;  ///< By collector, for those that have one.
+  Level level = first_level;                 ///< The one in force.
 };
 
 /// Implemented by the collector. The probe named in a call is the one that the connection's certificate proved.
@@ -98,7 +102,7 @@ class ReportSink {
 /// Serves probes' connections until they close or fall silent.
 class ReportServer {
  public:
-  ReportServer(Loop& loop, ReportSink& sink);
+  ReportServer(Loop& loop, ReportSink& sink, Levels levels = levels_of_this_release());
   ~ReportServer();
 
   /// `connection` has not been started, and its peer is a probe.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/admin/fleet.h"
 #include "cluster/charter/counters.h"
 #include "cluster/input/needs.h"
 #include "cluster/peers/absence.h"
@@ -27,7 +28,7 @@ constexpr Second replay_age_seconds = 24 * 3600;
 
 /// Seconds before the first version that is kept are never judged, and nothing names them.
 Result<> check_kept(const Charter& charter, Second kept_before, Slot first_needed, const Atlas& atlas) {
-  const auto kept = decode_charter(encode_charter(charter));
+  const auto kept = decode_charter(encode_charter(charter), charter.level);
   SOJOURN_TRY(kept);
   const Second from = kept->revisions.front().in_force_from;
   if (from == kept_before || atlas.era_at(from).reach(from, Reach::widest).begin <= first_needed) return {};
@@ -52,13 +53,14 @@ Outcome outcome_of(const Reply& reply) {
 }  // namespace
 
 Steward::Steward(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, const Intake& intake,
-                 const Ledger& ledger, const Chains& chains, Recovery& recovery)
+                 const Ledger& ledger, const Roll& roll, const Chains& chains, Recovery& recovery)
     : loop_(loop),
       scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       intake_(intake),
       ledger_(ledger),
+      roll_(roll),
       chains_(chains),
       recovery_(recovery) {
   agreement.on_reach.listen([this] { found_if_vacant(); });
@@ -68,7 +70,10 @@ Steward::Steward(Loop& loop, const Scheduler& scheduler, Agreement& agreement, P
 void Steward::found_if_vacant() {
   if (!agreement_.vacant() || agreement_.charter().seat(agreement_.self()) == nullptr) return;
   // Any one founder may remember a cluster, and shows it before it is in reach. An empty etcd is then a lost one.
-  if (std::ranges::all_of(peers_.all(), &Peer::reachable)) agreement_.found();
+  if (!std::ranges::all_of(peers_.all(), &Peer::reachable)) return;
+  Level level = agreement_.levels().newest;
+  for (const Peer* peer : peers_.all()) level = std::min(level, peer->levels.newest);
+  agreement_.found(level);
 }
 
 void Steward::serve(std::unique_ptr<Connection> connection) {
@@ -343,6 +348,26 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
     return reply({Kind::try_another, agreement_.self() + " is leaving the cluster, or has left"});
   amend([this, order](Charter& charter) { return change_seats(charter, order); },
         [this, order] { return progress_of(order); }, reply);
+}
+
+void Steward::carry_out(const order::RaiseLevel& order, const Reply& reply) {
+  const auto raised = std::make_shared<bool>(false);
+  const auto edit = [this, order, raised](Charter& charter) -> Result<bool> {
+    const auto level = Fleet(agreement_, peers_, roll_).level_to_raise_to(order.leaves_probes);
+    SOJOURN_TRY(level);
+    *raised = std::exchange(charter.level, *level) != *level;
+    // Far enough ahead that no replica has judged that second by the old rules.
+    charter.level_from =
+        second_of(std::max(slot_at(peers_.wall_now()), intake_.known_through())) + revision_lead_seconds;
+    return *raised;
+  };
+  const auto outcome = [this, raised] {
+    return Outcome{Kind::done,
+                   fmt::format("Level {} is in force{}", agreement_.level(),
+                               *raised ? ". No collector or probe can now go back to a release that lacks it."
+                                       : ", and no collector in reach has a later one.")};
+  };
+  amend(edit, outcome, reply);
 }
 
 void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out(order, reply); }

@@ -15,7 +15,7 @@ namespace sojourn::cluster {
 class Steward {
  public:
   Steward(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, const Intake& intake,
-          const Ledger& ledger, const Chains& chains, Recovery& recovery);
+          const Ledger& ledger, const Roll& roll, const Chains& chains, Recovery& recovery);
 
   /// `connection` has not been started, and its peer is an administrator.
   void serve(std::unique_ptr<Connection> connection);
@@ -26,6 +26,7 @@ class Steward {
   void carry_out(const order::Apply& order, const Reply& reply);
   void carry_out(const order::Retire& order, const Reply& reply);
   void carry_out(const order::ChangeMembers& order, const Reply& reply);
+  void carry_out(const order::RaiseLevel& order, const Reply& reply);
   void carry_out(const order::Recover& order, const Reply& reply);
   void carry_out(const order::ReadState& order, const Reply& reply);
   void carry_out(const FetchBlock& order, const Reply& reply);
@@ -54,6 +55,7 @@ class Steward {
   Peers& peers_;
   const Intake& intake_;
   const Ledger& ledger_;
+  const Roll& roll_;
   const Chains& chains_;
   Recovery& recovery_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;

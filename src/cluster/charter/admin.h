@@ -35,6 +35,11 @@ struct Recover {
   std::vector<std::string> without;  ///< Collectors that are gone for good.
 };
 
+/// Puts the next level in force, after which there is no way back to a release that lacks it.
+struct RaiseLevel {
+  bool leaves_probes = false;  ///< Even if some lack it. They go on reporting at their own.
+};
+
 /// For a backup, which then fetches blocks and history as a replica does.
 struct ReadState {
   struct Reply {
@@ -47,7 +52,7 @@ struct ReadState {
 
 /// Every order may be repeated without harm.
 using Order = std::variant<order::Apply, order::Retire, order::ChangeMembers, order::Recover, order::ReadState,
-                           FetchBlock, FetchHistory>;
+                           FetchBlock, FetchHistory, order::RaiseLevel>;
 
 struct Outcome {
   enum class Kind : uint8_t {

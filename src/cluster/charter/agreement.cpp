@@ -63,8 +63,13 @@ uint64_t newest_generation(const Registry::Entries& entries) {
 
 }  // namespace
 
-Agreement::Agreement(Loop& loop, Registry& registry, std::string self, Charter draft, AtlasPtr atlas)
-    : loop_(loop), registry_(registry), self_(std::move(self)), charter_(std::move(draft)), atlas_(std::move(atlas)) {
+Agreement::Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft, AtlasPtr atlas)
+    : loop_(loop),
+      registry_(registry),
+      self_(std::move(self)),
+      levels_(levels),
+      charter_(std::move(draft)),
+      atlas_(std::move(atlas)) {
   poll_ = loop_.after(0ns, [this] { read(); });
 }
 
@@ -80,10 +85,16 @@ Result<> Agreement::learn_charter(const SharedBytes& encoded) { return take_char
 
 Result<> Agreement::take_charter(const SharedBytes& encoded, bool even_if_no_newer) {
   if (encoded == encoded_charter_) return {};
-  auto charter = decode_charter(encoded.view());
+  auto charter = decode_charter(encoded.view(), levels_.newest);
   SOJOURN_TRY(charter);
   if (founded() && charter->cluster != charter_.cluster) return fail("it belongs to another cluster");
   if (founded() && charter->version < charter_.version + (even_if_no_newer ? 0 : 1)) return {};
+  if (charter->level < levels_.oldest) {
+    return fail(
+        "the cluster is at level {0}, but this release has only {1}; go back to one that has level {0}, and run "
+        "`sojourn raise-level` first",
+        charter->level, format_levels(levels_));
+  }
   const auto same = [](const config::Revision& a, const config::Revision& b) {
     return a.version == b.version && a.in_force_from == b.in_force_from && a.text == b.text;
   };
@@ -302,11 +313,12 @@ void Agreement::write_everything(const Charter& charter, const ShardRecords& rec
   });
 }
 
-void Agreement::found() {
+void Agreement::found(Level level) {
   if (!std::exchange(vacant_, false)) return;
   Charter charter = charter_;
   charter.cluster = loop_.random() | 1;
   charter.version = 1;
+  charter.level = level;
   charter.reign = {.id = first_reign_of(charter.cluster), .founded_at = second_of(slot_at(loop_.wall_now()))};
   write_everything(charter, first_placement(charter.seats), {}, [](const Result<>& outcome) {
     if (!outcome) spdlog::warn("cannot found the cluster yet: {}", outcome.error().message);

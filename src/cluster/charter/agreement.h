@@ -20,11 +20,15 @@ class Agreement {
   using Done = std::function<void(Result<>)>;
 
   /// `draft` stands in until a charter is learned, and is the one that found() proposes.
-  Agreement(Loop& loop, Registry& registry, std::string self, Charter draft, AtlasPtr atlas);
+  Agreement(Loop& loop, Registry& registry, std::string self, Levels levels, Charter draft, AtlasPtr atlas);
 
   [[nodiscard]] const std::string& self() const { return self_; }
   [[nodiscard]] bool founded() const { return charter_.cluster != 0; }
   [[nodiscard]] const Charter& charter() const { return charter_; }
+  /// Those of this collector's release. A charter at any other is refused.
+  [[nodiscard]] Levels levels() const { return levels_; }
+  /// Nothing of a later level may be sent or written.
+  [[nodiscard]] Level level() const { return founded() ? charter_.level : levels_.oldest; }
   [[nodiscard]] const SharedBytes& encoded_charter() const { return encoded_charter_; }
   [[nodiscard]] const AtlasPtr& atlas() const { return atlas_; }
   [[nodiscard]] const ShardRecords& records() const { return records_; }
@@ -79,7 +83,7 @@ class Agreement {
   /// Succeeds once this copy has every change that was made before the call. Concurrent calls share one read.
   void refresh(Done done);
 
-  void found();
+  void found(Level level);
   /// Changes records from their value in `base`, if the charter is still at that version. Gives those that changed.
   struct Change {
     Shard shard = 0;
@@ -136,6 +140,7 @@ class Agreement {
   Registry& registry_;
   Permit permit_{loop_, registry_};
   std::string self_;
+  Levels levels_;
   Charter charter_;
   SharedBytes encoded_charter_;
   AtlasPtr atlas_;

@@ -67,11 +67,11 @@ Charter upgraded(const SecondCharter& second) {
   return {second.cluster, second.version, upgraded(second.seats), second.revisions, second.retired, second.withdrawn};
 }
 
-Result<Charter> unpack_charter(const Bytes& plain) {
+Result<Charter> unpack_charter(const Bytes& plain, Level newest) {
   if (auto first = unpack<FirstCharter>({format.name, 1}, plain)) return upgraded(std::move(*first));
   if (const auto second = unpack<SecondCharter>({format.name, 2}, plain)) return upgraded(*second);
   const auto third = unpack<std::pair<SecondCharter, uint64_t>>({format.name, 3}, plain);
-  if (!third) return unpack<Charter>(format, plain);
+  if (!third) return unpack<Charter>(format, plain, newest);
   Charter charter = upgraded(third->first);
   charter.last_unnamed_version = third->second;
   return charter;
@@ -97,20 +97,20 @@ Bytes encode_charter(Charter charter) {
     revisions.erase(revisions.begin());
   };
   for (;; leave_one_out()) {
-    const Bytes plain = pack(format, charter);
+    const Bytes plain = pack(format, charter, charter.level);
     const bool needs_all = charter.revisions.size() <= fewest_revisions && charter.withdrawn.empty();
     if (plain.size() > most_plain_bytes && !needs_all) continue;
     if (Bytes packed = compress(plain); packed.size() <= most_encoded_bytes || needs_all) return packed;
   }
 }
 
-Result<Charter> decode_charter(ByteView bytes) {
+Result<Charter> decode_charter(ByteView bytes, Level newest) {
   const auto size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
   if (size > (most_revisions + 1) * config::largest_file_bytes) return fail("{} is damaged", format.name);
   Bytes plain(size);
   if (ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) != size)
     return fail("{} is damaged", format.name);
-  auto charter = unpack_charter(plain);
+  auto charter = unpack_charter(plain, newest);
   if (charter && charter->reign.id == 0) charter->reign.id = first_reign_of(charter->cluster);
   return charter;
 }

@@ -1,6 +1,7 @@
 // What the collectors agree on through the registry (docs/formats/peers.md).
 #pragma once
 
+#include "base/level.h"
 #include "cluster/charter/reign.h"
 #include "store/inventory.h"
 
@@ -37,8 +38,10 @@ struct Charter {
   /// one.
   uint64_t last_unnamed_version = 0;
   Reign reign;
-  std::vector<LostTime> lost;         ///< Oldest first.
-  std::vector<std::string> given_up;  ///< The leavers that were out of reach when their removal was ordered.
+  std::vector<LostTime> lost;                    ///< Oldest first.
+  std::vector<std::string> given_up;             ///< The leavers that were out of reach when their removal was ordered.
+  Level level = first_level;                     ///< The one in force (base/level.h). The charter is written at it.
+  Second level_from = second_of(earliest_slot);  ///< The first second that this level's rules judge.
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;
   /// Takes back the versions of the network file that count from `second` or later.
@@ -47,7 +50,7 @@ struct Charter {
 
 /// Compressed, since revisions mostly repeat each other. Leaves out the oldest revisions if they are too large.
 [[nodiscard]] Bytes encode_charter(Charter charter);
-[[nodiscard]] Result<Charter> decode_charter(ByteView bytes);
+[[nodiscard]] Result<Charter> decode_charter(ByteView bytes, Level newest = levels_of_this_release().newest);
 
 struct Head {
   uint64_t height = 0;

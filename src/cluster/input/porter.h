@@ -19,8 +19,8 @@ class Porter final : private batch::ReportSink {
     std::function<void(Nanos took)> note_live_save;
   };
 
-  Porter(Loop& front, Loop& logic, Hooks hooks)
-      : front_(front), logic_(logic), hooks_(std::move(hooks)), server_(front, *this) {}
+  Porter(Loop& front, Loop& logic, Levels levels, Hooks hooks)
+      : front_(front), logic_(logic), hooks_(std::move(hooks)), server_(front, *this, levels) {}
 
   /// Call on the front loop.
   void serve(std::unique_ptr<Connection> connection) { server_.serve(std::move(connection)); }

@@ -11,7 +11,7 @@ TEST(Roll, GivesUpASlotAfterSixHoursOfWaitingUnlessItIsOffered) {
   fakes::World world(1);
   fakes::Host& host = world.boot({Role::collector, "c1"});
   const Charter draft{.revisions = {{1, 0, network_text(2)}}};
-  Agreement agreement(host, host, "c1", draft, or_throw(Atlas::draw(draft.revisions, nullptr)));
+  Agreement agreement(host, host, "c1", {}, draft, or_throw(Atlas::draw(draft.revisions, nullptr)));
   fakes::FakeDisk disk;
   Peers peers(host, host, agreement, {});
   Ledger ledger(host, disk, agreement, peers);

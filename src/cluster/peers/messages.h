@@ -11,11 +11,14 @@
 namespace sojourn::cluster {
 
 /// Opens a connection, and voids what the sender's earlier connections said of its disk. The other end
-/// answers that of a control connection with its own, which shows who is at that address.
+/// answers that of a control connection with its own, which shows who is at that address. It is always sent
+/// at the first level, so that any two releases can tell each other theirs.
 struct Hello {
   uint64_t session = 0;  ///< Differs for each run of the process.
   uint64_t cluster = 0;
   uint8_t stream = 0;  ///< Which of the sender's connections this is. Only the first, for control, voids anything.
+  Levels levels;       ///< Of the sender's release.
+  Level level = first_level;  ///< The one in force, as far as it knows.
 };
 
 /// Sent ahead of any other message whenever the sender has learned more.

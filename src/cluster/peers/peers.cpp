@@ -39,7 +39,7 @@ bool is_any_of(const Body& body) {
 }
 
 /// Saves growing the buffer, and copying it each time.
-SharedBytes encode(const Message& message) {
+SharedBytes encode(const Message& message, Level level) {
   size_t bytes = 256;
   if (const auto* delivery = std::get_if<Delivery>(&message.body)) {
     for (const store::Parcel& parcel : delivery->parts) bytes += parcel.bytes() + 8 * parcel.records.size() + 64;
@@ -47,9 +47,9 @@ SharedBytes encode(const Message& message) {
     for (const results::Block& block : stage->blocks)
       bytes += block.body.size() + block.header.final_ranges.size() + 128;
   }
-  ByteWriter out;
+  ByteWriter out(level);
   out.reserve(bytes);
-  out.fixed(format.version);
+  put_heading(out, format);
   put(out, message);
   return out.take();
 }
@@ -218,10 +218,30 @@ void Peers::hang_up(Link& link) {
   loop_.post([this, &link] { judge_reach(link); });
 }
 
+SharedBytes Peers::own_hello(size_t stream) const {
+  const Hello hello{session_, agreement_.charter().cluster, static_cast<uint8_t>(stream), agreement_.levels(),
+                    agreement_.level()};
+  return encode({0, false, hello}, first_level);
+}
+
+Result<Message> Peers::decode(const SharedBytes& bytes) const {
+  return unpack<Message>(format, bytes, agreement_.levels().newest);
+}
+
+Result<> Peers::check_levels(const Hello& hello) const {
+  if (hello.levels.newest < agreement_.level())
+    return fail("its release has only {}, and {} runs at level {}", format_levels(hello.levels), agreement_.self(),
+                agreement_.level());
+  if (agreement_.levels().newest < hello.level)
+    return fail("it runs at level {}, and the release of {} has only {}", hello.level, agreement_.self(),
+                format_levels(agreement_.levels()));
+  return {};
+}
+
 void Peers::greet(Link& link, size_t number) {
   Stream& stream = link.streams[number];
   stream.open = true;
-  put(link, stream, encode({0, false, Hello{session_, agreement_.charter().cluster, static_cast<uint8_t>(number)}}));
+  put(link, stream, own_hello(number));
   if (number == control_stream) {
     for (const auto& greeting : greetings_) greeting(link);
   }
@@ -249,13 +269,13 @@ void Peers::tell_news(Link& link, Stream& stream) {
     const std::pair current(record.head.height, record.placement.version);
     if (std::exchange(stream.told_records[shard], current) != current) news.records[shard] = record;
   }
-  put(link, stream, encode({0, false, std::move(news)}));
+  put(link, stream, encode({0, false, std::move(news)}, agreement_.level()));
 }
 
 void Peers::transmit(std::span<Peer* const> peers, const Message& message) {
   const auto is_dialled = [](Peer* peer) { return static_cast<Link*>(peer)->control().out != nullptr; };
   if (std::ranges::none_of(peers, is_dialled)) return;
-  const SharedBytes encoded = encode(message);
+  const SharedBytes encoded = encode(message, agreement_.level());
   for (Peer* peer : peers) {
     auto& link = static_cast<Link&>(*peer);
     Stream& stream = link.choose_stream(message.body, encoded.size(), loop_.steady_now());
@@ -303,7 +323,7 @@ void Peers::hear_stranger(std::unique_ptr<Connection> connection) {
   if (agreement_.founded()) return;
   if (strangers_.size() >= most_collectors * stream_count) strangers_.pop_front();
   const auto on_message = [this](const SharedBytes& bytes) {
-    const auto message = unpack<Message>(format, bytes);
+    const auto message = decode(bytes);
     const auto* news = message ? std::get_if<News>(&message->body) : nullptr;
     if (news != nullptr && !agreement_.founded() && !news->charter.empty())
       std::ignore = agreement_.learn_charter(news->charter);
@@ -313,7 +333,7 @@ void Peers::hear_stranger(std::unique_ptr<Connection> connection) {
 }
 
 void Peers::note_answer(Link& link, const SharedBytes& bytes) {
-  const auto message = unpack<Message>(format, bytes);
+  const auto message = decode(bytes);
   const auto* hello = message ? std::get_if<Hello>(&message->body) : nullptr;
   if (hello == nullptr) return;
   link.answering = hello->session;
@@ -333,13 +353,14 @@ void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) 
   const auto place = std::ranges::find(link.unnamed, connection, &std::unique_ptr<Connection>::get);
   std::unique_ptr<Connection> adopted = std::move(*place);
   link.unnamed.erase(place);
-  const auto message = unpack<Message>(format, bytes);
+  const auto message = decode(bytes);
   const auto* hello = message ? std::get_if<Hello>(&message->body) : nullptr;
   if (hello == nullptr) return refuse(link, message ? "it did not say hello" : message.error().message);
   if (hello->cluster != 0 && agreement_.founded() && hello->cluster != agreement_.charter().cluster)
     return refuse(link, "it belongs to another cluster");
   if (hello->stream >= stream_count) return refuse(link, "it opened a connection of an unknown kind");
   if (hello->session == link.impostor) return;
+  if (const Result<> fits = check_levels(*hello); !fits) return refuse(link, fits.error().message);
   // After a power loss our connection to its last run still looks open.
   if (link.address && link.answering != 0 && link.answering != hello->session) {
     link.doubted = hello->session;
@@ -348,7 +369,7 @@ void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) 
   link.in[hello->stream] = std::move(adopted);
   link.in_sessions[hello->stream] = hello->session;
   if (hello->stream == control_stream) {
-    connection->send(encode({0, false, Hello{session_, agreement_.charter().cluster}}));
+    connection->send(own_hello(control_stream));
     receive(link, *hello);
   }
   judge_reach(link);
@@ -362,7 +383,7 @@ void Peers::refuse(Link& link, const std::string& problem) {
 }
 
 void Peers::receive(Link& link, const SharedBytes& bytes) {
-  auto message = unpack<Message>(format, bytes);
+  auto message = decode(bytes);
   if (!message) return refuse(link, message.error().message);
   Body& body = message->body;
   if (message->is_reply) return finish_call(message->call, &body);
@@ -386,6 +407,7 @@ void Peers::receive(Link& link, const Hello& hello) {
   link.saved_runs.clear();
   link.condition = {};
   link.session = hello.session;
+  link.levels = hello.levels;
   if (link.address && !link.control().out) dial(link);
 }
 

@@ -17,6 +17,7 @@ struct Peer {
   std::string name;
   ShardSet shards = 0;  ///< Those that it is a replica of.
   ZoneNumber zone = 0;
+  Levels levels;  ///< Of its release, while it is reachable.
   bool reachable = false;
   Nanos reachable_at{};  ///< The last time it was, or when this collector first knew of it.
   Nanos reachable_since{};
@@ -120,6 +121,9 @@ class Peers {
   void tick();
   void dial(Link& link);
   void hang_up(Link& link);
+  [[nodiscard]] SharedBytes own_hello(size_t stream) const;
+  [[nodiscard]] Result<Message> decode(const SharedBytes& bytes) const;
+  [[nodiscard]] Result<> check_levels(const Hello& hello) const;
   void greet(Link& link, size_t stream);
   void beat(Link& link, bool urgent);
   void tell_news(Link& link, Stream& stream);

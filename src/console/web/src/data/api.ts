@@ -151,6 +151,8 @@ export interface ProbeStatus {
 
 export interface CollectorStatus {
   name: string;
+  zone: string | null;
+  version: string | null;
   reachable: boolean;
   ready: boolean;
   reaches_etcd: boolean;
@@ -179,6 +181,7 @@ export interface Status {
   collectors: CollectorStatus[];
   etcd_members: EtcdMember[];
   margin: { collectors: Figure; etcd_members: Figure; shards_short_of_copies: number[]; problems: string[] };
+  level: { in_force: number; next: Figure; lagging_collectors: string[]; lagging_probes: string[] };
   holdups: { site: string; other_site: string; since: number; waiting_for: string[]; why: string }[];
   degraded: { src_site: string; dst_site: string; blame: string }[];
   unlisted_holdups: number;

@@ -1,6 +1,6 @@
 // The monitor's own health, now: what is wrong and what to do, then the collectors and the probes.
 import { useMemo } from "preact/hooks";
-import type { CollectorStatus, EtcdMember, Network, ProbeStatus } from "../data/api";
+import type { CollectorStatus, EtcdMember, Network, ProbeStatus, Status } from "../data/api";
 import { byName, count, counted, duration, scaled, words } from "../data/figures";
 import { type ViewProps, linkWith } from "../data/place";
 import { type Trouble, ailmentsOf, troublesOf } from "../data/troubles";
@@ -10,6 +10,7 @@ import { type Columns, Table } from "../parts/table";
 
 const mostTroubles = 8;
 const mostProbes = 60;
+const mostLagging = 20;
 
 function Health({ good, text }: { good: boolean; text: string }) {
   return <span class={good ? "good" : "bad"}>{`${good ? "●" : "▲"} ${text}`}</span>;
@@ -46,11 +47,35 @@ function TroubleItem({ trouble: { cause, details, effect, remedy } }: { trouble:
   );
 }
 
+const someOf = (names: string[]) =>
+  names.slice(0, mostLagging).join(", ") +
+  (names.length > mostLagging ? ` and ${names.length - mostLagging} more` : "");
+
+function Upgrade({ level: { in_force, next, lagging_collectors, lagging_probes } }: Pick<Status, "level">) {
+  const isComplete = lagging_collectors.length + lagging_probes.length === 0;
+  if (next === null && isComplete) return null;
+  return (
+    <Card id="upgrade" title={`Upgrade to level ${next ?? in_force}`} note={`level ${in_force} is in force`}>
+      {lagging_collectors.length > 0 && <p>Collectors not known to have it: {someOf(lagging_collectors)}</p>}
+      {lagging_probes.length > 0 && <p>Probes not known to have it: {someOf(lagging_probes)}</p>}
+      {isComplete && (
+        <p>
+          <Advice text="All have it. Once you will not go back, run `sojourn raise-level`." />
+        </p>
+      )}
+    </Card>
+  );
+}
+
 const ifReached = (cell: Columns<CollectorStatus>[string]) => (one: CollectorStatus) =>
   one.reachable ? cell(one) : null;
 
 const collectorColumns: Columns<CollectorStatus> = {
-  Collector: ({ name }) => <b>{name}</b>,
+  Collector: ({ name, zone, version }) => (
+    <>
+      <b>{name}</b> <span class="quiet">{[zone && `zone ${zone}`, version].filter(Boolean).join(" · ")}</span>
+    </>
+  ),
   State: ({ reachable, ready }) => (
     <Health good={reachable && ready} text={reachable ? (ready ? "ready" : "not ready") : "unreachable"} />
   ),
@@ -138,6 +163,7 @@ export function Fleet({ place, status, network }: ViewProps) {
         </ul>
         {showAll(troubles.length, mostTroubles, "cause")}
       </Card>
+      <Upgrade level={status.level} />
       <Card
         id="collectors"
         title="Collectors"
