@@ -91,6 +91,11 @@ void Administrator::change_network() {
   give(title, cluster::order::Apply{"next.toml", draw_network_text(stage_, dice_)}, [] {});
 }
 
+void Administrator::raise_level() {
+  const std::string title = "raise-level";
+  if (!pending_.contains(title)) give(title, cluster::order::RaiseLevel{.leaves_probes = true}, [] {});
+}
+
 void Administrator::retire(const std::string& probe) {
   stage_.receipts.retire(config::id_of(probe));
   give("retire " + probe, cluster::order::Retire{probe}, [] {});

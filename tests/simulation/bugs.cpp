@@ -70,6 +70,31 @@ class BentRegistry final : public Registry {
   fakes::Host& host_;
 };
 
+class BentConnection final : public Connection {
+ public:
+  BentConnection(Level level, std::unique_ptr<Connection> connection)
+      : level_(level), connection_(std::move(connection)) {}
+
+  void start(ConnectionEvents events) override { connection_->start(std::move(events)); }
+  void send(SharedBytes message) override {
+    const uint8_t version = message.view().front();
+    if (!std::exchange(has_said_hello_, true) || version == level_mark) return connection_->send(std::move(message));
+    ByteWriter out(level_);
+    put_heading(out, {"", version});
+    out.raw(message.view().subspan(1));
+    connection_->send(out.take());
+  }
+  [[nodiscard]] size_t queued_bytes() const override { return connection_->queued_bytes(); }
+  void limit_rate(uint64_t bytes_per_second) override { connection_->limit_rate(bytes_per_second); }
+  [[nodiscard]] uint64_t wire_bytes_sent() const override { return connection_->wire_bytes_sent(); }
+  [[nodiscard]] const Identity& peer() const override { return connection_->peer(); }
+
+ private:
+  Level level_;
+  std::unique_ptr<Connection> connection_;
+  bool has_said_hello_ = false;
+};
+
 void append_records(batch::EncodedSlice& to, const batch::EncodedSlice& from) {
   batch::Slice sum;
   batch::Slice more;
@@ -91,6 +116,10 @@ std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix) {
 }
 
 std::unique_ptr<Disk> without_read_errors(Disk& disk) { return std::make_unique<BentDisk>(disk, "", true); }
+
+std::unique_ptr<Connection> speaking_at(Level level, std::unique_ptr<Connection> connection) {
+  return std::make_unique<BentConnection>(level, std::move(connection));
+}
 
 std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host) {
   return std::make_unique<BentRegistry>(bug, host);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/disk.h"
+#include "base/level.h"
 #include "batch/batch.h"
 #include "fakes/world.h"
 #include "results/query.h"
@@ -28,6 +29,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
     misread_as_damage,        // A probe takes a read that fails for damage.
     endings_close_all,        // A stream that has ended speaks for all time until its next run is heard.
     ignore_zones,             // Collectors take each of them to fail alone.
+    speak_too_soon,           // A collector uses its newest level before that is in force.
     give_no_milestones)       // Probes cannot tell that the cluster has gone back.
 // clang-format on
 
@@ -35,6 +37,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
 [[nodiscard]] std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix);
 /// Gives zeros where a read fails.
 [[nodiscard]] std::unique_ptr<Disk> without_read_errors(Disk& disk);
+/// Sends all but the hello at that level.
+[[nodiscard]] std::unique_ptr<Connection> speaking_at(Level level, std::unique_ptr<Connection> connection);
 [[nodiscard]] std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host);
 [[nodiscard]] config::NetworkPtr bend_network(Bug bug, config::NetworkPtr network);
 void bend_answer(Bug bug, results::Answer& answer);

@@ -26,12 +26,14 @@ std::string describe(const config::Network& network, const batch::Report& report
 
 class CollectorMachine::Process final : public Transport, public batch::ReportSink {
  public:
-  Process(Stage& stage, fakes::Host& host) : stage_(stage), host_(host), reports_(host, *this) {}
+  Process(Stage& stage, fakes::Host& host, Levels levels)
+      : stage_(stage), host_(host), levels_(levels), reports_(host, *this, levels) {}
 
   Result<> start(Disk& disk, const std::string& name) {
     if (stage_.bug == Bug::acknowledge_before_sync) bent_disk_ = without_sync(disk, "input/");
     if (stage_.bug == Bug::endings_close_all) cluster::repeat(host_, 1s, [this] { hear_all_again(); });
     cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.network};
+    settings.levels = levels_;
     if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
     for (const Member& founder : settings.founders) settings.zones[founder.name] = stage_.named_zone(founder.name);
     return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this, *registry_, settings)
@@ -40,7 +42,10 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
 
   [[nodiscard]] cluster::Collector* collector() const { return collector_.get(); }
 
-  std::unique_ptr<Connection> connect(const Member& member) override { return host_.connect(member); }
+  std::unique_ptr<Connection> connect(const Member& member) override {
+    return stage_.bug == Bug::speak_too_soon ? speaking_at(levels_.newest, host_.connect(member))
+                                             : host_.connect(member);
+  }
   void set_banner(uint32_t banner) override { host_.set_banner(banner); }
 
   Result<> listen(const Endpoint& address, std::function<void(std::unique_ptr<Connection>)> accept) override {
@@ -97,6 +102,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
 
   Stage& stage_;
   fakes::Host& host_;
+  Levels levels_;
   std::unique_ptr<Disk> bent_disk_;
   std::unique_ptr<Registry> registry_ = bend_registry(stage_.bug, host_);
   std::unique_ptr<cluster::Collector> collector_;
@@ -118,7 +124,7 @@ bool CollectorMachine::settled() const {
 }
 
 Result<> CollectorMachine::launch(fakes::Host& host) {
-  process_ = std::make_unique<Process>(stage_, host);
+  process_ = std::make_unique<Process>(stage_, host, levels);
   SOJOURN_TRY(process_->start(disk(), name()));
   return {};
 }

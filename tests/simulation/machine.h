@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/level.h"
 #include "fakes/fake_disk.h"
 #include "fakes/world.h"
 
@@ -38,6 +39,7 @@ class Machine {
   /// Cuts the power first.
   void fit(std::unique_ptr<fakes::FakeDisk> disk);
 
+  Levels levels = levels_of_this_release();  ///< Of the release that it starts next.
   Ailments ailments;
   fakes::Slowness slowness;
   Nanos clock_skew{};         ///< Like the ailment, but lasting.

@@ -205,6 +205,22 @@ Plan draw_uneven_zones(Dice& dice) {
   return plan;
 }
 
+/// Half of the runs have no other fault, so every second must be final in time throughout.
+Plan draw_upgrade(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::upgrade, .founders = dice.choose({3, 3, 3, 4, 6})};
+  if (dice.one_in(2)) {
+    plan.armed =
+        draw_some(dice, {collector_crash, blackout, collector_pause, isolation, slow_links, old_disk, empty_disk,
+                         etcd_outage, late_swaps, etcd_lost, probe_crash, probe_cut, network_change});
+  }
+  plan.mean_gap = 3s;
+  plan.longest_spell = 4s;
+  plan.faults_begin = fakes::World::start + 3s;
+  plan.faults_end = plan.faults_begin + dice.between(14s, 24s);
+  return plan;
+}
+
 Plan draw_wide(Dice& dice) {
   using enum Trouble;
   Plan plan = dice.one_in(3) ? draw_single_faults(dice) : draw_mixed_faults(dice);
@@ -253,6 +269,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::zones    ? draw_zone_faults(dice)
               : mode == Mode::uneven   ? draw_uneven_zones(dice)
               : mode == Mode::wide     ? draw_wide(dice)
+              : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
               : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);

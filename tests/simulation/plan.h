@@ -31,8 +31,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `zones`: one of three equal zones suffers at a time, and every second must be final in time throughout.
 /// `uneven`: two to four zones of any size suffer among other faults, while collectors come and go.
 /// `wide`: 12 to 30 sites and nine collectors in three zones, under the faults of `single` and `zones`, or of `mixed`.
+/// `upgrade`: each process in turn gets a release with one more level, some go back, and the level is raised.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide)
+                              expiring, zones, uneven, wide, upgrade)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

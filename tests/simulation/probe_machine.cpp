@@ -40,8 +40,9 @@ Result<> ProbeMachine::launch(fakes::Host& host) {
       if (this->host() == &host) crash(false);
     });
   };
-  auto started = probe::Probe::start(host, bent_disk_ ? *bent_disk_ : disk(), host,
-                                     {stage_.network, name(), secret, stage_.members, kind_}, on_end);
+  probe::ProbeSettings settings{stage_.network, name(), secret, stage_.members, kind_};
+  settings.levels = levels;
+  auto started = probe::Probe::start(host, bent_disk_ ? *bent_disk_ : disk(), host, std::move(settings), on_end);
   SOJOURN_TRY(started);
   probe_ = std::move(*started);
   stopping_ = has_frames_ = has_placed_ = false;

@@ -12,6 +12,7 @@
 #include "simulation/link_meter.h"
 #include "simulation/nemesis.h"
 #include "simulation/readers.h"
+#include "simulation/upgrader.h"
 
 namespace sojourn::simulation {
 namespace {
@@ -38,6 +39,7 @@ class Run {
     }
     for (size_t tap = 0; tap < stage_.plan.emulation->taps().size(); ++tap) probes_.emplace_back(stage_, tap);
     try {
+      upgrader_.emplace(stage_, collectors_, probes_, administrator_);
       const Nemesis nemesis(stage_, collectors_, probes_, administrator_);
       if (finish()) audit();
     } catch (const std::exception& error) {
@@ -97,6 +99,7 @@ class Run {
   /// Empty if all is done, and otherwise the first thing that is not. Leaves the last reading in `rows_`.
   std::string unfinished() {
     if (!administrator_.pending().empty()) return "an order is not done: " + *administrator_.pending().begin();
+    if (std::string left = upgrader_->unfinished(); !left.empty()) return left;
     for (const ProbeMachine& probe : probes_) {
       if (!probe.finished()) return probe.name() + " still has reports";
     }
@@ -181,6 +184,7 @@ class Run {
   Capacity capacity_{stage_, collectors_};
   Probes probes_;
   Administrator administrator_{stage_, collectors_};
+  std::optional<Upgrader> upgrader_;
   History history_{stage_};
   Readers readers_{stage_, collectors_, history_};
   std::vector<results::Row> rows_;

@@ -63,6 +63,11 @@ TEST_F(Simulation, KeepsEveryPromiseInUnevenZones) { expect_promises_kept(seeds 
 
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 
+TEST_F(Simulation, KeepsEveryPromiseThroughAnUpgrade) {
+  expect_promises_kept(seeds / 10 + 1, {}, Mode::upgrade);
+  EXPECT_GT(totals["upgrades taken back"], 0);
+}
+
 TEST_F(Simulation, CatchesUpWithLittleHeadroom) { expect_promises_kept(seeds / 25 + 1, {}, Mode::overload); }
 
 TEST_F(Simulation, KeepsEveryPromiseWhileCollectorsClocksAreWrong) {
@@ -147,6 +152,7 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{Bug::misread_as_damage, {Trouble::probe_failing_reads}, Promise::saved_survives, Mode::upkeep},
         Planted{Bug::endings_close_all, {Trouble::stream_returns}, Promise::saved_survives, Mode::upkeep},
         Planted{Bug::ignore_zones, {Trouble::zone_crash}, Promise::final_in_time, Mode::zones},
+        Planted{Bug::speak_too_soon, {}, Promise::progress, Mode::upgrade},
         Planted{Bug::give_no_milestones, {Trouble::slow_links}, Promise::final_stays, Mode::restore}),
     [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
 
