@@ -22,7 +22,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from rig import API_PORT, ETCD_PORT, REPORT_PORT, Case, Fault, Feeder, Rig
+from rig import API_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder, Rig
 
 HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.
@@ -84,7 +84,10 @@ class Machine:
         if fault.do == "heal":
             heal()
         elif fault.do == "cut":
-            near, collectors = set(self.rig.hosts_of(fault.on)), set(self.rig.collectors.values())
+            # Those that are cut off together, as a zone is, still reach each other.
+            cut = [other.on for other in self.case.faults if (other.at, other.do) == (fault.at, "cut")]
+            near = {host for name in cut for host in self.rig.hosts_of(name)}
+            collectors = set(self.rig.collectors.values())
             if self.options.host in near | collectors:
                 self.stack.callback(heal)
                 drop_from(collectors - near if self.options.host in near else near)
@@ -101,12 +104,13 @@ class Collector(Machine):
         self.name = next(name for name, host in self.rig.collectors.items() if host == self.options.host)
         self.processes: list[Process] = []
         self.relieved = threading.Event()
+        self.binary: str = self.options.sojourn
         own = [fault.do for fault in past if fault.on == self.name and fault.do in ("kill", "lose", "start")]
         if not own or own[-1] == "start":
             self.start()
 
     def start(self) -> None:
-        sojourn, rig = self.options.sojourn, self.rig
+        sojourn, rig = self.binary, self.rig
         here: str = self.options.host
         members = sorted(rig.etcd_members().items(), key=lambda member: member[1] != here)
         secret = f"--secrets={rig.secrets}"
@@ -130,6 +134,12 @@ class Collector(Machine):
         elif fault.do == "kill" or (fault.do == "lose" and self.options.kill_for_loss):
             while self.processes:
                 kill(self.processes.pop())
+        elif fault.do in RESTARTS:
+            while self.processes:
+                self.processes[-1].terminate()
+                self.processes.pop().wait()
+            self.binary = self.options.next if fault.do == "upgrade" else self.options.sojourn
+            self.start()
         elif fault.do == "empty":
             for folder in self.data.iterdir():
                 shutil.rmtree(folder)
@@ -166,6 +176,7 @@ class Collector(Machine):
         for process in self.processes:
             if process.poll() is not None:
                 print(f"{process.args!r} ended by itself, with status {process.returncode}")
+                self.has_failed |= bool(self.case.upgraded)
 
 
 class Sites(Machine):
@@ -173,7 +184,9 @@ class Sites(Machine):
         return next(feeder for feeder in self.rig.feeders if feeder.host == self.options.host)
 
     def begin(self, past: list[Fault]) -> None:
-        feed = [self.options.sojourn, "emulate", "feed", *self.load, f"--start={self.options.start}"]
+        is_upgraded = self.case.upgraded and self.feeder().group == self.case.upgraded
+        binary = self.options.next if is_upgraded else self.options.sojourn
+        feed = [binary, "emulate", "feed", *self.load, f"--start={self.options.start}"]
         feed += [f"--secrets={self.rig.secrets}", *self.rig.collector_options()]
         self.feeds = [
             self.spawn(f"feed-{part}", [*feed, f"--part={part}", f"--parts={parts}", f"--dir={self.data / str(part)}"])
@@ -211,9 +224,14 @@ class Readers(Machine):
         self.record = self.spawn("record", [*command, *self.rig.api_options(RECORDED_COLLECTORS)])
 
     def impose(self, fault: Fault) -> None:
+        cluster = [f"--secrets={self.rig.secrets}", *self.rig.collector_options()]
         if fault.do == "retire":
-            order = [self.options.sojourn, "retire", fault.on, f"--secrets={self.rig.secrets}"]
-            self.spawn("retire", [*order, *self.rig.collector_options()])
+            self.spawn("retire", [self.options.sojourn, "retire", fault.on, *cluster])
+        elif fault.do == "raise_level":
+            self.spawn("raise", [self.options.next, "raise-level", "--leave-probes", *cluster]).wait()
+            outcome = (self.out / "raise.log").read_text()
+            print(outcome, end="")
+            self.has_failed |= "can now go back" not in outcome
 
     def finish(self) -> None:
         self.record.wait()
@@ -271,7 +289,10 @@ def issue_secrets(options: argparse.Namespace, rig: Rig) -> None:
 
 
 def play(options: argparse.Namespace, rig: Rig) -> None:
-    if time.time() > options.start + Case.read(options.case).duration:
+    case = Case.read(options.case)
+    if case.upgraded and not options.next:
+        sys.exit("this case needs --next; bench/machines/build-next makes one")
+    if time.time() > options.start + case.duration:
         return
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     role = Readers if options.host == rig.reader else Collector if options.host in rig.collectors.values() else Sites
@@ -283,6 +304,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rig", type=Path, help="a TOML file that names the machines")
     parser.add_argument("--sojourn", default="build/bin/sojourn")
+    parser.add_argument("--next", help="the binary of a release with the next level, for an upgrade")
     parser.add_argument("--load", default="", help="options of `sojourn emulate`, such as '--scenario growth'")
     commands = parser.add_subparsers(required=True)
     commands.add_parser("secrets", help="issue the rig's secrets, beside its file").set_defaults(run=issue_secrets)

@@ -8,6 +8,8 @@ from pathlib import Path
 REPORT_PORT, ETCD_PORT, API_PORT = 7441, 2379, 8441
 ZONES = ("z1", "z2", "z3")  # Collectors lie in these in turn.
 ENDED_BY = {"kill": "start", "lose": "start", "pause": "resume", "cut": "heal"}
+RESTARTS = ("upgrade", "go_back")
+RESTART_S = 3
 
 
 @dataclass
@@ -69,7 +71,7 @@ class Rig:
 class Fault:
     at: float
     do: str
-    on: str
+    on: str = ""
 
 
 @dataclass
@@ -78,6 +80,7 @@ class Case:
     faults: list[Fault] = field(default_factory=list)
     apart: str = ""
     outage: list[int] = field(default_factory=list)
+    upgraded: str = ""
 
     @classmethod
     def read(cls, name: str) -> "Case":
@@ -100,4 +103,4 @@ class Case:
             (fault.at, next((end.at for end in own[place:] if end.do == ENDED_BY[fault.do]), math.inf))
             for place, fault in enumerate(own)
             if fault.do in ENDED_BY
-        ]
+        ] + [(fault.at, fault.at + RESTART_S) for fault in own if fault.do in RESTARTS]

@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
-from trial import Trial
+from trial import ABSENT, Trial
 
 Json = dict[str, Any]
 
@@ -37,6 +37,7 @@ ROLLED_UP_WITHIN_S = 280
 LIVE_S = 60
 MIXED_S = 10
 READY_WITHIN_S = 20
+PCAP_HEADER = bytes.fromhex("d4c3b2a1 02000400 00000000 00000000 ffff0000 01000000")
 
 
 class View(NamedTuple):
@@ -166,8 +167,45 @@ def under_load(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str,
     yield "every restart ends with all collectors ready", all(ready)
 
 
+def levels(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, bool]]:
+    """The new release has the next level. Every folder passes from one release to the other, and back."""
+
+    def level() -> Any:
+        return get(trial.collectors[0], "status")["level"]
+
+    def play(binary: str) -> bool:
+        trial.sojourn = binary
+        return trial.play_live(MIXED_S)
+
+    def switch_collectors(binary: str) -> None:
+        trial.take_down()
+        trial.sojourn = binary
+        trial.bring_up()
+
+    raising = ("raise-level", f"--dir={trial.folder}")
+    yield "new probes report to old collectors", play(options.new)
+    yield "the status names the collectors as lagging", level()["lagging_collectors"] == ["c1", "c2", "c3"]
+    switch_collectors(options.new)
+    yield "probes go back, and report to new collectors", play(options.old)
+    yield "the status names the probes as lagging", ABSENT in level()["lagging_probes"]
+    yield "the level is not raised", not succeeds(trial, *raising)
+    switch_collectors(options.old)
+    yield "collectors go back", play(options.old)
+    switch_collectors(options.new)
+    yield "new probes report to new collectors", play(options.new)
+    wanted = level()["next"]
+    yield "the level is raised", succeeds(trial, *raising) and level()["in_force"] == wanted
+    yield "rows are right at the new level", play(options.new)
+    trial.take_down()
+    trial.sojourn = options.old
+    yield "an old collector refuses its folder", not succeeds(trial, *trial.collectors[0]["command"][1:])
+    probe = trial.probe(ABSENT, "--read=-", *trial.addresses, stdin=subprocess.PIPE)
+    probe.communicate(PCAP_HEADER, timeout=READY_WITHIN_S)
+    yield "an old probe refuses its folder", probe.returncode != 0
+
+
 def main() -> None:
-    checks = {check.__name__.replace("_", "-"): check for check in (stored_data, roll_ups, under_load)}
+    checks = {check.__name__.replace("_", "-"): check for check in (stored_data, roll_ups, under_load, levels)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--old", required=True, help="the earlier release's binary")
