@@ -240,7 +240,7 @@ class Node final : public Collector {
       if (!has(agreement_->held(), shard)) continue;
       std::vector<batch::EncodedSlice> slices;
       store::unpack_slices(record.share(record.view().subspan(record_header_bytes)), slices);
-      const auto lane = config::Lane::between(arrival.site, slices.front().peer);
+      const auto lane = batch::lane_of(arrival.site, slices.front());
       return chains_.tip(shard).final->at(lane, second_of(id.slot)) == match::all_segments &&
              !intake_.known_slots(id.probe).contains(id.slot);
     }
