@@ -11,6 +11,7 @@
 #include "config/network.h"
 #include "config/routes.h"
 #include "config/section.h"
+#include "config/watches.h"
 
 namespace sojourn::config {
 namespace {
@@ -90,15 +91,6 @@ class Names {
   std::map<uint32_t, Declared> by_id_;
 };
 
-std::optional<uint32_t> read_one_in(const Section& section) {
-  const auto one_in = section.integer<uint32_t>("one_in", 1, largest_one_in);
-  if (one_in && !std::has_single_bit(*one_in)) {
-    section.refuse("one_in", "one_in must be a power of two, not {}; use {} or {}", *one_in, std::bit_floor(*one_in),
-                   std::bit_ceil(*one_in));
-  }
-  return one_in;
-}
-
 /// As in `clock = "chrony"`.
 ClockSettings read_bare_clock(const Section& probe) {
   ClockSettings clock;
@@ -134,23 +126,6 @@ ClockSettings read_clock(const Section& probe) {
   return clock;
 }
 
-std::optional<uint8_t> read_protocol(const Section& section) {
-  if (!section.has_text("proto")) return section.integer<uint8_t>("proto");
-  const std::string name = *section.text("proto");
-  const auto number = protocol_number(name);
-  if (!number)
-    section.refuse("proto", R"(unknown protocol "{}"; write "tcp", "udp" or its number with no quotes)", name);
-  return number;
-}
-
-/// One unset prefix if the key is absent, so that "any" is a choice like the others.
-std::vector<std::optional<Prefix>> read_watched_prefixes(const Section& section, std::string_view key) {
-  std::vector<std::optional<Prefix>> prefixes;
-  for (const auto& found : section.prefixes(key)) prefixes.emplace_back(found.prefix);
-  if (prefixes.empty()) prefixes.emplace_back();
-  return prefixes;
-}
-
 /// A circuit's far end may have no probe yet. But where hand-offs of two sites can each reach nothing, they are one
 /// circuit under two names. `sections` and the network's probes are both in the file's order.
 void refuse_misspelt_circuits(const Network& network, std::span<const Section> sections) {
@@ -176,11 +151,6 @@ void refuse_misspelt_circuits(const Network& network, std::span<const Section> s
   if (others.empty()) return;
   sections[first - network.probes.begin()].refuse("circuit", "no other site has a hand-off on circuit \"{}\"{}",
                                                   first->circuit, suggest(first->circuit, others));
-}
-
-std::optional<PortRange> read_port(const Section& section, std::string_view key) {
-  const auto port = section.integer<uint16_t>(key);
-  return port ? std::optional(PortRange{*port, *port}) : std::nullopt;
 }
 
 class NetworkReader {
@@ -326,38 +296,7 @@ class NetworkReader {
   void read_watches() {
     for (const Section& section : top_.tables(
              "watch", most_watches, {"name", "src", "dst", "proto", "src_port", "dst_port", "dscp", "one_in"})) {
-      Watch watch{.name = watches_.declare(section),
-                  .flows = {.proto = read_protocol(section),
-                            .src_port = read_port(section, "src_port"),
-                            .dst_port = read_port(section, "dst_port")},
-                  .one_in = std::min(read_one_in(section).value_or(1), network_.one_in),
-                  .dscp = section.integer<uint8_t>("dscp", 0, 63)};
-      if (std::ranges::none_of(Section::Keys{"src", "dst", "proto", "src_port", "dst_port"},
-                               [&](auto key) { return section.has(key); })) {
-        if (!watch.dscp)
-          section.refuse("name", "watch \"{}\" matches all traffic; add src, dst, proto, src_port, dst_port or dscp",
-                         watch.name);
-        if (section.has("one_in") && watch.one_in != network_.one_in) {
-          section.refuse("one_in",
-                         "dscp alone cannot raise the rate, since a carrier may change it; remove one_in, or add src, "
-                         "dst, proto or a port");
-        }
-        watch.one_in = network_.one_in;
-      }
-      const auto destinations = read_watched_prefixes(section, "dst");
-      const size_t before = network_.watches.size();
-      for (const auto& src : read_watched_prefixes(section, "src")) {
-        for (const auto& dst : destinations) {
-          if (src && dst && is_ipv4(src->address) != is_ipv4(dst->address)) continue;
-          if (network_.watches.size() == most_watches) {
-            section.refuse("name", "the limit is {} watched pairs of prefixes; use shorter prefixes", most_watches);
-          }
-          watch.flows.src = src;
-          watch.flows.dst = dst;
-          network_.watches.push_back(watch);
-        }
-      }
-      if (network_.watches.size() == before) section.refuse("dst", "src and dst must be both IPv4 or both IPv6");
+      read_watch(section, watches_.declare(section), network_);
     }
   }
 

@@ -95,6 +95,21 @@ disk_cap_gib = 2
   EXPECT_EQ(network->retention.disk_cap_bytes, uint64_t{2} << 30);
 }
 
+TEST(NetworkFile, AWatchTakesListsRangesAndNamesOfClasses) {
+  const auto network = or_throw(parse_with(R"([[watch]]
+name = "voice"
+dst_port = [5060, "16384-32767", 5060]
+dscp = ["ef", "AF41", 24]
+)"));
+  EXPECT_EQ(network->watches.size(), 6);
+  const auto is_watched = [&](uint16_t port, uint8_t dscp) {
+    return std::ranges::any_of(network->watches,
+                               [&](const Watch& watch) { return watch.matches({.dst_port = port, .dscp = dscp}); });
+  };
+  EXPECT_TRUE(is_watched(5060, 24) && is_watched(16384, 46) && is_watched(32767, 34));
+  EXPECT_FALSE(is_watched(5061, 24) || is_watched(16383, 46) || is_watched(32768, 34) || is_watched(5060, 0));
+}
+
 TEST(NetworkFile, AWatchCoversEachPairOfPrefixesAndNeverSamplesLessThanTheBaseRate) {
   const auto network = or_throw(parse_with(R"([[watch]]
 name = "telecommand"
@@ -157,6 +172,9 @@ TEST(NetworkFile, RefusesEachMistakeWithItsLineAndRemedy) {
       {"[[probe]]\nname = \"p\"\nsite = \"north\"\nposition = \"hand-off\"", 11, R"(did you mean "handoff"?)"},
       {"[[watch]]\nname = \"w\"", 9, "matches all traffic"},
       {"[[watch]]\nname = \"w\"\ndst_port = 70000", 10, "from 0 to 65535"},
+      {"[[watch]]\nname = \"w\"\nsrc_port = [1,\n\"9-7\"]", 11, "a rising range such as"},
+      {"[[watch]]\nname = \"w\"\ndst_port = []", 10, "list at least one value"},
+      {"[[watch]]\nname = \"w\"\ndscp = [46, 64]", 10, "from 0 to 63, a name such as"},
       {"[[watch]]\nname = \"w\"\nsrc = \"10.0.0.0/8\"\ndst = \"::/0\"", 11, "both IPv4 or both IPv6"},
       {"[[min_delay]]\nfrom = \"north-h1\"\nto = \"north-h1\"\ndelay_us = 1", 10, "the same probe"},
       {"[[collector]]\nname = \"c1\"\naddress = \"host\"", 10, "HOST:PORT"},

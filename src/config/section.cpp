@@ -156,6 +156,21 @@ std::vector<Section::NameAt> Section::names(std::string_view key) const {
   return found;
 }
 
+std::vector<std::pair<std::string, size_t>> Section::items_as_text(std::string_view key) const {
+  std::vector<std::pair<std::string, size_t>> found;
+  const auto add = [&](const toml::node& node) {
+    const auto number = node.value_exact<int64_t>();
+    found.emplace_back(number ? std::to_string(*number) : node.value_or(""), node.source().begin.line);
+  };
+  if (const toml::array* list = (*table_)[key].as_array()) {
+    if (list->empty()) refuse(key, "{0} is empty; list at least one value, or remove {0}", key);
+    std::ranges::for_each(*list, add);
+  } else if (has(key)) {
+    add(*table_->get(key));
+  }
+  return found;
+}
+
 size_t Section::line(std::string_view key) const {
   return std::max<size_t>(1, (has(key) ? table_->get(key) : table_)->source().begin.line);
 }

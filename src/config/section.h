@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -65,6 +66,20 @@ class Section {
   /// Takes one name or a list, in which none may recur.
   [[nodiscard]] std::vector<NameAt> names(std::string_view key) const;
 
+  /// Takes one whole number or text, or a list that is not empty, and leaves out repeats. `parse` is given each as
+  /// text. `expected` ends the sentence "KEY must be".
+  template <typename T>
+  [[nodiscard]] std::vector<T> list(std::string_view key, std::optional<T> (*parse)(std::string_view),
+                                    std::string_view expected) const {
+    std::set<T> values;
+    for (const auto& [text, line] : items_as_text(key)) {
+      const std::optional<T> value = parse(text);
+      if (!value) throw Mistake{line, fmt::format("{} must be {}", key, expected)};
+      values.insert(*value);
+    }
+    return {values.begin(), values.end()};
+  }
+
   /// The key's line, or the table's if the key is absent.
   [[nodiscard]] size_t line(std::string_view key) const;
   template <typename... Args>
@@ -73,6 +88,8 @@ class Section {
   }
 
  private:
+  /// With their lines. An item that is neither text nor a whole number is empty.
+  [[nodiscard]] std::vector<std::pair<std::string, size_t>> items_as_text(std::string_view key) const;
   [[nodiscard]] std::optional<int64_t> wide_integer(std::string_view key, int64_t least, int64_t most) const;
 
   const toml::table* table_;
