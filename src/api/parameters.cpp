@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "config/dscp.h"
 #include "config/history.h"
 
 namespace sojourn::api {
@@ -27,6 +28,13 @@ template <typename T>
 bool narrow(std::optional<T>& condition, const std::optional<T>& further) {
   if (!condition) condition = further;
   return !further || condition == further;
+}
+
+bool narrow(std::optional<config::PortRange>& condition, const std::optional<config::PortRange>& further) {
+  if (!further) return true;
+  const config::PortRange ports = condition.value_or(*further);
+  condition = {std::max(ports.first, further->first), std::min(ports.last, further->last)};
+  return ports.first <= further->last && further->first <= ports.last;
 }
 
 bool narrow(std::optional<Prefix>& condition, const std::optional<Prefix>& further) {
@@ -84,6 +92,23 @@ std::vector<FlowFilter> read_flow_filters(Parameters& parameters, const config::
     return !filter.src && !filter.dst && !filter.proto && !filter.src_port && !filter.dst_port;
   });
   return filters;
+}
+
+std::vector<uint8_t> read_dscps(Parameters& parameters, const config::Network& network) {
+  std::vector<uint8_t> watched;
+  const auto name = parameters.text("watch");
+  for (const config::Watch& watch : network.watches) {
+    if (watch.name == name && watch.dscp) watched.push_back(*watch.dscp);
+  }
+  const auto text = parameters.text("dscp");
+  if (!text) return watched;
+  const auto dscp = config::parse_dscp(*text);
+  if (!dscp) {
+    parameters.refuse("dscp must be a whole number from 0 to 63, or a name such as EF, not \"{}\"", *text);
+  } else if (!watched.empty() && std::ranges::count(watched, *dscp) == 0) {
+    parameters.refuse("dscp and watch contradict each other");
+  }
+  return {dscp.value_or(0)};
 }
 
 }  // namespace
@@ -172,12 +197,13 @@ results::Query read_filters(Parameters& parameters, results::RowKind kind, const
   query.from = parameters.text("from");
   if (kind == results::RowKind::flow) {
     query.flows = read_flow_filters(parameters, network);
-    query.dscp = parameters.integer("dscp", 0, 63);
-    const auto watch = std::ranges::find(network.watches, parameters.text("watch").value_or(""), &config::Watch::name);
-    if (watch != network.watches.end() && !narrow(query.dscp, watch->dscp))
-      parameters.refuse("dscp and watch contradict each other");
+    query.dscps = read_dscps(parameters, network);
   }
   return query;
+}
+
+void read_grouping(Parameters& parameters, results::Query& query) {
+  query.by_dscp = query.kind == results::RowKind::path && parameters.choice<size_t>("by", {"dscp"});
 }
 
 Result<> check_names(const results::Query& query, const config::History& history,

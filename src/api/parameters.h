@@ -59,6 +59,8 @@ struct Window {
 /// Reads the parameters that choose rows: sites, segment and probe, and for flows their addresses and so on.
 [[nodiscard]] results::Query read_filters(Parameters& parameters, results::RowKind kind,
                                           const config::Network& network);
+/// `by`, which only paths take.
+void read_grouping(Parameters& parameters, results::Query& query);
 /// Fails if the query names a site or probe, or this is a carrier, that no version of the network file has.
 [[nodiscard]] Result<> check_names(const results::Query& query, const config::History& history,
                                    const std::optional<std::string>& carrier = {});

@@ -73,7 +73,9 @@ bool read_cursor(Parameters& parameters, results::Query& query, Window& window) 
 /// What an answer cannot cover, as far as the question alone shows.
 std::vector<std::string> foreseen_gaps(const results::Query& query, const config::History& history) {
   std::vector<std::string> gaps = renamings(query, history);
-  const auto is_for_a_group = [](const config::FlowFilter& one) { return one.dst && packet::is_multicast(*one.dst); };
+  const auto is_for_a_group = [&](const config::FlowFilter& one) {
+    return one.dst && packet::is_undeclared_multicast(*history.back().network, *one.dst);
+  };
   if (std::ranges::any_of(query.flows, is_for_a_group)) gaps.emplace_back("multicast, which is not measured");
   return gaps;
 }
@@ -192,6 +194,7 @@ void Routes::with_window(Window window, results::Query query, std::function<void
 Result<> Routes::rows(const Call& call, results::RowKind kind) {
   Parameters& parameters = call.parameters;
   results::Query query = read_filters(parameters, kind, *call.network);
+  read_grouping(parameters, query);
   Window window = read_window(parameters, usual_rows_window);
   // With no window at all, a reader expects the seconds that are still provisional too.
   const bool open_ended = window.last && !parameters.text("last");
@@ -262,6 +265,7 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
 Result<> Routes::stream(const Call& call) {
   Parameters& parameters = call.parameters;
   results::Query query = read_filters(parameters, read_kind(parameters), *call.network);
+  read_grouping(parameters, query);
   Window window = read_window(parameters, 0);
   const Nanos wait = parameters.integer("wait", 0, 30).value_or(10) * 1s;
   read_limit(parameters, query);

@@ -80,7 +80,8 @@ void merge(Slice& to, const Slice& multicast) {
     to.evidence.sizes.resize(columns.size());
     for (size_t index = 0; index < before; ++index) to.evidence.sizes[columns[index]] = old_sizes[old_columns[index]];
   }
-  if (std::max(to.watch_shed_bits, multicast.watch_shed_bits) > 0) {
+  for (const size_t watched : {0, 1}) merge_thinned(to.thinned[watched], multicast.thinned[watched]);
+  if ((to.shed_bits | to.watch_shed_bits | multicast.shed_bits | multicast.watch_shed_bits) != 0) {
     shed_to(to, std::max(to.shed_bits, multicast.shed_bits), std::max(to.watch_shed_bits, multicast.watch_shed_bits));
   }
 }
@@ -131,6 +132,8 @@ void name_audiences(Batch& batch, const config::Network& network) {
     if (is_multicast(slice))
       batch.header.audiences.push_back({slice.peer, paths_for(network, batch.header.site, slice.peer)});
   }
+  // On the wire, an empty list means the same paths as before.
+  std::erase_if(batch.header.audiences, [](const Audience& one) { return one.paths.empty(); });
 }
 
 Result<> deal_multicast(Batch& batch) {

@@ -89,7 +89,8 @@ void remove_shed_records(Slice& slice) {
     const uint32_t first = records;
     for (uint32_t index = run.first; index < run.first + run.count; ++index) {
       const Record& record = slice.records[index];
-      const bool kept = endurance(record) >= (record.watch_only ? slice.watch_shed_bits : slice.shed_bits);
+      const bool kept = (!record.watch_only && endurance(record) >= slice.shed_bits) ||
+                        ((record.watch_only || run.is_watched) && endurance(record) >= slice.watch_shed_bits);
       if (flood != slice.floods.end() && flood->record == index) {
         if (kept) slice.floods[floods++] = {records, flood->unrecorded};
         ++flood;
@@ -126,13 +127,11 @@ void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits) {
   remove_shed_evidence(slice.evidence, shed_bits);
 }
 
-void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2) {
-  const bool has_watch =
-      std::ranges::any_of(slice.runs, [&](const FlowRun& run) { return run.one_in_log2 < base_one_in_log2; });
-  int bits = has_watch ? thinning.watch_halvings() : thinning.halvings();
+void thin_slice(Slice& slice, Thinning thinning) {
+  int bits = thinning.halvings();
   while (bits > 0 && slice.records.size() >> bits < least_thinned_records) --bits;
   if (bits == 0) return;
-  shed_to(slice, bits, bits);
+  shed_to(slice, bits, std::min(bits, thinning.watch_halvings()));
 }
 
 bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {

@@ -31,9 +31,8 @@ struct Draft {
 /// Sets the slice's shed bits, and removes the records and evidence that fail them. Runs stay, even if empty.
 void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits);
 
-/// Sheds as overloaded collectors ask, but stops while the slice still has a few records. One with a watched flow takes
-/// only the watches' halvings, since a watch cannot shed less than the rest of its slice.
-void thin_slice(Slice& slice, Thinning thinning, int base_one_in_log2);
+/// Sheds as overloaded collectors ask, but stops while the slice still has a few records.
+void thin_slice(Slice& slice, Thinning thinning);
 
 /// Raises each slice's shed bits and removes the records that fail them, so that sending the slices takes no more than
 /// `budget_bytes`. Runs stay, even if empty. False, with nothing changed, if even most_shed_bits is not enough.

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "batch/evidence.h"
+#include "batch/thinned_flows.h"
 #include "packet/sampler.h"
 
 namespace sojourn::batch {
@@ -13,7 +14,6 @@ using packet::Direction;
 using packet::Peer;
 
 inline constexpr int least_digest_bits = packet::portable_bits;
-inline constexpr int most_shed_bits = 16;
 /// Copies with equal digest and check and no higher hop limit, this soon after the first, are folded into its record.
 inline constexpr Micros fold_window = 1ms;
 
@@ -49,6 +49,7 @@ struct FlowRun {
   uint8_t digest_bits = 64;
   uint8_t one_in_log2 = 0;
   bool has_checks = false;  ///< The probe has lately seen this flow repeat a digest with different checks.
+  bool is_watched = false;  ///< Never set before version 6.
 
   bool operator==(const FlowRun&) const = default;
 };
@@ -65,7 +66,7 @@ struct Slice {
   /// To fit the budget the probe kept only digests that start with this many zero bits. Both sides can compare at the
   /// larger of their two numbers.
   uint8_t shed_bits = 0;
-  uint8_t watch_shed_bits = 0;  ///< The same for watch-only records; never less than shed_bits.
+  uint8_t watch_shed_bits = 0;  ///< The same for watched flows, but for their records in the even sample.
   /// The most data in any TCP segment of this lane, direction and slot, kept or not; zero if none had over 1,460 bytes.
   /// If it is larger at a later stage than at an earlier one, offload merged segments, and missing ones are not lost.
   uint16_t largest_segment = 0;
@@ -74,6 +75,8 @@ struct Slice {
   std::vector<Record> records;
   std::vector<Flood> floods;
   Evidence evidence;
+  /// The flows that have more shed bits than that: the unwatched ones, and the watched.
+  std::array<ThinnedFlows, 2> thinned;
 
   bool operator==(const Slice&) const = default;
 };

@@ -14,6 +14,9 @@ inline constexpr uint8_t slice_version = 6;
 inline constexpr uint8_t oldest_slice_version = 2;
 /// Shares a number with the largest TCP segment, which is never over 16 KiB.
 inline constexpr uint16_t large_datagram_bit = 1 << 15;
+/// These share numbers with the spill bytes, and with a run's rate.
+inline constexpr unsigned thinned_flows_bit = 4;
+inline constexpr unsigned watched_bit = 32;
 
 /// A record is one word. The more records a run has, the fewer bits of each time it needs there, since a unary code
 /// gives the rest; and the bits that this frees are just those that the run's digests need in order to stay distinct.

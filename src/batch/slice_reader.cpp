@@ -57,7 +57,7 @@ Slice slice_of(const SliceView& view, Slice slice) {
       const uint32_t run = view.run_of[record];
       if (run == slice.runs.size()) {
         slice.runs.push_back({flow_of(stretch.flow(run)), record, 0, view.digest_bits[run], stretch.one_in_log2,
-                              stretch.checks != nullptr});
+                              stretch.checks != nullptr, stretch.is_watched});
       }
       ++slice.runs.back().count;
       slice.records.push_back({view.digests[record], view.offsets_us[record],
@@ -82,6 +82,7 @@ Slice slice_of(const SliceView& view, Slice slice) {
   }
   slice.floods.assign(view.floods.begin(), view.floods.end());
   slice.evidence = view.evidence;
+  slice.thinned = view.thinned;
   return slice;
 }
 
@@ -109,12 +110,17 @@ class SliceReader::Pass {
     view.shed_bits = shape_.number(most_shed_bits);
     view.watch_shed_bits = shape_.number(most_shed_bits);
     zero_bits_ = static_cast<int>(shape_.number(view.shed_bits));
-    spill_bytes_ = static_cast<int>(shape_.number(most_spill_bytes));
+    const uint32_t spill_code = shape_.number(most_spill_bytes | thinned_flows_bit);
+    spill_bytes_ = static_cast<int>(spill_code & ~thinned_flows_bit);
     const uint16_t sizes = shape_.number(UINT16_MAX);
     view.largest_segment = sizes & ~large_datagram_bit;
     view.has_large_datagram = (sizes & large_datagram_bit) != 0;
-    if (view.shed_bits > view.watch_shed_bits || run_of_.size() > most_records || !read_runs() || !find_checks())
-      return std::nullopt;
+    for (ThinnedFlows& thinned : std::span(view.thinned).first((spill_code & thinned_flows_bit) != 0 ? 2 : 0)) {
+      auto read = read_thinned(shape_);
+      if (!read) return std::nullopt;
+      thinned = std::move(*read);
+    }
+    if (run_of_.size() > most_records || !read_runs() || !find_checks()) return std::nullopt;
     view.stretches = memory_.stretches_;
     view.run_of = run_of_ = run_of_.first(count_);
     view.marked = read_marks(version);
@@ -145,7 +151,9 @@ class SliceReader::Pass {
       LikeRuns& stretch = memory_.stretches_.emplace_back(LikeRuns{.runs = {run, run + length}, .records = {count_}});
       stretch.family = shape_.bits(1);
       stretch.checks = shape_.bits(1) != 0 ? columns_.data() : nullptr;  // find_checks() moves it to its place.
-      stretch.one_in_log2 = shape_.number(most_one_in_log2);
+      const uint32_t rate_code = shape_.number(most_one_in_log2 | watched_bit);
+      stretch.one_in_log2 = rate_code & ~watched_bit;
+      stretch.is_watched = (rate_code & watched_bit) != 0;
       const uint32_t narrow_bits = shape_.number(64);
       ByteView& keys = keys_[stretch.family];
       if (shape_.failed() || keys.size() < length * key_bytes[stretch.family]) return false;

@@ -30,6 +30,7 @@ struct LikeRuns {
   const uint8_t* checks = nullptr;  ///< Two bytes for each record, or null if the runs have none.
   uint8_t family = 0;
   uint8_t one_in_log2 = 0;
+  bool is_watched = false;
 
   [[nodiscard]] EncodedFlow flow(uint32_t run) const { return {keys + (run - runs.begin) * key_bytes[family], family}; }
   [[nodiscard]] uint16_t check(uint32_t record) const {
@@ -77,6 +78,7 @@ struct SliceView {
   std::span<const NotedRecords> noted;
   std::span<const Flood> floods;
   Evidence evidence;
+  std::array<ThinnedFlows, 2> thinned;
 };
 
 /// Keeps its memory from one slice to the next.

@@ -85,13 +85,18 @@ class SliceWriter {
     out.code(slice_.shed_bits);
     out.code(slice_.watch_shed_bits);
     out.code(zero_bits_);
-    out.code(spill_bytes_);
+    const bool lists_flows = slice_.thinned != decltype(slice_.thinned)();
+    out.code(spill_bytes_ | (lists_flows ? thinned_flows_bit : 0));
     out.code(slice_.largest_segment | (slice_.has_large_datagram ? large_datagram_bit : 0));
+    if (lists_flows) {
+      for (const ThinnedFlows& thinned : slice_.thinned) write_thinned(out, thinned);
+    }
 
     const auto run_style = [&](const Run& entry) {
       const FlowRun& run = *entry.run;
       const bool full = run.digest_bits == digest_capacity(run.count, zero_bits_, spill_bytes_);
-      return std::tuple(entry.family, run.has_checks, run.one_in_log2, full ? 0 : run.digest_bits);
+      return std::tuple(entry.family, run.has_checks, run.one_in_log2 | (run.is_watched ? watched_bit : 0),
+                        full ? 0 : run.digest_bits);
     };
     write_stretches(out, std::span(runs_), run_style, [&](const auto& style, std::span<const Run> runs) {
       const auto [family, has_checks, one_in_log2, digest_bits] = style;

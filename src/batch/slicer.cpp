@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "batch/auto_rates.h"
 #include "batch/columns.h"
 #include "batch/copy_habit.h"
 #include "batch/flow_numbers.h"
@@ -112,15 +113,18 @@ struct Slicer::State {
     for (const uint32_t index : chosen) {
       const NumberedFlow& flow = flows[index];
       const packet::Sample& sample = *flow.first;
+      const bool is_watched =
+          choice != nullptr ? choice->is_watched[&sample - choice->kept.data()] : sample.one_in_log2 < base_log2;
       // A watched flow may be too slow to repeat itself before its first records are sent.
-      const bool has_checks = sample.one_in_log2 < base_log2 || repeats.needs_checks(sample.flow);
+      const bool has_checks = is_watched || repeats.needs_checks(sample.flow);
       draft.numbers.push_back(flow.number);
       draft.key_bits.push_back(flow.is_new ? new_key_bits(sample.flow, runs.empty() ? nullptr : &runs.back().flow) : 0);
       runs.push_back({.flow = sample.flow,
                       .first = records,
                       .count = flow.records,
                       .one_in_log2 = sample.one_in_log2,
-                      .has_checks = has_checks});
+                      .has_checks = has_checks,
+                      .is_watched = is_watched});
       cursors[index] = {place, records, static_cast<uint16_t>(has_checks ? UINT16_MAX : 0)};
       records += flow.records;
     }
@@ -213,6 +217,26 @@ struct Slicer::State {
     }
   }
 
+  void state_rates() {
+    for (const auto& [way, rates] : choice->rates) {
+      Slice& slice = draft_for(way.first, way.second).slice;
+      slice.shed_bits = rates.shed_bits;
+      slice.watch_shed_bits = rates.watch_shed_bits;
+      slice.thinned = rates.thinned;
+      slice.evidence.witness_zero_bits.reset();
+    }
+  }
+
+  /// Hop samples must leave out no smaller digest, so they are chosen among the thinned samples too. Nothing is known
+  /// of their repeats, so those time nothing.
+  std::span<const Kept> with_left_out(std::span<const Kept> records) {
+    if (choice == nullptr) return records;
+    hop_candidates.assign(records.begin(), records.end());
+    for (const packet::Sample* sample : choice->smallest_left_out)
+      hop_candidates.push_back({.sample = sample, .repeated = true});
+    return hop_candidates;
+  }
+
   void name_active_paths(std::span<const Unhealthy> unhealthy) {
     const std::vector<ActivePaths::Path> earlier = active_paths.advance(unhealthy);
     for (const Draft& draft : drafts) active_paths.note({draft.peer, draft.direction});
@@ -226,7 +250,10 @@ struct Slicer::State {
     size_t bits = 0;
     for (Draft& draft : drafts) {
       Slice& slice = draft.slice;
-      for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, slice.shed_bits, spill_bytes);
+      const bool spares_watches =
+          slice.watch_shed_bits < slice.shed_bits && std::ranges::any_of(slice.runs, &FlowRun::is_watched);
+      const int zero_bits = spares_watches ? slice.watch_shed_bits : slice.shed_bits;
+      for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, zero_bits, spill_bytes);
       batch.header.records += slice.records.size();
       batch.header.doubled_records +=
           std::ranges::count_if(slice.records, [](const Record& record) { return record.copies > 0; });
@@ -269,7 +296,11 @@ struct Slicer::State {
   TunnelCounter tunnels;
   ActivePaths active_paths;
   Thinning thinning;
+  config::NetworkPtr network;
+  AutoRates auto_rates;
+  const AutoRates::Choice* choice = nullptr;  ///< This slot's, if rates are automatic.
   size_t overdrawn_bytes = 0;
+  std::vector<Kept> hop_candidates;
   std::vector<Draft> drafts;                     ///< In order of peer, then direction.
   std::vector<Cursor> cursors;                   ///< For each flow.
   std::vector<std::vector<PlaceCount>> tallies;  ///< For each draft.
@@ -282,15 +313,21 @@ Slicer::~Slicer() = default;
 
 void Slicer::note(std::span<const packet::OutsideFrame> frames) { state_->outside_ends.note(frames); }
 
+void Slicer::follow(config::NetworkPtr network) { state_->network = std::move(network); }
+
 void Slicer::thin(Thinning thinning) { state_->thinning = thinning; }
 
 void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait,
                   const Sidelights& sidelights) {
   State& state = *state_;
   Header& header = batch.header;
-  const std::span<Kept> records = state.repeats.fold(samples, loss_wait);
+  const bool is_auto = state.network && state.network->is_auto;
+  state.choice = is_auto ? &state.auto_rates.choose(samples, sidelights.fragments, state.network, wire_budget_bytes,
+                                                    state.thinning)
+                         : nullptr;
+  const std::span<Kept> records = state.repeats.fold(is_auto ? state.choice->kept : samples, loss_wait);
   header.copy_lag_us = state.copy_habit.learn(samples, sidelights.unsampled, header.clock.start + header.clock.length);
-  header.hop_samples = choose_hop_samples(records, header.clock, wire_budget_bytes);
+  header.hop_samples = choose_hop_samples(state.with_left_out(records), header.clock, wire_budget_bytes);
   state.open_runs(state.numbers.number(records), header.one_in_log2);
   state.fill_runs(records, header.clock);
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
@@ -298,7 +335,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   state.add_sizes(records, header.clock, wire_budget_bytes / evidence_share);
   state.reassembly.follow(
-      sidelights.fragments, header.clock, loss_wait, wire_budget_bytes / evidence_share / orphan_bytes,
+      is_auto ? state.choice->fragments : sidelights.fragments, header.clock, loss_wait,
+      wire_budget_bytes / evidence_share / orphan_bytes,
       [&](Peer peer, Direction direction) -> Evidence& { return state.draft_for(peer, direction).slice.evidence; });
   for (Draft& draft : state.drafts) state.reassembly.count_fragments(draft.slice.records);
   state.name_active_paths(header.unhealthy);
@@ -306,8 +344,10 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (header.frames > 0)
     header.tunnels = state.tunnels.count(sidelights.tunnel_frames, wire_budget_bytes / evidence_share / tunnel_bytes);
 
-  if (state.thinning.steps > 0) {
-    for (Draft& draft : state.drafts) thin_slice(draft.slice, state.thinning, header.one_in_log2);
+  if (is_auto) {
+    state.state_rates();
+  } else if (state.thinning.steps > 0) {
+    for (Draft& draft : state.drafts) thin_slice(draft.slice, state.thinning);
     state.forget_unsent_keys(true);
   }
 
@@ -317,6 +357,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   header.traces = encode_traces(sidelights.traces, room_for_traces(wire_budget_bytes, header_bytes + slice_bytes));
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
+  if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);
   const size_t owed = state.overdrawn_bytes + header_bytes + slice_bytes;
   const size_t overdrawn = owed - std::min(owed, wire_budget_bytes);
   if (overdrawn <= wire_budget_bytes || state.drafts.empty()) {

@@ -27,6 +27,8 @@ class Slicer {
   /// Each goes into the first batch filled that ends after it.
   void note(std::span<const packet::OutsideFrame> frames);
 
+  /// From the next batch on. It matters only if its rates are automatic.
+  void follow(config::NetworkPtr network);
   /// From the next batch on, whatever its budget.
   void thin(Thinning thinning);
 

@@ -208,7 +208,7 @@ void add_flow_filters(CLI::App& command, ApiParameters& parameters) {
            {"dst_port", "Destination port"},
            {"port", "Port at either end"},
            {"proto", "Protocol, by name or number"},
-           {"dscp", "Traffic class, 0 to 63"},
+           {"dscp", "Traffic class: 0 to 63, or a name such as EF"},
            {"watch", "The name of a watch in the network file"}}) {
     pass_on(command, parameters, name, help)->group("Flows");
   }
@@ -284,6 +284,7 @@ void add_listing_command(CLI::App& app, results::RowKind kind) {
                                                      : *app.add_subcommand("flows", "Show delay and loss of each flow");
   add_row_options(command, *options);
   if (kind == results::RowKind::flow) add_flow_filters(command, options->parameters);
+  if (kind == results::RowKind::path) pass_on(command, options->parameters, "by", "dscp, for a row for each class");
   pass_on(command, options->parameters, "state", "provisional or final")->excludes("--follow");
   pass_on(command, options->parameters, "order", "time, or worst first by loss, delay or variation")
       ->excludes("--follow");

@@ -19,6 +19,7 @@ FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>
   }
   for (const config::Watch& watch : network.watches) {
     if (watch.one_in < network.one_in) rules_.push_back({watch.flows, std::countr_zero(watch.one_in)});
+    if (network.is_auto && watch.flows != config::FlowFilter()) favoured_.insert(watch.flows);
   }
 
   const auto order = [](const Rule& rule) {
@@ -53,6 +54,7 @@ std::optional<uint8_t> FlowRates::apply_rules(const IpPacket& packet) const {
 void FlowRates::describe(ByteWriter& out) const {
   put(out, base_log2_);
   put(out, rules_);
+  for (const config::FlowFilter& flows : favoured_) put(out, flows);
 }
 
 }  // namespace sojourn::packet

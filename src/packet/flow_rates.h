@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/codec.h"
@@ -45,6 +46,8 @@ class FlowRates {
 
   uint8_t base_log2_;
   std::vector<Rule> rules_;  ///< The first that matches applies.
+  /// The watches under automatic rates. They select nothing, but a slice may state another rate for their flows.
+  std::set<config::FlowFilter> favoured_;
   bool has_rules_ = false;
   // Each rule names one of its conditions here: the likeliest to rule a packet out.
   std::bitset<65536> named_ports_;

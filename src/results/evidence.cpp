@@ -207,18 +207,28 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
           .dst_site = std::get<2>(key)};
   Labels labels;
   bool has_all = source != Source::may_have_hidden_some;
+  const bool has_classes = std::ranges::any_of(claims, [](const auto& claim) { return claim.first.dscp.has_value(); });
+  uint32_t active_seconds = 0;  // Of the row, or of the path whose class it is.
   const auto for_each_claim = [&](bool weighs, const std::function<void(const Claim&)>& visit) {
+    const auto visit_claim = [&](std::optional<uint8_t> dscp, const Figures& figures) {
+      fill_row(row, figures, labels);
+      row.dscp = dscp;
+      if (!dscp) active_seconds = row.active_seconds;
+      if (const auto claim = claims.find(position_of(row)); claim != claims.end()) visit(claim->second);
+    };
     const auto visit_rows = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
       if (kind == RowKind::flow) row.flow = flow;
       for (const Figures* figures : rows) {
         if (figures->is_rowless()) continue;
         has_all &= source == Source::gave_all || (figures->terms.is_old && !figures->allows_for_sampling);
-        fill_row(row, *figures, labels);
-        if (const auto claim = claims.find(position_of(row)); claim != claims.end()) visit(claim->second);
+        visit_claim(std::nullopt, *figures);
+        // The claims of classes that cannot be read are not found.
+        if (has_classes) std::ignore = for_each_class(*figures, visit_claim);
       }
       return true;
     };
-    return SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1, .weighs = weighs}, visit_rows);
+    return SheetMerger(labels).merge(
+        sheets, {.kind = kind, .roll_up = seconds > 1, .classes = has_classes, .weighs = weighs}, visit_rows);
   };
   std::map<size_t, std::string> problems;
   std::set<size_t> unproven;
@@ -226,7 +236,7 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
     found_lines.insert(claim.line);
     if (auto problem = difference(row, claim.json, is_old)) problems[claim.line] = std::move(*problem);
     // A path's second has one sheet for each segment, so a sum that has all of its seconds can lack nothing.
-    if (!has_all && seconds > 1 && row.active_seconds != seconds) unproven.insert(claim.line);
+    if (!has_all && seconds > 1 && active_seconds != seconds) unproven.insert(claim.line);
   }));
   // An older release cannot have exported rows of newer sheets.
   if (!problems.empty() && is_old) {

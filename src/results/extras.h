@@ -19,6 +19,7 @@ struct Extras {
   /// Of `egress`, in seconds from before `unseen` was counted: delivered or unknown packets that were not timed.
   uint64_t unexplained = 0;
   uint64_t companions = 0;
+  uint64_t reordered = 0;
 
   constexpr Extras& operator+=(const Extras& more);
   [[nodiscard]] constexpr Extras weighed(uint64_t one_in) const;
@@ -32,10 +33,11 @@ constexpr Extras extras_in(const ExtraList& list) { return std::bit_cast<Extras>
 
 /// In JSON. Those with no name are not shown.
 inline constexpr std::array<const char*, ExtraList().size()> extra_names{
-    "repeats", "unseen", "missed", "fragments", "lost_fragments", "", "companions"};
+    "repeats", "unseen", "missed", "fragments", "lost_fragments", "", "companions", "reordered"};
 
 constexpr Extras extras_of(const auto& counts) {
-  return {counts.repeats, counts.unseen, counts.missed, counts.fragments, counts.lost_fragments, 0, counts.companions};
+  return {counts.repeats,    counts.unseen,   counts.missed, counts.fragments, counts.lost_fragments, 0,
+          counts.companions, counts.reordered};
 }
 
 constexpr Extras& Extras::operator+=(const Extras& more) {

@@ -74,6 +74,17 @@ void add_weighed(Figures& total, const Figures& part) {
   total.mixture = {sum.packets, sum.timed_samples + more.timed_samples, sum.bounded_samples + more.bounded_samples};
 }
 
+/// Before their samples are added. A sum that lacked some seconds' packets would pass for a quiet time.
+void add_traffic(Figures& total, const Figures& part) {
+  const auto is_uncounted = [](const Figures& one) { return !one.traffic && one.sent() > 0; };
+  if (is_uncounted(total) || is_uncounted(part)) {
+    total.traffic.reset();
+  } else if (part.traffic) {
+    const batch::Traffic so_far = total.traffic.value_or(batch::Traffic());
+    total.traffic = {so_far.packets + part.traffic->packets, so_far.bytes + part.traffic->bytes};
+  }
+}
+
 /// How far unknown weights can move a packet's rank, as a share of all.
 double rank_doubt(const Figures& figures) {
   if (figures.overweight.delivered == 0) return 0;
@@ -168,6 +179,7 @@ void fill_all_but_time(Row& row, const Figures& figures) {
   row.pending = figures.pending;
   row.duplicates = figures.duplicates;
   row.extras = figures.extras;
+  row.traffic = figures.traffic;
   row.is_old = figures.terms.is_old;
   row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
   row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
@@ -214,6 +226,8 @@ void Figures::start_roll_up(LabelId label) {
   terms = {.label = label, .is_old = true};
   extras = {};
   unsampled.clear();
+  traffic.reset();
+  classes.clear();
   delivered = lost = unknown = pending = duplicates = vanished = 0;
   delay.clear();
   rolled_up = true;
@@ -258,6 +272,7 @@ void Figures::add_plain(const Terms& more, std::span<const int64_t> delays, uint
 }
 
 void Figures::add(const Figures& part, Second time, Labels& labels) {
+  add_traffic(*this, part);
   mixture || part.mixture || has_other_rate(*this, part.terms) ? add_weighed(*this, part) : add_sketches(*this, part);
   take_worst(terms, part.terms, labels);
   variation_blur = std::max(variation_blur, part.rolled_up ? part.variation_blur : part.delay.error());
@@ -276,6 +291,7 @@ void Figures::add(const Figures& part, Second time, Labels& labels) {
 }
 
 void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
+  if (part.is_rowless()) add_traffic(*this, part);
   allows_for_sampling |= part.allows_for_sampling;
   if (part.rolled_up) {
     vanished += part.vanished;
@@ -355,12 +371,14 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
   return terms;
 }
 
-const Figures& Summariser::summarise(const match::Counts& counts, std::span<const int32_t> delays, const Terms& terms,
-                                     RowKind kind, const match::Entry* path) {
+Figures& Summariser::summarise(const match::Counts& counts, std::span<const int32_t> delays, const Terms& terms,
+                               RowKind kind, const match::Entry* path) {
   figures_.vanished = path != nullptr ? path->vanished : 0;
   figures_.unsampled.clear();
   if (path != nullptr)
     figures_.unsampled = {path->passed, path->untold, path->deserted, path->relieves, path->rowless, path->watches};
+  figures_.traffic = path != nullptr ? path->traffic : std::nullopt;
+  figures_.classes.clear();
   figures_.extras = extras_of(counts);
   figures_.delivered = counts.delivered;
   figures_.lost = counts.lost;

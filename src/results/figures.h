@@ -56,6 +56,8 @@ struct Figures {
   Extras extras;
   uint64_t vanished = 0;  ///< As in match::Entry. A roll-up leaves out those that a tunnel may have hidden.
   Unsampled unsampled;
+  std::optional<batch::Traffic> traffic;  ///< Of a path. A roll-up has none if any of its samples' seconds had none.
+  Bytes classes;                          ///< Of a path: its samples by DSCP (sheets/classes.h).
   /// Of a path: its sums' availability and range of variation allow for the packets that were not sampled. Those that
   /// were wholly final under an older release do not, since they must not change.
   bool allows_for_sampling = false;
@@ -119,8 +121,8 @@ class Summariser {
   /// The terms of each of the entry's circumstances, for summarise().
   [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);
   /// Valid until the next call. `path` is the entry, if the counts are its path's.
-  [[nodiscard]] const Figures& summarise(const match::Counts& counts, std::span<const int32_t> delays,
-                                         const Terms& terms, RowKind kind, const match::Entry* path = nullptr);
+  [[nodiscard]] Figures& summarise(const match::Counts& counts, std::span<const int32_t> delays, const Terms& terms,
+                                   RowKind kind, const match::Entry* path = nullptr);
 
  private:
   Labels& labels_;

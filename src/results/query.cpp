@@ -8,9 +8,11 @@
 namespace sojourn::results {
 namespace {
 
-constexpr Format cursor_format{"the cursor", 2};
+constexpr Format cursor_format{"the cursor", 3};
 
-auto key_of(const Row& row) { return std::tie(row.time, row.src_site, row.dst_site, row.flow, row.segment, row.from); }
+auto key_of(const Row& row) {
+  return std::tie(row.time, row.src_site, row.dst_site, row.flow, row.segment, row.from, row.dscp);
+}
 
 double badness(Order order, const Row& row) {
   constexpr double none = -std::numeric_limits<double>::infinity();
@@ -105,7 +107,7 @@ Silence& Silence::operator-=(const RangeSet& seconds) {
 }
 
 Position position_of(const Row& row) {
-  return {row.time, row.src_site, row.dst_site, row.flow.value_or(FlowKey{}), row.segment, row.from};
+  return {row.time, row.src_site, row.dst_site, row.flow.value_or(FlowKey{}), row.segment, row.from, row.dscp};
 }
 
 Bytes cursor_at(const Position& position) { return pack(cursor_format, Cursor{position}); }

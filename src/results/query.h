@@ -32,6 +32,7 @@ struct Position {
   FlowKey flow;
   Segment segment = Segment::egress;
   std::string from;
+  std::optional<uint8_t> dscp;
 
   auto operator<=>(const Position&) const = default;
 };
@@ -79,7 +80,7 @@ struct Query {
   std::optional<std::string> from;
   std::optional<State> state;
   std::vector<config::FlowFilter> flows;  ///< A flow must match one of them, if there are any.
-  std::optional<uint8_t> dscp;
+  std::vector<uint8_t> dscps;             ///< And it must have one of these, if there are any.
   Order order = Order::time;
   uint32_t limit = 10'000;
   Bytes cursor;  ///< Empty, or an earlier answer's `next`.
@@ -107,6 +108,7 @@ struct Query {
   /// Before `lives_until`, a site has no rows to come outside its life, so those seconds count as final.
   std::map<config::SiteId, RangeSet> lives;
   Second lives_until = earliest_slot;
+  bool by_dscp = false;  ///< In place of each path row, one for each of its classes.
 };
 
 /// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.

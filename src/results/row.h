@@ -69,6 +69,9 @@ struct WatchTime {
   bool operator==(const WatchTime&) const = default;
 };
 
+/// In place of a DSCP, for a path's samples whose classes were not recorded, and for a path with no samples.
+inline constexpr uint8_t no_class = 64;
+
 struct Row {
   Second time = 0;
   uint32_t seconds = 1;
@@ -109,6 +112,8 @@ struct Row {
   std::vector<double> highest_delays;
   std::vector<double> highest_variations;
   bool is_in_doubt = false;  ///< It sums the time that an Exclusion in doubt took from the row with the same key.
+  std::optional<batch::Traffic> traffic;  ///< In a path row: all packets that `from` saw, if they were counted.
+  std::optional<uint8_t> dscp;            ///< Set in the row of one class of a path.
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] Estimates estimates() const {

@@ -15,6 +15,7 @@ class Fields {
   }
 
   [[nodiscard]] bool has(const char* name) const { return find(name) != nullptr; }
+  [[nodiscard]] bool has_even_if_null(const char* name) const { return object_->contains(name); }
 
   template <typename T>
   [[nodiscard]] T get(const char* name) const {
@@ -139,6 +140,8 @@ Row read_row(const Fields& in) {
   row.extras = read_extras(in);
   row.is_old = !in.has("repeats");
   row.time_error_ms = in.maybe<uint32_t>("time_error_ms").value_or(0);
+  if (in.has("packets")) row.traffic = {in.get<uint64_t>("packets"), in.get<uint64_t>("bytes")};
+  if (in.has_even_if_null("dscp")) row.dscp = in.maybe<uint8_t>("dscp").value_or(no_class);
   if (in.has("estimated")) row.estimated = read_estimates(in.inner("estimated"));
   if (in.has("overweight")) {
     const Fields part = in.inner("overweight");

@@ -11,7 +11,7 @@ namespace {
 
 /// At least the length of the row's JSON.
 size_t room_for(const Row& row) {
-  constexpr size_t without_names = 3584;
+  constexpr size_t without_names = 3840;
   constexpr size_t around_a_name = 96;
   constexpr size_t longest_escape = 6;
   size_t letters = row.src_site.size() + row.dst_site.size() + row.from.size() + row.carrier.size();
@@ -149,6 +149,7 @@ void write_counts(JsonWriter& out, const Row& row) {
   out.integer(R"(,"pending":)", row.pending);
   out.integer(R"(,"duplicates":)", row.duplicates);
   if (row.extras.repeats == 0 && !row.is_old) out.text(R"(,"repeats":0)");
+  if (row.extras.reordered == 0 && !row.is_old) out.text(R"(,"reordered":0)");
   write_extras(out, row.extras);
   if (row.estimated) write_estimates(out, *row.estimated);
   if (row.overweight != Estimates()) {
@@ -164,6 +165,12 @@ void write_counts(JsonWriter& out, const Row& row) {
   const auto high = static_cast<uint32_t>(interval.high * 1e6);
   out.millionths(",", high + (high < interval.high * 1e6 ? 1 : 0));
   out.text("]");
+}
+
+void write_traffic(JsonWriter& out, const std::optional<batch::Traffic>& traffic) {
+  if (!traffic) return out.text(R"(,"packets":null,"bytes":null)");
+  out.integer(R"(,"packets":)", traffic->packets);
+  out.integer(R"(,"bytes":)", traffic->bytes);
 }
 
 void write_range(JsonWriter& out, const std::optional<Bounds>& range) {
@@ -215,8 +222,10 @@ void write_row(JsonWriter& out, const Row& row) {
   if (!row.carrier.empty()) out.string(R"(,"carrier":)", row.carrier);
   if (!row.other_carriers.empty()) out.strings(R"(,"other_carriers":)", row.other_carriers);
   write_flow(out, row.flow);
+  if (row.dscp) row.dscp == no_class ? out.text(R"(,"dscp":null)") : out.integer(R"(,"dscp":)", unsigned{*row.dscp});
   out.integer(R"(,"one_in":)", row.one_in);
   out.integer(R"(,"loss_wait_ms":)", row.loss_wait_ms);
+  if (!row.flow && !row.is_old) write_traffic(out, row.traffic);
   write_counts(out, row);
   write_delay(out, row.delay, row.seconds > 1);
   write_variation(out, row.variation);

@@ -14,7 +14,7 @@ constexpr std::string_view csv_heading =
     "delay_max_us,delay_error_bound_us,degraded,basis,percentile_error_us,variation_p50_us,variation_p99_us,"
     "variation_max_us,variation_error_bound_us,worst_second_time,worst_second_lost,unknown_because,waiting_for,"
     "carrier,other_carriers,estimated_sent,estimated_delivered,estimated_lost,estimated_unknown,unavailable_seconds,"
-    "suspect_seconds,repeats,time_error_ms\n";
+    "suspect_seconds,repeats,time_error_ms,packets,bytes,reordered\n";
 
 constexpr std::string_view table_line =
     "{:<19}  {:<11}  {:<24}  {:<10}  {:<12} {:>8} {:>6} {:>8} {:>7} {:>9} {:>9} {:>8} {:>8}  {}";
@@ -37,7 +37,7 @@ void append_csv(std::string& out, const Row& row) {
     fmt::format_to(to_out, "{},{},{},{},{},{},", format_address(flow->src), format_address(flow->dst), flow->proto,
                    flow->src_port, flow->dst_port, flow->dscp);
   } else {
-    out += ",,,,,,";
+    out += row.dscp.value_or(no_class) == no_class ? ",,,,,," : fmt::format(",,,,,{},", row.dscp.value_or(0));
   }
   fmt::format_to(to_out, "{},{},{},{},{},{},{},{},", row.one_in, row.loss_wait_ms, row.sent(), row.delivered, row.lost,
                  row.unknown, row.pending, row.duplicates);
@@ -70,6 +70,8 @@ void append_csv(std::string& out, const Row& row) {
   const auto& time = row.availability;
   out += time && time->unrecorded == 0 ? fmt::format("{},{}", time->unavailable, time->suspect) : ",";
   fmt::format_to(to_out, ",{},{}", row.is_old ? "" : fmt::to_string(row.extras.repeats), row.time_error_ms);
+  out += row.traffic ? fmt::format(",{},{},", row.traffic->packets, row.traffic->bytes) : ",,,";
+  if (!row.is_old) fmt::format_to(to_out, "{}", row.extras.reordered);
 }
 
 /// Never rounds real loss to none, nor some delivery to none.
@@ -86,6 +88,23 @@ std::string endpoint_text(const Address& address, uint16_t port) {
   return port == 0 ? format_address(address) : format_endpoint({format_address(address), port});
 }
 
+std::string traffic_text(const batch::Traffic& traffic, uint32_t seconds) {
+  const double megabits = 8e-6 * static_cast<double>(traffic.bytes) / seconds;
+  return megabits < 1 ? fmt::format("{} packets, {:.1f} kb/s", traffic.packets, 1000 * megabits)
+                      : fmt::format("{} packets, {:.1f} Mb/s", traffic.packets, megabits);
+}
+
+/// Nothing where the share that the samples lost can be taken for that of all packets.
+std::optional<std::string> loss_range_text(const Row& row) {
+  constexpr double widest_unstated = 0.01;
+  if (row.lost + row.delivered == 0) return std::nullopt;
+  const auto [least, most] = loss_of_all(row.estimates(), row.one_in, row.overweight);
+  if (row.unknown + row.extras.repeats > 0)
+    return fmt::format("loss may be up to {:.1f}%", std::ceil(1000 * most) / 10);
+  if (row.one_in == 1 || most - least <= widest_unstated) return std::nullopt;
+  return fmt::format("loss may be {:.1f} to {:.1f}%", std::floor(1000 * least) / 10, std::ceil(1000 * most) / 10);
+}
+
 std::string notes_of(const Row& row) {
   std::vector<std::string> notes;
   if (const auto& flow = row.flow) {
@@ -96,6 +115,7 @@ std::string notes_of(const Row& row) {
                                 endpoint_text(flow->dst, flow->dst_port),
                                 flow->dscp == 0 ? "" : fmt::format(" dscp {}", flow->dscp)));
   }
+  if (row.dscp) notes.push_back(row.dscp == no_class ? "no class" : fmt::format("dscp {}", *row.dscp));
   if (row.seconds > 1) notes.push_back(fmt::format("over {} s", row.seconds));
   if (row.availability && row.availability->unavailable > 0)
     notes.push_back(fmt::format("unavailable for {} s", row.availability->unavailable));
@@ -103,15 +123,15 @@ std::string notes_of(const Row& row) {
     notes.push_back(fmt::format("suspect for {} s", row.availability->suspect));
   if (row.time_error_ms > 0) notes.push_back(fmt::format("time may be off by {} ms", row.time_error_ms));
   if (row.extras.repeats > 0) notes.push_back(fmt::format("{} more may be copies", row.extras.repeats));
-  if (row.unknown + row.extras.repeats > 0 && row.lost + row.delivered > 0) {
-    const double most = loss_of_all(row.estimates(), row.one_in, row.overweight).high;
-    notes.push_back(fmt::format("loss may be up to {:.1f}%", std::ceil(1000 * most) / 10));
-  }
+  if (row.extras.reordered > 0) notes.push_back(fmt::format("{} samples reordered", row.extras.reordered));
+  if (auto range = loss_range_text(row)) notes.push_back(std::move(*range));
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
   if (row.overweight != Estimates()) notes.emplace_back("sampling rates not known");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
   if (!row.unknown_because.empty()) notes.push_back(causes_of(row));
   if (!row.waiting_for.empty()) notes.push_back(fmt::format("waiting for {}", fmt::join(row.waiting_for, " ")));
+  if (row.one_in > 1) notes.push_back(fmt::format("1 in {}", row.one_in));
+  if (row.traffic) notes.push_back(traffic_text(*row.traffic, row.seconds));
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
@@ -143,7 +163,7 @@ std::string csv_cell(std::string_view text) {
 std::string heading(TextFormat format) {
   if (format == TextFormat::csv) return std::string(csv_heading);
   if (format == TextFormat::jsonl) return "";
-  return fmt::format(table_line, "TIME (UTC)", "STATE", "PATH", "SEGMENT", "FROM", "SENT", "LOST", "LOSS", "UNKNOWN",
+  return fmt::format(table_line, "TIME (UTC)", "STATE", "PATH", "SEGMENT", "FROM", "SAMPLES", "LOST", "LOSS", "UNKNOWN",
                      "P50 ms", "P99 ms", "+/- ms", "VAR99 ms", "NOTES\n");
 }
 

@@ -69,6 +69,7 @@ void for_each_row(const match::Verdict& verdict, RowKind kind, State state, cons
         blank.row.time_error_ms = entry.time_error_ms;
         blank.delay = blank.row.delay.value();
         blank.variation = blank.row.variation.value();
+        if (kind == RowKind::path) blank.row.traffic = entry.traffic;
         if (kind == RowKind::flow) blank.row.flow.emplace();
         if (state == State::provisional) blank.row.waiting_for = segment.waiting_for;
       }

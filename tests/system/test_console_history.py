@@ -97,7 +97,7 @@ def test_a_percentiles_stated_error_holds_the_truth(api, page, world):
 def test_the_loss_tile_gives_a_share_of_the_counts_that_it_shows(api, page):
     page.open(api, **WHOLE)
     tile = page.text("#loss", "unknown").replace(",", "")
-    share, lost, decided = map(float, re.search(r"([\d.]+)%\s+samples: (\d+) of (\d+)", tile).groups())
+    share, lost, decided = map(float, re.search(r"([\d.]+)%\s+(\d+) of (\d+) samples", tile).groups())
     assert share == pytest.approx(100 * lost / decided, abs=0.05)
 
 
@@ -112,7 +112,7 @@ def test_worst_first_shows_the_figure_that_it_ranks_by(api, page, order, first):
 
 def test_a_search_finds_loss_in_any_segment(api, page):
     page.open(api, "flows", host=LONG_HOST, range=60, end=START + 60)
-    assert "Ingress" in page.text("#flows tbody tr", "20% (480 of 2,400)")
+    assert "Ingress" in page.text("#flows tbody tr", "20% (480 of 2,400 packets)")
     page.click(".choice a[href*='segment=wan']")
     assert "20%" in page.text(".finding", "More is lost in Ingress")
     page.click("#flows a.flow")
@@ -178,8 +178,8 @@ def test_each_burst_has_its_own_headline_in_the_direction_asked_for(api, page, l
     page.open(api, "path", **OUTWARD, range=length, end=START + 120)
     page.text(".finding")
     first, second, back = page.texts(".finding")
-    assert first.startswith("Blue lost 50% (80 of 160) from north to ops") and "00:00:10 to 00:00:14" in first
-    assert second.startswith("Blue lost 25% (40 of 160) from north to ops") and "00:00:50 to 00:00:54" in second
+    assert first.startswith("Blue lost 50% (80 of 160 packets) from north to ops") and "00:00:10 to 00:00:14" in first
+    assert second.startswith("Blue lost 25% (40 of 160 packets) from north to ops") and "00:00:50 to 00:00:54" in second
     assert back.startswith("In the other direction, Ingress lost 20%")
     assert "before this period" not in first + second
 
@@ -233,7 +233,7 @@ def test_a_period_whose_seconds_have_expired_is_shown_in_minutes(api, page):
         location.hash = arguments[0]""",
         f"#/flows?port=7001&range=10&end={START + 15}",
     )
-    assert "5% (120 of 2,400)" in page.text("#flows tbody")
+    assert "5% (120 of 2,400 packets)" in page.text("#flows tbody")
     assert "00:00:00 to 00:01:00" in page.text("#period")
 
 
@@ -248,7 +248,7 @@ def test_charts_zoom_by_mouse_keyboard_and_touch(api, page):
 
     page.open(api, "path", **OUTWARD, **WHOLE)
     page.type(".chart", Keys.HOME, *[Keys.RIGHT] * 10)
-    assert "50% (20 of 40)" in page.text("#history table", "00:00:10")
+    assert "50% (20 of 40 packets)" in page.text("#history table", "00:00:10")
     page.press("+")
     page.text("#period", "00:00:05 to 00:01:05")
     page.text("[aria-busy=false]")
@@ -291,7 +291,7 @@ def test_an_incident_leads_from_the_overview_to_its_path_flows_and_report(api, p
 
     for link, selector, text in [
         ("a[href^='#/path']", ".finding", "Blue lost 50%"),
-        ("a[href^='#/flows']", "#flows tbody", "50% (80 of 160)"),
+        ("a[href^='#/flows']", "#flows tbody", "50% (80 of 160 packets)"),
         ("a[href*='report']", "body:not(:has(.top))", "Blue"),
     ]:
         page.click(f"#incidents tr:nth-child(2) {link}")

@@ -78,7 +78,7 @@ def test_a_held_period_takes_in_nothing_after_its_end(api, page, length):
     assert len(page.texts(".finding:not(.aside)")) == 1
     assert "2026-01-01 00:00:30 UTC" in page.text("#period")
     page.type(".chart", Keys.END)
-    assert "(40 of 1,200)" in page.text("#history tbody")
+    assert "(40 of 1,200 packets)" in page.text("#history tbody")
 
 
 def test_flows_hit_keeps_to_the_incidents_carrier_and_site(api, page):

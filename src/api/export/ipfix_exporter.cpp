@@ -33,7 +33,7 @@ constexpr std::array<Element, 4> delay_elements{{{"pathDelayMeanDeltaMicrosecond
                                                  {"pathDelayMaxDeltaMicroseconds", 532, 4, FB_UINT_32},
                                                  {"pathDelaySumDeltaMicroseconds", 533, 8, FB_UINT_64}}};
 
-constexpr std::array<Element, 16> own_elements{{{"sourceSite", 1, FB_IE_VARLEN, FB_STRING},
+constexpr std::array<Element, 17> own_elements{{{"sourceSite", 1, FB_IE_VARLEN, FB_STRING},
                                                 {"destinationSite", 2, FB_IE_VARLEN, FB_STRING},
                                                 {"segment", 3, FB_IE_VARLEN, FB_STRING},
                                                 {"fromProbe", 4, FB_IE_VARLEN, FB_STRING},
@@ -48,7 +48,8 @@ constexpr std::array<Element, 16> own_elements{{{"sourceSite", 1, FB_IE_VARLEN, 
                                                 {"delayDegraded", 13, 1, FB_BOOL},
                                                 {"estimatedDeliveredPackets", 14, 8, FB_UINT_64},
                                                 {"estimatedLostPackets", 15, 8, FB_UINT_64},
-                                                {"sampledPackets", 16, 8, FB_UINT_64}}};
+                                                {"sampledPackets", 16, 8, FB_UINT_64},
+                                                {"countedPackets", 17, 8, FB_UINT_64}}};
 
 /// Each shape of record has a template, so that a figure which a row lacks is absent and never zero.
 struct Shape {
@@ -56,9 +57,10 @@ struct Shape {
   Family family = path;
   bool has_delay = false;
   bool has_weights = true;
+  bool has_traffic = false;
 
   [[nodiscard]] uint16_t template_id() const {
-    return first_template + (has_weights ? 0 : 6) + 2 * family + (has_delay ? 1 : 0);
+    return first_template + (has_traffic ? 12 : 0) + (has_weights ? 0 : 6) + 2 * family + (has_delay ? 1 : 0);
   }
 };
 
@@ -74,7 +76,7 @@ Shape shape_of(const results::Row& row) {
           : is_ipv4(row.flow->src) ? Shape::ipv4
                                    : Shape::ipv6,
           delay && delay->error_bound && delay->min >= 0 && error_of(*delay) <= UINT32_MAX,
-          row.overweight == results::Estimates()};
+          row.overweight == results::Estimates(), row.traffic.has_value()};
 }
 
 /// Gives `field` each element's name and its value as libfixbuf takes it. Templates and records both come from here.
@@ -124,9 +126,14 @@ void describe(const results::Row& row, Shape shape, Field field) {
     field("delayDegraded", truth(delay.degraded()));
   }
   field("sampledPackets", row.sent());
-  if (!shape.has_weights) return;
-  field("estimatedDeliveredPackets", row.estimates().delivered);
-  field("estimatedLostPackets", row.estimates().lost);
+  if (shape.has_weights) {
+    field("estimatedDeliveredPackets", row.estimates().delivered);
+    field("estimatedLostPackets", row.estimates().lost);
+  }
+  if (const batch::Traffic traffic = row.traffic.value_or(batch::Traffic()); shape.has_traffic) {
+    field("countedPackets", traffic.packets);
+    field("octetDeltaCount", traffic.bytes);
+  }
 }
 
 /// On the wire, with the header of a set. Each field is taken to have an enterprise number.
@@ -305,7 +312,7 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
   fBuf_t* buffer = state.buffer.get();
   for (const results::Row& row : rows) {
     const Shape shape = shape_of(row);
-    // Few exports have such a row, so its template goes only when it is needed.
+    // An export of flows seldom needs the other templates, so they go only when they are needed.
     if (!state.shapes.contains(shape.template_id())) {
       SOJOURN_TRY(state.make_room(most_template_bytes(shape)));
       SOJOURN_TRY(state.add_template(fBufGetSession(buffer), shape));

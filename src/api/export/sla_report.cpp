@@ -559,7 +559,7 @@ results::Query for_watch(results::Query query, const config::Network& network, c
   for (const config::Watch& one : network.watches) {
     if (one.name != watch) continue;
     query.flows.push_back(one.flows);
-    query.dscp = one.dscp;
+    if (one.dscp) query.dscps.push_back(*one.dscp);
   }
   return query;
 }

@@ -30,6 +30,8 @@ struct PacketTotals {
   uint64_t unseen = 0;    ///< In `egress`: packets that left the site, and passed no hand-off's tap.
   uint64_t vanished = 0;  ///< As in match::Entry.
   uint64_t compared = 0;  ///< The timed packets but for lone samples, which show nothing of variation.
+  uint64_t packets = 0;   ///< This and the next are all that the probe counted, sampled or not.
+  uint64_t bytes = 0;
 
   PacketTotals& operator+=(const PacketTotals& more);
 };

@@ -93,6 +93,10 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
     add_delays(added, entry, entry.path, sla);
     added.vanished = entry.vanished;
   }
+  if (entry.traffic) {
+    added.packets = entry.traffic->packets;
+    added.bytes = entry.traffic->bytes;
+  }
   add_second(added, segment, entry);
 
   Key key{src, dst, segment, config::id_of(carrier)};

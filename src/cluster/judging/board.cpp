@@ -30,6 +30,9 @@ VerdictPtr paths_of(const match::Verdict& verdict, int direction, match::Segment
       copy.relieves = entry.relieves;
       copy.rowless = entry.rowless;
       copy.watches = entry.watches;
+      copy.traffic = entry.traffic;
+      copy.classes = entry.classes;
+      for (match::Tally& one : copy.classes) one.first_delay -= std::min(one.first_delay, entry.path.first_delay);
     }
   }
   return std::make_shared<const match::Verdict>(std::move(paths));

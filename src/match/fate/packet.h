@@ -1,6 +1,7 @@
 // What became of a packet that entered a segment in the second being judged.
 #pragma once
 
+#include "match/input/shedding.h"
 #include "match/input/window.h"
 
 namespace sojourn::match {
@@ -69,26 +70,5 @@ struct PlainPacket {
 /// On the axis, for a packet that has an arrival.
 inline Time delay_of(const Packet& packet) { return packet.arrival->at() - packet.sent->at(); }
 inline Time delay_of(const PlainPacket& packet) { return packet.arrival.at() - packet.sent.at(); }
-
-/// Digests with fewer leading zeros than this were shed by a probe, so the stages cannot be compared on them.
-struct Shedding {
-  uint8_t base_bits = 0;
-  uint8_t watch_bits = 0;
-
-  Shedding() = default;
-  Shedding(const Track& track, std::initializer_list<Stage> stages, SlotRange slots) {
-    if (!track.may_be_shed()) return;
-    for (const Stage stage : stages) {
-      for (const Block& block : track.blocks(stage, slots)) {
-        base_bits = std::max(base_bits, block.shed_bits);
-        watch_bits = std::max(watch_bits, block.watch_shed_bits);
-      }
-    }
-  }
-
-  [[nodiscard]] bool keeps(const Group& group, const Sighting& sighting) const {
-    return group.leading_zeros >= (sighting.watch_only ? watch_bits : base_bits);
-  }
-};
 
 }  // namespace sojourn::match

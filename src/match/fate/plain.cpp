@@ -39,7 +39,8 @@ struct PlainTest {
     const Time delay = arrival.at() - sent.at();
     return all_of(rules.delays.least <= delay, delay <= rules.delays.most,
                   std::max(sent.at(), arrival.at()) < rules.closed_before, arrival.slot() >= first_slot,
-                  sent.one_in_log2() == one_in_log2, sent.copies() <= most_copies);
+                  sent.one_in_log2() == one_in_log2, (sent.detail & bits_of(Detail{.is_watched = true})) == 0,
+                  sent.copies() <= most_copies);
   }
 };
 
@@ -152,8 +153,9 @@ class EntryPicker {
     const Sighting& sent = group.within(window_.from, window_.own_slots).front();
     if (sent.slot != part.slot || sent.node != entry_.node || !test_.rules.shedding.keeps(group, sent)) return false;
     const auto far = group.within(window_.to, window_.slots);
-    if (far.size() != 1 || group.within(window_.from, test_.rules.alone_in).size() != 1 || sent.watch_only ||
-        sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) || !test_(words_of(sent), words_of(far[0]))) {
+    if (far.size() != 1 || group.within(window_.from, test_.rules.alone_in).size() != 1 ||
+        !test_.rules.shedding.is_even(group, sent) || sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) ||
+        !test_(words_of(sent), words_of(far[0]))) {
       others_.push_back(&group);
       return false;
     }

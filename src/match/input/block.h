@@ -18,11 +18,13 @@ struct Block {
   bool repeats_a_core = false;  ///< In two records in a row.
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
+  uint8_t most_thinned = 0;  ///< The most shed bits in `thinned`.
   uint16_t largest_segment = 0;
   bool has_large_datagram = false;
   GroupList groups;  ///< Each once.
   SharedBytes encoded;
   batch::Evidence evidence;
+  std::array<batch::ThinnedFlows, 2> thinned;
   Remarks remarks;
   mutable GroupList rare_groups;  ///< Kept by groups_with().
 

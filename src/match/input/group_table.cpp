@@ -59,7 +59,8 @@ struct GroupTable::Work {
 
   template <uint8_t Family>
   SOJOURN_VECTORISED void plan_runs(const batch::LikeRuns& stretch, const uint8_t* digest_bits) {
-    const uint64_t detail = 64 + stretch.one_in_log2 * bits_of(Detail{.one_in_log2 = 1});
+    const uint64_t detail = 64 + stretch.one_in_log2 * bits_of(Detail{.one_in_log2 = 1}) +
+                            bits_of(Detail{.is_watched = stretch.is_watched});
     const uint8_t* key = stretch.keys;
     digest_bits += stretch.runs.begin;
     for (Run& run : std::span(runs).first(stretch.runs.end).subspan(stretch.runs.begin)) {

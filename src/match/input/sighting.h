@@ -20,7 +20,7 @@ inline constexpr Time slot_time = in_micros(slot_length);
 constexpr Time time_of(Slot slot) { return slot * slot_time; }
 constexpr Slot slot_holding(Time time) { return time / slot_time - (time % slot_time < 0 ? 1 : 0); }
 
-inline constexpr int tail_bits = 22;
+inline constexpr int tail_bits = 21;
 static_assert(tail_bits + batch::least_digest_bits >= 64);
 
 // The fields that are read most lie at the ends of their words or fill whole bytes, where one instruction gets them.
@@ -41,6 +41,7 @@ struct Detail {
   uint64_t copies : 8;
   uint64_t flooded : 1;  ///< Later sightings in its slot were left without records.
   uint64_t has_check : 1;
+  uint64_t is_watched : 1;
   uint64_t tail : tail_bits;  ///< The digest's last bits, among them all that its group's key lacks.
 };
 

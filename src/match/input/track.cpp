@@ -24,6 +24,7 @@ void Track::add(Stage stage, Block block) {
 
 void Track::forget(SlotRange slots) {
   if (empty()) return;
+  thinned_.clear();
   Slot last_joined = earliest_slot - 1;
   for (BlockList& blocks : blocks_) {
     for (const Block& block : blocks.within(slots))
@@ -107,7 +108,10 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.has_large_datagram = slice->has_large_datagram;
   block.evidence = slice->evidence;
   block.remarks = Remarks(*slice);
-  may_be_shed_ |= block.watch_shed_bits != 0;
+  block.thinned = slice->thinned;
+  block.most_thinned = std::max(block.thinned[0].most_shed(), block.thinned[1].most_shed());
+  may_be_shed_ |= (block.shed_bits | block.watch_shed_bits | block.most_thinned) != 0;
+  thinned_.clear();
   for (const batch::Flood& flood : slice->floods) {
     const uint32_t tail = slice->digests[flood.record] & low_bits(tail_bits);
     floods_[{block.slot, block.node, slice->offsets_us[flood.record], tail}] =
@@ -122,6 +126,15 @@ batch::Fall Track::fall_of(const Group& group, Stage stage, const Sighting& sigh
   return {remark->fall.hops, std::min<uint8_t>(remark->fall.copies, sighting.copies)};
 }
 
+ThinnedIndex& Track::thinned(Stage stage, SlotRange slots) const {
+  for (auto& [its_stage, its_slots, index] : thinned_) {
+    if (its_stage == stage && its_slots == slots) return index;
+  }
+  constexpr size_t most_indexes = 32;
+  if (thinned_.size() == most_indexes) thinned_.erase(thinned_.begin(), thinned_.begin() + most_indexes / 2);
+  return std::get<ThinnedIndex>(thinned_.emplace_back(stage, slots, ThinnedIndex(blocks(stage, slots))));
+}
+
 uint32_t Track::unrecorded(const Sighting& sighting) const {
   return sighting.flooded ? floods_.at({+sighting.slot, +sighting.node, +sighting.offset_us, +sighting.tail}) : 0;
 }
@@ -133,9 +146,11 @@ void Track::release_before(Second second) {
     for (Block& block : blocks.within({kept_from_, slot})) {
       block.groups = GroupList();
       block.rare_groups = GroupList();
+      block.thinned = {};
     }
   }
   kept_from_ = slot;
+  thinned_.clear();
   groups_.drop_before(slot);
   floods_.erase(floods_.begin(), floods_.lower_bound({slot, 0, 0, 0}));
 }
@@ -147,6 +162,7 @@ void Track::start_over() {
   }
   groups_ = GroupTable(stages_);
   floods_.clear();
+  thinned_.clear();
   ++version_;
   may_be_shed_ = may_be_damaged_ = false;
   joined_ = {};

@@ -10,6 +10,7 @@
 
 #include "match/input/block.h"
 #include "match/input/group_table.h"
+#include "match/input/thinned_index.h"
 
 namespace sojourn::match {
 
@@ -45,6 +46,8 @@ class Track {
   /// False if no joined block is. True says nothing about a given window.
   [[nodiscard]] bool may_be_shed() const { return may_be_shed_; }
   [[nodiscard]] bool may_be_damaged() const { return may_be_damaged_; }
+  /// Valid until the next call, or the next change.
+  [[nodiscard]] ThinnedIndex& thinned(Stage stage, SlotRange slots) const;
   /// Its DSCP is 0: each sighting has its own.
   [[nodiscard]] const FlowKey& flow(FlowId id) const { return groups_.flows()[id]; }
   [[nodiscard]] batch::Fall fall_of(const Group& group, Stage stage, const Sighting& sighting) const;
@@ -61,7 +64,8 @@ class Track {
   std::function<SharedBytes(const Block&)> reread_;
   std::array<BlockList, stage_count> blocks_;
   GroupTable groups_;
-  std::map<std::tuple<Slot, Node, uint32_t, uint32_t>, uint32_t> floods_;  // By slot, node, offset and tail.
+  std::map<std::tuple<Slot, Node, uint32_t, uint32_t>, uint32_t> floods_;    // By slot, node, offset and tail.
+  mutable std::vector<std::tuple<Stage, SlotRange, ThinnedIndex>> thinned_;  // Those asked for since the last change.
   uint64_t version_ = 0;
   bool may_be_shed_ = false;
   bool may_be_damaged_ = false;

@@ -22,7 +22,7 @@ void count_companions(const Window& window, Node from, const Shedding& shedding,
       const FlowKey& flow = track.flow(group.flow);
       if (flow.proto == udp && is_ipv4(flow.src) && shedding.base_bits == 0) return;
       by_flow[flows.number({group.flow, static_cast<uint32_t>(sent.dscp)})] += 2 * earlier;
-      in_path += sent.watch_only ? 0 : 2 * earlier;
+      in_path += shedding.is_even(group, sent) ? 2 * earlier : 0;
     });
   }
   if (by_flow.empty()) return;

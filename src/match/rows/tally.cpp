@@ -6,6 +6,7 @@
 #include "base/scratch.h"
 #include "base/vectors.h"
 #include "match/rows/companions.h"
+#include "match/rows/reordering.h"
 
 namespace sojourn::match {
 namespace {
@@ -35,7 +36,10 @@ struct Timed {
   uint32_t row;  // Among the sums.
   Node to;
   bool is_in_path;
+  uint8_t dscp;
 };
+
+constexpr size_t dscp_count = 64;
 
 /// Kept from one entry to the next, since most are too small to repay an allocation.
 struct Scratch {
@@ -75,6 +79,41 @@ void add_up(uint32_t& sum, uint64_t count) {
   sum = std::min(sum + count, most);
 }
 
+void count_in(Counts& counts, const Packet& packet) {
+  add_up(counts.duplicates, packet.duplicates);
+  counts.fragments += packet.later_fragments;
+  counts.lost_fragments += packet.lost_fragments;
+  if (packet.sight != Sight::seen) ++(packet.sight == Sight::unseen ? counts.unseen : counts.missed);
+  if (packet.fate == Fate::delivered) {
+    ++counts.delivered;
+  } else if (packet.fate == Fate::lost) {
+    ++counts.lost;
+  } else if (packet.is_repeat) {
+    add_up(counts.repeats, packet.count);
+  } else {
+    add_up(packet.fate == Fate::unknown ? counts.unknown : counts.pending, packet.count);
+  }
+}
+
+/// Nothing if the probe has no batch in the second, or one that may not have counted this direction.
+std::optional<batch::Traffic> traffic_at(const Window& window, Node from) {
+  const Holdings& holdings = *window.route.taps[from].holdings;
+  const auto batches = holdings.batches(window.own_slots);
+  if (batches.empty() || holdings.first_lacking(window.own_slots) < window.own_slots.end) return std::nullopt;
+  const auto blocks = window.route.track->blocks(window.from, window.own_slots);
+  batch::Traffic sum;
+  for (const Held& held : batches) {
+    const auto block =
+        std::ranges::find_if(blocks, [&](const Block& one) { return one.slot == held.slot && one.node == from; });
+    if (block != blocks.end() && block->evidence.traffic) {
+      sum = {sum.packets + block->evidence.traffic->packets, sum.bytes + block->evidence.traffic->bytes};
+    } else if (!held.header->counts_every_direction || (block != blocks.end() && block->damaged)) {
+      return std::nullopt;
+    }
+  }
+  return sum;
+}
+
 /// Most rows have only plain packets, all timed, and are written straight from their counts. The others have a sum.
 class Tallier {
  public:
@@ -88,8 +127,7 @@ class Tallier {
         scratch_(scratch),
         sums_(scratch.sums),
         timed_(scratch.timed),
-        base_one_in_log2_(window.one_in_log2(from)),
-        plain_one_in_log2_(base_one_in_log2_ + followed.shedding.base_bits) {
+        base_one_in_log2_(window.one_in_log2(from)) {
     static const PlainEntry none;
     const auto plain = std::ranges::find(followed.plain.entries(), from, &PlainEntry::node);
     plain_ = plain != followed.plain.entries().end() ? &*plain : &none;
@@ -109,7 +147,9 @@ class Tallier {
       if ((span.nodes & only(from_)) != 0) blind_causes_ |= cause_bit(span.reason, span.nodes);
     }
     path_.counts.delivered = plain_->packets;
-    path_.situation = {.to = plain_->to, .timed_to = sum_all ? 0 : plain_->to, .one_in_log2 = plain_one_in_log2_};
+    path_.situation = {.to = plain_->to,
+                       .timed_to = sum_all ? 0 : plain_->to,
+                       .one_in_log2 = base_one_in_log2_ + followed_.shedding.base_bits};
     if (sum_all) sum_plain_packets();
     for (const Packet& packet : followed_.packets) {
       if (packet.sent->node == from_) count(packet);
@@ -131,6 +171,8 @@ class Tallier {
     if (!write_rows(sum_all ? std::span<const PlainFlow>() : std::span(plain_->flows.data(), plain_->flows.size())))
       return std::nullopt;
     entry_.path.counts = path_.counts;
+    entry_.traffic = traffic_at(window_, from_);
+    count_reordered();
     for_each_node(plain_->to | arrived_at_, [&](Node to) { add_blame(clock_blame, timing_.bound(from_, to).blame); });
     return std::move(entry_);
   }
@@ -171,7 +213,8 @@ class Tallier {
       const uint32_t row = scratch_.places[trip.key().id()];
       sums_[row].situation.timed_to |= to;
       ++sums_[row].timed;
-      timed_.push_back({static_cast<int32_t>(delay_us), row, static_cast<Node>(trip.arrival().node), true});
+      timed_.push_back({static_cast<int32_t>(delay_us), row, static_cast<Node>(trip.arrival().node), true,
+                        static_cast<uint8_t>(trip.dscp())});
       return true;
     });
   }
@@ -181,7 +224,7 @@ class Tallier {
     add_up(sum.counts.duplicates, flow.duplicates);
     add_up(path_.counts.duplicates, flow.duplicates);
     sum.situation.to |= flow.to;
-    sum.situation.one_in_log2 = std::max(sum.situation.one_in_log2, plain_one_in_log2_);
+    sum.situation.one_in_log2 = std::max(sum.situation.one_in_log2, one_in_log2_of(flow));
   }
 
   uint32_t sum_of(uint32_t flow) {
@@ -193,40 +236,50 @@ class Tallier {
     return known - 1;
   }
 
+  [[nodiscard]] uint32_t one_in_log2_of(const PlainFlow& flow) const {
+    return base_one_in_log2_ + followed_.shedding.bits_of(flow.flow.id());
+  }
+  [[nodiscard]] uint8_t shed_bits_of(const Packet& packet) const {
+    const Sighting& sent = *packet.sent;
+    if (sent.one_in_log2 < base_one_in_log2_ && !sent.is_watched) return followed_.shedding.watched_bits();
+    return followed_.shedding.bits_of(*packet.group, sent);
+  }
+  [[nodiscard]] bool is_in_path_row(const Packet& packet) const {
+    return followed_.shedding.is_even(*packet.group, *packet.sent);
+  }
+  [[nodiscard]] bool is_in_flow_row(const Packet& packet) const {
+    return packet.group->leading_zeros >= shed_bits_of(packet);
+  }
+
   void count(const Packet& packet) {
     const Sighting& sent = *packet.sent;
-    const bool watched = sent.one_in_log2 < base_one_in_log2_;
-    const uint8_t shed_bits = watched ? followed_.shedding.watch_bits : followed_.shedding.base_bits;
+    const uint8_t shed_bits = shed_bits_of(packet);
+    const bool is_in_path = is_in_path_row(packet);
     uint32_t row = no_row;
     if (packet.group->leading_zeros >= shed_bits) {
       RowSum& sum = sums_[row = sum_of(flows_.number({packet.group->flow, static_cast<uint32_t>(sent.dscp)}))];
       sum.situation.one_in_log2 = std::max<uint32_t>(sum.situation.one_in_log2, sent.one_in_log2 + shed_bits);
       count(packet, sum);
     }
-    if (!sent.watch_only) count(packet, path_);
+    if (is_in_path) {
+      count(packet, path_);
+      dscps_ |= uint64_t{1} << sent.dscp;
+    }
     if (packet.arrival != nullptr) arrived_at_ |= only(packet.arrival->node);
     if (packet.fate != Fate::delivered || !packet.delay_us) return;
-    timed_.push_back({*packet.delay_us, row, static_cast<Node>(packet.arrival->node), !sent.watch_only});
+    timed_.push_back(
+        {*packet.delay_us, row, static_cast<Node>(packet.arrival->node), is_in_path, static_cast<uint8_t>(sent.dscp)});
     if (row != no_row) ++sums_[row].timed;
-    shares_delays_ &= !sent.watch_only && row != no_row;
+    shares_delays_ &= is_in_path && row != no_row;
   }
 
   void count(const Packet& packet, RowSum& row) {
-    add_up(row.counts.duplicates, packet.duplicates);
-    row.counts.fragments += packet.later_fragments;
-    row.counts.lost_fragments += packet.lost_fragments;
-    if (packet.sight != Sight::seen) ++(packet.sight == Sight::unseen ? row.counts.unseen : row.counts.missed);
+    count_in(row.counts, packet);
     if (packet.fate == Fate::delivered) {
-      ++row.counts.delivered;
       row.situation.to |= packet.to;
       if (packet.delay_us) row.situation.timed_to |= only(packet.arrival->node);
-    } else if (packet.fate == Fate::lost) {
-      ++row.counts.lost;
     } else if (packet.fate == Fate::unknown) {
-      add_up(packet.is_repeat ? row.counts.repeats : row.counts.unknown, packet.count);
       row.situation.causes |= cause_bit(packet.reason, packet.blamed);
-    } else {
-      add_up(packet.is_repeat ? row.counts.repeats : row.counts.pending, packet.count);
     }
   }
 
@@ -270,23 +323,71 @@ class Tallier {
     for (const Timed& timed : timed_) {
       if (timed.row != no_row) delays[sums_[timed.row].timed++] = timed.delay_us;
     }
-    if (!shares_delays_) {
-      entry_.path.first_delay = delays.size();
-      delays.reserve(delays.size() + plain_packets + timed_.size());
-      for (size_t row = 0; row < plain.size(); ++row)
-        std::copy_n(&delays[entry_.flows[row].first_delay], plain[row].packets, std::back_inserter(delays));
-      for (const Timed& timed : timed_) {
-        if (timed.is_in_path) delays.push_back(timed.delay_us);
-      }
-    }
+    count_classes();
+    if (!shares_delays_ || entry_.classes.size() > 1) write_path_delays(plain);
     entry_.path.timed = delays.size() - entry_.path.first_delay;
     return true;
+  }
+
+  [[nodiscard]] Tally& class_of(unsigned dscp) { return entry_.classes[std::popcount(dscps_ & low_bits(dscp))]; }
+
+  void count_classes() {
+    for (const PlainFlow& flow : plain_->flows) dscps_ |= uint64_t{1} << flow.flow.dscp();
+    for (uint64_t rest = dscps_; rest != 0; rest &= rest - 1)
+      entry_.classes.push_back({static_cast<uint32_t>(std::countr_zero(rest))});
+    if (entry_.classes.size() < 2) return;
+    for (const PlainFlow& flow : plain_->flows) {
+      Counts& counts = class_of(flow.flow.dscp()).counts;
+      counts.delivered += flow.packets;
+      add_up(counts.duplicates, flow.duplicates);
+    }
+    for (const PlainFragments& some : followed_.plain_fragments) {
+      if (some.from == from_) class_of(some.flow.dscp()).counts.fragments += some.count;
+    }
+    for (const Packet& packet : followed_.packets) {
+      if (packet.sent->node == from_ && is_in_path_row(packet)) count_in(class_of(packet.sent->dscp).counts, packet);
+    }
+  }
+
+  /// Appends them class by class.
+  void write_path_delays(std::span<const PlainFlow> plain) {
+    std::array<uint32_t, dscp_count> next{};
+    for (const PlainFlow& flow : plain) next[flow.flow.dscp()] += flow.packets;
+    for (const Timed& timed : timed_) next[timed.dscp] += timed.is_in_path ? 1 : 0;
+    std::vector<int32_t>& delays = entry_.delays_us;
+    uint32_t end = entry_.path.first_delay = delays.size();
+    for (Tally& one : entry_.classes) {
+      const uint32_t timed = std::exchange(next[one.flow], end);
+      if (entry_.classes.size() > 1) std::tie(one.first_delay, one.timed) = std::pair(end, timed);
+      end += timed;
+    }
+    delays.resize(end);
+    for (size_t row = 0; const PlainFlow& flow : plain) {
+      std::copy_n(&delays[entry_.flows[row++].first_delay], flow.packets, &delays[next[flow.flow.dscp()]]);
+      next[flow.flow.dscp()] += flow.packets;
+    }
+    for (const Timed& timed : timed_) {
+      if (timed.is_in_path) delays[next[timed.dscp]++] = timed.delay_us;
+    }
+  }
+
+  void count_reordered() {
+    const std::vector<Overtaken> overtaken = find_overtaken(window_, from_, *plain_, followed_.packets);
+    if (overtaken.empty()) return;
+    const std::span<uint32_t> row_of = room_for(scratch_.places, flows_.size());
+    for (uint32_t row = 0; const Tally& tally : entry_.flows) row_of[tally.flow] = row++;
+    for (const auto& [flow, packet] : overtaken) {
+      if (packet == nullptr || is_in_flow_row(*packet)) ++entry_.flows[row_of[flows_.number(flow)]].counts.reordered;
+      if (packet != nullptr && !is_in_path_row(*packet)) continue;
+      ++entry_.path.counts.reordered;
+      if (entry_.classes.size() > 1) ++class_of(flow.dscp()).counts.reordered;
+    }
   }
 
   /// Returns how many delays they have.
   [[gnu::noinline]] uint32_t write_plain_rows(std::span<const PlainFlow> plain) {
     // The circumstances of plain rows, by the lowest probe that they went to.
-    ByNode<std::pair<NodeSet, uint32_t>> known;
+    ByNode<std::tuple<NodeSet, uint32_t, uint32_t>> known;
     uint32_t* const places = scratch_.places.data();
     const uint32_t* const sum_of = scratch_.sum_of.data();
     uint32_t first = 0;
@@ -301,10 +402,12 @@ class Tallier {
         first += write_row(sum, first, flow.packets);
         continue;
       }
-      auto& [to, circumstances] = known[first_of(flow.to)];
-      if (to != flow.to) [[unlikely]] {
+      const uint32_t rate = one_in_log2_of(flow);
+      auto& [to, one_in_log2, circumstances] = known[first_of(flow.to)];
+      if (to != flow.to || one_in_log2 != rate) [[unlikely]] {
+        one_in_log2 = rate;
         to = flow.to;
-        circumstances = index_of({to, to, 0, plain_one_in_log2_});
+        circumstances = index_of({to, to, 0, rate});
       }
       entry_.flows.push_back(
           {number, circumstances, {.delivered = flow.packets, .duplicates = flow.duplicates}, first, flow.packets});
@@ -382,11 +485,11 @@ class Tallier {
   std::vector<Timed>& timed_;
   const PlainEntry* plain_;
   uint32_t base_one_in_log2_;
-  uint32_t plain_one_in_log2_;
   std::vector<std::pair<Reason, NodeSet>> causes_;
   uint32_t blind_causes_ = 0;
   NodeSet arrived_at_ = 0;  // Their clocks may be to blame, even if that left nothing timed.
   RowSum path_;
+  uint64_t dscps_ = 0;  // A bit for each class of the path.
   bool shares_delays_ = true;
   boost::container::small_vector<Situation, 8> situations_;
   Entry entry_;

@@ -30,7 +30,7 @@ struct Samples {
 /// The packets that passed one probe of the near stage in the second.
 struct Entered {
   Samples path;
-  Samples kept;  ///< The path's, and those that only a watch kept.
+  Samples kept;  ///< The path's, and those that only their flow's rate kept.
   uint64_t unsampled = 0;
   std::vector<uint32_t> listed;  ///< The ids of some of those, in order.
 };
@@ -44,7 +44,7 @@ Entered samples_of(Node node, const Followed& followed) {
   for (const Packet& packet : followed.packets) {
     if (packet.sent->node != node) continue;
     entered.kept.add(packet.fate, packet.count);
-    if (!packet.sent->watch_only) entered.path.add(packet.fate, packet.count);
+    if (followed.shedding.is_even(*packet.group, *packet.sent)) entered.path.add(packet.fate, packet.count);
   }
   return entered;
 }

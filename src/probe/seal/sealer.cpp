@@ -271,6 +271,7 @@ struct Sealer::State {
     const size_t budget_bytes = std::min(regime.wire_budget_bytes, most_batch_bytes);
     notices.write(batch.header, budget_bytes, consumed_at);
     batch.header.passing = intake.foreigners().hosts().take(*regime.settings.network, batch.header, budget_bytes);
+    slicer.follow(regime.settings.network);
     slicer.fill(batch, samples, budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
     batch::name_audiences(batch, *regime.settings.network);
     cursor = {cursor->slot + 1, cursor->start + length};

@@ -13,7 +13,9 @@ enum Content : uint16_t {
   has_unsampled = has_watched,      // From version 5 on.
   allows_for_sampling = has_watched << 1,
   has_extras = allows_for_sampling << 1,
-  contents_end = has_extras << 1
+  has_traffic = has_extras << 1,
+  has_classes = has_traffic << 1,
+  contents_end = has_classes << 1
 };
 
 /// What a second shows beyond its samples starts with these flags.
@@ -95,11 +97,14 @@ void write_counts(ByteWriter& out, const Figures& figures, Second time) {
   const bool with_unsampled = figures.unsampled != Unsampled();
   out.varint(present | (is_timed ? has_timeline : 0) | (figures.mixture ? has_mixture : 0) |
              (figures.vanished > 0 ? has_vanished : 0) | (with_unsampled ? has_unsampled : 0) |
-             (figures.allows_for_sampling ? allows_for_sampling : 0) | (with_extras ? has_extras : 0));
+             (figures.allows_for_sampling ? allows_for_sampling : 0) | (with_extras ? has_extras : 0) |
+             (figures.traffic ? has_traffic : 0) | (figures.classes.empty() ? 0 : has_classes));
   write_present(out, counts, present);
   if (figures.vanished > 0) out.varint(figures.vanished);
   if (with_unsampled) write_unsampled(out, figures.unsampled);
   if (with_extras) write_extras(out, figures.extras);
+  if (figures.traffic) put(out, *figures.traffic);
+  if (!figures.classes.empty()) out.sized(figures.classes);
   if (is_timed) {
     figures.timeline.write(out, time);
     thread_local ByteWriter trace;
@@ -136,6 +141,11 @@ void read_counts(ByteReader& in, Figures& figures, unsigned version, Second time
     read_unsampled(in, figures.unsampled);
   }
   if (has(has_extras)) figures.extras = read_extras(in);
+  if (has(has_traffic)) get(in, figures.traffic.emplace());
+  if (has(has_classes)) {
+    const ByteView classes = in.sized();
+    figures.classes.assign(classes.begin(), classes.end());
+  }
   if (has(has_timeline)) {
     version < 5 ? figures.timeline.read_old(in, time, figures.vanished > 0) : figures.timeline.read(in, time);
     figures.stored_trace = in.sized();
@@ -160,7 +170,8 @@ Form form_of(const Figures& figures) {
       (figures.lost | figures.unknown | figures.pending | figures.duplicates | figures.vanished) == 0 &&
       figures.delivered == timed && !figures.delay.has_buckets() &&
       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) && !figures.mixture &&
-      figures.extras == Extras() && figures.unsampled == Unsampled() && !figures.is_rowless();
+      figures.extras == Extras() && figures.unsampled == Unsampled() && !figures.is_rowless() && !figures.traffic &&
+      figures.classes.empty();
   if (!regular) return Form::full;
   return timed == 1 ? Form::one_packet : Form::few;
 }
@@ -195,6 +206,8 @@ void read_figures(ByteReader& in, Figures& figures, Form form, unsigned version,
   figures.vanished = 0;
   figures.extras = {};
   figures.unsampled.clear();
+  figures.traffic.reset();
+  figures.classes.clear();
   figures.variation_max = figures.variation.max();
   figures.mixture.reset();
   figures.stored_trace = {};

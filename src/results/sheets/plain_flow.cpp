@@ -98,6 +98,8 @@ void PlainFlow::fill(Figures& figures, size_t row, const Legend& legend) const {
   figures.active_seconds = figures.blind_seconds = 0;
   figures.extras = {};
   figures.unsampled.clear();
+  figures.traffic.reset();
+  figures.classes.clear();
   figures.timeline.clear();
   figures.mixture.reset();
   figures.delay.assign_list(std::span(delays[row]).first(packets));

@@ -102,10 +102,12 @@ class SheetMerger::Inputs {
 Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules& rules, const Visitor& visit) {
   Inputs inputs(sheets, rules, labels_);
   used_ = 0;
+  class_sums_.clear();
   while (inputs.first() != nullptr) {
     const FlowKey flow = inputs.first()->next;
     for (Inputs::Input* input = inputs.first(); input != nullptr && input->next == flow; input = inputs.first()) {
-      if (input->reader) take_rows(*input->reader, *input->sheet, rules);
+      if (input->reader && !take_rows(*input->reader, *input->sheet, rules))
+        return fail("classes of time {} cannot be decoded", input->sheet->time);
       SOJOURN_TRY(inputs.advance());
     }
     if (!rules.pools && !visit_rows(flow, rules, visit)) break;
@@ -114,22 +116,18 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
   return {};
 }
 
-void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
+bool SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
   if (rules.roll_up && rules.weighs && !rules.skips && reader.read_plain_second(plain_)) {
     for (size_t row = 0; const auto& [kind, copies] : plain_.shape->rows) {
       const auto delays = std::span(plain_.delays[row++]).first(plain_.packets);
       if (const Terms* terms = reader.terms_of(kind))
         total_for(terms->label, rules).add_plain(*terms, delays, copies, labels_);
     }
-    return;
+    return true;
   }
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
     if (rules.skips && rules.skips(*row, sheet)) continue;
-    if (sheet.losses_pending) {
-      row->pending += std::exchange(row->lost, 0);
-      row->extras.lost_fragments = 0;
-      for (match::WatchTally& watch : row->unsampled.watches) watch.lost = 0;
-    }
+    if (sheet.losses_pending && !leave_losses_pending(*row)) return false;
     if (row->is_rowless()) {
       if (rules.roll_up) total_for(row->terms.label, rules).add_time(*row, sheet.time, labels_);
     } else if (rules.roll_up) {
@@ -144,10 +142,12 @@ void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const M
       total.add(*row, sheet.time, labels_);
       if (rules.kind == RowKind::path) total.add_time(*row, sheet.time, labels_);
       if (rules.traces) total.add_trace(*row, sheet.time, labels_);
+      if (rules.classes && !class_sums_[&total].add(*row, sheet.time, labels_)) return false;
     } else {
       ++used_;
     }
   }
+  return true;
 }
 
 Figures& SheetMerger::total_for(LabelId label, const MergeRules& rules) {
@@ -182,6 +182,9 @@ bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const
   if (!std::ranges::is_sorted(rows, comes_first)) std::ranges::sort(rows, comes_first);
   // A pool gets no more buckets than a flow, or its percentiles would change when its seconds are rolled up.
   for (Figures* row : rules.roll_up ? rows : std::span<Figures*>()) row->settle(rules.kind);
+  if (rules.classes) {
+    for (auto& [total, sums] : std::exchange(class_sums_, {})) sums.write_to(*total);
+  }
   return rows.empty() || visit(flow, rows);
 }
 

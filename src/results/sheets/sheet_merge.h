@@ -2,6 +2,7 @@
 // this.
 #pragma once
 
+#include "results/sheets/classes.h"
 #include "results/sheets/sheet_reader.h"
 
 namespace sojourn::results {
@@ -22,6 +23,7 @@ struct MergeRules {
   bool by_carrier = false;  ///< A roll-up keeps apart the seconds in which `from` had different carriers.
   bool traces = false;      ///< A roll-up of paths has its trace.
   bool pools = false;       ///< A roll-up adds up all flows, under a flow of zeros.
+  bool classes = false;     ///< A roll-up of paths has its classes.
   /// Whether to leave out a row of that sheet. Empty to take all.
   std::function<bool(const Figures&, const LazySheet&)> skips;
   /// Off, seconds of every rate count alike, which is wrong. It is for checking rows that 0.3.0 exported.
@@ -50,7 +52,8 @@ class SheetMerger {
  private:
   class Inputs;
 
-  void take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules);
+  /// False if a row's classes are damaged.
+  bool take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules);
   Figures& total_for(LabelId label, const MergeRules& rules);
   Figures& spare_row();
   bool visit_rows(const FlowKey& flow, const MergeRules& rules, const Visitor& visit);
@@ -62,6 +65,7 @@ class SheetMerger {
   std::vector<Figures*> rows_;       ///< The first `used_` belong to the current flow.
   std::vector<uint64_t> entrances_;  ///< Beside those, in a roll-up.
   size_t used_ = 0;
+  std::map<Figures*, ClassSums> class_sums_;  ///< Of some of those.
 };
 
 }  // namespace sojourn::results

@@ -1,5 +1,6 @@
 #include "results/sheets/sheet_reader.h"
 
+#include "results/sheets/classes.h"
 #include "results/sheets/figures_codec.h"
 #include "results/sheets/flow_delta.h"
 
@@ -106,22 +107,32 @@ bool SheetReader::next_row(Figures& figures, PlainFlow& scratch) {
   return false;
 }
 
-Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit) {
+Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit, bool by_dscp) {
   const SheetName& name = sheet.name;
   if (name.table == Table::losses) return {};
   Row row{.time = name.time, .state = State::final, .src_site = name.src_site, .dst_site = name.dst_site};
   Figures figures;
   PlainFlow scratch;
   SheetReader reader(sheet.bytes, name.time, labels);
+  const auto visit_figures = [&](std::optional<uint8_t> dscp, const Figures& some) {
+    fill_row(row, some, labels);
+    row.dscp = dscp;
+    visit(row);
+  };
+  bool is_sound = true;
   while (reader.next_flow()) {
     if (name.table == Table::flows) row.flow = reader.flow();
     while (reader.next_row(figures, scratch)) {
       if (figures.is_rowless()) continue;
-      fill_row(row, figures, labels);
-      visit(row);
+      if (by_dscp) {
+        is_sound &= for_each_class(figures, visit_figures);
+      } else {
+        visit_figures(std::nullopt, figures);
+      }
     }
   }
-  if (reader.failed()) return fail("the rows from {} to {} at {} are damaged", name.src_site, name.dst_site, name.time);
+  if (reader.failed() || !is_sound)
+    return fail("the rows from {} to {} at {} are damaged", name.src_site, name.dst_site, name.time);
   return {};
 }
 

@@ -57,7 +57,7 @@ class SheetReader {
   ByteView rows_;
 };
 
-/// Visits the rows of a block's sheet, as final. A sheet of `losses` has none.
-[[nodiscard]] Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit);
+/// Visits the rows of a block's sheet, as final. A sheet of `losses` has none. `by_dscp` is as in Query.
+[[nodiscard]] Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit, bool by_dscp = false);
 
 }  // namespace sojourn::results

@@ -1,5 +1,7 @@
 #include "results/sheets/sheet_writer.h"
 
+#include "results/sheets/classes.h"
+
 namespace sojourn::results {
 namespace {
 
@@ -78,8 +80,13 @@ bool SheetWriter::add_plain(const FlowKey& flow, std::span<const Figures* const>
 
 void SheetWriter::add(const FlowKey& flow, std::span<const Measured> rows) {
   if (rows.empty() || (kind_ == RowKind::flow && add_plain(flow, rows))) return;
-  for (const Measured& row : rows)
-    add_row(summariser_.summarise(row.counts, row.delays_us, rows_.terms_of(row.kind), kind_, row.path));
+  for (const Measured& row : rows) {
+    const Terms& terms = rows_.terms_of(row.kind);
+    Bytes classes = row.path != nullptr ? classes_of(*row.path, terms, summariser_) : Bytes();
+    Figures& figures = summariser_.summarise(row.counts, row.delays_us, terms, kind_, row.path);
+    figures.classes = std::move(classes);
+    add_row(figures);
+  }
   end_flow(flow);
 }
 

@@ -142,11 +142,12 @@ class Follower {
       cost_ += entry.size;
       const results::Sheet sheet{
           {entry.time, direction.first, direction.second, table()}, std::nullopt, std::move(*bytes)};
-      SOJOURN_TRY(results::for_each_row(sheet, labels_, [&](const results::Row& row) {
+      const auto add_if_wanted = [&](const results::Row& row) {
         if (wants_entrance(query_, row.segment, row.from) && wants_flow(query_, row.flow.value_or(FlowKey{}))) {
           answer_.rows.push_back(row);
         }
-      }));
+      };
+      SOJOURN_TRY(results::for_each_row(sheet, labels_, add_if_wanted, query_.by_dscp));
     }
     return {};
   }

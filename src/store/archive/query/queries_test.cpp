@@ -354,7 +354,7 @@ TEST_F(Queries, FiltersKeepExactlyTheMatchingRows) {
   query.segment = Segment::wan;
   query.from = "north-2";
   query.flows = {{.src = *parse_prefix("10.1.0.4/30")}, {.src = *parse_prefix("2001:db8:3::/48")}};
-  query.dscp = 0;
+  query.dscps = {0};
   std::vector<Row> expected = chains.rows(RowKind::flow);
   std::erase_if(expected, [&](const Row& row) {
     return row.src_site != "north" || row.segment != Segment::wan || row.from != "north-2" || row.flow->dscp != 0 ||

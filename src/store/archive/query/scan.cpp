@@ -82,7 +82,7 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
 bool wants_flow(const Query& query, const FlowKey& flow) {
   if (query.kind == RowKind::path) return true;
   const auto matches = [&](const config::FlowFilter& filter) { return filter.matches(flow); };
-  return (!query.dscp || *query.dscp == flow.dscp) &&
+  return (query.dscps.empty() || std::ranges::count(query.dscps, flow.dscp) > 0) &&
          (query.flows.empty() || std::ranges::any_of(query.flows, matches));
 }
 
@@ -126,6 +126,7 @@ results::MergeRules Scanner::rules_for(const Selection& selection) {
                             .by_carrier = asked.by_carrier,
                             .traces = asked.episodes && rolls_up,
                             .pools = asked.pools && rolls_up,
+                            .classes = asked.by_dscp && rolls_up,
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
                             .most_open_bytes = most_open_bytes};
@@ -200,7 +201,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());
     return row;
   };
-  const auto visit_row = [&](const FlowKey& flow, const Figures& figures) {
+  const auto visit_row = [&](const FlowKey& flow, const Figures& figures, std::optional<uint8_t> dscp) {
     if (compares && !is_listed(labels_[figures.terms.label])) return true;
     // Only a report has a use for time without samples.
     if (figures.is_rowless() && (!asked.by_carrier || figures.vanished == 0)) return true;
@@ -213,6 +214,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
         figures.timeline.availability(interval.end, 1).unrecorded == 0)
       return true;
     Row row = row_of(flow, figures, false);
+    row.dscp = dscp;
     if (asked.episodes) row.episodes = std::move(episodes);
     if (const auto doubtful = in_doubt.find(labels_.circuit(figures.terms.label)); doubtful != in_doubt.end())
       allow_for(doubtful->second, figures, row);
@@ -227,13 +229,24 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     if (!visit(row)) return {};
   }
   excluder.apply_to(rules);
-  return merger_.merge(sheets, rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+  bool is_sound = true;
+  const auto visit_classes = [&](const Figures* path) {
+    if (path->is_rowless()) return true;
+    bool goes_on = true;
+    is_sound &= results::for_each_class(
+        *path, [&](uint8_t dscp, const Figures& one) { goes_on = goes_on && visit_row({}, one, dscp); });
+    return goes_on;
+  };
+  SOJOURN_TRY(merger_.merge(sheets, rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
     if (compares) note_sight(refs.front().direction, rows);
     // A report must learn that they may still change.
     if (asked.with_egress && (!asked.by_carrier || states[index_of(match::Segment::egress)] == State::final))
       rows = without_plain_egress(rows, labels_);
-    return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures); });
-  });
+    if (asked.by_dscp) return std::ranges::all_of(rows, visit_classes);
+    return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures, std::nullopt); });
+  }));
+  if (!is_sound) return fail("classes of time {} cannot be decoded", interval.begin);
+  return {};
 }
 
 Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filter) {

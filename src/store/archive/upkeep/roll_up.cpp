@@ -116,14 +116,17 @@ Result<> RollUp::add_up(std::span<const Walk::Ref> group) {
   const auto& [src_site, dst_site] = directions_[group.front().direction];
   sheet_writer_.begin({walk_->interval().begin, src_site, dst_site}, kind_);
   Result<> written;
-  SOJOURN_TRY(merger_.merge(
-      walk_->sheets_of(group),
-      {.kind = kind_, .roll_up = true, .by_carrier = kind_ == RowKind::path, .traces = kind_ == RowKind::path},
-      [&](const FlowKey& flow, std::span<const results::Figures* const> rows) {
-        sheet_writer_.add(flow, rows);
-        if (!sheets_.empty()) written = writer_->add(std::exchange(sheets_, {}));
-        return written.has_value();
-      }));
+  SOJOURN_TRY(merger_.merge(walk_->sheets_of(group),
+                            {.kind = kind_,
+                             .roll_up = true,
+                             .by_carrier = kind_ == RowKind::path,
+                             .traces = kind_ == RowKind::path,
+                             .classes = kind_ == RowKind::path},
+                            [&](const FlowKey& flow, std::span<const results::Figures* const> rows) {
+                              sheet_writer_.add(flow, rows);
+                              if (!sheets_.empty()) written = writer_->add(std::exchange(sheets_, {}));
+                              return written.has_value();
+                            }));
   SOJOURN_TRY(written);
   sheet_writer_.finish();
   return writer_->add(std::exchange(sheets_, {}));

@@ -125,13 +125,33 @@ export function shareText(losses: Losses): string {
   return decided(losses) > 0 && losses.loss_interval ? rangeText(losses) : "not known";
 }
 
+/** What a row's counts are of. */
+export const unitOf = ({ one_in }: Losses): string => (one_in === 1 ? "packet" : "sample");
+
+/** The samples are so few that the share of all packets may be a point or more away from theirs. */
+export function isRough(losses: Losses): boolean {
+  const [low, high] = losses.loss_interval ?? [0, 0];
+  return losses.one_in !== 1 && lossShare(losses) !== null && !losses.uncounted && high - low > 0.01;
+}
+
+export const bitRate = ({ bytes = null, seconds }: Row): number | null =>
+  bytes === null ? null : (8 * bytes) / seconds;
+
+export const bitRateText = (bits: number): string => scaled(bits, "b/s");
+
+export function trafficText(row: Row): string {
+  const bits = bitRate(row);
+  return bits === null ? "not counted" : `${bitRateText(bits)}, ${counted(row.packets ?? 0, "packet")}`;
+}
+
 /** The counts behind a share. Its base comes first, and what that leaves out follows. */
 export function countsText(losses: Losses): string {
   const { lost, unknown, pending, repeats = 0 } = losses;
+  const unit = unitOf(losses);
   const parts = [
-    decided(losses) > 0 && `${count(lost)} of ${count(decided(losses))}`,
-    unknown > 0 && `${count(unknown)} unknown`,
-    pending > 0 && `${count(pending)} pending`,
+    decided(losses) > 0 && `${count(lost)} of ${counted(decided(losses), unit)}`,
+    unknown > 0 && `${decided(losses) > 0 ? count(unknown) : counted(unknown, unit)} unknown`,
+    pending > 0 && `${pending < losses.sent ? count(pending) : counted(pending, unit)} pending`,
     repeats > 0 && counted(repeats, "repeat"),
   ];
   return parts.filter(Boolean).join("; ") || whyNoCounts(losses);

@@ -1,7 +1,17 @@
 // Small pieces that every view uses.
 import type { ComponentChildren } from "preact";
 import { type Losses, Refusal } from "../data/api";
-import { type Measure, clockTime, countsText, duration, errorText, lossShare, shareText } from "../data/figures";
+import {
+  type Measure,
+  clockTime,
+  countsText,
+  duration,
+  errorText,
+  isRough,
+  lossShare,
+  rangeText,
+  shareText,
+} from "../data/figures";
 import type { Live } from "../data/live";
 import { type Marks, levelOf, loss } from "../data/paths";
 import { type Place, linkWith } from "../data/place";
@@ -42,7 +52,7 @@ export function Tags({ marks }: { marks: Marks }) {
   );
 }
 
-export function Loss({ of }: { of: Losses }) {
+export function Loss({ of, hasRangeBeside }: { of: Losses; hasRangeBeside?: boolean }) {
   const share = lossShare(of);
   return (
     <span class="loss">
@@ -51,6 +61,7 @@ export function Loss({ of }: { of: Losses }) {
         {shareText(of)}
       </span>{" "}
       <small class="quiet">({countsText(of)})</small>
+      {isRough(of) && !hasRangeBeside && <small class="quiet whole">{` range ${rangeText(of)}`}</small>}
     </span>
   );
 }

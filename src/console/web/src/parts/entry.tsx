@@ -1,16 +1,27 @@
 // The sum of what entered one segment at one probe, as a box in a route.
 import type { Row } from "../data/api";
-import { entryName, lengthText, lossShare, measureOf, notableLoss, rangeText } from "../data/figures";
+import {
+  counted,
+  entryName,
+  lengthText,
+  lossShare,
+  measureOf,
+  notableLoss,
+  rangeText,
+  trafficText,
+  unitOf,
+} from "../data/figures";
 import { marksOf } from "../data/paths";
 import { Loss, Tags, Time } from "./common";
 
 export function Entry({ sum, link }: { sum: Row; link: string }) {
   const marks = marksOf(sum);
   const { unavailable_seconds: down = 0, suspect_seconds: suspect = 0 } = sum.availability ?? {};
+  const { reordered = 0 } = sum;
   return (
     <a class={(lossShare(sum) ?? 0) > notableLoss ? "entry alarm" : "entry"} href={link}>
       <b>{entryName(sum)}</b>
-      <Loss of={sum} />
+      <Loss of={sum} hasRangeBeside />
       <span>
         <span class="quiet">range</span> {rangeText(sum)}
       </span>
@@ -20,6 +31,16 @@ export function Entry({ sum, link }: { sum: Row; link: string }) {
       <span>
         <span class="quiet">p99</span> <Time of={measureOf(sum.delay_us, "p99")} />
       </span>
+      {!sum.flow && (
+        <span>
+          <span class="quiet">traffic</span> {trafficText(sum)}
+        </span>
+      )}
+      {reordered > 0 && (
+        <span>
+          <span class="quiet">reordered</span> {counted(reordered, unitOf(sum))}
+        </span>
+      )}
       {down > 0 && (
         <span>
           <span class="quiet">down for</span> {lengthText(down)}

@@ -4,12 +4,15 @@ import { type Direction, type Parameters, type Row, getRows, urlOf } from "../da
 import {
   carriersOf,
   clockTime,
+  count,
+  counted,
   countsText,
   groupBy,
   lengthText,
   segmentNames,
   shareText,
   spanText,
+  unitOf,
 } from "../data/figures";
 import { type Clock, type Period, around, finishedOf, getSteps, holding, roundedDown, stepOf } from "../data/period";
 import { type ViewProps, linkTo, linkWith } from "../data/place";
@@ -149,7 +152,9 @@ function Headline({ finding, view, aside }: { finding: Finding; view: ViewProps;
       {aside && "In the other direction, "}
       <b>{`${carriersOf(sum) || segmentNames[sum.segment]} lost ${shareText(sum)}`}</b>
       {` (${countsText(sum)}) from ${sum.src_site} to ${sum.dst_site}, entering at ${sum.from}, ${isCoarse ? "within " : ""}${spanText(spell)}. `}
-      {isCoarse && worst && `The worst second, ${clockTime(worst.time)}, lost ${worst.lost} of ${worst.sent}. `}
+      {isCoarse &&
+        worst &&
+        `The worst second, ${clockTime(worst.time)}, lost ${count(worst.lost)} of ${counted(worst.sent, unitOf(sum))}. `}
       {down ? `It was unavailable for ${lengthText(down)}. ` : ""}
       {cutAtStart && "It may have begun before this period. "}
       {cutAtEnd && (view.period.held ? "It may go on after this period. " : "It may still be going on. ")}

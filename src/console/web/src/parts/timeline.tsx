@@ -1,8 +1,20 @@
-// Delay, loss and the state of every interval, for several tracks on one time axis.
+// Delay, loss, traffic and the state of every interval, for several tracks on one time axis.
 import { useMemo, useState } from "preact/hooks";
 import type { Absence } from "../data/absence";
 import type { Row } from "../data/api";
-import { dateTime, duration, lengthText, lossShare, measureOf, percent, variationOf, words } from "../data/figures";
+import {
+  bitRate,
+  bitRateText,
+  dateTime,
+  duration,
+  lengthText,
+  lossShare,
+  measureOf,
+  percent,
+  trafficText,
+  variationOf,
+  words,
+} from "../data/figures";
 import { marksOf } from "../data/paths";
 import { type Period, holding, zoomed } from "../data/period";
 import { type ViewProps, go, linkWith } from "../data/place";
@@ -22,6 +34,8 @@ export interface Track {
 type Slots = (Row | undefined)[];
 
 const trackColour = (index: number) => colour(`track-${index % 6}`);
+
+const hasTraffic = (tracks: Track[]) => tracks.some(({ rows }) => rows.some((row) => bitRate(row) !== null));
 
 function lineOf(slots: Slots, value: (row: Row) => number | null | undefined, style: Line["style"]): Line {
   const values = slots.map((row) => (row ? (value(row) ?? null) : null));
@@ -70,6 +84,7 @@ function layOut(tracks: Track[], { start, end, step }: Period) {
     // Lone samples would draw a line at 0.
     variation: plain((row) => row.variation_us?.p99 || (variationOf(row, "p99")?.understated === false ? 0 : null)),
     loss: plain(lossShare),
+    traffic: plain(bitRate),
   };
 }
 
@@ -115,6 +130,7 @@ function Readings({ tracks, rows, time }: { tracks: Track[]; rows: Slots; time: 
     Median: ({ row }) => <Time of={measureOf(row?.delay_us, "p50")} />,
     p99: ({ row }) => <Time of={measureOf(row?.delay_us, "p99")} />,
     "p99 variation": ({ row }) => <Time of={variationOf(row, "p99")} />,
+    ...(hasTraffic(tracks) ? { Traffic: ({ row }) => row && trafficText(row) } : {}),
     State: ({ row }) =>
       row && (
         <>
@@ -171,6 +187,12 @@ export function Timeline(props: { title: string; view: ViewProps; period: Period
       )}
       <h3>Loss</h3>
       <Chart {...shared} name="Loss" lines={laid.loss} height={140} label={percent} leastTop={0.01} />
+      {hasTraffic(tracks) && (
+        <>
+          <h3>Traffic</h3>
+          <Chart {...shared} name="Traffic" lines={laid.traffic} height={140} label={bitRateText} leastTop={1000} />
+        </>
+      )}
       {tracks.map((track, index) => (
         <Strip key={track.name} states={laid.states[index] ?? []} index={index} />
       ))}

@@ -161,7 +161,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
             <Time of={order === "delay" ? measureOf(row.delay_us, "max") : variationOf(row, "max")} />
           ),
         };
-  const loss: Columns<Row> = { Loss: (row) => <Loss of={row} /> };
+  const loss: Columns<Row> = { Loss: (row) => <Loss of={row} hasRangeBeside /> };
   return {
     Flow: (row) =>
       row.flow && (

@@ -46,7 +46,7 @@ function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Losses; emp
   const active = `beyond chance, of ${count(paths.length)}${unsure > 0 ? `; ${count(unsure)} not known` : ""}`;
   return (
     <>
-      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? `samples: ${countsText(all)}` : "")} />
+      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? countsText(all) : "")} />
       <Tile id="lossy" label="Paths losing over 1%" {...known(count(lossy), active)} alarm={lossy > 0} />
       <Tile
         id="degraded"

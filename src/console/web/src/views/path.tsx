@@ -5,6 +5,7 @@ import { entryName, groupBy, segmentNames } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Period, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
+import { Classes } from "../parts/classes";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
 import { Headlines, findingsIn } from "../parts/findings";
@@ -12,21 +13,22 @@ import { Degraded, Holdups, Unknowns, Unseen } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline, type Track } from "../parts/timeline";
 
+const flowsLink = (view: ViewProps, { src_site, dst_site, segment, from, dscp }: Row) =>
+  linkTo("flows", { src_site, dst_site, segment, from, dscp: dscp ?? undefined, ...sameTime(view.period, 1) });
+
 function Route(props: { src: string; dst: string; sums: Row[]; absence: string; view: ViewProps }) {
   const { src, dst, view } = props;
   const titles = { ...segmentNames, egress: `Leaving ${src}`, ingress: `Entering ${dst}` };
   const hasStages = (site: string) =>
     new Set(view.network.probes.filter((probe) => probe.site === site).map((probe) => probe.position)).size > 1;
   const isTapped = { egress: hasStages(src), wan: true, ingress: hasStages(dst), end_to_end: true };
-  const flowsLink = ({ src_site, dst_site, segment, from }: Row) =>
-    linkTo("flows", { src_site, dst_site, segment, from, ...sameTime(view.period, 1) });
   const stage = (segment: Segment) => {
     const sums = props.sums.filter((sum) => sum.src_site === src && sum.segment === segment);
     return (
       <div key={segment} class={`stage ${segment}`}>
         <h3>{titles[segment]}</h3>
         {sums.map((sum) => (
-          <Entry key={sum.from + entryName(sum)} sum={sum} link={flowsLink(sum)} />
+          <Entry key={sum.from + entryName(sum)} sum={sum} link={flowsLink(view, sum)} />
         ))}
         {sums.length === 0 && <p class="empty">{isTapped[segment] ? props.absence : "not tapped"}</p>}
       </div>
@@ -49,18 +51,30 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   );
   const { start, end } = period;
   const findings = (direction: Direction, most: number) => findingsIn(page.rows, direction, view, period, most, cancel);
-  const [sums, there, back] = await Promise.all([
+  const [sums, classes, there, back] = await Promise.all([
     bothWays((direction) => getRows("paths", { ...direction, start, end, step: "all" }, cancel)),
+    bothWays((direction) => getRows("paths", { ...direction, start, end, step: "all", by: "dscp" }, cancel)),
     findings(outward, 3),
     findings(inward, 1),
   ]);
-  const { unavailable } = joinPages([page, sums]);
+  const { unavailable } = joinPages([page, sums, classes]);
   const absenceAt = absenceOf(view, page.unavailable);
   const tracks = new Map(
     segments.map((segment) => [segment as string, tracksOf(page.rows, segment, period, absenceAt)]),
   );
   const absence = absenceOf(view, unavailable)(period.end, src, dst).text;
-  return { period, rows: page.rows, sums: sums.rows, unseen: sums.unseen, there, back, unavailable, tracks, absence };
+  return {
+    period,
+    rows: page.rows,
+    sums: sums.rows,
+    classes: classes.rows,
+    unseen: sums.unseen,
+    there,
+    back,
+    unavailable,
+    tracks,
+    absence,
+  };
 }
 
 function tracksOf(rows: Row[], segment: Segment, { step, end }: Period, absenceAt: AbsenceAt): Track[] {
@@ -106,6 +120,10 @@ export function PathView(view: ViewProps) {
           {tracks.length > 0 && <Timeline title="Both directions" view={view} period={data.period} tracks={tracks} />}
           <Route src={src} dst={dst} sums={data.sums} absence={data.absence} view={view} />
           <Route src={dst} dst={src} sums={data.sums} absence={data.absence} view={view} />
+          <Classes
+            sums={data.classes.filter((sum) => sum.segment === segment)}
+            linkOf={(sum) => flowsLink(view, sum)}
+          />
         </div>
       ) : (
         <p class="empty">{noAnswer(live)}</p>

@@ -1,0 +1,132 @@
+// Chooses each flow's rate under `one_in = "auto"` (docs/rates.md, journal/automatic-rates.md).
+//
+// Every flow may have the same number of samples a second, and that number is as high as the budget allows. So slow
+// flows are kept whole, and only faster ones are thinned. But a path's row is an even sample at the rate of its
+// sparsest flow, so part of the budget sets a rate for each direction that no flow goes below.
+//
+// Two ends compare a flow at the lowest rate that either had within seconds, so every wobble wastes samples. Rates
+// therefore follow paces that are averaged over seconds. They never depend on a digest, which keeps estimates unbiased.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "batch/batch.h"
+#include "batch/thinning.h"
+
+namespace sojourn::batch {
+
+/// Automatic rates aim at this part of a batch's budget. The rest sends a backlog in about 1.5 times the time that it
+/// took to build up.
+inline constexpr double automatic_part = 0.64;
+
+/// Serves one probe, slot after slot.
+class AutoRates {
+ public:
+  using Way = Filing;
+
+  /// As in Slice.
+  struct Rates {
+    uint8_t shed_bits = 0;
+    uint8_t watch_shed_bits = 0;
+    std::array<ThinnedFlows, 2> thinned;
+  };
+
+  struct Choice {
+    std::vector<packet::Sample> kept;
+    std::vector<bool> is_watched;  ///< For each of those.
+    /// Among them are those with the smallest digests in each direction, enough for any batch's hop samples.
+    std::vector<const packet::Sample*> smallest_left_out;
+    std::vector<packet::FragmentFrame> fragments;  ///< Only those of kept samples have a digest.
+    std::map<Way, Rates> rates;                    ///< Of the directions in which any were left out.
+  };
+
+  /// `samples` are all of a slot's packets. The choice is valid until the next call.
+  [[nodiscard]] const Choice& choose(std::span<const packet::Sample> samples,
+                                     std::span<const packet::FragmentFrame> fragments,
+                                     const config::NetworkPtr& network, size_t budget_bytes, Thinning thinning);
+  /// What the batch that was made of the last choice takes to send.
+  void note_size(size_t bytes);
+
+ private:
+  /// Packets a second, as a logarithm (auto_rates.cpp).
+  using Level = int;
+
+  /// Counts packets over the last few seconds.
+  class Pace {
+   public:
+    /// Returns the pace.
+    Level add(uint32_t packets, uint32_t slot);
+    [[nodiscard]] bool is_new() const { return slots_ == 0; }
+
+   private:
+    float packets_ = 0;  // Both fade.
+    float slots_ = 0;
+    uint32_t last_slot_ = 0;
+  };
+
+  struct Lane {
+    Way way;
+    Pace all;
+    // Of this slot.
+    uint32_t packets = 0;
+    std::array<uint32_t, 2> new_flows{};  ///< Unwatched, and watched.
+    Level pace = 0;
+    std::array<Level, 2> default_pace{};  ///< The pace that no flow counts as slower than.
+  };
+
+  /// A flow with packets in this slot.
+  struct Flow {
+    uint64_t hash = 0;
+    uint32_t lane = 0;
+    uint32_t packets = 0;
+    Level pace = 0;
+    std::optional<uint8_t> watch_bits;  ///< If it is watched: how far its watch lets it be thinned.
+    bool is_new = false;
+    uint8_t shed_bits = 0;
+    bool lost_some = false;
+  };
+
+  struct Memory {
+    Pace pace;
+    std::optional<uint8_t> watch_bits;
+    uint32_t slot = 0;
+    uint32_t index = 0;  ///< Among the flows of that slot.
+  };
+
+  /// The samples a second that each may have.
+  struct Allowances {
+    Level lane = 0;
+    Level watched_flow = 0;
+    Level flow = 0;
+  };
+
+  void count(std::span<const packet::Sample> samples);
+  uint32_t open_flow(const packet::Sample& sample);
+  void measure_paces();
+  void forget_idle_flows();
+  void share_out(double budget_bits, Thinning thinning);
+  void thin(std::span<const packet::Sample> samples);
+  void thin(std::span<const packet::FragmentFrame> fragments);
+  void state_rates();
+
+  [[nodiscard]] static int default_bits(const Lane& lane, bool is_watched, const Allowances& allowed);
+  [[nodiscard]] int shed_bits(const Flow& flow, const Allowances& allowed) const;
+  /// The bits that this slot's flows can be expected to take.
+  [[nodiscard]] double cost(const Allowances& allowed, bool watched_only = false) const;
+
+  config::NetworkPtr network_;
+  uint32_t slot_ = 0;
+  boost::unordered_flat_map<std::pair<uint64_t, Way>, Memory> memories_;
+  std::map<Way, uint32_t> lane_numbers_;
+  std::vector<Lane> lanes_;
+  std::vector<Flow> flows_;
+  std::vector<uint32_t> flow_of_;  // For each sample.
+  Level fastest_ = 0;              // At this allowance nothing is thinned.
+  std::optional<Allowances> allowed_;
+  double expected_bits_ = 0;
+  double other_bits_ = 0;  // What batches have lately taken beyond that.
+  Choice choice_;
+};
+
+}  // namespace sojourn::batch

@@ -1,0 +1,72 @@
+// The rates at which some stages can be compared (docs/rates.md).
+//
+// A probe lowers a flow's rate by keeping only the digests that start with so many zeros, its shed bits. Those rates
+// nest, so the stages have in common what passes the most shed bits that any of their slices gives the flow.
+#pragma once
+
+#include "match/input/track.h"
+
+namespace sojourn::match {
+
+class Shedding {
+ public:
+  Shedding() = default;
+  /// Valid until the track next changes.
+  Shedding(const Track& track, std::initializer_list<Stage> stages, SlotRange slots) : track_(&track), slots_(slots) {
+    for (const Stage stage : stages) include(track, stage);
+  }
+
+  /// Heeds one more stage, which may be of one other track. Groups must still be those of the first.
+  void include(const Track& track, Stage stage) {
+    if (!track.may_be_shed()) return;
+    if (&track != track_) other_ = &track;
+    for (const Block& block : track.blocks(stage, slots_)) {
+      unwatched_bits_ = std::max(unwatched_bits_, block.shed_bits);
+      watched_bits_ = std::max(watched_bits_, block.watch_shed_bits);
+      base_bits = std::max({base_bits, block.shed_bits, block.most_thinned});
+      (&track == track_ ? listing_ : other_listing_) |= block.most_thinned > 0 ? 1U << stage : 0;
+    }
+  }
+
+  /// The shed bits of an unwatched flow.
+  [[nodiscard]] uint8_t bits_of(FlowId flow) const { return std::max(unwatched_bits_, listed_bits(flow, false)); }
+  /// The same for the flow of any sighting. They apply to the rate at which it was selected.
+  [[nodiscard]] uint8_t bits_of(const Group& group, const Sighting& sighting) const {
+    if (!sighting.is_watched && !sighting.watch_only) return bits_of(group.flow);
+    return std::max(watched_bits_, listed_bits(group.flow, true));
+  }
+  /// For flows whose slices are too old to say that they are watched.
+  [[nodiscard]] uint8_t watched_bits() const { return watched_bits_; }
+
+  /// Whether it is in the path's even sample, and so would have been kept whatever its flow.
+  [[nodiscard]] bool is_even(const Group& group, const Sighting& sighting) const {
+    return group.leading_zeros >= base_bits && !sighting.watch_only;
+  }
+  /// Whether every probe of the stages would have kept it.
+  [[nodiscard]] bool keeps(const Group& group, const Sighting& sighting) const {
+    return is_even(group, sighting) || group.leading_zeros >= bits_of(group, sighting);
+  }
+
+  uint8_t base_bits = 0;  ///< Those of the even sample: the most that any flow has.
+
+ private:
+  [[nodiscard]] uint8_t listed_bits(FlowId flow, bool is_watched) const {
+    uint8_t bits = 0;
+    for (unsigned rest = listing_; rest != 0; rest &= rest - 1)
+      bits = std::max(bits,
+                      track_->thinned(std::countr_zero(rest), slots_).shed_bits(flow, track_->flow(flow), is_watched));
+    for (unsigned rest = other_listing_; rest != 0; rest &= rest - 1)
+      bits = std::max(bits, other_->thinned(std::countr_zero(rest), slots_).shed_bits(track_->flow(flow), is_watched));
+    return bits;
+  }
+
+  uint8_t unwatched_bits_ = 0;  // These two are for flows that no slice lists.
+  uint8_t watched_bits_ = 0;
+  unsigned listing_ = 0;  // A bit for each stage that lists some.
+  unsigned other_listing_ = 0;
+  const Track* track_ = nullptr;
+  const Track* other_ = nullptr;
+  SlotRange slots_;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,128 @@
+#include "match/rows/reordering.h"
+
+#include <ranges>
+
+#include "base/scratch.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Orders one probe's sightings. Their times on the axis do not, where a batch is longer than its slot.
+int64_t turn_of(Slot slot, uint64_t offset_us) { return slot * (int64_t{1} << 20) + static_cast<int64_t>(offset_us); }
+int64_t turn_of(const Place& place) { return turn_of(place.slot, place.offset_us); }
+
+struct Trip {
+  int64_t left = 0;  // Its turn.
+  Place arrival{};
+  MarkedFlow flow{};
+  const Packet* packet = nullptr;
+};
+
+/// Is given trips from the last to leave to the first, and remembers each flow's earliest arrival.
+class Race {
+ public:
+  /// Two probes' arrivals have an order only if they are more than `doubt` apart.
+  Race(size_t flows, Time doubt) : doubt_(doubt) {
+    thread_local std::vector<Lead> leads;
+    thread_local uint64_t races = 0;
+    leads_ = room_for(leads, flows).data();
+    number_ = ++races;
+  }
+
+  [[gnu::always_inline]] bool is_overtaken(const Trip& trip) {
+    Lead& lead = leads_[trip.flow.id()];
+    if (lead.race == number_ && !comes_before(trip.arrival, lead.arrival, 0)) [[unlikely]]
+      return trip.left < lead.left ? comes_before(lead.arrival, trip.arrival, doubt_)
+                                   : lead.has_former && comes_before(lead.former, trip.arrival, doubt_);
+    if (lead.race != number_ || trip.left < lead.left) {
+      lead.has_former = lead.race == number_;
+      lead.former = lead.arrival;
+    }
+    lead.race = number_;
+    lead.left = trip.left;
+    lead.arrival = trip.arrival;
+    return false;
+  }
+
+ private:
+  struct Lead {
+    uint64_t race = 0;  // The rest holds only in this one.
+    int64_t left = 0;
+    Place arrival{};
+    Place former{};  // The earliest of those that left in a later microsecond.
+    bool has_former = false;
+  };
+
+  static bool comes_before(const Place& one, const Place& other, Time doubt) {
+    return one.node == other.node ? turn_of(one) < turn_of(other) : one.at() + doubt < other.at();
+  }
+
+  Lead* leads_;
+  uint64_t number_;
+  Time doubt_;
+};
+
+/// Adds the lone packets that left after the second, and arrived before `last_arrival`.
+void add_pursuers(const Window& window, Node from, Time last_arrival, std::vector<Trip>& trips) {
+  const SlotRange after{window.own_slots.end,
+                        std::min(window.slots.end, slot_holding(last_arrival + window.slack) + 1)};
+  for (const Block& block : window.route.track->blocks(window.from, after)) {
+    if (block.node != from) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto far = group.within(window.to, window.slots);
+      if (far.size() != 1 || far[0].at() > last_arrival) return;
+      const auto near = group.within(window.from, window.slots);
+      if (near.size() == 1 && same_bytes(near[0], far[0]) && far[0].at() + window.slack >= near[0].at())
+        trips.push_back({turn_of(near[0]), far[0], {group.flow, 0}});
+    });
+  }
+}
+
+}  // namespace
+
+std::vector<Overtaken> find_overtaken(const Window& window, Node from, const PlainEntry& plain,
+                                      std::span<const Packet> packets) {
+  std::vector<Trip> others;
+  Time last_arrival = window.begin();
+  for (const Packet& packet : packets) {
+    if (packet.sent->node != from || packet.fate != Fate::delivered || packet.arrival == nullptr) continue;
+    const MarkedFlow flow(packet.group->flow, packet.sent->dscp);
+    others.push_back({turn_of(*packet.sent), *packet.arrival, flow, &packet});
+    last_arrival = std::max(last_arrival, packet.arrival->at());
+  }
+  for (const PlainRun& run : plain.runs) {
+    for (const PlainTrip& trip : run.trips) last_arrival = std::max(last_arrival, trip.arrived().at());
+  }
+  add_pursuers(window, from, last_arrival, others);
+  std::ranges::sort(others, std::greater(), [](const Trip& trip) { return std::pair(trip.flow.id(), trip.left); });
+
+  // A flow's plain trips are in order already, so its others are slipped in among them.
+  const size_t flows = window.route.track->groups().flows().size();
+  thread_local std::vector<uint32_t> next_other;  // By flow: 1 more than its place. All zeros between calls.
+  thread_local std::vector<MarkedFlow> flow_of_key;
+  uint32_t* const next_of = room_for(next_other, flows).data();
+  MarkedFlow* const flow_of = room_for(flow_of_key, plain.keys).data();
+  for (size_t place = others.size(); place > 0; --place) next_of[others[place - 1].flow.id()] = place;
+  for (const PlainFlow& flow : plain.flows) flow_of[flow.key] = flow.flow;
+
+  std::vector<Overtaken> overtaken;
+  Race race(flows, 2 * window.axis_error(window.to).largest);
+  const auto run_others = [&](FlowId flow, int64_t that_left_after) {
+    for (uint32_t& next = next_of[flow]; next != 0 && others[next - 1].left > that_left_after;) {
+      const Trip& trip = others[next - 1];
+      if (race.is_overtaken(trip) && trip.packet != nullptr) overtaken.push_back({trip.flow, trip.packet});
+      next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
+    }
+  };
+  for (const PlainRun& run : std::views::reverse(std::span(plain.runs.data(), plain.runs.size()))) {
+    for (const PlainTrip& one : std::views::reverse(run.trips)) {
+      const Trip trip{turn_of(run.slot, one.sent_us()), one.arrival(), flow_of[one.key().id()]};
+      if (next_of[trip.flow.id()] != 0) run_others(trip.flow.id(), trip.left);
+      if (race.is_overtaken(trip)) overtaken.push_back({trip.flow});
+    }
+  }
+  for (const Trip& trip : others) run_others(trip.flow.id(), INT64_MIN);
+  return overtaken;
+}
+
+}  // namespace sojourn::match
