@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/describe/enum_to_string.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/json_values.h"
@@ -94,6 +95,15 @@ json::object margin_json(const cluster::Margin& margin) {
           {"problems", json::value_from(margin.problems)}};
 }
 
+/// Empty for none.
+const char* name_of_shortage(cluster::Shortage shortage) {
+  return shortage == cluster::Shortage::none ? "" : boost::describe::enum_to_string(shortage, "");
+}
+
+json::object overload_json(batch::Thinning thinning) {
+  return {{"halvings", thinning.halvings()}, {"watch_halvings", thinning.watch_halvings()}};
+}
+
 json::object collector_json(const cluster::CollectorView& collector) {
   return {{"name", collector.name},
           {"address", format_endpoint(collector.address)},
@@ -109,6 +119,10 @@ json::object collector_json(const cluster::CollectorView& collector) {
           {"input_bytes", collector.input_bytes},
           {"result_bytes", collector.result_bytes},
           {"free_bytes", collector.free_bytes},
+          {"memory_bytes", collector.memory_bytes},
+          {"memory_budget_bytes", collector.memory_budget_bytes},
+          {"shards_without_memory", collector.shards_without_memory},
+          {"overloaded_in", or_null(std::string(name_of_shortage(collector.load.shortage)))},
           {"batches_saved", collector.batches_saved},
           {"batches_refused", collector.batches_refused},
           {"batches_too_late", collector.batches_too_late},
@@ -219,6 +233,7 @@ std::string status_json(const cluster::Status& status) {
                                  {"etcd_members", array_of(status.etcd_members, etcd_member_json)},
                                  {"margin", margin_json(status.margin)},
                                  {"level", level_json(status.level)},
+                                 {"overload", overload_json(status.thinning)},
                                  {"holdups", array_of(status.holdups, holdup_json)},
                                  {"degraded", array_of(status.degraded, degraded_json)},
                                  {"unlisted_holdups", status.unlisted_holdups},
@@ -246,14 +261,18 @@ std::string network_json(const config::Network& network) {
                         {"carrier", or_null(probe.carrier)},
                         {"clock_source", config::clock_source_names.at(static_cast<size_t>(probe.clock.source))}};
   };
-  const auto watch_json = [](const config::Watch& watch) {
+  const auto ports_json = [](config::PortRange ports) {
+    return ports.first == ports.last ? json::value(ports.first)
+                                     : json::value(fmt::format("{}-{}", ports.first, ports.last));
+  };
+  const auto watch_json = [&](const config::Watch& watch) {
     return json::object{{"name", watch.name},
                         {"one_in", watch.one_in},
                         {"src", or_null(watch.flows.src, format_prefix)},
                         {"dst", or_null(watch.flows.dst, format_prefix)},
                         {"proto", or_null(watch.flows.proto)},
-                        {"src_port", or_null(watch.flows.src_port, std::mem_fn(&config::PortRange::first))},
-                        {"dst_port", or_null(watch.flows.dst_port, std::mem_fn(&config::PortRange::first))},
+                        {"src_port", or_null(watch.flows.src_port, ports_json)},
+                        {"dst_port", or_null(watch.flows.dst_port, ports_json)},
                         {"dscp", or_null(watch.dscp)}};
   };
   const auto sla_json = [&](const config::Sla& sla) {
@@ -268,6 +287,7 @@ std::string network_json(const config::Network& network) {
                         {"watch", or_null(sla.watch)}};
   };
   return write_json(json::object{{"one_in", network.one_in},
+                                 {"automatic", network.is_auto},
                                  {"loss_wait_ms", network.loss_wait / 1ms},
                                  {"sites", array_of(by_name(network.sites), site_json)},
                                  {"probes", array_of(by_name(network.probes), tap_json)},

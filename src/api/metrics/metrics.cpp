@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <boost/describe/enum_to_string.hpp>
 
 #include "api/json_values.h"
 #include "api/views.h"
@@ -47,6 +48,15 @@ void add_collector(Exposition& out, const cluster::CollectorView& self) {
   add("collector_input_bytes", "Saved batches on its disk.", self.input_bytes);
   add("collector_result_bytes", "Results on its disk.", self.result_bytes);
   add("collector_free_bytes", "Free space on its disk.", self.free_bytes);
+  add("collector_memory_bytes", "Its resident memory.", self.memory_bytes);
+  add("collector_memory_budget_bytes", "The memory that it keeps within.", self.memory_budget_bytes);
+  add("collector_shards_without_memory", "Shards whose joins it has no room to keep.", self.shards_without_memory);
+  using enum cluster::Shortage;
+  for (const cluster::Shortage shortage : {matching, saving, memory}) {
+    out.add("collector_overloaded", "1 if live work does not fit, so that it asks probes to sample less.",
+            {{"collector", self.name}, {"in", boost::describe::enum_to_string(shortage, "")}},
+            self.load.shortage == shortage);
+  }
   add("collector_batches_saved_total", "Batches acknowledged to probes.", self.batches_saved);
   add("collector_batches_refused_total", "Batches that probes must send again.", self.batches_refused);
   add("collector_batches_too_late_total", "Batches whose seconds were final before they came.", self.batches_too_late);
@@ -70,6 +80,9 @@ void add_cluster(Exposition& out, const cluster::Status& status) {
           status.holdups.size() + status.unlisted_holdups);
   out.add("cluster_degraded_paths", "Paths whose error bound exceeds 200 microseconds.", {},
           status.degraded.size() + status.unlisted_degraded);
+  out.add("cluster_overload_halvings", "How often probes are asked to halve their sampling.", {},
+          status.thinning.halvings());
+  out.add("cluster_overload_watch_halvings", "The same for watched flows.", {}, status.thinning.watch_halvings());
   out.add("cluster_problems", "Problems that the status lists.", {}, status.problems.size());
   for (const cluster::CollectorView& collector : status.collectors) {
     Labels labels{{"collector", collector.name}};
@@ -117,7 +130,8 @@ void add_probe(Exposition& out, const cluster::ProbeView& probe) {
       static_cast<double>(status.unacknowledged_batches) / slots_per_second);
   add("cluster_probe_report_bytes_per_second", "The rate of its reports.", status.report_bits_per_second / 8.0);
   add("cluster_probe_budget_bytes_per_second", "Its share of the link.", status.budget_bits_per_second / 8.0);
-  add("cluster_probe_sampling_halvings", "How often it has halved its sampling to fit its share.", status.shed_bits);
+  add("cluster_probe_sampling_halvings",
+      "How often it has halved its sampling to fit its share, or for overloaded collectors.", status.shed_bits);
 }
 
 void add_path(Exposition& out, const Series& path, const config::Network& network) {
@@ -142,6 +156,8 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
     add("unseen_packets_total", "All packets that passed no hand-off's tap, and so are in no figure of wan.",
         totals.unseen);
   if (path.watch.empty()) {
+    add("packets_total", "All packets that entered the segment, as its probes counted them.", totals.packets);
+    add("bytes_total", "Their IP bytes, headers included.", totals.bytes);
     add("up_seconds_total", "Seconds in which at least a quarter of the packets got through.", totals.up_seconds);
     add("down_seconds_total", "Seconds in which fewer did.", totals.down_seconds);
     add("unknown_seconds_total", "Seconds of which the taps could not tell.", totals.unknown_seconds);

@@ -22,6 +22,8 @@ export interface Losses {
   lost: number;
   unknown: number;
   pending: number;
+  /** At 1, every packet is a sample. A sum of several rows has none. */
+  one_in?: number;
   /** Sightings outside `sent`, which may be copies or packets of their own. */
   repeats?: number;
   /** Where samples were taken at different rates: the share of all packets that was lost, or what it is made of. */
@@ -61,7 +63,13 @@ export interface Row extends Losses {
   carrier?: string;
   other_carriers?: string[];
   flow: Flow | null;
+  /** In the row of one class of a path. Null where the classes were not recorded. */
+  dscp?: number | null;
   one_in: number;
+  /** All that entered a path, sampled or not. */
+  packets?: Figure;
+  bytes?: Figure;
+  reordered?: number;
   delay_us: (Spread & { count: number; unbounded?: number; degraded: boolean; basis: string }) | null;
   variation_us: Spread | null;
   active_seconds?: number;
@@ -128,6 +136,7 @@ export interface Incidents {
 
 export interface Network {
   one_in: number;
+  automatic: boolean;
   loss_wait_ms: number;
   sites: { name: string }[];
   probes: { name: string; site: string; position: string; carrier: string | null; clock_source: string }[];
@@ -162,6 +171,8 @@ export interface CollectorStatus {
   input_bytes: number;
   result_bytes: number;
   free_bytes: number;
+  memory_bytes: number;
+  memory_budget_bytes: number;
 }
 
 export interface EtcdMember {
@@ -182,6 +193,7 @@ export interface Status {
   etcd_members: EtcdMember[];
   margin: { collectors: Figure; etcd_members: Figure; shards_short_of_copies: number[]; problems: string[] };
   level: { in_force: number; next: Figure; lagging_collectors: string[]; lagging_probes: string[] };
+  overload: { halvings: number; watch_halvings: number };
   holdups: { site: string; other_site: string; since: number; waiting_for: string[]; why: string }[];
   degraded: { src_site: string; dst_site: string; blame: string }[];
   unlisted_holdups: number;
