@@ -54,7 +54,8 @@ Result<> check_multicast(const Header& header) {
 Result<> check(const Batch& batch) {
   const Header& header = batch.header;
   if (!on_axis(header.slot)) return fail("a batch's slot {} is off the time axis", header.slot);
-  if (header.one_in_log2 > most_one_in_log2) return fail("a batch's sampling rate is out of range");
+  if (header.one_in_log2 > most_one_in_log2 || std::ranges::max(header.shed_bits) > most_shed_bits)
+    return fail("a batch's sampling rate is out of range");
   SOJOURN_TRY(check_clock(header.clock));
   if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples ||
       is_too_long(header.outside) || is_too_long(header.outside_answers) || batch.slices.size() > most_slices) {

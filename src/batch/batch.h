@@ -202,6 +202,9 @@ struct Header {
   uint64_t own_traffic = 0;  ///< The collectors whose traffic it left out (batch/own_traffic.h).
   std::vector<Audience> audiences;
   std::vector<Membership> memberships;
+  /// The least shed bits of every direction, for unwatched and for watched flows. They are 0 unless the budget had no
+  /// room for the slices of some directions that were thinned.
+  std::array<uint8_t, 2> shed_bits{};
 
   bool operator==(const Header&) const = default;
 };

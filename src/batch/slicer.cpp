@@ -217,9 +217,15 @@ struct Slicer::State {
     }
   }
 
-  void state_rates() {
+  void state_rates(Header& header) {
     for (const auto& [way, rates] : choice->rates) {
-      Slice& slice = draft_for(way.first, way.second).slice;
+      Draft* draft = find_draft(way.first, way.second, 0);
+      if (draft == nullptr) {
+        header.shed_bits = {std::max({header.shed_bits[0], rates.shed_bits, rates.thinned[0].most_shed()}),
+                            std::max({header.shed_bits[1], rates.watch_shed_bits, rates.thinned[1].most_shed()})};
+        continue;
+      }
+      Slice& slice = draft->slice;
       slice.shed_bits = rates.shed_bits;
       slice.watch_shed_bits = rates.watch_shed_bits;
       slice.thinned = rates.thinned;
@@ -345,7 +351,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
     header.tunnels = state.tunnels.count(sidelights.tunnel_frames, wire_budget_bytes / evidence_share / tunnel_bytes);
 
   if (is_auto) {
-    state.state_rates();
+    state.state_rates(header);
   } else if (state.thinning.steps > 0) {
     for (Draft& draft : state.drafts) thin_slice(draft.slice, state.thinning);
     state.forget_unsent_keys(true);

@@ -10,6 +10,7 @@
 
 #include "match/input/block.h"
 #include "match/input/group_table.h"
+#include "match/input/holdings.h"
 #include "match/input/thinned_index.h"
 
 namespace sojourn::match {
@@ -22,6 +23,9 @@ class Track {
 
   void add(Stage stage, Block block);
   void forget(SlotRange slots);
+  /// A probe of the stage, whose headers may state rates. It must outlive the track.
+  void add(Stage stage, const Holdings& probe) { probes_[stage].push_back(&probe); }
+  [[nodiscard]] const auto& probes(Stage stage) const { return probes_[stage]; }
 
   /// Makes these slots readable for a verdict on `second`. References to groups and sightings last until the next call.
   void join(Second second, SlotRange slots);
@@ -63,6 +67,7 @@ class Track {
   StageSet stages_;
   std::function<SharedBytes(const Block&)> reread_;
   std::array<BlockList, stage_count> blocks_;
+  std::array<boost::container::small_vector<const Holdings*, 2>, stage_count> probes_;
   GroupTable groups_;
   std::map<std::tuple<Slot, Node, uint32_t, uint32_t>, uint32_t> floods_;    // By slot, node, offset and tail.
   mutable std::vector<std::tuple<Stage, SlotRange, ThinnedIndex>> thinned_;  // Those asked for since the last change.
