@@ -14,14 +14,17 @@
 
 namespace sojourn::packet {
 
+inline constexpr size_t most_interfaces = 16;
+
 struct Frame {
   Nanos stamp{};  ///< On the capture's own clock.
   ByteView bytes;
   uint32_t wire_length = 0;
-  uint16_t link_type = 1;  ///< A LINKTYPE_ number; 1 is Ethernet.
-  bool merged = false;     ///< Offload made it of several: the kernel says so, or its interface could not carry it.
-  bool own : 1 = false;    ///< A live interface sent it, or is its destination.
-  bool live : 1 = false;   ///< It is from an interface, and not from a file or stream.
+  uint16_t link_type = 1;     ///< A LINKTYPE_ number; 1 is Ethernet.
+  bool merged = false;        ///< Offload made it of several: the kernel says so, or its interface could not carry it.
+  bool own : 1 = false;       ///< A live interface sent it, or is its destination.
+  bool live : 1 = false;      ///< It is from an interface, and not from a file or stream.
+  uint8_t interface : 4 = 0;  ///< Its place in the block's `interfaces`, if there are any.
 };
 
 /// Stamps from `begin` to `end`, both included, during which the tap may have missed packets.
@@ -38,6 +41,15 @@ struct Uncounted {
   Nanos due{};
 };
 
+/// One of the interfaces of a live tap. Counts are since the capture began.
+struct InterfaceState {
+  std::string name;
+  uint64_t frames = 0;
+  uint64_t ring_drops = 0;
+  bool is_up = false;
+  bool is_silent = false;  ///< Only a sealer can tell, so a capture leaves it unset.
+};
+
 /// The spans are valid until the source's next read().
 struct CaptureBlock {
   std::span<const Frame> frames;  ///< In order of stamp, or slightly out of it.
@@ -51,9 +63,10 @@ struct CaptureBlock {
       false;  ///< The capture has begun, and nothing more was waiting. A stream says so only with no frames.
   bool ended = false;
   std::optional<Uncounted> uncounted;
-  uint32_t snap_length = 0;  ///< The shortest that a file or stream declares, or 0.
-  Nanos stamp_unit{};        ///< The longest that it declares, or 0.
-  Nanos stamp_error{};       ///< Either way, from moving a NIC's stamps onto the system clock.
+  uint32_t snap_length = 0;                    ///< The shortest that a file or stream declares, or 0.
+  Nanos stamp_unit{};                          ///< The longest that it declares, or 0.
+  Nanos stamp_error{};                         ///< Either way, from moving a NIC's stamps onto the system clock.
+  std::span<const InterfaceState> interfaces;  ///< Empty for a file or stream.
 };
 
 enum class CaptureKind : uint8_t { interface, stream, file };
@@ -72,6 +85,10 @@ class CaptureSource {
 [[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path);
 /// Of a capture that is a file, without the pass that a source first makes over all of it. Nothing if it has no frame.
 [[nodiscard]] std::optional<Nanos> first_stamp_of(const std::filesystem::path& path);
-[[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name);
+/// All of them are one tap, such as an optical one with a fibre for each direction.
+[[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_interfaces(std::span<const std::string> names);
+[[nodiscard]] inline Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name) {
+  return open_interfaces({&name, 1});
+}
 
 }  // namespace sojourn::packet

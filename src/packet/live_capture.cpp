@@ -1,7 +1,9 @@
-// Capture from an interface: frames from the ring, and the evidence of when it could have missed some.
+// Capture from interfaces: frames from each one's ring, and the evidence of when it could have missed some.
 #include <map>
+#include <set>
 
 #include "packet/ring.h"
+#include "packet/ring_merge.h"
 #include "packet/underlay.h"
 
 namespace sojourn::packet {
@@ -34,21 +36,31 @@ Result<Ring> open_ring(const Interface& interface, const LinkState& link, std::v
   return Ring::open(name, link, std::move(clock));
 }
 
-class LiveCapture final : public CaptureSource {
+/// What an interface is to its tap.
+struct Membership {
+  uint8_t place = 0;
+  Nanos tap_opened_at{};  ///< The tap may have frames from then on, before this interface has a ring.
+};
+
+class InterfaceRing final : public TapRing {
  public:
-  LiveCapture(Interface interface, const LinkState& link, Ring ring, std::vector<std::string> warnings)
-      : interface_(std::move(interface)), link_(link), ring_(std::move(ring)), fresh_warnings_(std::move(warnings)) {
+  InterfaceRing(Membership membership, Interface interface, const LinkState& link, Ring ring,
+                std::vector<std::string> warnings)
+      : membership_(membership),
+        interface_(std::move(interface)),
+        link_(link),
+        ring_(std::move(ring)),
+        fresh_warnings_(std::move(warnings)) {
     survey();
   }
 
-  Result<CaptureBlock> read(Nanos patience) override {
+  Taken take(InterfaceState& state) override {
     frames_.clear();
     impairments_.clear();
-    ring_.release();
     // read_through starts in the past, before there was a ring.
     if (!std::exchange(started_, true))
-      impairments_.push_back({ring_checked_ - 2 * settling_time, ring_checked_, Reason::not_capturing});
-    ring_.wait(patience);
+      impairments_.push_back({std::min(membership_.tap_opened_at, ring_checked_) - 2 * settling_time, ring_checked_,
+                              Reason::not_capturing});
 
     // The time is read first: all that the checks below rule out is then ruled out up to `now`.
     const Nanos now = system_now();
@@ -62,29 +74,37 @@ class LiveCapture final : public CaptureSource {
       impair(read_through_, Reason::clock_step);
       warn("the NIC's clock or the system's has stepped, or cannot be read");
     }
+    if (membership_.place != 0) {
+      for (Frame& frame : frames_) frame.interface = membership_.place;
+    }
     CaptureBlock block{.frames = frames_, .caught_up = !ring_.has_ready_block(), .stamp_error = ring_.stamp_error()};
     if (counting_lag_ > 0ns) block.uncounted = {link_checked_ - counting_lag_, Nanos::max()};
-    if (ring_.is_empty()) {
+    const bool is_empty = ring_.is_empty();
+    if (is_empty) {
       block.read_through = now - settling_time;
     } else if (!frames_.empty()) {
       block.read_through = std::min(frames_.back().stamp, now) - settling_time;
     }
     read_through_ = block.read_through.value_or(read_through_);
-    if (ring_.take_drops() > 0) {
+    if (const uint32_t drops = ring_.take_drops(); drops > 0) {
+      state.ring_drops += drops;
       impair(ring_checked_, Reason::capture_drops);
       warn(
           "the capture ring overflowed, or refused merged frames; give the probe more CPU time, or run `sojourn "
           "doctor`");
     }
     ring_checked_ = now;
+    state.is_up = link_.up;
 
     warnings_ = std::exchange(fresh_warnings_, {});
     block.impairments = impairments_;
     block.warnings = warnings_;
-    return block;
+    return {block, is_empty ? std::optional(now) : std::nullopt};
   }
 
-  [[nodiscard]] CaptureKind kind() const override { return CaptureKind::interface; }
+  void release() override { ring_.release(); }
+  [[nodiscard]] int descriptor() const override { return ring_.descriptor(); }
+  [[nodiscard]] uint8_t interface() const override { return membership_.place; }
 
  private:
   void check_link(Nanos now) {
@@ -143,6 +163,7 @@ class LiveCapture final : public CaptureSource {
     fresh_warnings_.push_back(fmt::format("{}: {}", interface_.name(), problem));
   }
 
+  Membership membership_;
   Interface interface_;
   LinkState link_;
   Ring ring_;
@@ -162,14 +183,24 @@ class LiveCapture final : public CaptureSource {
 
 }  // namespace
 
-Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name) {
-  auto interface = Interface::find(name);
-  SOJOURN_TRY(interface);
-  std::vector<std::string> warnings;
-  const LinkState link = interface->link_state().value_or(LinkState{});
-  auto ring = open_ring(*interface, link, warnings);
-  SOJOURN_TRY(ring);
-  return std::make_unique<LiveCapture>(std::move(*interface), link, std::move(*ring), std::move(warnings));
+Result<std::unique_ptr<CaptureSource>> open_interfaces(std::span<const std::string> names) {
+  if (names.empty() || names.size() > most_interfaces) return fail("a tap has 1 to {} interfaces", most_interfaces);
+  const Nanos opened_at = system_now();
+  std::vector<std::unique_ptr<TapRing>> rings;
+  std::set<int> devices;
+  for (const std::string& name : names) {
+    auto interface = Interface::find(name);
+    SOJOURN_TRY(interface);
+    const LinkState link = interface->link_state().value_or(LinkState{});
+    if (!devices.insert(link.index).second) return fail("the interface {} is given twice; give each one once", name);
+    std::vector<std::string> warnings;
+    auto ring = open_ring(*interface, link, warnings);
+    SOJOURN_TRY(ring);
+    const Membership membership{static_cast<uint8_t>(rings.size()), opened_at};
+    rings.push_back(std::make_unique<InterfaceRing>(membership, std::move(*interface), link, std::move(*ring),
+                                                    std::move(warnings)));
+  }
+  return merge_rings(names, std::move(rings), [] { return std::chrono::steady_clock::now().time_since_epoch(); });
 }
 
 }  // namespace sojourn::packet

@@ -371,6 +371,8 @@ TEST_F(LiveCapture, TheCountersOfAnUnknownDriverAreNotTakenAsUpToDate) {
 
 TEST_F(LiveCapture, AMissingInterfaceIsNamedBesideThoseThereAre) {
   EXPECT_THAT(open_interface("tap9").error().message, HasSubstr("no interface named \"tap9\"; this machine has lo"));
+  EXPECT_THAT(open_interfaces(std::array<std::string, 2>{"lo", "tap9"}).error().message, HasSubstr("tap9"));
+  EXPECT_THAT(open_interfaces(std::array<std::string, 2>{"lo", "lo"}).error().message, HasSubstr("lo is given twice"));
 }
 
 TEST(NicClock, StampsMoveOntoTheSystemClock) {

@@ -137,10 +137,6 @@ bool Ring::is_empty() const {
   return std::atomic_ref(block(taken_).hdr.bh1.num_pkts).load(std::memory_order_acquire) == 0 && !has_ready_block();
 }
 
-void Ring::wait(Nanos patience) const {
-  if (!has_ready_block()) std::ignore = socket_.wait_readable(patience);
-}
-
 inline bool Ring::add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames) {
   auto* record = reinterpret_cast<uint8_t*>(&header);
   const auto& origin = *reinterpret_cast<const sockaddr_ll*>(record + TPACKET_ALIGN(sizeof header));

@@ -24,8 +24,8 @@ class Ring {
 
   /// Hands back the blocks of the last take(), whose frames become invalid.
   void release();
-  /// Returns early if a block is ready, or if the interface went down.
-  void wait(Nanos patience) const;
+  /// It turns readable when a block is ready, or when the interface goes down.
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
   /// Appends the frames of some ready blocks. False if it left out some whose NIC stamps could not be converted.
   [[nodiscard]] bool take(uint32_t mtu, std::vector<Frame>& frames);
   /// Of the NIC's stamps that the last take() converted, or 0.
