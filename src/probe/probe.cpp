@@ -35,7 +35,7 @@ constexpr Nanos first_patience_with_the_cluster = 2s;
 /// A file is read no further while this much is spooled, or waits for a disk that takes no more.
 constexpr uint64_t file_spool_bytes = 256 << 20;
 constexpr size_t file_unsaved_bytes = 8 << 20;
-/// A file can wait for the link, so it sheds sampling only to keep a report within what a collector takes.
+/// A file can wait for the link, so at a fixed rate it sheds only to keep a report within what a collector takes.
 constexpr size_t file_batch_bytes = batch::largest_report_bytes / 8;
 /// A sealer's epochs count up from its incarnation.
 constexpr uint64_t generation_stride = 1000;
@@ -127,7 +127,7 @@ class Probe::State {
     return budget_of(network(), *network().site(self().site), orders_.collectors());
   }
   [[nodiscard]] size_t batch_bytes() const {
-    return settings_.capture == CaptureKind::file ? file_batch_bytes : budget().batch_bytes;
+    return settings_.capture == CaptureKind::file && !network().is_auto ? file_batch_bytes : budget().batch_bytes;
   }
   [[nodiscard]] packet::SamplerSettings sampler_settings() {
     packet::SamplerSettings sampling{orders_.current().network, self().site, settings_.secret,
@@ -445,7 +445,8 @@ class Probe::State {
       if (!header.unhealthy.empty()) status.unhealthy = header.unhealthy.back().reason;
       if (header.clock.anchor) status.clock_error = header.clock.anchor->error;
       status.axis_error = header.clock.axis_error;
-      status.shed_bits = most_shed_bits_in(*newest);
+      // Automatic rates are meant to fill the budget, so they raise no alarm.
+      status.shed_bits = network().is_auto ? 0 : most_shed_bits_in(*newest);
     }
     if (skipping_ > 0ns) {
       status.unhealthy = Reason::clock_step;
