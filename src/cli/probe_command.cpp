@@ -60,7 +60,10 @@ void add_probe_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   CLI::App* input = command->add_option_group("Input")->require_option(1);
-  input->add_option("--interface", settings.interface, "Capture from this network interface");
+  input
+      ->add_option("--interface", settings.interfaces,
+                   "Capture from this network interface; repeat it if the tap has several")
+      ->allow_extra_args(false);
   input->add_option("--read", settings.file, "Read this pcap or pcapng file, or a live stream from -");
   command->callback([options] { run(*options); });
 }

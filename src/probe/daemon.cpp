@@ -88,7 +88,7 @@ Result<> run_daemon(DaemonSettings settings) {
   const auto disk = io::open_folder(settings.data_dir);
   SOJOURN_TRY(disk);
   auto opened =
-      settings.interface.empty() ? packet::open_capture(settings.file) : packet::open_interface(settings.interface);
+      settings.interfaces.empty() ? packet::open_capture(settings.file) : packet::open_interfaces(settings.interfaces);
   SOJOURN_TRY(opened);
   packet::CaptureSource& source = **opened;
   probe.secret = *secret;

@@ -14,7 +14,7 @@ struct DaemonSettings {
   std::filesystem::path secrets;
   /// Optionally opens a server on the loop, which is kept until the probe ends.
   std::function<Result<std::shared_ptr<void>>(io::EventLoop&, const Probe&)> serve;
-  std::string interface;  ///< If empty, `file` is read.
+  std::vector<std::string> interfaces;  ///< If empty, `file` is read.
   std::filesystem::path file;
 };
 

@@ -54,6 +54,18 @@ void add_capture(Families& out, const ProbeView& view) {
           view.status.shed_bits);
 }
 
+void add_interfaces(Families& out, const ProbeView& view) {
+  using packet::InterfaceState;
+  const auto add = [&](const std::string& name, const std::string& help, auto field) {
+    for (const InterfaceState& one : view.interfaces) out.add(name, help, one.*field, {{"interface", one.name}});
+  };
+  add("interface_frames_total", "Frames that came by this interface.", &InterfaceState::frames);
+  add("interface_ring_drops_total", "Frames that found its capture ring full.", &InterfaceState::ring_drops);
+  add("interface_up", "1 if it is up and has a carrier.", &InterfaceState::is_up);
+  if (view.interfaces.size() > 1)
+    add("interface_silent", "1 while its silence makes the tap blind.", &InterfaceState::is_silent);
+}
+
 void add_delivery(Families& out, const ProbeView& view) {
   const batch::ProbeStatus& status = view.status;
   out.add("spool_bytes", "The spool's size on disk.", status.spool_bytes);
@@ -88,6 +100,7 @@ std::string format_metrics(const ProbeView& view) {
             *view.certificate_expires);
   }
   add_capture(out, view);
+  add_interfaces(out, view);
   add_delivery(out, view);
   return prometheus::TextSerializer().Serialize(out.families);
 }

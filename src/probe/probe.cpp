@@ -115,7 +115,8 @@ class Probe::State {
             std::move(spool),
             collector != nullptr ? collector->name : "",
             newest ? std::optional(newest->header.slot) : std::nullopt,
-            certificate_expires_};
+            certificate_expires_,
+            handover_.with_sealer([](const Sealer& sealer) { return sealer.interfaces(); })};
   }
 
   void note_certificate(Second expires) { certificate_expires_ = expires; }

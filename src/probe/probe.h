@@ -30,6 +30,7 @@ struct ProbeView {
   std::string collector;  ///< Empty if none is in reach.
   std::optional<Slot> newest_batch;
   std::optional<Second> certificate_expires;
+  std::vector<packet::InterfaceState> interfaces;
 };
 
 class Probe {

@@ -8,6 +8,7 @@
 #include "packet/interface.h"
 #include "packet/sampler.h"
 #include "probe/seal/clock_readings.h"
+#include "probe/seal/interface_watch.h"
 
 namespace sojourn::probe {
 namespace {
@@ -53,16 +54,42 @@ struct Heard {
   std::array<uint64_t, 2> by_direction{};
   std::optional<Reason> impaired;
   std::vector<std::string> warnings;
+  std::vector<packet::InterfaceState> interfaces;
 };
+
+/// Only the watch's states are of use here.
+void watch_silence(InterfaceWatch& watch, const packet::CaptureBlock& block, std::span<const Nanos> hollow) {
+  watch.update(block.interfaces);
+  watch.add(block.frames, hollow, 0ns);
+  if (!block.read_through) return;
+  watch.watch_from(*block.read_through);
+  packet::Sampled unused;
+  std::ignore = watch.advance(*block.read_through, 0ns, unused.impairments, unused.warnings);
+}
+
+/// If all are silent, the tap as a whole has been blamed already.
+void check_each(std::span<const packet::InterfaceState> interfaces, const Report& report) {
+  if (interfaces.size() < 2 || std::ranges::all_of(interfaces, &packet::InterfaceState::is_silent)) return;
+  for (const packet::InterfaceState& one : interfaces) {
+    if (one.is_silent) {
+      report({Grade::failure, "capture", fmt::format("{} is silent, which makes the whole tap blind", one.name),
+              "check its fibre; if that direction is idle, run BFD or the like, or leave the interface out"});
+    } else {
+      report({Grade::ok, "capture", fmt::format("{} of them on {}", one.frames, one.name)});
+    }
+  }
+}
 
 /// `sampler` may be null.
 Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
   Heard heard;
+  InterfaceWatch watch;
   for (const auto end = std::chrono::steady_clock::now() + listening_time; std::chrono::steady_clock::now() < end;) {
     const auto block = capture.read(50ms);
     SOJOURN_TRY(block);
     packet::Sampled sampled{.impairments = {block->impairments.begin(), block->impairments.end()}};
     if (sampler != nullptr) sampler->sample(block->frames, sampled);
+    watch_silence(watch, *block, sampled.hollow_frames);
     heard.frames += block->frames.size();
     heard.hollow_frames += sampled.hollow_frames.size();
     std::ranges::move(sampled.warnings, std::back_inserter(heard.warnings));
@@ -73,11 +100,12 @@ Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
       if (impairment.reason != Reason::not_capturing) heard.impaired = impairment.reason;
     }
   }
+  heard.interfaces = watch.states();
   return heard;
 }
 
 void check_traffic(const Examination& examination, const config::Probe* probe, const Report& report) {
-  const auto capture = packet::open_interface(examination.interface);
+  const auto capture = packet::open_interfaces(examination.interfaces);
   if (!capture) return report({Grade::failure, "capture", capture.error().message});
   std::optional<packet::Sampler> sampler;
   if (probe != nullptr) {
@@ -97,6 +125,7 @@ void check_traffic(const Examination& examination, const config::Probe* probe, c
   } else {
     report({Grade::ok, "capture", frames});
   }
+  check_each(heard->interfaces, report);
   for (const std::string& warning : heard->warnings) report({Grade::warning, "frames", warning});
   if (!sampler || heard->frames == 0) return;
   const auto [outbound, inbound] = heard->by_direction;
@@ -209,14 +238,16 @@ void examine(const Examination& examination, const Report& report) {
     report({Grade::failure, "network", fmt::format("the file has no probe named \"{}\"", examination.name),
             "correct --name, or add a [[probe]]"});
   }
-  if (!examination.interface.empty()) {
-    if (const auto interface = packet::Interface::find(examination.interface)) {
+  size_t found = 0;
+  for (const std::string& name : examination.interfaces) {
+    if (const auto interface = packet::Interface::find(name)) {
       check_link(*interface, report);
-      check_traffic(examination, probe, report);
+      ++found;
     } else {
       report({Grade::failure, "link", interface.error().message});
     }
   }
+  if (found > 0 && found == examination.interfaces.size()) check_traffic(examination, probe, report);
   if (probe == nullptr) return;
   report(check_clock(probe->clock));
   if (!examination.secrets.empty()) check_collectors(examination, report);

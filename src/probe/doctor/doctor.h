@@ -10,7 +10,7 @@ namespace sojourn::probe {
 
 /// Whatever is left empty is not checked.
 struct Examination {
-  std::string interface;
+  std::vector<std::string> interfaces;  ///< Of one tap.
   config::NetworkPtr network;
   std::string name;  ///< The probe's, in `network`.
   std::filesystem::path secrets;

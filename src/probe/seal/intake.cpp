@@ -47,6 +47,7 @@ void move_shifted(std::vector<Item>& items, Nanos shift, std::vector<Item>& to) 
 }  // namespace
 
 void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift, Nanos to_axis) {
+  interfaces_.update(block.interfaces);
   std::span<const packet::Frame> frames = block.frames;
   for (const Run& run : times.runs) {
     if (run.frames > 0) add_run(frames.first(run.frames), run.shift, run.in_order, to_axis);
@@ -124,6 +125,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
     });
     held.erase(too_late.begin(), too_late.end());
   }
+  interfaces_.add(frames, sampled_.hollow_frames, shift);
   keep_ticks(ticks, shift);
   for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))
     impair(shifted(impairment, shift));
@@ -178,8 +180,9 @@ Nanos Intake::judge_silence(Nanos read_through, std::optional<Nanos> awaited_fro
   // Loss needs a whole loss wait vouched for.
   const Nanos harmless = samplers_.network().loss_wait / 2;
   const Nanos known = silence_.advance(ticks, until, awaited_from, harmless, silences);
+  const Nanos known_of_each = interfaces_.advance(read_through, harmless, silences, sampled_.warnings);
   for (const packet::Impairment& silence : silences) impair(silence);
-  return std::min(known, read_through);
+  return std::min({known, known_of_each, read_through});
 }
 
 void Intake::count_directions(std::span<Tick> ticks) {

@@ -8,6 +8,7 @@
 #include "probe/seal/foreigners.h"
 #include "probe/seal/group_memory.h"
 #include "probe/seal/health.h"
+#include "probe/seal/interface_watch.h"
 #include "probe/seal/passers_by.h"
 #include "probe/seal/samplers.h"
 #include "probe/seal/silence.h"
@@ -25,7 +26,10 @@ class Intake {
   /// Returns the time, no later than `read_through`, up to which the tap's health is known.
   [[nodiscard]] Nanos judge_silence(Nanos read_through, std::optional<Nanos> awaited_from = std::nullopt);
   /// The capture has run since then, with or without frames.
-  void watch_from(Nanos time) { silence_.watch_from(time); }
+  void watch_from(Nanos time) {
+    silence_.watch_from(time);
+    interfaces_.watch_from(time);
+  }
   void set_partnered(bool has_partner) { silence_.set_partnered(has_partner); }
   void impair(const packet::Impairment& impairment);
   void note_step(Stretch step) { steps_.push_back(step); }
@@ -39,6 +43,7 @@ class Intake {
     feeds.left_groups = groups_.left_groups();
     return feeds;
   }
+  [[nodiscard]] const InterfaceWatch& interfaces() const { return interfaces_; }
   [[nodiscard]] size_t samples_held() const {
     return samples_.size() + unsampled_.size() + fragments_.size() + traces_.size();
   }
@@ -77,6 +82,7 @@ class Intake {
   Samplers samplers_;
   SilenceWatch silence_;
   std::optional<config::SiteId> last_sender_;  // Of the samples that it has been told of.
+  InterfaceWatch interfaces_;
   Health health_;
   Foreigners foreigners_;
   GroupMemory groups_;

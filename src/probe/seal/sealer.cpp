@@ -414,6 +414,7 @@ std::optional<Nanos> Sealer::present() const {
 
 packet::Feeds Sealer::feeds() const { return state_->intake.feeds(); }
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
+std::vector<packet::InterfaceState> Sealer::interfaces() const { return state_->intake.interfaces().states(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
 bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }
 std::string Sealer::clock_problem() const { return state_->axis.problem(); }

@@ -74,6 +74,8 @@ class Sealer {
 
   [[nodiscard]] packet::Feeds feeds() const;
   [[nodiscard]] packet::FrameCounts counts() const;
+  /// Empty for a file or stream.
+  [[nodiscard]] std::vector<packet::InterfaceState> interfaces() const;
   /// Those that came after their batch was sealed.
   [[nodiscard]] uint64_t frames_too_late() const;
   /// Whether a file seems stamped by two clocks, which sorting it would only hide.

@@ -1,0 +1,84 @@
+// A sealer whose frames come by two interfaces, one for each direction.
+#include <gmock/gmock.h>
+
+#include "probe/seal/tap_test.h"
+
+namespace sojourn::probe {
+namespace {
+
+constexpr Nanos start = TestTap::t0;
+
+struct Fibres {
+  explicit Fibres(size_t count = 2) {
+    interfaces.resize(count);
+    tap.both_ways = true;
+  }
+
+  /// A frame goes out each millisecond, and one comes in each `inbound_gap`, unless that is 0.
+  void run(Nanos length, Nanos inbound_gap) {
+    static const Bytes lldp{0x01, 0x80, 0xc2, 0, 0, 0x0e, 2, 0, 0, 0, 0, 9, 0x88, 0xcc, 0, 0};
+    const auto last = static_cast<uint8_t>(interfaces.size() - 1);
+    for (const Nanos end = now + length; now < end;) {
+      std::vector<packet::Frame> frames;
+      for (const Nanos block_end = now + 10ms; now < block_end; now += 1ms) {
+        frames.push_back(tap.frame(now));
+        const packet::Frame inbound = tap.frame(now + 300us);
+        if (inbound_gap > 0ns && now % inbound_gap == 0ns) frames.emplace_back(inbound).interface = last;
+        if (has_lldp) frames.push_back({.stamp = now + 600us, .bytes = lldp, .wire_length = 16, .interface = last});
+      }
+      tap.sealer.consume({.frames = frames, .read_through = now - 25ms, .caught_up = true, .interfaces = interfaces},
+                         {now - start, now});
+      for (Sealed& sealed : tap.sealer.take()) tap.reports.push_back(std::move(sealed.report));
+    }
+  }
+
+  TestTap tap{packet::CaptureKind::interface, declared_clock};
+  std::vector<packet::InterfaceState> interfaces{{"out"}, {"in"}};
+  Nanos now = start;
+  bool has_lldp = false;
+};
+
+TEST(SeveralInterfaces, GiveTheReportsOfOneWithTheSameFrames) {
+  std::array<std::vector<Bytes>, 2> reports;
+  for (const size_t count : {1, 2}) {
+    Fibres fibres(count);
+    fibres.run(3s, 2ms);
+    for (const batch::Report& report : fibres.tap.reports)
+      reports.at(count - 1).push_back(pack({"a report", 1}, report));
+  }
+  EXPECT_GT(reports[0].size(), 10);
+  EXPECT_EQ(reports[0], reports[1]);
+}
+
+TEST(SeveralInterfaces, ADarkOneBlindsTheTapThoughTheOtherIsBusy) {
+  for (const bool has_lldp : {false, true}) {
+    Fibres fibres;
+    fibres.has_lldp = has_lldp;
+    fibres.run(3s, 2ms);
+    fibres.run(40s, 0ns);
+    EXPECT_GT(start_of(fibres.tap.tiled_until()), fibres.now - 500ms) << "rows must not wait for it";
+    EXPECT_FALSE(fibres.tap.sealer.interfaces().at(0).is_silent);
+    EXPECT_TRUE(fibres.tap.sealer.interfaces().at(1).is_silent);
+    fibres.run(2s, 2ms);
+    EXPECT_TRUE(fibres.tap.vouches(start, start + 2990ms));
+    for (Nanos time = 3s; time < 43s; time += 50ms) ASSERT_EQ(fibres.tap.health_at(start + time), "tap_silent");
+    EXPECT_TRUE(fibres.tap.vouches(start + 43'010ms, start + 44s));
+    EXPECT_FALSE(fibres.tap.sealer.interfaces().at(1).is_silent);
+    EXPECT_THAT(fibres.tap.sealer.take_warnings(), testing::ElementsAre(testing::StartsWith("in is or was silent")));
+  }
+}
+
+TEST(SeveralInterfaces, OneThatIsDarkFromTheStartLetsNothingBeVouchedForAWholeLossWait) {
+  Fibres fibres;
+  fibres.run(5s, 0ns);
+  for (Nanos time = 1s; time < 4s; time += 50ms) ASSERT_EQ(fibres.tap.health_at(start + time), "tap_silent");
+}
+
+TEST(SeveralInterfaces, HellosKeepAQuietOneHealthy) {
+  Fibres fibres;
+  fibres.run(20s, 1s);
+  EXPECT_TRUE(fibres.tap.vouches(start, start + 18s));
+}
+
+}  // namespace
+}  // namespace sojourn::probe
