@@ -412,6 +412,7 @@ groups:
           summary: "{{ $labels.probe }} holds reports that no collector has saved"
       - alert: SojournProbeOverBudget
         expr: min by (probe, site) (sojourn_cluster_probe_sampling_halvings) > 0
+          unless on () max(sojourn_cluster_overload_halvings) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -461,6 +462,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Results are late although every probe reports; sojourn status says why
+      - alert: SojournCollectorOverloaded
+        expr: max by (collector, in) (sojourn_collector_overloaded) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.collector }} is overloaded in {{ $labels.in }}, so probes sample less"
+      - alert: SojournCollectorMemoryShort
+        expr: max by (collector) (sojourn_collector_shards_without_memory) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.collector }} is at its memory budget, so some rows come later"
       - alert: SojournCollectorDiskLow
         expr: >
           sojourn_collector_free_bytes

@@ -621,3 +621,25 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 12 shards have no failure to spare, so restart no collector; sojourn status says why
+
+  - name: an overload names its collector and its cause, and no probe's link
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_collector_overloaded{collector="c1",in="memory"}', values: 1x20 0x5}
+      - {series: 'sojourn_collector_overloaded{collector="c1",in="saving"}', values: 0x25}
+      - {series: 'sojourn_collector_shards_without_memory{collector="c1"}', values: 9x20 0x5}
+      - {series: sojourn_cluster_overload_halvings, values: 1x20 0x5}
+      - {series: 'sojourn_cluster_probe_sampling_halvings{probe="a1",site="a"}', values: 1x20 0x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SojournCollectorOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, collector: c1, in: memory}
+            exp_annotations: {summary: "c1 is overloaded in memory, so probes sample less"}
+      - eval_time: 18m
+        alertname: SojournCollectorMemoryShort
+        exp_alerts:
+          - exp_labels: {severity: warning, collector: c1}
+            exp_annotations: {summary: "c1 is at its memory budget, so some rows come later"}
+      - {eval_time: 18m, alertname: SojournProbeOverBudget, exp_alerts: []}
+      - {eval_time: 23m, alertname: SojournCollectorOverloaded, exp_alerts: []}

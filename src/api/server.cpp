@@ -5,6 +5,7 @@
 #include "api/http/access.h"
 #include "api/http/listener.h"
 #include "api/routes.h"
+#include "cluster/schedule/scheduler.h"
 #include "io/secrets.h"
 
 namespace sojourn::api {
@@ -52,11 +53,18 @@ Result<std::unique_ptr<Server>> Server::start(io::EventLoop& loop, cluster::Serv
     if (auto refusal = access.refuse(request)) return reply(std::move(*refusal));
     routes->handle(request, reply);
   };
-  auto listener = Listener::open(state->loop, settings.address, tls_for(settings), {}, serve);
+  auto listener = Listener::open(
+      state->loop, settings.address, tls_for(settings),
+      {.unsent_bytes = settings.memory.unsent_answers(), .most_unsent_bytes = settings.memory.most_unsent_answers()},
+      serve);
   SOJOURN_TRY(listener);
   state->listener = std::move(*listener);
   state->port = state->listener->port();
-  state->routes.emplace(state->loop, loop, service, std::bind_front(&Listener::has_room, state->listener.get()));
+  const auto has_room = [listener = state->listener.get(), gauge = settings.gauge,
+                         ceiling = cluster::memory_ceiling(cluster::Work::stream, settings.memory)] {
+    return listener->has_room() && (gauge == nullptr || gauge->resident_bytes() <= ceiling);
+  };
+  state->routes.emplace(state->loop, loop, service, has_room);
   state->thread = std::thread([&own = state->loop] { own.run(); });
   return std::unique_ptr<Server>(new Server(std::move(state)));
 }

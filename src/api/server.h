@@ -16,6 +16,8 @@ struct Settings {
   std::vector<Prefix> trusted_proxies;
   std::filesystem::path certificate;  ///< With `key`, it turns TLS on, and replaces the collector's own certificate.
   std::filesystem::path key;
+  MemoryBudget memory;
+  const MemoryGauge* gauge = nullptr;
 };
 
 /// Serves on threads of its own until it is destroyed, and calls `service` on `loop`. Start it on that loop's thread,

@@ -23,6 +23,13 @@ struct MemoryBudget {
   [[nodiscard]] constexpr size_t peer_queue() const { return share(128); }
   /// The input that one query may read to make provisional rows.
   [[nodiscard]] constexpr size_t query_input() const { return share(48); }
+  /// The archive's caches.
+  [[nodiscard]] constexpr size_t listings() const { return share(48); }
+  [[nodiscard]] constexpr size_t provisional_sheets() const { return share(32); }
+  [[nodiscard]] constexpr size_t staged_blocks() const { return share(16); }
+  /// Answers that readers have yet to take. Above the first, large ones wait. Above the second, readers are dropped.
+  [[nodiscard]] constexpr size_t unsent_answers() const { return share(48); }
+  [[nodiscard]] constexpr size_t most_unsent_answers() const { return share(192); }
 
   /// So many 1,024ths, which are MiB at the default.
   [[nodiscard]] constexpr size_t share(size_t parts) const { return bytes / 1024 * parts; }

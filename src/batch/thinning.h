@@ -1,4 +1,4 @@
-// What overloaded collectors ask of their probes (docs/cluster.md#overload).
+// What overloaded collectors ask of their probes (docs/load.md#overload).
 #pragma once
 
 #include <algorithm>

@@ -12,11 +12,14 @@
 #include "io/cores.h"
 #include "io/expiry.h"
 #include "io/folder_disk.h"
+#include "io/process_memory.h"
 #include "io/tls_transport.h"
 #include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
 namespace {
+
+constexpr double gibi = 1 << 30;
 
 struct Options {
   std::filesystem::path config;
@@ -27,6 +30,7 @@ struct Options {
   std::vector<std::string> collectors;
   std::vector<std::string> zones;
   std::vector<std::string> trusted_proxies;
+  double memory_gib = 1;
   api::Settings api;
 };
 
@@ -45,6 +49,7 @@ cluster::CollectorSettings settings_of(const Options& options) {
   cluster::CollectorSettings settings{{options.api.collector, {}}, {}, or_throw(config::load_network(options.config))};
   or_throw(probe::check_budgets(*settings.network));
   settings.cores = io::core_count();
+  settings.memory = {static_cast<size_t>(options.memory_gib * gibi)};
   settings.founders = collectors_in(options.collectors, settings.network);
   if (settings.founders.empty())
     throw std::runtime_error("list the collectors as [[collector]] in the network file, or with --collector");
@@ -69,7 +74,10 @@ io::SideLoops add_side_loops(io::EventLoop& loop, const config::Network& network
 
 void run(Options& options) {
   cluster::CollectorSettings settings = settings_of(options);
+  const auto gauge = or_throw(io::open_memory_gauge());
   api::Settings& api = options.api;
+  api.memory = settings.memory;
+  api.gauge = settings.gauge = gauge.get();
   api.address = or_throw(parse_endpoint(options.api_address));
   for (const std::string& prefix : options.trusted_proxies)
     api.trusted_proxies.push_back(or_throw(parse_prefix(prefix)));
@@ -118,6 +126,9 @@ void add_collector_command(CLI::App& app) {
   command->add_option("--zone", options->zones, "NAME=ZONE of each founding collector [default: the file's]");
   command->add_option("--listen", options->listen,
                       "HOST:PORT for probes, peers and administrators [default: its listed address]");
+  command->add_option("--memory-gib", options->memory_gib, "The memory that it keeps within")
+      ->check(CLI::Range(MemoryBudget::least_bytes / gibi, 4096.0))
+      ->capture_default_str();
   command->add_option("--api", options->api_address, "HOST:PORT of the HTTP API and the console")
       ->capture_default_str();
   command->add_option("--api-token-file", options->api.token_file, "Readers must show this token, over TLS");

@@ -211,7 +211,9 @@ void Keeper::maintain_archive() {
       Pool::disk,
       [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(),
        network = the_.agreement.atlas()->newest(),
-       followed = each(the_.agreement.held() & ~the_.peers.condition().acting)] {
+       followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
+       budget = the_.duty.scheduler().budget_for_caches()] {
+        the_.archive.limit_caches(budget);
         return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()}, input_bytes);
       },
       [this](const Result<>& outcome) {

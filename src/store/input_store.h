@@ -60,6 +60,8 @@ class InputStore {
   [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
   /// As of the last append() or sweep(). Does not block.
   [[nodiscard]] virtual Room room() const = 0;
+  /// The disk is near its reserve, or in it. Does not block.
+  [[nodiscard]] virtual bool is_filling() const = 0;
   /// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };

@@ -45,9 +45,10 @@ struct Segment {
   uint64_t kept_until = 0;
   uint64_t bytes = 0;
   RangeSet slots;
-  std::optional<uint64_t> weight;  ///< How many slots of how many lanes needed it when it was last weighed.
-  bool in_doubt = false;           ///< A sync of it has failed.
-  bool partly_unread = false;      ///< At the start, so `slots` may not be all that it holds.
+  std::optional<uint64_t> weight;        ///< How many slots of how many lanes needed it when it was last weighed.
+  bool in_doubt = false;                 ///< A sync of it has failed.
+  bool partly_unread = false;            ///< At the start, so `slots` may not be all that it holds.
+  std::optional<uint64_t> backlog_from;  ///< The sweep at which it came, if it is late input.
   bool owes_footer = false;
   bool is_checked_when_opened = true;
   std::shared_ptr<File> file;
@@ -179,6 +180,7 @@ class SegmentStore final : public InputStore {
   }
 
   [[nodiscard]] Room room() const override { return room_; }
+  [[nodiscard]] bool is_filling() const override { return is_filling_; }
   [[nodiscard]] uint64_t stored_bytes() const override { return stored_bytes_; }
 
  private:
@@ -188,6 +190,7 @@ class SegmentStore final : public InputStore {
       SOJOURN_TRY(created);
       const std::scoped_lock lock(mutex_);
       segments_.push_back(active = *created);
+      if (&active == &late_) active->backlog_from = sweeps_;
     }
     const auto entries = writer_.write(*active->file, parcels);
     SOJOURN_TRY(entries);
@@ -223,12 +226,22 @@ class SegmentStore final : public InputStore {
 
   [[nodiscard]] bool is_active(const SegmentPtr& segment) const { return segment == live_ || segment == late_; }
 
+  /// Of late input that is on its way to being judged. What has stayed longer waits for something else.
+  uint64_t passing_backlog_bytes() {
+    const std::scoped_lock lock(mutex_);
+    uint64_t bytes = 0;
+    for (const SegmentPtr& segment : segments_)
+      bytes += segment->backlog_from && sweeps_ - *segment->backlog_from < thinned_at_age ? segment->bytes : 0;
+    return bytes;
+  }
+
   Room measure_room() {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
     segment_bytes_ = std::clamp(reserve / segments_in_reserve, least_segment_bytes, largest_segment_bytes);
     is_filling_ = free <= reserve + reserve / 2;
-    if (free > reserve) return room_ = Room::plenty;
+    // The reserve is there for a backlog, so one that uses it is no reason to refuse live input.
+    if (free > reserve || (free > reserve / 2 && free + passing_backlog_bytes() > reserve)) return room_ = Room::plenty;
     return room_ = free > reserve * 7 / 8 ? Room::for_late_input
                    : free > reserve / 4   ? Room::for_oldest_input
                                           : Room::none;
@@ -364,7 +377,7 @@ class SegmentStore final : public InputStore {
       if (remnant.whole() && (segment->in_doubt || (!index->damaged() && shrinks(segment->bytes, remnant.bytes())))) {
         const Result<> rewritten = rewrite(segment, remnant, weight);
         if (remnant.whole()) SOJOURN_TRY(rewritten);
-        thinned += is_tight ? segment->bytes : largest_segment_bytes;
+        thinned += is_filling_ ? segment->bytes : largest_segment_bytes;
       }
       segment->weight = weight;
       if (thinned >= most_thinned_per_sweep * largest_segment_bytes) break;
@@ -382,6 +395,7 @@ class SegmentStore final : public InputStore {
     }
     (*fresh)->note(*copied);
     (*fresh)->weight = weight;
+    (*fresh)->backlog_from = segment->backlog_from;
     (*fresh)->owes_footer = true;
     std::unique_lock lock(mutex_);
     segments_.push_back(*fresh);

@@ -14,6 +14,9 @@ class Capacity {
   /// Since the last call.
   [[nodiscard]] fakes::Effort take_effort(const Machine& machine);
   void fit_to_load();
+  /// So that this many of them carry the load exactly.
+  void slow_to(double collectors, fakes::Effort load);
+  void check_recovery();
   void log_use();
 
   Stage& stage_;

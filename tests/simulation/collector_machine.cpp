@@ -24,7 +24,7 @@ std::string describe(const config::Network& network, const batch::Report& report
 
 }  // namespace
 
-class CollectorMachine::Process final : public Transport, public batch::ReportSink {
+class CollectorMachine::Process final : public Transport, public batch::ReportSink, public MemoryGauge {
  public:
   Process(Stage& stage, fakes::Host& host, Levels levels)
       : stage_(stage), host_(host), levels_(levels), reports_(host, *this, levels) {}
@@ -36,6 +36,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
     settings.levels = levels_;
     if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
     for (const Member& founder : settings.founders) settings.zones[founder.name] = stage_.named_zone(founder.name);
+    if (stage_.squeeze == Squeeze::memory) settings.gauge = this;
     return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this, *registry_, settings)
         .map([this](std::unique_ptr<cluster::Collector> started) { collector_ = std::move(started); });
   }
@@ -88,9 +89,24 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   [[nodiscard]] batch::ReignId welcome(config::ProbeId probe, const batch::ProbeStatus& status) const override {
     return collector_->welcome(probe, status);
   }
-  [[nodiscard]] batch::Allowance allowance() const override { return collector_->allowance(); }
+  [[nodiscard]] batch::Allowance allowance() const override {
+    const batch::Allowance allowance = collector_->allowance();
+    if (allowance.thinning.steps == 0) return allowance;
+    stage_.outcome.counts["runs in which probes were asked to thin"] = 1;
+    if (stage_.plan.is_always_in_time())
+      stage_.report(Promise::progress, "a load that the cluster can carry was thinned");
+    return allowance;
+  }
   void note_live_save(Nanos took) override { collector_->note_live_save(took); }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }
+
+  /// Enough to have joins dropped, and not enough to count as overload.
+  [[nodiscard]] size_t resident_bytes() const override {
+    return stage_.world.now() % 36s < 24s ? size_t{900} << 20 : 0;
+  }
+  void give_back() override {
+    if (collector_->self().shards_without_memory > 0) stage_.outcome.counts["runs in which shards had no memory"] = 1;
+  }
 
  private:
   void hear_all_again() {

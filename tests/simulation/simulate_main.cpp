@@ -71,6 +71,8 @@ int run(int argc, char** argv) {
   const auto troubles = names_of<Trouble>();
   const auto modes = names_of<Mode>();
   std::string mode = "mixed";
+  const auto squeezes = names_of<Squeeze>();
+  std::string squeeze = "none";
   std::vector<std::string> faults;
   std::string seeds;
   unsigned threads = std::thread::hardware_concurrency();
@@ -83,6 +85,7 @@ int run(int argc, char** argv) {
   app.add_option("--plant", bug, "A bug for the checkers to catch")->check(CLI::IsMember(bugs));
   app.add_option("--faults", faults, "Arm only these")->delimiter(',')->check(CLI::IsMember(troubles));
   app.add_option("--mode", mode, "The kind of run")->check(CLI::IsMember(modes))->capture_default_str();
+  app.add_option("--squeeze", squeeze, "What the collectors have too little of")->check(CLI::IsMember(squeezes));
   CLI11_PARSE(app, argc, argv);
 
   uint64_t first = 0;
@@ -92,7 +95,7 @@ int run(int argc, char** argv) {
       !CLI::detail::lexical_cast(seeds.substr(dots == std::string::npos ? 0 : dots + 2), last) || last < first) {
     return app.exit(CLI::ValidationError("--seeds", "give one number, or a range such as 1..500"));
   }
-  Options options{.bug = bugs.at(bug), .mode = modes.at(mode)};
+  Options options{.bug = bugs.at(bug), .mode = modes.at(mode), .squeeze = squeezes.at(squeeze)};
   for (const std::string& fault : faults) options.faults.push_back(troubles.at(fault));
   set_up_log(verbosity);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, name_the_seed);

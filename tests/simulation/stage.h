@@ -5,6 +5,7 @@
 #include "simulation/bugs.h"
 #include "simulation/plan.h"
 #include "simulation/receipts.h"
+#include "simulation/squeeze.h"
 
 namespace sojourn::simulation {
 
@@ -12,13 +13,16 @@ struct Options {
   Bug bug = Bug::none;
   std::vector<Trouble> faults;  ///< If empty, the seed chooses.
   Mode mode = Mode::mixed;
+  Squeeze squeeze = Squeeze::none;
 };
 
 struct Stage {
   Stage(uint64_t seed, const Options& options)
       : world(seed),
         dice(seed),
-        plan(draw_plan(dice.split(), options.mode, options.faults)),
+        plan(options.squeeze == Squeeze::cores ? draw_surge(dice.split())
+                                               : draw_plan(dice.split(), options.mode, options.faults)),
+        squeeze(options.squeeze),
         bug(options.bug),
         bender(bug) {}
 
@@ -35,6 +39,7 @@ struct Stage {
   fakes::World world;
   Dice dice;  ///< To be split as the run is set up.
   Plan plan;
+  const Squeeze squeeze;
   const Bug bug;
   BatchBender bender;
   const config::NetworkPtr network = bend_network(bug, plan.network);  ///< As processes are given it.

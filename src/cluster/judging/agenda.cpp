@@ -21,6 +21,7 @@ constexpr Second longest_lag_seconds = 8;
 /// neither for company nor for their shard's turn at the backlog.
 constexpr Second pressing_seconds = 10;
 constexpr Second backlog_seconds = 10;
+constexpr Second backlog_seconds_on_a_full_disk = 3;
 constexpr Second longest_backlog_run = 30;
 constexpr Nanos ripe_backlog_quiet = 300ms;
 constexpr Nanos unripe_backlog_quiet = 1500ms;
@@ -206,7 +207,8 @@ RangeSet Agenda::backlog_due(LaneState& lane) const {
     lane.gathered_at = now;
     return due;
   }
-  return quiet_for >= ripe_backlog_quiet || due.size() >= backlog_seconds ? due : RangeSet();
+  const Second run = climate_.disk_fills ? backlog_seconds_on_a_full_disk : backlog_seconds;
+  return quiet_for >= ripe_backlog_quiet || due.size() >= run ? due : RangeSet();
 }
 
 void Agenda::make_due(LaneState& lane, const RangeSet& seconds) {

@@ -25,6 +25,7 @@ class Agenda {
     bool thrifty = false;  ///< As the scheduler says.
     RollUps roll_ups = RollUps::none;
     bool reader_waits = false;
+    bool disk_fills = false;  ///< There is no room for a backlog to gather.
   };
 
   Agenda(AtlasPtr atlas, Shard shard);

@@ -11,6 +11,8 @@ constexpr Nanos review_spacing_per_site = 160us;
 /// All shards propose together, and so share their syncs, messages and swap. A larger cluster asks no more of etcd.
 constexpr Nanos least_round_spacing = 30ms;
 constexpr Nanos round_spacing_per_peer = 5ms;
+/// Time for one shard's joins to show in the process's memory, before the next keeps its own again.
+constexpr Nanos keeping_spacing = 500ms;
 constexpr Nanos roll_up_interest = 15s;
 constexpr Nanos idle_closing_time = 500ms;
 
@@ -30,6 +32,7 @@ Crew::Crew(Workshop workshop, const Peers& peers, Agreement& agreement, Chains& 
       round_(shop_.loop, least_round_spacing, [this] { begin_round(); }) {
   for (Shard shard = 0; shard < shard_count; ++shard) workers_.emplace_back(shop_, shard);
   shop_.heads_known_from = second_of(slot_at(shop_.loop.wall_now()));
+  shop_.scheduler.make_room = std::bind_front(&Crew::drop_joins, this);
   shop_.on_room = [this] { carry_on_.request(); };
   for (Signal* signal : {&shop_.intake.on_input, &ledger.on_change}) signal->listen([this] { review_.request(); });
   for (Signal* signal : {&chains.on_advance, &agreement.on_reach}) signal->listen(shop_.on_room);
@@ -50,6 +53,7 @@ void Crew::tick() {
       std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->condition.synced; }))
     shop_.heads_known_from = earliest_slot;
   shop_.notices->reviewer().tick();
+  keep_joins_again();
   review_.request();
 }
 
@@ -67,6 +71,7 @@ void Crew::describe(Condition& condition) {
   if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), shop_.scheduler.matching_threads()))
     condition.live = 0;
   shop_.scheduler.note_matching(std::popcount(condition.late), lag);
+  shop_.scheduler.note_shards_without_memory(std::ranges::count_if(workers_, &Worker::takes_turns));
   shop_.scheduler.note_others(others());
   condition.load = shop_.scheduler.load();
   describe_roll_ups(condition);
@@ -79,6 +84,7 @@ Scheduler::Others Crew::others() const {
     const Load& load = peer->condition.load;
     others.thinning = std::max(others.thinning, load.thinning);
     if ((peer->shards & shop_.agreement.held()) == 0) continue;
+    ++others.count;
     others.strained |= load.strained;
     others.late |= peer->condition.late != 0;
     others.lag = std::max<Second>(others.lag, load.lag);
@@ -89,6 +95,7 @@ Scheduler::Others Crew::others() const {
 void Crew::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
   if (std::ranges::any_of(workers_, &Worker::can_propose)) round_.request();
+  hand_out_turns();
   while (shop_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
         workers_, {}, [](const Worker& worker) { return worker.next_live().value_or(latest_slot); });
@@ -102,6 +109,53 @@ void Crew::hand_out_work() {
     if (has_spare_thread() && worker.can_scout()) worker.scout();
   }
   hand_out_backlog();
+}
+
+/// One shard can always have its turn, or a collector with no room would judge nothing.
+void Crew::hand_out_turns() {
+  for (;;) {
+    Worker& next = *std::ranges::min_element(
+        workers_, {}, [](const Worker& worker) { return worker.turn_due().value_or(Nanos::max()); });
+    if (!next.turn_due()) return;
+    if (!shop_.scheduler.has_bytes_for(Work::live, next.live_bytes()) &&
+        std::ranges::any_of(workers_, &Worker::is_in_turn))
+      return;
+    shop_.scheduler.take_bytes(next.live_bytes());
+    next.begin_turn();
+  }
+}
+
+/// Live shards go before the last run of the backlog, since they keep time by taking turns, and it would only crawl.
+size_t Crew::drop_joins(size_t bytes) {
+  size_t dropped = 0;
+  const auto drop_backlog = [&](ptrdiff_t spared) {
+    ptrdiff_t runs = std::ranges::count_if(workers_, &Worker::is_in_backlog);
+    for (Worker& worker : workers_) {
+      if (dropped < bytes && worker.is_in_backlog() && runs-- > spared) dropped += worker.drop_backlog_joins();
+    }
+  };
+  drop_backlog(1);
+  std::vector<Worker*> keeping;
+  for (Worker& worker : workers_) {
+    if (!worker.takes_turns() && worker.live_bytes() > 0) keeping.push_back(&worker);
+  }
+  // The largest would need the same room for each of its turns.
+  std::ranges::stable_sort(keeping, {}, &Worker::live_bytes);
+  for (size_t index = 0; index + 1 < keeping.size() && dropped < bytes; ++index) {
+    dropped += keeping[index]->live_bytes();
+    keeping[index]->set_taking_turns(true);
+  }
+  drop_backlog(0);
+  return dropped;
+}
+
+void Crew::keep_joins_again() {
+  if (shop_.loop.steady_now() < next_keeping_) return;
+  for (Worker& worker : workers_) {
+    if (!worker.takes_turns() || !shop_.scheduler.has_lasting_room_for(worker.live_bytes())) continue;
+    next_keeping_ = shop_.loop.steady_now() + keeping_spacing;
+    return worker.set_taking_turns(false);
+  }
 }
 
 void Crew::begin_round() {

@@ -34,7 +34,10 @@ class Crew {
  private:
   [[nodiscard]] Scheduler::Others others() const;
   void hand_out_work();
+  void hand_out_turns();
   void hand_out_backlog();
+  [[nodiscard]] size_t drop_joins(size_t bytes);
+  void keep_joins_again();
   void begin_round();
   void describe_roll_ups(Condition& condition);
 
@@ -43,6 +46,7 @@ class Crew {
   std::deque<Worker> workers_;
   std::array<Nanos, 3> wanted_until_{};  // By RollUps.
   Nanos idle_closed_by_{};
+  Nanos next_keeping_{};
   Paced review_;
   Paced carry_on_;
   Paced round_;

@@ -110,7 +110,7 @@ bool Duty::should_act(Shard shard, const Condition& own) {
   if (!has(own.live, shard)) return others.ahead == 0 && (acting || now - watch.fit_at > unfit_patience);
   if (now < watch.relieving_until && !(others.relieves && has(own.late, shard))) return true;
   if (others.postpones) watch.ripe_since.reset();
-  if (others.relieves) return proposer_has_stalled(shard, others.ahead + 1);
+  if (others.relieves) return proposer_has_stalled(shard, others.ahead + 1, others.is_late);
   if (!others.is_late) watch.on_time_at = now;
   // Third copies wait while a peer is strained, so one that waited to have all old input would never relieve it.
   if (now - watch.on_time_at >= relief_after && !acting && own.commits && now >= next_relief_ &&
@@ -120,10 +120,10 @@ bool Duty::should_act(Shard shard, const Condition& own) {
     watch.relieving_until = now + relief_lasts;
     return true;
   }
-  return others.ahead == 0 || proposer_has_stalled(shard, others.ahead);
+  return others.ahead == 0 || proposer_has_stalled(shard, others.ahead, others.is_late);
 }
 
-bool Duty::proposer_has_stalled(Shard shard, int ahead) {
+bool Duty::proposer_has_stalled(Shard shard, int ahead, bool is_late) {
   Watch& watch = watches_[shard];
   const Nanos now = loop_.steady_now();
   if (now < watch.stepping_in_until) return true;
@@ -132,7 +132,7 @@ bool Duty::proposer_has_stalled(Shard shard, int ahead) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }
-  if (now - watch.quiet_since < quiet_after || scheduler_.is_thrifty()) return false;
+  if (now - watch.quiet_since < quiet_after || !scheduler_.can_step_in(is_late)) return false;
   if (now - watch.looked_at >= standby_look_period && chains_.is_current(shard)) {
     watch.looked_at = now;
     watch.ripe_since = worker(shard).has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;

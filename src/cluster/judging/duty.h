@@ -14,6 +14,7 @@ class Duty {
        const Puller& puller);
 
   [[nodiscard]] Worker& worker(Shard shard) { return crew_.worker(shard); }
+  [[nodiscard]] const Scheduler& scheduler() const { return scheduler_; }
   [[nodiscard]] Crew& crew() { return crew_; }
   [[nodiscard]] Standing& standing() { return standing_; }
   [[nodiscard]] LossMark& loss_mark() { return loss_mark_; }
@@ -43,7 +44,7 @@ class Duty {
   void review();
   [[nodiscard]] Others others_of(Shard shard, const Condition& own);
   [[nodiscard]] bool should_act(Shard shard, const Condition& own);
-  [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead);
+  [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead, bool is_late);
 
   Loop& loop_;
   Scheduler& scheduler_;

@@ -48,6 +48,7 @@ struct Findings {
   std::vector<store::Holding> missing;
   bool damaged = false;
   size_t bytes_read = 0;
+  size_t bytes_held = 0;  ///< By the judge, afterwards.
   std::vector<match::TapNotice> notices;
 };
 
@@ -76,6 +77,8 @@ class Judge {
   /// second took, once its findings are that large, or after `most_seconds`.
   [[nodiscard]] Findings hear(const Docket& docket, size_t budget_bytes, size_t most_seconds = SIZE_MAX);
   void forget_before(Slot slot);
+  /// Of the input and joins that it holds.
+  [[nodiscard]] size_t bytes() const { return matcher_ ? matcher_->bytes() : 0; }
 
  private:
   void prepare(const Docket& docket);

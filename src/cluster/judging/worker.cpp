@@ -15,6 +15,8 @@ constexpr int most_counted_failures = 8;
 constexpr Nanos thrifty_job_spacing = 400ms;
 /// From the start of a slot until its batches can be read.
 constexpr Nanos usual_input_lag = 500ms;
+/// A turn reads about 5 s of input besides the seconds that it judges, and rows are later by up to this.
+constexpr Nanos turn_period = 3s;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos late_after = 1s;
 constexpr Nanos hung_after = 10s;
@@ -51,17 +53,20 @@ void Worker::start_afresh() {
   blame_.clear();
   unreviewed_ = {};
   proposed_.reset();
-  live_ = {acting_ ? std::make_shared<Judge>(shop_.store, shard_, shop_.bin) : nullptr};
+  live_ = {acting_ ? new_judge() : nullptr};
   backlog_ = {};
+  next_turn_.reset();
   waiting_since_ = free_at_ = shop_.loop.steady_now();
   if (acting_) survey();
 }
+
+std::shared_ptr<Judge> Worker::new_judge() const { return std::make_shared<Judge>(shop_.store, shard_, shop_.bin); }
 
 void Worker::survey(bool reader_waits) {
   if (!agenda_ || &agenda_->atlas() != shop_.agreement.atlas().get()) start_afresh();
   agenda_->review(shop_.coverage, final(),
                   {shop_.loop.steady_now(), shop_.wall_now(), committing(), shop_.scheduler.is_thrifty(),
-                   shop_.roll_ups, reader_waits});
+                   shop_.roll_ups, reader_waits, shop_.store.is_filling()});
   if (acting_ && agenda_->has_opened_older_seconds()) shop_.on_older_seconds.raise();
 }
 
@@ -79,11 +84,16 @@ void Worker::review() {
 /// Under strain fresh seconds are left waiting on purpose. If they counted, the strain would keep itself up.
 void Worker::note_if_free() {
   const std::optional<Second> next = agenda_->next_live();
-  if (!next || !agenda_->is_urgent(*next)) free_at_ = shop_.loop.steady_now();
+  const bool rests = !live_.judge && !turn_due();
+  if (!next || !agenda_->is_urgent(*next) || rests) free_at_ = shop_.loop.steady_now();
 }
 
 bool Worker::is_late() const {
   return can_judge() && agenda_->lag() > 0 && shop_.loop.steady_now() - free_at_ > late_after;
+}
+
+Second Worker::lag() const {
+  return is_late() ? std::max<Second>(agenda_->lag() - (takes_turns() ? turn_period / 1s : 0), 0) : 0;
 }
 
 bool Worker::is_hung() const {
@@ -121,7 +131,33 @@ void Worker::carry_on() {
   }
   resume_reviewed();
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
+  if (!is_in_turn() || live_.busy) return;
+  const bool presses = can_judge_pressing() && shop_.scheduler.has_thread_for(Work::backlog);
+  if (!can_judge() || (agenda_->lag() <= 0 && !presses)) end_turn();
 }
+
+void Worker::set_taking_turns(bool takes_turns) {
+  next_turn_ = takes_turns ? std::optional(shop_.loop.steady_now()) : std::nullopt;
+  if (takes_turns && !live_.busy) end_turn();
+  if (!takes_turns && !live_.judge) begin_turn();
+}
+
+std::optional<Nanos> Worker::turn_due() const {
+  const bool is_due = next_turn_ && !live_.judge && shop_.loop.steady_now() >= *next_turn_ && can_judge() &&
+                      (agenda_->lag() > 0 || agenda_->has_pressing());
+  return is_due ? next_turn_ : std::nullopt;
+}
+
+void Worker::begin_turn() { live_.judge = new_judge(); }
+
+/// Each shard has its own place in the period, so that few need room at once.
+void Worker::end_turn() {
+  live_.judge = nullptr;
+  const Nanos now = shop_.loop.steady_now();
+  next_turn_ = now + turn_period - (now + turn_period * shard_ / shard_count) % turn_period;
+}
+
+size_t Worker::drop_backlog_joins() { return std::exchange(backlog_.judge, nullptr) ? backlog_.bytes : 0; }
 
 void Worker::resume_reviewed() {
   WaitingRoom::Released released = unreviewed_.release(shop_.notices->reviewer().reviews());
@@ -142,7 +178,7 @@ void Worker::resume_reviewed() {
 }
 
 std::optional<Second> Worker::next_live() const {
-  const std::optional<Second> second = can_judge() && !live_.busy ? agenda_->next_live() : std::nullopt;
+  const std::optional<Second> second = can_judge_live() ? agenda_->next_live() : std::nullopt;
   // Fewer and larger jobs cost less.
   const bool can_wait = shop_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
                         shop_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
@@ -162,8 +198,7 @@ void Worker::judge_live() {
 }
 
 bool Worker::can_scout() const {
-  return !shop_.scheduler.is_thrifty() && shop_.loop.steady_now() - scouted_at_ >= slot_length && can_judge() &&
-         !live_.busy;
+  return !shop_.scheduler.is_thrifty() && shop_.loop.steady_now() - scouted_at_ >= slot_length && can_judge_live();
 }
 
 void Worker::scout() {
@@ -183,7 +218,7 @@ void Worker::scout() {
   });
 }
 
-bool Worker::can_judge_pressing() const { return can_judge() && !live_.busy && agenda_->has_pressing(); }
+bool Worker::can_judge_pressing() const { return can_judge_live() && agenda_->has_pressing(); }
 
 /// The live judge has most of their input in memory.
 void Worker::judge_pressing() {
@@ -197,7 +232,7 @@ std::optional<Second> Worker::next_backlog() const {
 void Worker::judge_backlog() {
   auto docket = agenda_->take_backlog(final());
   if (!docket) return;
-  if (!backlog_.judge) backlog_.judge = std::make_shared<Judge>(shop_.store, shard_, shop_.bin);
+  if (!backlog_.judge) backlog_.judge = new_judge();
   run(backlog_, std::move(*docket), [seconds = backlog_seconds_.next()](Judge& judge, const Docket& docket) {
     return judge.hear(docket, backlog_budget_bytes, seconds);
   });
@@ -232,7 +267,9 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
       Pool::compute,
       [judge = bench.judge, bin = shop_.bin, docket, hear = std::move(hear)] {
         bin->empty_out();
-        return hear(*judge, *docket);
+        Findings findings = hear(*judge, *docket);
+        findings.bytes_held = judge->bytes();
+        return findings;
       },
       [this, &bench, docket, work, job = jobs_](Findings findings) {
         // One that comes back late was only slow, and the next must be let finish.
@@ -245,6 +282,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         shop_.on_room();
         if (job < first_valid_job_) return;
         bench.busy = false;
+        bench.bytes = findings.bytes_held;
         if (&bench == &backlog_) backlog_seconds_.note(shop_.loop.steady_now() - bench.started_at);
         // Another shard gets its turn when a run is over.
         if (&bench == &backlog_ && findings.findings.size() == docket->questions.size()) bench.judge = nullptr;

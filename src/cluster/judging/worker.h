@@ -67,7 +67,7 @@ class Worker {
   /// Live seconds are waiting for it, and not for their input.
   [[nodiscard]] bool is_late() const;
   /// By how many seconds, if so.
-  [[nodiscard]] Second lag() const { return is_late() ? agenda_->lag() : 0; }
+  [[nodiscard]] Second lag() const;
   /// A job has not come back for so long that its disk must hang. It counts even after the shard is handed on.
   [[nodiscard]] bool is_hung() const;
   [[nodiscard]] bool spares_idle_seconds() const { return acting_ && agenda_->spares_idle_seconds(); }
@@ -92,12 +92,26 @@ class Worker {
   [[nodiscard]] bool can_judge_pressing() const;
   void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
-  [[nodiscard]] bool is_in_backlog() const { return backlog_.judge != nullptr; }
+  [[nodiscard]] bool is_in_backlog() const { return backlog_.judge || backlog_.busy; }
   /// The oldest second that waits for judge_backlog(), if it can start.
   [[nodiscard]] std::optional<Second> next_backlog() const;
   void judge_backlog();
   /// The oldest second of the backlog that may yet yield a notice, or `latest_slot`.
   [[nodiscard]] Second oldest_unscouted() const;
+
+  // With no room for its live joins, a shard takes turns: every few seconds it reads its input again, judges the
+  // seconds whose loss wait is over, and lets all of it go.
+
+  /// What those joins take, or last took.
+  [[nodiscard]] size_t live_bytes() const { return live_.bytes; }
+  [[nodiscard]] bool takes_turns() const { return next_turn_.has_value(); }
+  void set_taking_turns(bool takes_turns);
+  [[nodiscard]] bool is_in_turn() const { return takes_turns() && live_.judge; }
+  /// Since when it has waited for begin_turn(), if it does.
+  [[nodiscard]] std::optional<Nanos> turn_due() const;
+  void begin_turn();
+  /// Returns what they took. The run reads them again.
+  size_t drop_backlog_joins();
 
   /// Starts on the rows of live seconds that the query lacks. Returns whether it should wait for them.
   [[nodiscard]] bool prepare(const results::Query& query);
@@ -110,11 +124,15 @@ class Worker {
   struct Bench {
     std::shared_ptr<Judge> judge;
     bool busy = false;
+    size_t bytes = 0;  ///< That the judge held after its last job.
     Nanos started_at{};
     Second first_second = 0;  ///< Of its job.
   };
 
   void start_afresh();
+  [[nodiscard]] std::shared_ptr<Judge> new_judge() const;
+  [[nodiscard]] bool can_judge_live() const { return can_judge() && live_.judge && !live_.busy; }
+  void end_turn();
   void note_if_free();
   void survey(bool reader_waits = false);
   [[nodiscard]] bool can_judge() const;
@@ -144,6 +162,7 @@ class Worker {
   Nanos free_at_{};                   // When no urgent second was last due.
   Nanos fresh_job_at_{};              // When seconds that were not urgent were last judged.
   Nanos scouted_at_{};
+  std::optional<Nanos> next_turn_;
   bool proposing_ = false;
   std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.
   int failures_ = 0;                       // Of proposals, in a row.

@@ -2,24 +2,38 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
+#include <utility>
 
 namespace sojourn::cluster {
 namespace {
 
 // Times that are plain numbers count readings, which come once a second.
-constexpr size_t spell = 12;
-/// Once probes thin, there is little doubt of the cause. This is about how long a step takes to reach the matcher.
-constexpr size_t spell_while_thinning = 8;
+/// Overload makes a lag grow. A fault makes it leap, and then it stays level or falls.
+constexpr size_t growing_spell = 10;
+constexpr size_t lasting_spell = 24;
+/// Once probes thin, there is little doubt of the cause.
+constexpr size_t growing_spell_again = 6;
+constexpr size_t lasting_spell_again = 12;
 constexpr size_t spell_without_memory = 4;
+/// A step reaches the matcher this long after the lag that it meets.
+constexpr Second step_travels = 3;
 constexpr Second far_lag = 2;
 constexpr Nanos far_save_time = 1500ms;
+/// In those units, how much readings differ by chance.
+constexpr double leeway = 0.5;
+/// And their growth in a second, under a load of about 1.4 times the capacity.
+constexpr double telling_growth = 0.14;
 
 constexpr int calm_before_relaxing = 4;
 /// A step back at most doubles the use.
 constexpr double roomy_use = 0.45;
-/// Much of the work does not grow with the records, so a step back may fit whatever the use.
+/// Much of the work does not grow with the records, so after longer one is tried at a higher use.
 constexpr int calm_before_trying = 20;
-constexpr int trial = 60;
+constexpr double most_use_for_trying = 0.85;
+constexpr int calm_before_backlog = 15;
+/// A step back that is taken again within this time was too early.
+constexpr int trial = 300;
 constexpr int least_patience = 300;
 constexpr int most_patience = 3600;
 /// After a setback, the load counts as another once the use has fallen to this part of what it was.
@@ -30,66 +44,95 @@ bool is_calm(const Overload::Reading& reading) {
   return reading.lag < far_lag && reading.save_time < far_save_time / 2 && !reading.lacks_memory;
 }
 
-/// Whether nearly all readings are `far` behind, and the later half is no better than the earlier.
-template <typename Measure>
-bool gains_nothing(const std::deque<Overload::Reading>& readings, Measure Overload::Reading::*measure, Measure far) {
-  std::array<Measure, 2> worst{};
-  size_t near = 0;
-  for (size_t index = 0; index < readings.size(); ++index) {
-    Measure& of_half = worst.at(2 * index / readings.size());
-    of_half = std::max(of_half, readings[index].*measure);
-    // The lag falls to nothing for a moment whenever the late seconds are given up to the backlog.
-    near += readings[index].*measure < far ? 1 : 0;
-  }
-  return near <= readings.size() / 4 && readings.front().*measure >= far && readings.back().*measure >= far &&
-         worst[1] >= worst[0];
+/// In a second, going by the two halves. `behind` gives 1 for a reading that is just far behind, and more for worse
+/// ones.
+double growth(std::span<const Overload::Reading> readings, auto behind) {
+  const size_t half = readings.size() / 2;
+  double sum = 0;
+  for (size_t index = 0; index < half; ++index) sum += behind(readings[half + index]) - behind(readings[index]);
+  return sum / static_cast<double>(half * half);
+}
+
+bool falls_further(std::span<const Overload::Reading> readings, size_t spell, auto behind) {
+  if (readings.size() < spell) return false;
+  const auto values = readings.last(spell) | std::views::transform(behind);
+  return std::ranges::min(values) >= 1 && values.back() >= std::ranges::max(values) - leeway &&
+         growth(readings.last(spell), behind) >= telling_growth;
+}
+
+/// The lag falls to nothing for a moment whenever the late seconds are given up to the backlog.
+bool stays_behind(std::span<const Overload::Reading> readings, size_t spell, auto behind) {
+  const auto is_far = [&](const Overload::Reading& reading) { return behind(reading) >= 1; };
+  return readings.size() >= spell && is_far(readings.last(spell).front()) &&
+         std::ranges::all_of(readings.last(spell / 4), is_far) &&
+         std::cmp_greater_equal(std::ranges::count_if(readings.last(spell), is_far), spell * 3 / 4) &&
+         growth(readings.last(spell / 2), behind) >= 0;
 }
 
 }  // namespace
 
 void Overload::note(const Reading& reading) {
-  recent_.push_back(reading);
-  if (recent_.size() > spell) recent_.pop_front();
+  since_upheaval_ = std::min(since_upheaval_ + 1, upheaval_spacing);
+  unheeded_ = std::max<Second>(unheeded_ - 1, 0);
+  if (unheeded_ == 0) recent_.push_back(reading);
+  if (recent_.size() > lasting_spell) recent_.erase(recent_.begin());
   use_ += (reading.use - use_) * smoothing;
   calm_seconds_ = is_calm(reading) ? std::min(calm_seconds_ + 1, most_patience) : 0;
-  if (relaxed_from_ && ++trial_seconds_ > trial) {
+  since_step_ = std::min(since_step_ + 1, trial);
+  if (relaxed_from_ && since_step_ == trial) {
     relaxed_from_.reset();
-    setback_.reset();
+    if (setback_ && thinning_ < setback_->thinning) setback_.reset();
   }
   if (const Shortage shortage = lasting_shortage(); shortage != Shortage::none) return thin(shortage);
   if (thinning_.steps > 0 && has_room()) relax();
 }
 
+void Overload::note_upheaval() {
+  if (since_upheaval_ < upheaval_spacing || recent_.empty() || is_calm(recent_.back())) return;
+  since_upheaval_ = 0;
+  recent_.clear();
+}
+
 Shortage Overload::lasting_shortage() const {
-  const bool is_known = thinning_.steps > 0 || relaxed_from_;
-  // Joins of the old rate stay for as long as their seconds are live.
-  const size_t short_for = thinning_.steps > 0 ? spell_while_thinning : spell_without_memory;
-  if (recent_.size() >= short_for &&
-      std::ranges::all_of(recent_ | std::views::drop(recent_.size() - short_for), &Reading::lacks_memory))
+  const bool is_known = thinning_.steps > 0 || (relaxed_from_ && std::cmp_less(since_step_, lasting_spell));
+  if (recent_.size() >= spell_without_memory &&
+      std::ranges::all_of(std::span(recent_).last(spell_without_memory), &Reading::lacks_memory))
     return Shortage::memory;
-  if (recent_.size() < (is_known ? spell_while_thinning : spell)) return Shortage::none;
-  if (gains_nothing(recent_, &Reading::lag, far_lag)) return Shortage::matching;
-  return gains_nothing(recent_, &Reading::save_time, far_save_time) ? Shortage::saving : Shortage::none;
+  const auto lasts = [&](auto behind) {
+    return falls_further(recent_, is_known ? growing_spell_again : growing_spell, behind) ||
+           stays_behind(recent_, is_known ? lasting_spell_again : lasting_spell, behind);
+  };
+  if (lasts([](const Reading& reading) { return static_cast<double>(reading.lag) / far_lag; }))
+    return Shortage::matching;
+  return lasts([](const Reading& reading) { return 1.0 * reading.save_time / far_save_time; }) ? Shortage::saving
+                                                                                               : Shortage::none;
+}
+
+bool Overload::is_acute() const {
+  return !relaxed_from_ && thinning_.steps > 0 && calm_seconds_ < calm_before_backlog && since_step_ < trial;
 }
 
 bool Overload::has_room() const {
   if (calm_seconds_ < calm_before_relaxing) return false;
-  if (setback_ && use_ >= telling_fall * setback_->use) return calm_seconds_ >= setback_->patience;
-  return use_ < roomy_use || calm_seconds_ >= calm_before_trying;
+  if (setback_ && thinning_ <= setback_->thinning && use_ >= telling_fall * setback_->use)
+    return calm_seconds_ >= setback_->patience;
+  return use_ < roomy_use || (calm_seconds_ >= calm_before_trying && use_ < most_use_for_trying) ||
+         calm_seconds_ >= least_patience;
 }
 
 void Overload::thin(Shortage shortage) {
-  if (relaxed_from_)
-    setback_ = {*relaxed_from_, setback_ ? std::min(4 * setback_->patience, most_patience) : least_patience};
-  relaxed_from_.reset();
   thinning_.steps = std::min(thinning_.steps + 1, batch::Thinning::most_steps);
+  if (const std::optional<double> use = std::exchange(relaxed_from_, {}))
+    setback_ = {thinning_, *use, setback_ ? std::min(4 * setback_->patience, most_patience) : least_patience};
   shortage_ = shortage;
+  since_step_ = 0;
+  unheeded_ = recent_.back().lag + recent_.back().save_time / 1s + step_travels;
   recent_.clear();
 }
 
 void Overload::relax() {
   relaxed_from_ = use_;
-  trial_seconds_ = calm_seconds_ = 0;
+  since_step_ = calm_seconds_ = 0;
   if (--thinning_.steps == 0) shortage_ = Shortage::none;
   recent_.clear();
 }

@@ -5,8 +5,8 @@
 // gained nothing. A step is taken back only if there is room, and one that proves too early is not soon tried again.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
 #include "cluster/schedule/load.h"
@@ -25,14 +25,22 @@ class Overload {
 
   /// Call once a second. A process that was frozen thus counts that as one second.
   void note(const Reading& reading);
+  /// A peer has come or gone, which explains a new spell of being behind.
+  void note_upheaval();
 
   [[nodiscard]] batch::Thinning thinning() const { return thinning_; }
   [[nodiscard]] Shortage shortage() const { return shortage_; }
+  /// Live work has yet to show that it fits after the last step. That ends after some minutes in any case.
+  [[nodiscard]] bool is_acute() const;
 
  private:
+  /// Overloaded collectors keep losing sight of each other, so only one in so many seconds is an excuse.
+  static constexpr int upheaval_spacing = 60;
+
   /// A step back that had to be taken again.
   struct Setback {
-    double use = 0;  ///< Just before it.
+    batch::Thinning thinning;  ///< These two are from just before it.
+    double use = 0;
     int patience = 0;
   };
 
@@ -43,11 +51,13 @@ class Overload {
 
   batch::Thinning thinning_;
   Shortage shortage_{};
-  std::deque<Reading> recent_;  // Since the last step, oldest first.
+  std::vector<Reading> recent_;  // Since the last step, oldest first.
+  Second unheeded_ = 0;          // Readings still to come that cannot show the last step.
+  int since_upheaval_ = upheaval_spacing;
   int calm_seconds_ = 0;
   double use_ = 0;                      // Smoothed.
   std::optional<double> relaxed_from_;  // The use before a step back that has yet to prove itself.
-  int trial_seconds_ = 0;
+  int since_step_ = 0;
   std::optional<Setback> setback_;
 };
 

@@ -12,6 +12,9 @@ constexpr Nanos strain_lasts = 2s;
 constexpr Nanos calm_before_taking_more = 4s;
 constexpr Nanos least_time_between_logs = 5s;
 
+/// Even a trickle adds a quarter to the saving. It never quite stops, since a full disk is freed only by its backlog.
+constexpr Second lag_that_thins_the_trickle = 2;
+
 constexpr Nanos slow_save = 200ms;
 /// One slow sync is no sign of a queue, and would hold the backlog back for seconds.
 constexpr Nanos slow_save_spell = 500ms;
@@ -22,6 +25,8 @@ constexpr Nanos longest_repair_rest = 2s;
 constexpr Nanos backup_rest = 1s;
 
 constexpr size_t places_of_a_weight = 3;
+/// By QueryWeight: what a large one may take before the next tick could see it.
+constexpr std::array<size_t, 4> query_bytes{8 << 20, 32 << 20, 48 << 20, 48 << 20};
 /// A query that waited much longer would be declined.
 constexpr Nanos longest_giving_way = 3s;
 constexpr Nanos longest_query_rest = 500ms;
@@ -30,10 +35,11 @@ constexpr Nanos longest_query_rest = 500ms;
 constexpr size_t most_backlog_runs = 2;
 
 // These are in 1,024ths of the budget. What lies above them all is for what has started and cannot be stopped.
-/// By Work. Above its ceiling, a kind of work goes one piece at a time.
+/// By Work.
 constexpr std::array<size_t, 6> ceilings{930, 920, 910, 880, 870, 860};
-/// Joins are dropped down to this.
+/// Above the first, joins are dropped down to the second, which leaves every kind of work some room.
 constexpr size_t most_kept = 890;
+constexpr size_t most_after_dropping = 850;
 /// Above this the allocator keeps no freed pages, which costs page faults.
 constexpr size_t most_with_spare_pages = 840;
 constexpr size_t most_after_taking_back = 800;
@@ -50,6 +56,8 @@ std::string_view advice_on(Shortage shortage) {
 double share(Nanos part, Nanos whole) { return std::chrono::duration<double>(part) / whole; }
 
 }  // namespace
+
+size_t memory_ceiling(Work work, MemoryBudget budget) { return budget.share(ceilings.at(static_cast<size_t>(work))); }
 
 Scheduler::Scheduler(Loop& loop, const Resources& resources)
     : loop_(loop), resources_(resources), ticked_at_(now()), weighed_at_(now()) {}
@@ -73,7 +81,7 @@ void Scheduler::note_matching(int late_shards, Second lag) {
 }
 
 void Scheduler::note_others(const Others& others) {
-  others_ = others;
+  if (std::exchange(others_, others).count != others.count) overload_.note_upheaval();
   worst_lag_ = std::max(worst_lag_, others.lag);
   if (others.late) trio_late_until_ = now() + strain_lasts;
 }
@@ -106,12 +114,24 @@ void Scheduler::watch_memory() {
         giving_back_ = false;
         if (in_use <= budget().share(most_kept)) return;
         made_room_at_ = now();
-        lacked_memory_ |= !make_room(in_use - budget().share(most_kept));
+        const size_t dropped = make_room(in_use - budget().share(most_after_dropping));
+        // No reader may cost the probes their samples.
+        lacked_memory_ |= in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
       });
 }
 
 bool Scheduler::has_bytes_for(Work work, size_t bytes) const {
-  return resident_bytes_ + bytes <= budget().share(ceilings.at(static_cast<size_t>(work)));
+  return resident_bytes_ + bytes <= memory_ceiling(work, budget());
+}
+
+size_t Scheduler::bytes_promised_to_queries() const {
+  size_t bytes = 0;
+  for (size_t weight = 0; weight < places_.size(); ++weight) bytes += places_.at(weight).taken * query_bytes.at(weight);
+  return bytes;
+}
+
+MemoryBudget Scheduler::budget_for_caches() const {
+  return {has_bytes_for(Work::queries) && shards_without_memory_ == 0 ? budget().bytes : budget().bytes / 4};
 }
 
 bool Scheduler::has_lasting_room_for(size_t bytes) const {
@@ -145,6 +165,8 @@ bool Scheduler::has_thread_for(Work work) const {
 }
 
 size_t Scheduler::backlog_runs() const {
+  // Its seconds were sampled in full, and one job of them can put live work behind again.
+  if (overload_.is_acute()) return 0;
   return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, resources_.matching_threads / 2) : 1;
 }
 
@@ -164,12 +186,18 @@ void Scheduler::end_job(Work work, size_t line, Nanos took) {
 
 bool Scheduler::can_take_more() const { return now() >= strained_until_ + calm_before_taking_more; }
 
+/// In overload a late actor is only slow, and a second would double the work.
+bool Scheduler::can_step_in(bool actor_is_late) const {
+  return !is_thrifty() && !(actor_is_late && overload_.thinning().steps > 0);
+}
+
 batch::Allowance Scheduler::allowance() const {
   batch::Allowance allowance{.live_bytes = budget().live_reports(),
                              .backlog_bytes = budget().backlog_reports(),
                              .trickles = gives_way(Work::backlog),
                              .thinning = std::max(overload_.thinning(), others_.thinning)};
   if (saves_slow_since_) allowance.live_per_recent = allowance.live_per_old;
+  if (std::max(lag_, others_.lag) >= lag_that_thins_the_trickle) allowance.live_per_old *= 4;
   return allowance;
 }
 
@@ -193,7 +221,8 @@ Nanos Scheduler::rest_before_backup_piece() const { return gives_way(Work::repai
 bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const {
   const Places& places = places_.at(static_cast<size_t>(weight));
   if (gives_way(work) && waited < longest_giving_way) return places.taken == 0 && now() >= places.rested_at;
-  return places.taken < (has_bytes_for(work) ? places_of_a_weight : 1);
+  const size_t bytes = bytes_promised_to_queries() + query_bytes.at(static_cast<size_t>(weight));
+  return places.taken < (has_bytes_for(work, bytes) ? places_of_a_weight : 1);
 }
 
 void Scheduler::begin_query(QueryWeight weight) { ++places_.at(static_cast<size_t>(weight)).taken; }

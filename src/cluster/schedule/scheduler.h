@@ -26,6 +26,9 @@ enum class Work : uint8_t {
 /// Each has places of its own, so that no scan holds up the newest rows.
 enum class QueryWeight : uint8_t { path_stream, light, heavy, survey };
 
+/// While the process holds more than this, such work goes one piece at a time.
+[[nodiscard]] size_t memory_ceiling(Work work, MemoryBudget budget);
+
 struct Resources {
   size_t matching_threads = 2;
   MemoryBudget memory;
@@ -36,7 +39,8 @@ class Scheduler {
  public:
   /// The peers in reach.
   struct Others {
-    /// The next three are of its trio: the peers that share a shard with it.
+    /// The next four are of its trio: the peers that share a shard with it.
+    int count = 0;
     bool strained = false;
     bool late = false;
     Second lag = 0;
@@ -70,6 +74,8 @@ class Scheduler {
   [[nodiscard]] bool is_thrifty() const { return now() < strained_until_; }
   /// Whether it has had time to spare for long enough to take a shard off a peer.
   [[nodiscard]] bool can_take_more() const;
+  /// Whether it may match a shard beside the replica that acts, which has made nothing final for a while.
+  [[nodiscard]] bool can_step_in(bool actor_is_late) const;
   /// Whether input from the rest of the trio may well be late, with nothing wrong here.
   [[nodiscard]] bool expects_slow_peers() const { return others_.strained; }
 
@@ -92,6 +98,8 @@ class Scheduler {
   // Memory.
 
   [[nodiscard]] const MemoryBudget& budget() const { return resources_.memory; }
+  /// Less while memory is short.
+  [[nodiscard]] MemoryBudget budget_for_caches() const;
   [[nodiscard]] size_t resident_bytes() const { return resident_bytes_; }
   /// Whether `work` may take this much more.
   [[nodiscard]] bool has_bytes_for(Work work, size_t bytes = 0) const;
@@ -101,8 +109,8 @@ class Scheduler {
   [[nodiscard]] bool has_lasting_room_for(size_t bytes) const;
   void note_shards_without_memory(uint32_t shards) { shards_without_memory_ = shards; }
   [[nodiscard]] uint32_t shards_without_memory() const { return shards_without_memory_; }
-  /// Is to drop joins of about this many bytes. Returns false if there are none left to drop.
-  std::function<bool(size_t)> make_room = [](size_t) { return false; };
+  /// Is to drop joins of about this many bytes. Returns how many it could.
+  std::function<size_t(size_t)> make_room = [](size_t) { return 0; };
 
   // What others are told.
 
@@ -119,6 +127,7 @@ class Scheduler {
   [[nodiscard]] Nanos now() const { return loop_.steady_now(); }
   void note_strain(const std::string& why);
   void watch_memory();
+  [[nodiscard]] size_t bytes_promised_to_queries() const;
   void weigh_overload();
 
   Loop& loop_;

@@ -264,6 +264,12 @@ Result<> Archive::State::roll_up(std::span<const Shard> followed) {
 Archive::Archive(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Archive::~Archive() = default;
 
+void Archive::limit_caches(MemoryBudget budget) {
+  state_->library.reader().limit_cache(budget);
+  state_->staging.limit_cache(budget);
+  state_->provisional_sheets.limit_cache(budget);
+}
+
 Result<std::unique_ptr<Archive>> Archive::open(Disk& disk, ArchiveLayout layout) {
   auto state = std::make_unique<State>(disk, layout);
   const auto files = disk.list("results/");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/disk.h"
+#include "base/memory.h"
 #include "results/query.h"
 #include "store/final_ranges.h"
 
@@ -122,6 +123,8 @@ class Archive {
   /// `passing_bytes` of the disk hold what will go by itself, and count as free.
   [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
                                   std::span<const Shard> followed = {}, uint64_t passing_bytes = 0);
+  /// Keeps its caches to their shares of `budget`.
+  void limit_caches(MemoryBudget budget);
   /// Makes every commit durable as a commit, which maintain() does only now and then.
   [[nodiscard]] Result<> sync();
   /// Does not block.

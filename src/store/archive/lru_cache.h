@@ -6,6 +6,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/memory.h"
+
 namespace sojourn::store {
 
 /// Any thread may call.
@@ -30,7 +32,13 @@ class LruCache {
     newest_first_.push_front({key, std::move(value), cost});
     by_key_.emplace(key, newest_first_.begin());
     total_ += cost;
-    while (total_ > capacity_) erase_locked(newest_first_.back().key);
+    trim();
+  }
+
+  void set_capacity(size_t capacity) {
+    const std::lock_guard lock(mutex_);
+    capacity_ = capacity;
+    trim();
   }
 
   void erase(const Key& key) {
@@ -52,6 +60,10 @@ class LruCache {
     size_t cost = 0;
     bool idle = false;
   };
+
+  void trim() {
+    while (total_ > capacity_) erase_locked(newest_first_.back().key);
+  }
 
   void erase_locked(const Key& key) {
     const auto found = by_key_.find(key);

@@ -40,6 +40,7 @@ class Reader {
 
   /// Forgets what has not been read since the last call.
   void drop_idle();
+  void limit_cache(MemoryBudget budget) { listings_.set_capacity(budget.listings()); }
   /// Lets go of a pack that is being removed.
   void forget(const PackPtr& pack);
 
@@ -61,7 +62,7 @@ class Reader {
   LruCache<PackPtr, const PackSummary> summaries_{128};
   LruCache<std::pair<PackPtr, Table>, const Slabs> slabs_{4096};
   /// By offset.
-  LruCache<std::pair<PackPtr, uint64_t>, const Listing> listings_{size_t{48} << 20};
+  LruCache<std::pair<PackPtr, uint64_t>, const Listing> listings_{MemoryBudget().listings()};
   mutable std::mutex mutex_;
   std::set<Suspect> suspects_;
 };

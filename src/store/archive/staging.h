@@ -17,6 +17,8 @@ class Staging {
  public:
   explicit Staging(Disk& disk) : disk_(disk) {}
 
+  void limit_cache(MemoryBudget budget) { recent_.set_capacity(budget.staged_blocks()); }
+
   [[nodiscard]] Result<> load(const std::vector<FileInfo>& files);
 
   /// Durable on return.
@@ -69,7 +71,7 @@ class Staging {
   mutable std::mutex mutex_;
   std::map<Key, Staged> staged_;
   /// Nearly every block is committed moments after it was staged, and need not be read back for that.
-  LruCache<Key, const Block> recent_{size_t{16} << 20};
+  LruCache<Key, const Block> recent_{MemoryBudget().staged_blocks()};
 };
 
 }  // namespace sojourn::store

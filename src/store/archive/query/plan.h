@@ -42,13 +42,15 @@ class ProvisionalSheets {
   [[nodiscard]] std::shared_ptr<const LooseSheets> of(const std::shared_ptr<const match::Verdict>& verdict,
                                                       results::RowKind kind, uint8_t segments);
   void drop_idle() { kept_.drop_idle(); }
+  void limit_cache(MemoryBudget budget) { kept_.set_capacity(budget.provisional_sheets()); }
 
  private:
   struct Kept {
     std::weak_ptr<const match::Verdict> verdict;  ///< Tells a new verdict from an old one at the same address.
     LooseSheets sheets;
   };
-  LruCache<std::tuple<const match::Verdict*, results::RowKind, uint8_t>, const Kept> kept_{size_t{32} << 20};
+  LruCache<std::tuple<const match::Verdict*, results::RowKind, uint8_t>, const Kept> kept_{
+      MemoryBudget().provisional_sheets()};
 };
 
 [[nodiscard]] bool wants_direction(const results::Query& query, std::string_view src_site, std::string_view dst_site);

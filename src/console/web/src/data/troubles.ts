@@ -112,7 +112,9 @@ function collectorTroubles(status: Status): Trouble[] {
   const shared = groupBy(others, (problem) => problem.slice(problem.indexOf(" ") + 1)).map(([problem, alike]) => ({
     cause: `${some(alike.map((one) => one.slice(0, one.indexOf(" "))))} ${problem}`,
     details: [],
-    effect: "",
+    effect: problem.startsWith("is overloaded")
+      ? "Ranges are wider, and nothing counts as lost for it. Sampling recovers by itself once there is room."
+      : "",
     remedy: problem.includes("cannot reach etcd")
       ? "Start etcd's members, and watch the collectors' disks meanwhile. If most are lost for good: `sojourn recover`"
       : problem.includes("cannot save")
@@ -185,12 +187,16 @@ function backlogTroubles(status: Status): Trouble[] {
   });
 }
 
-function captureTroubles({ probes }: Status): Trouble[] {
+/** Overloaded collectors make every probe shed, whatever its link. */
+const isOverBudget = (probe: ProbeStatus, { overload }: Status) => probe.reports.shed_bits > overload.halvings;
+
+function captureTroubles(status: Status): Trouble[] {
+  const { probes } = status;
   const unhealthy = probes.filter((probe) => probe.state === "unhealthy");
   const warnings = probes.flatMap((probe) =>
     (isAway(probe) ? [] : (probe.warnings ?? [])).map((text) => ({ name: probe.name, text })),
   );
-  const shedding = probes.filter((probe) => !isAway(probe) && probe.reports.shed_bits > 0);
+  const shedding = probes.filter((probe) => !isAway(probe) && isOverBudget(probe, status));
   return [
     ...groupBy(unhealthy, (probe) => probe.unhealthy ?? "").map(([reason, alike]) => ({
       cause: `Capture at ${some(namesOf(alike))}: ${words(reason)}`,
@@ -249,7 +255,7 @@ export function ailmentsOf(status: Status): Map<string, string> {
     if (probe.state !== "ok") return probe.state !== "retired" && words(probe.unhealthy ?? probe.state);
     if (probe.clock.problem || blamed.has(probe.name)) return "bad clock";
     if (probe.warnings?.length) return "has a warning";
-    return probe.reports.shed_bits > 0 && "over budget";
+    return isOverBudget(probe, status) && "over budget";
   };
   return new Map(status.probes.flatMap((probe) => [ailmentOf(probe) || []].flat().map((text) => [probe.name, text])));
 }

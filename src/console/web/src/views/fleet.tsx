@@ -88,6 +88,7 @@ const collectorColumns: Columns<CollectorStatus> = {
   Input: ifReached((one) => scaled(one.input_bytes, "B")),
   Results: ifReached((one) => scaled(one.result_bytes, "B")),
   Free: ifReached((one) => scaled(one.free_bytes, "B")),
+  Memory: ifReached((one) => <Use used={one.memory_bytes} of={one.memory_budget_bytes} unit="B" />),
 };
 
 const etcdColumns: Columns<EtcdMember> = {

@@ -1,0 +1,147 @@
+#include "cluster/schedule/scheduler.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "fakes/world.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// A matcher whose work is a fixed fifth of its time, and beyond that goes with the samples.
+struct Plant {
+  /// Returns how often the thinning changed.
+  int offer(double times_capacity, int seconds) {
+    int changes = 0;
+    for (; seconds > 0; --seconds) {
+      const batch::Thinning before = overload.thinning();
+      halvings.push_back(before.halvings());
+      const int matched = halvings[halvings.size() - 3 - static_cast<size_t>(lag)];
+      const double work = 0.2 + (times_capacity - 0.2) / (1 << matched);
+      lag = std::max(0.0, lag + 1 - 1 / work);
+      if (lag >= 9) lag = 0;
+      overload.note({.lag = static_cast<Second>(lag), .use = lag > 0 ? 1 : std::min(work, 1.0)});
+      changes += overload.thinning() != before ? 1 : 0;
+    }
+    return changes;
+  }
+
+  Overload overload;
+  std::vector<int> halvings = std::vector<int>(12);
+  double lag = 0;
+};
+
+TEST(Overload, ThinsUntilTheLoadFitsHoldsStillAndRecovers) {
+  for (const auto& [load, steps] : {std::pair(1.3, 1), {2.0, 2}, {4.0, 3}, {10.0, 4}}) {
+    SCOPED_TRACE(load);
+    Plant plant;
+    EXPECT_EQ(plant.offer(0.95, 600), 0);
+    plant.offer(load, 150);
+    EXPECT_EQ(plant.overload.thinning().steps, steps);
+    EXPECT_EQ(plant.overload.shortage(), Shortage::matching);
+    EXPECT_LE(plant.offer(load, 3600), 4) << "two tries in the first hour";
+    EXPECT_LE(plant.offer(load, 3600), 2);
+    plant.offer(0.3, 90);
+    EXPECT_EQ(plant.overload.thinning().steps, 0);
+    EXPECT_EQ(plant.overload.shortage(), Shortage::none);
+  }
+}
+
+TEST(Overload, TakesNoRecoveryForOne) {
+  Overload overload;
+  for (int fault = 0; fault < 10; ++fault) {
+    for (const Second lag : {7, 8, 9, 7, 8, 9, 9, 9, 9, 9, 6, 6, 7, 6, 5, 2, 2, 2, 2, 1, 1})
+      overload.note({lag, 0s, false, 1});
+    for (int second = 0; second < 10; ++second) overload.note({.use = 0.9});
+    ASSERT_EQ(overload.thinning().steps, 0);
+  }
+}
+
+TEST(Overload, ThinsWatchesLast) {
+  Overload overload;
+  for (int second = 0; second < 600; ++second) {
+    overload.note({.save_time = 3s, .use = 1});
+    ASSERT_TRUE(overload.thinning().watch_halvings() == 0 ||
+                overload.thinning().halvings() == batch::Thinning::most_halvings);
+  }
+  EXPECT_EQ(overload.thinning().steps, batch::Thinning::most_steps);
+  EXPECT_EQ(overload.shortage(), Shortage::saving);
+}
+
+struct SchedulerTest : testing::Test, MemoryGauge {
+  SchedulerTest() { spdlog::set_level(spdlog::level::off); }
+
+  [[nodiscard]] size_t resident_bytes() const override { return (used_mib + freed_mib) << 20; }
+  void give_back() override { freed_mib = 0; }
+
+  void run_for(Nanos time) {
+    for (; time > 0ns; time -= Scheduler::tick_period) {
+      scheduler.tick();
+      world.run_for(Scheduler::tick_period);
+    }
+  }
+
+  size_t used_mib = 100;
+  size_t freed_mib = 0;
+  fakes::World world{1};
+  Scheduler scheduler{world.boot({Role::collector, "c1"}), {4, {}, this}};
+};
+
+TEST_F(SchedulerTest, LateLiveSecondsTakeEveryThreadAndSlowAllButTheStream) {
+  scheduler.note_matching(1, 1);
+  scheduler.begin_query(QueryWeight::heavy);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::live));
+  EXPECT_TRUE(scheduler.has_place_for(Work::stream, QueryWeight::heavy, 0s));
+  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog));
+  EXPECT_TRUE(scheduler.allowance().trickles);
+  EXPECT_TRUE(scheduler.gives_way(Work::repair));
+  EXPECT_FALSE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 0s));
+  EXPECT_TRUE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 3s));
+}
+
+TEST_F(SchedulerTest, TheBacklogTricklesAfterASpellOfSlowSavesButNotAfterOne) {
+  scheduler.note_live_save(600ms);
+  EXPECT_FALSE(scheduler.allowance().trickles);
+  run_for(600ms);
+  scheduler.note_live_save(1200ms);
+  EXPECT_TRUE(scheduler.allowance().trickles);
+  EXPECT_EQ(scheduler.allowance().live_per_recent, 4);
+  run_for(500ms);
+  EXPECT_FALSE(scheduler.allowance().trickles);
+}
+
+TEST_F(SchedulerTest, MemoryIsDeniedInOrderAndFreedPagesGoBeforeJoins) {
+  scheduler.make_room = [this](size_t bytes) {
+    used_mib -= bytes >> 20;
+    return bytes;
+  };
+  used_mib = 875;
+  freed_mib = 100;
+  run_for(200ms);
+  EXPECT_EQ(used_mib + freed_mib, 875);
+  EXPECT_TRUE(scheduler.gives_way(Work::queries));
+  EXPECT_TRUE(scheduler.gives_way(Work::repair));
+  EXPECT_FALSE(scheduler.gives_way(Work::backlog));
+  used_mib = 1000;
+  run_for(10s);
+  EXPECT_EQ(used_mib, 850);
+  EXPECT_FALSE(scheduler.gives_way(Work::queries));
+  EXPECT_EQ(scheduler.allowance().thinning.steps, 0);
+}
+
+TEST_F(SchedulerTest, ProbesThinForMemoryThatCannotBeDroppedUnlessReadersHoldIt) {
+  used_mib = 950;
+  scheduler.begin_query(QueryWeight::survey);
+  run_for(20s);
+  EXPECT_EQ(scheduler.allowance().thinning.steps, 0);
+  scheduler.end_query(QueryWeight::survey, 20s);
+  run_for(6s);
+  EXPECT_EQ(scheduler.allowance().thinning.steps, 1);
+  EXPECT_THAT(scheduler.problems(), ElementsAre(HasSubstr("memory budget")));
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
