@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/charter/quorum.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -18,11 +20,13 @@ std::string_view outlook(int spare) {
 
 }  // namespace
 
-void MarginGauge::note_copies(const ShardRecords& records, const SoundCopies& sound, Nanos now) {
+void MarginGauge::note_copies(std::span<const Seat> seats, const ShardRecords& records, const SoundCopies& sound,
+                              Nanos now) {
   now_ = now;
+  seats_.assign(seats.begin(), seats.end());
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const auto& replicas = records[shard].placement.replicas;
-    const Copies before = std::exchange(shards_[shard], {replicas.size()});
+    const Replicas before = std::exchange(shards_[shard], {replicas});
     for (const std::string& name : replicas) {
       const auto copies = sound.find(name);
       if (copies != sound.end() && has(copies->second, shard)) continue;
@@ -47,17 +51,17 @@ void MarginGauge::describe_etcd(Margin& margin) const {
 void MarginGauge::describe_shards(Margin& margin) const {
   std::set<std::string> lacking;
   for (Shard shard = 0; shard < shard_count; ++shard) {
-    const auto replicas = static_cast<int>(shards_[shard].replicas);
-    if (replicas == 0) continue;
-    int sound = replicas;
+    const std::vector<std::string>& replicas = shards_[shard].names;
+    if (replicas.empty()) continue;
+    std::vector<std::string> sound = replicas;
     for (const auto& [name, since] : shards_[shard].unsound_since) {
       if (now_ - since < lag_patience) continue;
       lacking.insert(name);
-      --sound;
+      std::erase(sound, name);
     }
-    const int spare = sound - (replicas / 2 + 1);
+    const int spare = Quorum::to_spare(seats_, replicas, sound);
     margin.collectors = std::min(margin.collectors.value_or(spare), spare);
-    if (sound < replicas) margin.shards_short_of_copies.push_back(shard);
+    if (sound != replicas) margin.shards_short_of_copies.push_back(shard);
   }
   if (lacking.empty()) return;
   margin.problems.push_back(fmt::format("finds {} of {} shards short of a copy, on {}; {}",

@@ -15,13 +15,13 @@ class MarginGauge {
  public:
   void note_etcd(std::vector<EtcdMember> members) { etcd_ = std::move(members); }
   /// Call at least once a second. `now` is on the steady clock.
-  void note_copies(const ShardRecords& records, const SoundCopies& sound, Nanos now);
+  void note_copies(std::span<const Seat> seats, const ShardRecords& records, const SoundCopies& sound, Nanos now);
   /// Fills in `margin` and `etcd_members`, and adds to `problems`.
   void describe(Status& status) const;
 
  private:
-  struct Copies {
-    size_t replicas = 0;
+  struct Replicas {
+    std::vector<std::string> names;
     std::map<std::string, Nanos> unsound_since;  ///< By replica.
   };
 
@@ -29,7 +29,8 @@ class MarginGauge {
   void describe_shards(Margin& margin) const;
 
   std::vector<EtcdMember> etcd_;
-  std::array<Copies, shard_count> shards_;
+  std::vector<Seat> seats_;
+  std::array<Replicas, shard_count> shards_;
   Nanos now_{};
 };
 

@@ -39,6 +39,19 @@ TEST(Margin, IsNoProblemWhereThereNeverWasOne) {
   }
 }
 
+TEST(Margin, IsNoneInTwoZonesSinceAnyFailureStopsSaving) {
+  for (const auto& [zones, spare] : {std::pair(1, 1), {2, 0}, {3, 1}}) {
+    Rig rig(1, 4, 2, zones);
+    rig.all_go_live();
+    rig.world.run_for(3s);
+    EXPECT_EQ(rig.status("c1").margin.collectors, spare);
+    rig.crash("c2", true);
+    rig.world.run_for(5s);
+    EXPECT_EQ(rig.status("c1").margin.collectors, spare - 1);
+    EXPECT_EQ(rig.servers["c1"].collector->self().ready, spare > 0);
+  }
+}
+
 Margin margin_of(const MarginGauge& gauge) {
   Status status{"c1"};
   gauge.describe(status);
@@ -46,17 +59,18 @@ Margin margin_of(const MarginGauge& gauge) {
 }
 
 TEST(Margin, ACopyInReachCountsUntilItHasBeenBehindForAWhile) {
+  const std::vector<Seat> seats{{{"c1"}}, {{"c2"}}, {{"c3"}}};
   ShardRecords records;
   for (ShardRecord& record : records) record.placement.replicas = {"c1", "c2", "c3"};
   SoundCopies sound{{"c1", all_shards}, {"c2", all_shards}, {"c3", all_shards & ~only(7)}};
   MarginGauge gauge;
-  gauge.note_copies(records, sound, 10s);
-  gauge.note_copies(records, sound, 12s);
+  gauge.note_copies(seats, records, sound, 10s);
+  gauge.note_copies(seats, records, sound, 12s);
   EXPECT_EQ(margin_of(gauge).collectors, 1);
-  gauge.note_copies(records, sound, 13s);
+  gauge.note_copies(seats, records, sound, 13s);
   EXPECT_THAT(margin_of(gauge).shards_short_of_copies, ElementsAre(7));
   sound.erase("c2");
-  gauge.note_copies(records, sound, 13s);
+  gauge.note_copies(seats, records, sound, 13s);
   EXPECT_EQ(margin_of(gauge).collectors, -1);
   EXPECT_THAT(margin_of(gauge).problems, ElementsAre(HasSubstr("on c2, c3; too few are left")));
 }

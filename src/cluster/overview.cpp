@@ -55,7 +55,7 @@ void Overview::count_copies() {
   for (const Peer* peer : the_.peers.all()) {
     if (peer->reachable) sound[peer->name] = peer->condition.settled();
   }
-  margin_.note_copies(the_.agreement.records(), sound, the_.loop.steady_now());
+  margin_.note_copies(the_.agreement.charter().seats, the_.agreement.records(), sound, the_.loop.steady_now());
 }
 
 void Overview::note_certificate(Second expires, std::optional<std::string> warning) {

@@ -37,9 +37,6 @@ Result<> check_kept(const Charter& charter, Second kept_before, Slot first_neede
       "`sojourn status` names");
 }
 
-/// More is safer.
-auto safety_of(const Copies& copies) { return std::tuple(copies.once(), copies.twice(), copies.in_two_zones()); }
-
 Outcome with_layout_flaws(std::string message, const Charter& charter) {
   for (const std::string& flaw : layout_flaws(charter.seats)) message += "\nnote: " + flaw;
   return {Kind::done, std::move(message)};
@@ -123,7 +120,7 @@ void Steward::reply_once_saved(uint64_t version, const Outcome& outcome, const R
   for (const Peer* peer : peers_.all()) {
     if (peer->reachable) count(peer->zone, peer->condition.saves_charter, peer->condition.saved_charter);
   }
-  if (outcome.kind != Kind::done || (made.once() != 0 && safety_of(made) >= safety_of(possible))) return reply(outcome);
+  if (outcome.kind != Kind::done || (made.on_disks(1) != 0 && made.is_as_safe_as(possible))) return reply(outcome);
   if (loop_.steady_now() >= deadline)
     return reply({Kind::under_way, "The change is made. Waiting for the collectors' disks to take it."});
   loop_.schedule(saving_poll, [=, this] { reply_once_saved(version, outcome, reply, deadline); });

@@ -105,6 +105,7 @@ Result<> Agreement::take_charter(const SharedBytes& encoded, bool even_if_no_new
     atlas_ = *atlas;
   }
   charter_ = std::move(*charter);
+  quorum_ = Quorum(charter_.seats, records_);
   encoded_charter_ = Bytes(encoded.view().begin(), encoded.view().end());
   vacant_ = false;
   saved_charter_ = std::min(saved_charter_, charter_.version - 1);
@@ -126,13 +127,13 @@ void Agreement::learn(const std::map<Shard, ShardRecord>& records) {
     }
     if (record.placement.version > known.placement.version) {
       known.placement = record.placement;
-      lone_ = record.placement.replicas.size() == 1 ? lone_ | only(shard) : lone_ & ~only(shard);
       moved = true;
     }
   }
   if (moved || advanced) ++changes_;
   if (moved) {
     held_ = shards_of(self_);
+    quorum_ = Quorum(charter_.seats, records_);
     placed_at_ = loop_.steady_now();
     on_placement.raise();
   }

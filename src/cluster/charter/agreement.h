@@ -6,6 +6,7 @@
 #include "cluster/charter/atlas.h"
 #include "cluster/charter/milestone.h"
 #include "cluster/charter/permit.h"
+#include "cluster/charter/quorum.h"
 #include "cluster/charter/unfinished.h"
 #include "cluster/events.h"
 
@@ -34,8 +35,7 @@ class Agreement {
   [[nodiscard]] const ShardRecords& records() const { return records_; }
   [[nodiscard]] ShardSet shards_of(const std::string& collector) const;
   [[nodiscard]] ShardSet held() const { return held_; }
-  /// The shards that have one replica, which is then all that saving can ask for.
-  [[nodiscard]] ShardSet lone() const { return lone_; }
+  [[nodiscard]] const Quorum& quorum() const { return quorum_; }
   /// When this collector last learned of a new placement.
   [[nodiscard]] Nanos placed_at() const { return placed_at_; }
   /// Grows whenever the charter or a record changes.
@@ -147,7 +147,7 @@ class Agreement {
   ShardRecords records_;
   Spans spans_written_;  // Under this charter. A span only grows, so one that is the same now has been so since.
   ShardSet held_ = 0;
-  ShardSet lone_ = 0;
+  Quorum quorum_;
   Nanos placed_at_{};
   Found as_found_;
   uint64_t changes_ = 0;

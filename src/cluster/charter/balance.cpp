@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/charter/quorum.h"
 #include "cluster/charter/trios.h"
 
 namespace sojourn::cluster {
@@ -78,7 +79,7 @@ class Planner {
     const auto is_lost = [this](const std::string& name) {
       return !of(name).reachable && (of(name).leaving || of(name).absent);
     };
-    if (replicas.size() != 2 || std::ranges::count_if(replicas, is_lost) != 1) return;
+    if (replicas.size() != Quorum::copies || std::ranges::count_if(replicas, is_lost) != 1) return;
     const auto newcomer = best_newcomer(replicas);
     if (!newcomer) return;
     replicas.push_back(*newcomer);
@@ -91,7 +92,7 @@ class Planner {
     Replicas replicas = records_[shard].placement.replicas;
     const auto gone = std::ranges::find_if(replicas, [this](const auto& name) { return of(name).gone; });
     const auto in_reach = std::ranges::count_if(replicas, [this](const auto& name) { return of(name).reachable; });
-    if (gone == replicas.end() || in_reach >= 2) return;
+    if (gone == replicas.end() || std::cmp_greater_equal(in_reach, Quorum::copies)) return;
     const auto newcomer = best_newcomer(replicas, *gone);
     if (!newcomer && replicas.size() <= staying_) return;
     replicas.erase(gone);
@@ -180,7 +181,7 @@ class Planner {
     std::ranges::stable_sort(heaviest_first, std::greater(), [&](const auto& name) { return loads_[name].copies; });
     for (const std::string& going : heaviest_first) {
       const auto newcomer = stand_in_for(replicas, going);
-      if (!newcomer || replicas.size() < 2 || !is_better(going, *newcomer)) continue;
+      if (!newcomer || replicas.size() < Quorum::copies || !is_better(going, *newcomer)) continue;
       std::erase(replicas, going);
       return replicas.push_back(*newcomer);
     }

@@ -12,28 +12,6 @@ using ZoneNumber = uint8_t;
 [[nodiscard]] ZoneNumber zone_number(std::span<const Seat> seats, const std::string& collector);
 [[nodiscard]] size_t count_zones(std::span<const Seat> seats, std::span<const std::string> collectors);
 
-/// Counts the disks that hold something, for each shard.
-class Copies {
- public:
-  /// One more disk holds it for these shards.
-  void add(ZoneNumber zone, ShardSet shards) {
-    in_two_zones_ |= shards & once_ & ~by_zone_[zone];
-    twice_ |= shards & once_;
-    once_ |= shards;
-    by_zone_[zone] |= shards;
-  }
-
-  [[nodiscard]] ShardSet once() const { return once_; }
-  [[nodiscard]] ShardSet twice() const { return twice_; }
-  [[nodiscard]] ShardSet in_two_zones() const { return in_two_zones_; }
-
- private:
-  std::array<ShardSet, most_collectors + 1> by_zone_{};
-  ShardSet once_ = 0;
-  ShardSet twice_ = 0;
-  ShardSet in_two_zones_ = 0;
-};
-
 /// Empty if the file does not list the collector, or gives it no zone.
 [[nodiscard]] std::string zone_in(const config::Network& network, const std::string& collector);
 /// For one from a command line. The network file has the same rule.

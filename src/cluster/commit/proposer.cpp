@@ -77,12 +77,14 @@ void Proposer::stage() {
   for (const AttemptPtr& attempt : attempts) {
     blocks.push_back(attempt->proposal.block);
     attempt->unanswered = 1;
-    attempt->elsewhere = attempt->change.base.placement.replicas.size() == 1;
+    attempt->quorum = agreement_.quorum();
   }
-  chains_.stage(std::move(blocks), [this, attempts](bool staged) {
+  chains_.stage(std::move(blocks), [this, attempts, zone = peers_.zone()](bool staged) {
     const ShardSet unconfirmed = chains_.unconfirmed();
-    for (const AttemptPtr& attempt : attempts)
-      note_copy(attempt, true, staged && !has(unconfirmed, attempt->change.shard));
+    for (const AttemptPtr& attempt : attempts) {
+      attempt->here = staged && !has(unconfirmed, attempt->change.shard);
+      note_copy(attempt, zone, attempt->here);
+    }
   });
   for (Peer* peer : peers_.all()) {
     if (!peer->reachable) continue;
@@ -94,18 +96,18 @@ void Proposer::stage() {
       ++asked.emplace_back(attempt)->unanswered;
     }
     if (asked.empty()) continue;
-    const ShardSet enough = peers_.enough(peers_.zone(), peer->zone);
-    peers_.call(*peer, std::move(request), stage_limit, [this, asked, enough](std::optional<Stage::Reply> reply) {
-      for (const AttemptPtr& attempt : asked)
-        note_copy(attempt, false, reply && has(reply->staged & enough, attempt->change.shard));
-    });
+    peers_.call(*peer, std::move(request), stage_limit,
+                [this, asked, zone = peer->zone](std::optional<Stage::Reply> reply) {
+                  for (const AttemptPtr& attempt : asked)
+                    note_copy(attempt, zone, reply && has(reply->staged, attempt->change.shard));
+                });
   }
 }
 
-void Proposer::note_copy(const AttemptPtr& attempt, bool here, bool staged) {
+void Proposer::note_copy(const AttemptPtr& attempt, ZoneNumber zone, bool staged) {
   --attempt->unanswered;
-  (here ? attempt->here : attempt->elsewhere) |= staged;
-  const bool copied = attempt->here && attempt->elsewhere;
+  if (staged) attempt->copies.add(zone, all_shards);
+  const bool copied = attempt->here && has(attempt->quorum.met_by(attempt->copies), attempt->change.shard);
   if ((!copied && attempt->unanswered > 0) || std::exchange(attempt->decided, true)) return;
   if (!copied) return attempt->done(false);
   staged_.push_back(attempt);

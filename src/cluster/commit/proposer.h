@@ -43,14 +43,15 @@ class Proposer {
     uint64_t charter_version = 0;
     std::function<void(bool)> done;
     bool here = false;
-    bool elsewhere = false;
+    Quorum quorum;  ///< As it was at the staging, like the numbers of the zones.
+    Copies copies;
     size_t unanswered = 0;
     bool decided = false;
   };
   using AttemptPtr = std::shared_ptr<Attempt>;
 
   void stage();
-  void note_copy(const AttemptPtr& attempt, bool here, bool staged);
+  void note_copy(const AttemptPtr& attempt, ZoneNumber zone, bool staged);
   void swap();
   void note_uncertain(Proposal proposal);
   /// The shard's head has reached the height of proposals that may have won it.

@@ -73,7 +73,8 @@ bool Standing::has_all_that_was_saved(Shard shard) const {
   const auto vouches = [shard](const Peer* peer) {
     return peer->reachable && has(peer->shards & peer->condition.intact, shard);
   };
-  const bool replicas_suffice = std::ranges::any_of(peers_.all(), vouches);
+  const bool replicas_suffice =
+      std::cmp_greater_equal(std::ranges::count_if(peers_.all(), vouches) + 1, Quorum::witnesses);
   return std::ranges::all_of(peers_.all(), [&](const Peer* peer) {
     return (replicas_suffice && !has(peer->shards, shard)) || is_written_off(*peer, shard) || is_level(*peer, shard);
   });
@@ -120,20 +121,20 @@ void Standing::review() {
   whole_ = whole_shards();
   for (const Shard shard : each(held_ & ~(intact_ & caught_up_))) {
     bool with_reachable = true;
-    bool has_others = false;
-    bool reaches_one = false;
+    size_t replicas = 1;
+    size_t in_reach = 1;
     bool another_is_whole = false;
     for (const Peer* peer : peers_.all()) {
       if (!has(peer->shards, shard) || is_written_off(*peer, shard)) continue;
       with_reachable &= !peer->reachable || is_level(*peer, shard);
-      has_others = true;
-      reaches_one |= peer->reachable;
+      ++replicas;
+      in_reach += peer->reachable ? 1 : 0;
       another_is_whole |= peer->reachable && has(peer->condition.whole & peer->condition.able, shard);
     }
     const bool has_head = !needs_fence_ && !fencing_ && chains_.is_current(shard);
     if (has_head && agreement_.synced() && has_all_that_was_saved(shard)) intact_ |= only(shard);
     const bool has_chain = has_head && (has(whole_, shard) || !another_is_whole);
-    if (with_reachable && (reaches_one || !has_others) && has_chain) caught_up_ |= only(shard);
+    if (with_reachable && in_reach >= Quorum::copies_among(replicas) && has_chain) caught_up_ |= only(shard);
   }
 }
 

@@ -121,24 +121,24 @@ Slot Intake::known_through() const {
   return through;
 }
 
-ShardSet Intake::on_two_disks(const auto& holds) const {
+ShardSet Intake::with_quorum(const auto& holds) const {
   Copies copies;
   copies.add(peers_.zone(), holds(nullptr) & agreement_.held());
   for (const Peer* peer : peers_.all()) {
     if (peer->reachable) copies.add(peer->zone, holds(peer) & peer->shards);
   }
-  return peers_.enough(copies);
+  return agreement_.quorum().met_by(copies);
 }
 
 bool Intake::can_make_copies() const {
-  return on_two_disks([](const Peer*) { return all_shards; }) == all_shards;
+  return with_quorum([](const Peer*) { return all_shards; }) == all_shards;
 }
 
 bool Intake::is_short_of_disks() const {
   const auto takes_input = [this](const Peer* peer) {
     return (peer != nullptr ? peer->condition.disk_fails : disk_problem().has_value()) ? 0 : all_shards;
   };
-  return on_two_disks(takes_input) != all_shards && can_make_copies();
+  return with_quorum(takes_input) != all_shards && can_make_copies();
 }
 
 Result<> Intake::admit(config::ProbeId probe, std::optional<config::SiteId> site) const {
@@ -202,7 +202,7 @@ bool Intake::deliver(const store::Parcel& parcel) {
     const bool takes = peer != nullptr ? !peers_.congested(*peer) : has_room_for(id.slot);
     return takes ? all_shards : shards_at(peer, id.probe, id.slot);
   };
-  if (on_two_disks(will_hold) != all_shards) return false;
+  if (with_quorum(will_hold) != all_shards) return false;
   std::map<ShardSet, std::vector<Peer*>> addressees;
   for (Peer* peer : peers_.all()) {
     const ShardSet shards = peer->shards & ~shards_at(peer, id.probe, id.slot);
@@ -255,7 +255,7 @@ void Intake::acknowledge() {
   for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const Peer* peer) { return shards_at(peer, awaited.probe, awaited.slot); };
     const Nanos patience = awaited.met_failure ? longest_wait_while_failing : longest_wait;
-    if (awaited.gap ? ledger_.is_on_two_disks(*awaited.gap) : on_two_disks(holds) == all_shards) {
+    if (awaited.gap ? ledger_.has_quorum(*awaited.gap) : with_quorum(holds) == all_shards) {
       counters_.batches_saved += awaited.gap ? 0 : 1;
       counters_.records_received += awaited.records;
       awaited.done({});

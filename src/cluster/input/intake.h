@@ -95,8 +95,7 @@ class Intake {
   /// Those that are surely durable there.
   [[nodiscard]] ShardSet shards_at(const Peer* peer, config::ProbeId probe, Slot slot) const;
   /// `holds` takes a peer, or null for this collector.
-  /// They must lie in two zones: see Peers::enough().
-  [[nodiscard]] ShardSet on_two_disks(const auto& holds) const;
+  [[nodiscard]] ShardSet with_quorum(const auto& holds) const;
   void note_changes(const Notice& notice);
   void note_held(std::vector<store::Holding> holdings);
   void retry_unread();

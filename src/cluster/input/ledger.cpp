@@ -173,7 +173,7 @@ void Ledger::save() {
       });
 }
 
-bool Ledger::is_on_two_disks(const batch::Gap& gap) const {
+bool Ledger::has_quorum(const batch::Gap& gap) const {
   const auto holds = [&gap](const Book& book) {
     const auto runs = book.find(gap.probe);
     return runs != book.end() && merged(runs->second, runs_of(gap)) == runs->second;
@@ -183,7 +183,7 @@ bool Ledger::is_on_two_disks(const batch::Gap& gap) const {
   for (const Peer* peer : peers_.all()) {
     if (peer->reachable && holds(peer->saved_runs)) copies.add(peer->zone, all_shards);
   }
-  return peers_.enough(copies) == all_shards;
+  return agreement_.quorum().met_by(copies) == all_shards;
 }
 
 }  // namespace sojourn::cluster

@@ -30,8 +30,7 @@ class Ledger {
   /// the current one.
   void hear(config::ProbeId probe, uint64_t incarnation, Run told, bool outlives);
   void add(const batch::Gap& gap);
-  /// They must lie in two zones: see Peers::enough().
-  [[nodiscard]] bool is_on_two_disks(const batch::Gap& gap) const;
+  [[nodiscard]] bool has_quorum(const batch::Gap& gap) const;
   /// Null if nothing is known of the probe.
   [[nodiscard]] const Page* page(config::ProbeId probe) const;
   [[nodiscard]] const Comeback& last_comeback() const { return last_comeback_; }

@@ -144,7 +144,7 @@ ShardSet Puller::behind() const {
 
 ShardSet Puller::behind_the_present() const {
   ShardSet shards = 0;
-  ShardSet compared = agreement_.lone();
+  ShardSet compared = agreement_.quorum().lone();
   for (const Peer* peer : peers_.all()) {
     const auto source = sources_.find(peer->name);
     if (source == sources_.end()) continue;
@@ -176,6 +176,7 @@ ShardSet Puller::shards_to_lead() const {
 
 /// Where two runs offer one slot, the batch that reached two disks first stands, and the other is not spread.
 RangeSet Puller::held_twice_by_another_run(const store::Holding& offered) const {
+  static_assert(Quorum::copies == 2, "this disk and any one other make a quorum");
   RangeSet slots;
   for (const store::Holding& own : intake_.inventory().of(offered.probe)) {
     if (own.incarnation == offered.incarnation || (own.slots & offered.slots).empty()) continue;
@@ -296,8 +297,9 @@ void Puller::leave_out_safe_input(const Peer& source, Holdings& holdings) const 
   const SlotRange live = live_slots();
   for (const Peer* other : peers_.all()) {
     if (other == &source || !other->reachable) continue;
+    const ShardSet safe = agreement_.quorum().met_by_disks_in({source.zone, other->zone});
     for (store::Holding& holding : holdings) {
-      if ((holding.shards & ~(source.shards & other->shards & peers_.enough(source.zone, other->zone))) != 0) continue;
+      if ((holding.shards & ~(source.shards & other->shards & safe)) != 0) continue;
       const bool is_in_view = (holding.shards & (source.condition.postponing | other->condition.postponing)) != 0;
       holding.slots -=
           other->inventory.slots(holding.probe, holding.incarnation, holding.shards) & (is_in_view ? all_time : live);

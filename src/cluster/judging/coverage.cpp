@@ -131,8 +131,8 @@ ShardSet Coverage::held_alike(const Vantage& vantage, config::ProbeId probe) con
 }
 
 Coverage::Vantage Coverage::vantage(Shard shard) const {
-  Vantage vantage{.shard = shard, .lone = has(agreement_.lone(), shard), .now = loop_.steady_now()};
-  // An acknowledged batch is on two of three replicas, so any two intact ones, or all of them, include a holder.
+  Vantage vantage{.shard = shard, .lone = has(agreement_.quorum().lone(), shard), .now = loop_.steady_now()};
+  // An acknowledged batch is on a quorum, so enough intact replicas, or all of them, include a holder.
   boost::container::small_vector<Nanos, replicas_per_shard> intact;
   if (has(peers_.condition().intact, shard)) intact.push_back(vantage.now);
   Nanos all = vantage.now;
@@ -146,7 +146,7 @@ Coverage::Vantage Coverage::vantage(Shard shard) const {
     if (has(peer->condition.intact, shard)) intact.push_back(peer->heard_through);
   }
   std::ranges::sort(intact, std::greater());
-  vantage.sure_through = std::max(all, intact.size() >= 2 ? intact[1] : 0ns);
+  vantage.sure_through = std::max(all, intact.size() >= Quorum::witnesses ? intact[Quorum::witnesses - 1] : 0ns);
   // One fast clock must not close time that is yet to come, so the other replicas or a probe must bear it out.
   Nanos wall = step_guard_.sure_time(vantage.now, peers_.wall_now(), intake_.newest_slot());
   for (const Peer* peer : vantage.others) {
@@ -164,6 +164,7 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
     usable.known |= own.slots;
     if (!has(own.shards, vantage.shard)) continue;
     taken |= own.slots;
+    static_assert(Quorum::copies == 2, "this disk and any one other make a quorum");
     RangeSet elsewhere;
     for (const Peer* peer : vantage.others) {
       for (const store::Holding& held : peer->inventory.of(probe)) {

@@ -106,7 +106,7 @@ bool Duty::should_act(Shard shard, const Condition& own) {
   const Nanos now = loop_.steady_now();
   Watch& watch = watches_[shard];
   // With no second disk nothing new can be judged. This is also how things look after a pause.
-  if (!others.in_reach && !has(agreement_.lone(), shard)) return acting;
+  if (!others.in_reach && !has(agreement_.quorum().lone(), shard)) return acting;
   if (!has(own.live, shard)) return others.ahead == 0 && (acting || now - watch.fit_at > unfit_patience);
   if (now < watch.relieving_until && !(others.relieves && has(own.late, shard))) return true;
   if (others.postpones) watch.ripe_since.reset();

@@ -157,10 +157,6 @@ void Peers::follow_charter() {
     if (address) members_.push_back(link.get());
   }
   zone_ = zone_number(charter.seats, agreement_.self());
-  in_one_zone_ = 0;
-  for (Shard shard = 0; shard < shard_count; ++shard) {
-    if (count_zones(charter.seats, agreement_.records()[shard].placement.replicas) == 1) in_one_zone_ |= only(shard);
-  }
   announce_.request();
 }
 

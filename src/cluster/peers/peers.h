@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "cluster/charter/agreement.h"
-#include "cluster/charter/zones.h"
 #include "cluster/peers/clock_vote.h"
 #include "cluster/peers/messages.h"
 
@@ -45,15 +44,6 @@ class Peers {
   [[nodiscard]] Peer* find(const std::string& name) const;
   /// This collector's.
   [[nodiscard]] ZoneNumber zone() const { return zone_; }
-  /// The shards for which that is as much as saving asks for: two zones, or two disks if all replicas share a zone, or
-  /// the only one.
-  [[nodiscard]] ShardSet enough(const Copies& copies) const {
-    return copies.in_two_zones() | (copies.twice() & in_one_zone_) | (copies.once() & agreement_.lone());
-  }
-  /// The same, for a copy on each of two disks in these zones.
-  [[nodiscard]] ShardSet enough(ZoneNumber one, ZoneNumber other) const {
-    return one != other ? all_shards : in_one_zone_;
-  }
   [[nodiscard]] const Condition& condition() const { return condition_; }
   void set_condition(const Condition& condition);
   [[nodiscard]] const ClockVote& clock_vote() const { return clock_vote_; }
@@ -152,7 +142,6 @@ class Peers {
   int beats_with_one_peer_ = 0;
   bool hearing_news_ = false;
   ZoneNumber zone_ = 0;
-  ShardSet in_one_zone_ = 0;
   ClockVote clock_vote_;
   Condition condition_;
   std::map<std::string, std::unique_ptr<Link>> links_;

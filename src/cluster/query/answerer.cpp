@@ -304,7 +304,7 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
     unsure = shards;
   }
   // The other two replicas may have been sent late input since, and show losses from it.
-  ShardSet alone = shards & ~agreement_.lone();
+  ShardSet alone = shards & ~agreement_.quorum().lone();
   for (const Peer* peer : peers_.all()) alone &= peer->reachable ? ~peer->shards : all_shards;
   if (query.start < losses_before) unsure |= alone;
   for (const Shard shard : each(unsure)) {

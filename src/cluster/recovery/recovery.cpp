@@ -200,9 +200,9 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
     return awaits_probes(*attempt) ? attempt->reply({Kind::under_way, "Waiting a moment for the probes."})
                                    : write_heads(attempt, Memory::outdated);
   }
-  // Two that are not heard may have committed a block between them.
+  // A quorum that is not heard may have committed a block by itself.
   const size_t unheard = the_.peers.all().size() - attempt->heard.size();
-  if (stayed_up > attempt->heard.size() && unheard < 2) return write_heads(attempt, Memory::living);
+  if (stayed_up > attempt->heard.size() && unheard < Quorum::copies) return write_heads(attempt, Memory::living);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   // One that has stayed up may have been cut off.
   if (restored == Restored::doubtful && !hears_all_at_work(*attempt)) return write_heads(attempt, Memory::outdated);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/charter/quorum.h"
+
 namespace sojourn::cluster {
 
 std::map<Shard, ShardRecord> salvage_heads(const ShardRecords& records, std::span<const StagedBlock> staged,
@@ -38,7 +40,7 @@ std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads
     for (Head head = record.head;;) {
       const auto block = std::ranges::find(staged, head, &StagedBlock::head);
       if (block == staged.end()) break;
-      if (std::ranges::count(staged, head, &StagedBlock::head) == 1) single.push_back(*block);
+      if (std::cmp_less(std::ranges::count(staged, head, &StagedBlock::head), Quorum::copies)) single.push_back(*block);
       head = {head.height - 1, block->parent};
     }
   }
