@@ -5,6 +5,7 @@
 #include "match/fate/loss/ledger.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/leaks.h"
+#include "match/input/own_traffic.h"
 
 namespace sojourn::match {
 namespace {
@@ -51,7 +52,8 @@ Spells blindness_of_handoffs(Window& window, bool asks_later_stages) {
   const auto& stages = window.route.stages;
   std::vector<Blindness> spans = window.blindness(window.to, window.slots);
   const SlotRange around{window.own_slots.begin - 1, window.own_slots.end + 1};
-  if ((window.lacking() & stages[window.to]) != 0 || !window.run_alike(stages[window.from] | stages[window.to], around))
+  if ((window.lacking() & stages[window.to]) != 0 ||
+      !window.run_alike(stages[window.from] | stages[window.to], around) || DisputedOwnTraffic(window).any())
     spans.push_back({window.begin(), window.end(), Reason::settings_differ, stages[window.to]});
   const Stage next = stages[window.to + 1] != 0 ? window.to + 1 : window.to + 2;
   if (asks_later_stages && window.require(next)) {

@@ -18,6 +18,7 @@
 #include "match/fate/spells.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/carriers.h"
+#include "match/input/own_traffic.h"
 #include "match/notices/heed.h"
 
 namespace sojourn::match {
@@ -235,7 +236,10 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   suspects.excuse(std::move(blind));
   suspects.excuse_other_settings(agreement.delays);
   const NodeSet opening = probes_that_open_a_mirror(window);
+  const DisputedOwnTraffic own_traffic(window);
   suspects.for_each([&](Packet& packet) {
+    if (own_traffic.has(window.route.track->flow(packet.group->flow)))
+      packet.give_up(Reason::settings_differ, window.route.stages[window.to]);
     if (opening != 0) packet.give_up(Reason::settings_differ, opening);
     if (merging != 0 && window.route.track->flow(packet.group->flow).proto == tcp)
       packet.give_up(Reason::offload, merging);

@@ -1,0 +1,33 @@
+// Probes leave out the traffic of collectors, and hear of a change of collectors at different times. Meanwhile one may
+// keep packets of such a flow that another never would, which is neither loss nor a leak.
+#pragma once
+
+#include "batch/own_traffic.h"
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+class DisputedOwnTraffic {
+ public:
+  /// Compares two stages of either track, each in slots that the verdict requires. It reads them only once asked.
+  DisputedOwnTraffic(const Window& window, const Track& track, Stage from, SlotRange sent_in, Stage to,
+                     SlotRange seen_in)
+      : route_(window.route), ends_{{{window.stage_of(track, from), sent_in}, {window.stage_of(track, to), seen_in}}} {}
+  /// Compares the segment's two.
+  explicit DisputedOwnTraffic(const Window& window)
+      : DisputedOwnTraffic(window, *window.route.track, window.from, window.slots, window.to, window.slots) {}
+
+  [[nodiscard]] bool any() const { return mark() != 0; }
+  /// Whether some of their probes may have left this flow out, and others not.
+  [[nodiscard]] bool has(const FlowKey& flow) const { return batch::may_be_own_traffic(mark(), flow); }
+
+ private:
+  /// All the batches' marks in one, or 0 if they are the same.
+  [[nodiscard]] batch::OwnTrafficMark mark() const;
+
+  const Route& route_;
+  std::array<std::pair<Stage, SlotRange>, 2> ends_;
+  mutable std::optional<batch::OwnTrafficMark> mark_;
+};
+
+}  // namespace sojourn::match
