@@ -24,7 +24,7 @@ Open: `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent`.
 ## Sizing the link
 
 `plan` now prints what collectors and etcd send across a measured link that lies between them. It fails if that is over 1%, and names the link that would do.
-`check` prints a note. Bursts and repairs are still not paced, so the expected failure stays.
+`check` prints a note, with what the link carries for them before any traffic. Bursts and repairs are still not paced, so the expected failure stays.
 
 Measured on 0.6.0 with `demo` and three collectors on loopback, from the sockets' counters over 10 s, with 66 bytes of headers a segment. One run each, on a busy machine.
 

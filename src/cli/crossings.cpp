@@ -31,9 +31,10 @@ Result<> check_fit(const Crossing& crossing) {
 void print_crossing_notes(const config::Network& network) {
   for (const Crossing& crossing : cluster::size_crossings(network, 0)) {
     fmt::print(
-        "note: the link of site \"{}\" lies between {} and the other collectors. Their copies are not paced, so bursts "
+        "note: the link of site \"{}\" lies between {} and the other collectors. They take {:.2f} Mb/s of it with no "
+        "traffic. Their copies are not paced, so bursts "
         "and repairs can pass its 1%; `sojourn plan` sizes the average\n",
-        crossing.site->name, fmt::join(crossing.collectors, ", "));
+        crossing.site->name, fmt::join(crossing.collectors, ", "), mbps(crossing.bytes_per_second));
   }
 }
 
