@@ -14,7 +14,7 @@ Panel::Panel(const config::NetworkPtr& network, size_t slice_bytes_a_second) {
   const size_t lanes = network->sites.size() * (network->sites.size() - 1) / 2;
   const size_t wanted = std::min({lanes, io::core_count(), slice_bytes_a_second / bytes_a_member, most_members});
   while (members_.size() < std::max<size_t>(wanted, 1))
-    members_.emplace_back(network).matcher.consult(reviews_, match::OpenReview::presume);
+    members_.emplace_back(network).matcher.consult(reviews_, match::OpenReview::none);
 }
 
 size_t Panel::member_of(config::Lane lane) {

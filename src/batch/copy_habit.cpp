@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <boost/container/flat_set.hpp>
 
 namespace sojourn::batch {
@@ -17,11 +18,27 @@ constexpr size_t ayes_for_a_no = 7;
 constexpr size_t fewest_flows = 3;
 constexpr Nanos memory = 8s;
 
+/// About how many packets the frames are of. A heartbeat counts once, so that it does not crowd out a thin tap's
+/// others.
+size_t kinds_among(std::span<const packet::Sample> samples, std::span<const packet::Sample> unsampled) {
+  std::bitset<256> seen;
+  size_t kinds = 0;
+  for (const std::span<const packet::Sample> some : {samples, unsampled}) {
+    for (const packet::Sample& sample : some) {
+      const size_t place = scattered(sample.digest ^ sample.check) >> 56;
+      kinds += seen[place] ? 0 : 1;
+      seen[place] = true;
+      if (kinds == 2 * voters) return samples.size() + unsampled.size();
+    }
+  }
+  return kinds;
+}
+
 }  // namespace
 
 uint32_t CopyHabit::learn(std::span<const packet::Sample> samples, std::span<const packet::Sample> unsampled,
                           Nanos end) {
-  const auto bits = static_cast<int>(std::bit_width((samples.size() + unsampled.size()) / (2 * voters)));
+  const auto bits = static_cast<int>(std::bit_width(kinds_among(samples, unsampled) / (2 * voters)));
   const int earlier_bits = std::exchange(skipped_bits_, bits);
   // When the rate changes, a packet and its copy in the next slot must both be followed, or neither.
   const uint64_t most_followed = UINT64_MAX >> std::min(bits, earlier_bits);

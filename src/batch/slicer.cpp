@@ -29,6 +29,7 @@ constexpr size_t budget_bytes_per_empty_slice = 256;
 constexpr size_t evidence_share = 16;
 /// A byte for each record is too dear for a busier probe.
 constexpr size_t most_records_with_sizes = 2048;
+constexpr size_t copied_for_each_single = 4;
 constexpr size_t orphan_bytes = 12;
 constexpr size_t tunnel_bytes = 9;
 constexpr size_t trace_length_bytes = 4;
@@ -41,10 +42,15 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
       std::clamp<size_t>(budget_bytes / budget_bytes_per_hop_pair, 1, most_hop_samples_per_direction);
   std::array<std::vector<HopSample>, 2> smallest;
   std::array<uint64_t, 2> bars{UINT64_MAX, UINT64_MAX};
+  std::array<std::array<size_t, 2>, 2> counts{};  // By direction: the records with no copies, and with some.
+  std::vector<uint64_t> folded;
   for (const Kept& kept : records) {
     const packet::Sample& sample = *kept.sample;
     const auto direction = static_cast<size_t>(sample.direction);
-    if (!is_own(sample.direction) || sample.digest > bars[direction]) continue;
+    if (!is_own(sample.direction)) continue;
+    ++counts[direction][kept.copies > 0 ? 1 : 0];
+    if (sample.digest > bars[direction]) continue;
+    if (kept.copies > 0) folded.push_back(sample.digest);
     std::vector<HopSample>& chosen = smallest[direction];
     const auto place = std::ranges::lower_bound(chosen, sample.digest, {}, &HopSample::digest);
     if (place != chosen.end() && place->digest == sample.digest) {
@@ -57,6 +63,11 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
     if (chosen.size() == hop_samples_per_direction) bars[direction] = chosen.back().digest;
   }
   smallest[0].insert(smallest[0].end(), smallest[1].begin(), smallest[1].end());
+  // Unless the tap copies most frames, such a record is a run. Two taps that leak may stamp different packets of it.
+  for (HopSample& sample : smallest[0]) {
+    const auto [single, copied] = counts[static_cast<size_t>(sample.direction)];
+    sample.repeated |= copied < copied_for_each_single * single && std::ranges::count(folded, sample.digest) > 0;
+  }
   return std::move(smallest[0]);
 }
 

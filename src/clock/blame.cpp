@@ -26,7 +26,9 @@ std::string blame_contradiction(std::span<const Timeline> timelines, const Consi
   if (doubts.rates.any()) {
     suspects.push_back("for a step, or drift beyond max_drift_ppm, at " + names_of(timelines, doubts.rates));
   }
-  return fmt::format("{} {:.0f} µs sooner than they can: check {}", contradiction_blamed, solved.contradiction,
+  const std::string extent =
+      solved.contradiction > 0 ? fmt::format("{:.0f} µs", solved.contradiction) : "on other lanes";
+  return fmt::format("{} {} sooner than they can: check {}", contradiction_blamed, extent,
                      fmt::join(suspects, ", and "));
 }
 

@@ -30,6 +30,7 @@ struct ProbeClock {
   const config::Probe* probe = nullptr;
   /// The headers of the window that the verdict reads, in order of slot. Gaps leave holes.
   std::vector<const batch::Header*> headers;
+  bool is_contradicted = false;  ///< Other packets than those at hand show that its source is wrong.
 };
 
 }  // namespace sojourn::clock

@@ -50,13 +50,18 @@ Consistent consistent_graph(const config::Network& network, std::span<const Time
                             const Traffic& traffic) {
   Graph trusting(network, timelines, traffic, {});
   const Us contradiction = trusting.contradiction();
-  if (contradiction == 0) return {std::move(trusting)};
+  NodeSet known;
+  for (size_t node = 0; node < timelines.size(); ++node) known[node] = timelines[node].is_contradicted();
+  if (contradiction == 0 && known.none()) return {std::move(trusting)};
   const bool has_min_delays = std::ranges::any_of(traffic, [&](const auto& entry) {
     return min_delay_between(network, timelines[entry.first.first], timelines[entry.first.second]) > 0;
   });
-  const Doubts doubts = choose_doubts(timelines, has_min_delays, [&](const Doubts& trial) {
+  const Test consistent = [&](const Doubts& trial) {
     return Graph(network, timelines, traffic, trial).contradiction() == 0;
-  });
+  };
+  Doubts doubts =
+      known.any() && consistent({.anchors = known}) ? Doubts() : choose_doubts(timelines, has_min_delays, consistent);
+  doubts.anchors |= known;
   return {Graph(network, timelines, traffic, doubts), contradiction};
 }
 

@@ -45,7 +45,7 @@ bool needs_no_help(const ProbeClock& probe) {
 }  // namespace
 
 Timeline::Timeline(const ProbeClock& clock, Second second, SiteMemo* memo)
-    : probe_(clock.probe), memo_(memo), stands_alone_(needs_no_help(clock)) {
+    : probe_(clock.probe), memo_(memo), is_contradicted_(clock.is_contradicted), stands_alone_(needs_no_help(clock)) {
   const auto slot_of = [](const batch::Header* header) { return header->slot; };
   const std::span headers(
       std::ranges::lower_bound(clock.headers, first_slot_of(second) - most_slots_away, {}, slot_of),

@@ -83,6 +83,8 @@ class Timeline {
   /// An interface's stamps are on the machine's crystal, which neither steps nor slews.
   [[nodiscard]] bool is_on_crystal() const { return stamp_lateness_ == batch::software_stamp_lateness; }
   [[nodiscard]] bool has_anchors() const { return anchored_slots_ > 0; }
+  /// As in ProbeClock.
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
   /// Whether the window holds more than one epoch.
   [[nodiscard]] bool stepped() const { return stepped_; }
   /// The most by which an anchor moves a stamp from its place on the axis.
@@ -127,6 +129,7 @@ class Timeline {
   Nanos stamp_lateness_{};  // Its part that is not a NIC's.
   Us anchor_stray_ = 0;
   size_t anchored_slots_ = 0;
+  bool is_contradicted_;
   bool stands_alone_;
   bool stepped_ = false;
 };

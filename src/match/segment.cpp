@@ -8,6 +8,7 @@
 #include "match/fate/loss/loss.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/unseen.h"
+#include "match/notices/heed.h"
 #include "match/rows/unsampled.h"
 
 namespace sojourn::match {
@@ -181,6 +182,7 @@ class SegmentJudge {
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
     if (segment_ == Segment::egress) find_unseen(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
+    blame_wrong_sources(*window_, blind_, followed_.packets);
     // Reading far back is dear, and after an outage it waits for the probes' backlog. So it must be able to matter.
     // But no tap is blamed until it is sure that the packets it lacks were not merely slow.
     using enum Reason;

@@ -28,11 +28,10 @@ class Follower {
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
     const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_arrive_twice();
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
-    if (!copied.empty()) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    if (!copied.empty() || may_have_thinned_a_run(blocks)) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
-    twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
     doubt_unseen_copies(blind || leaks);
     if (!copied.empty()) doubt_first_arrivals(copied, far_blind);
@@ -118,6 +117,41 @@ class Follower {
     return survey_.leak(window_.from, window_.to).has_value();
   }
 
+  /// A tap that misses all but one packet of a close run leaves no stranger, and the rest arrive like copies.
+  bool may_have_thinned_a_run(std::span<const Block> blocks) {
+    if (std::ranges::none_of(track_.blocks(window_.from, window_.slots), &Block::has_copies)) return false;
+    const auto has_copies = [](const PlainEntry& entry) {
+      return std::ranges::any_of(entry.flows, [](const PlainFlow& flow) { return flow.duplicates > 0; });
+    };
+    const auto grew = [&](const Group* group) {
+      const auto far = group->within(window_.to, window_.slots);
+      return far.size() == 1 && far[0].copies > survey_.habits(window_.to).copies[far[0].node] &&
+             far[0].copies > group->within(window_.from, window_.slots)[0].copies &&
+             survey_.sends_runs(window_.from, group->flow);
+    };
+    return std::ranges::any_of(followed_.plain.entries(), has_copies) &&
+           std::ranges::any_of(blocks, [&](const Block& block) { return std::ranges::any_of(block.groups, grew); });
+  }
+
+  /// The far hand-offs of a copy that seems lost, if an edge got it when it was due, and more frames than they all saw.
+  NodeSet passed_unseen_at(const Share& share, const Sighting& sent) {
+    if (window_.to != destination_handoffs || !window_.require(destination_edges)) return 0;
+    size_t entered = 0;
+    for (const Sighting& seen : share.whole->within(window_.to, window_.slots)) entered += 1 + seen.copies;
+    const auto arrivals = share.whole->within(destination_edges, window_.slots);
+    ByNode<size_t> frames;
+    for (const Sighting& seen : arrivals) frames[seen.node] += 1 + seen.copies;
+    const Time room = in_micros(batch::fold_window) + window_.slack + window_.axis_error(destination_edges).largest;
+    const auto may_be_it = [&](const Sighting& seen) {
+      if (frames[seen.node] <= entered || doubles_other_lanes(window_, seen.node) ||
+          copy_lag_of(window_, seen.node) > 0)
+        return false;
+      const Custom& custom = survey_.segment().neighbours().custom_between(share.probes);
+      return custom.empty() || custom.oddness(seen.at() - sent.at()) <= room;
+    };
+    return std::ranges::any_of(arrivals, may_be_it) ? share.probes & window_.route.stages[window_.to] : 0;
+  }
+
   void follow_each_carriers_copy(std::span<const Block> blocks) {
     if (is_single(window_.route.stages[window_.from])) return;
     Carriers carriers(window_);
@@ -134,6 +168,9 @@ class Follower {
         packet.probes = share.probes;
         packet.is_repeat |= share.may_be_image;
         const bool overruled = share.fate || (share.may_have_strayed && packet.fate == Fate::missing);
+        if (const NodeSet leaky =
+                packet.fate == Fate::missing && !overruled ? passed_unseen_at(share, *packet.sent) : 0)
+          packet.give_up(Reason::inconclusive, leaky);
         if (packet.fate == Fate::pending || !overruled) continue;
         packet = {.sent = packet.sent,
                   .group = packet.group,
@@ -234,7 +271,7 @@ class Follower {
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.extremes()};
   Origins origins_{window_, survey_};
-  TwinFollower twins_{window_, patience_, survey_, origins_, followed_.plain.extremes(), followed_.packets};
+  TwinFollower twins_{window_, patience_, survey_, origins_, followed_.packets};
 };
 
 }  // namespace

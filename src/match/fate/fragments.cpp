@@ -1,5 +1,6 @@
 #include "match/fate/fragments.h"
 
+#include "batch/copy_habit.h"
 #include "batch/reassembly.h"
 #include "packet/fragment_finder.h"
 
@@ -132,7 +133,12 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   }
   // Copies of one datagram make up for each other.
   any_whole |= (is_paired || !has_twins) && is_all(of_all);
-  const bool may_be_anothers = has_twins ? !is_paired : hides_twins_;
+  // A tap's late copy of one twin may land beside the next.
+  const auto is_close = [&](const Sighting& other) {
+    return is_apart(other, *packet.sent) &&
+           std::abs(other.at() - packet.sent->at()) <= in_micros(batch::longest_copy_lag);
+  };
+  const bool may_be_anothers = has_twins ? !is_paired || std::ranges::any_of(near, is_close) : hides_twins_;
   if (any_whole) return torn_at != 0 && may_be_anothers ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   if (batch::is_cut_off(of_all)) return Arrival::cut_off;

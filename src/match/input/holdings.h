@@ -38,6 +38,9 @@ struct Held {
   bool axis_assumed = false;
   bool disputes_collectors = false;
   bool troubled = false;  ///< It does not vouch for all of its slot.
+  // For scouts alone, so that one lane's compares the site's clocks for all.
+  mutable bool is_compared = false;
+  mutable bool is_out_of_step = false;
   uint8_t one_in_log2 = 0;
   uint64_t fingerprint = 0;
   std::shared_ptr<const batch::Header> header;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
 #include "match/notices/lacked_flows.h"
 
@@ -19,9 +20,10 @@ bool is_missing(const Packet& packet) { return packet.fate == Fate::missing || p
 
 bool is_of_misses(const TapDoubt& doubt) { return doubt.kind == Kind::misses || doubt.kind == Kind::seems_to_miss; }
 
-Doubts doubts_about(Window& window, Stage stage) {
+/// The verdict waits for the reviews of the `awaited` probes alone.
+Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}) {
   Doubts doubts;
-  for_each_node(window.route.stages[stage], [&](Node node) {
+  for_each_node(nodes, [&](Node node) {
     bool was_out_of_touch = false;
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
       was_out_of_touch |= held.header->out_of_touch && held.slot >= window.own_slots.begin;
@@ -29,7 +31,7 @@ Doubts doubts_about(Window& window, Stage stage) {
         if (seconds_of(notice).contains(window.second)) doubts[doubt_of(notice)] |= only(node);
       }
     }
-    if (!was_out_of_touch) return;
+    if (window.route.open_review != OpenReview::none && !(was_out_of_touch && awaited.contains(node))) return;
     for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
   });
   return doubts;
@@ -167,11 +169,56 @@ class Hearing {
   bool are_delivered_ = false;  // The packets that a third site names.
 };
 
+/// A clock that is off by much of the loss wait puts a packet's two sightings in different windows.
+void excuse_wrong_sources(Window& window, std::span<Packet> packets) {
+  const NodeSet far = window.route.stages[window.to];
+  NodeSet unproved = 0;
+  for (const Packet& packet : packets) unproved |= is_missing(packet) ? only(packet.sent->node) : 0;
+  for_each_lone_crossing(forward_stretch(window, window.from, window.to), window.slots, ClockAgreement::most_witnesses,
+                         [&](const Sighting& sent, const Sighting& seen) {
+                           if (seen.at() - sent.at() < window.loss_wait / 2) unproved &= ~only(sent.node);
+                         });
+  const NodeSet wrong = wrong_sources(window, window.loss_wait / 2, far | unproved);
+  for (Packet& packet : packets) {
+    const NodeSet blamed = wrong & (far | only(packet.sent->node));
+    if (blamed != 0 && is_missing(packet)) packet.give_up(Reason::clock_uncertain, blamed);
+  }
+}
+
 }  // namespace
+
+NodeSet wrong_sources(Window& window, Time least, NodeSet awaited) {
+  return wrong_sources_among(window, window.route.stages[window.from] | window.route.stages[window.to], least, awaited);
+}
+
+NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {
+  NodeSet wrong = 0;
+  for (const auto& [doubt, nodes] : doubts_about(window, probes, awaited))
+    wrong |= doubt.kind == Kind::wrong_source && time_of(doubt.trait) >= least ? nodes : 0;
+  return wrong;
+}
+
+void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<Packet> packets) {
+  std::optional<bool> is_any_wrong;
+  std::optional<NodeSet> wrong;
+  const auto correct = [&](Reason& reason, const NodeSet& blamed) {
+    if (reason == Reason::tap_missed_packets || reason == Reason::address_moved) {
+      if (!is_any_wrong) is_any_wrong = wrong_sources(window, lie_tolerance, ~NodeSet{0}) != 0;
+      if (*is_any_wrong) reason = Reason::clock_uncertain;
+    } else if (reason == Reason::not_capturing) {
+      if (!wrong) wrong = wrong_sources(window, lie_tolerance);
+      if ((*wrong & blamed) != 0) reason = Reason::clock_uncertain;
+    }
+  };
+  for (Blindness& span : blind) correct(span.reason, span.nodes);
+  for (Packet& packet : packets) {
+    if (packet.fate == Fate::unknown) correct(packet.reason, packet.blamed);
+  }
+}
 
 std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
   std::vector<Blindness> leaks;
-  for (const auto& [doubt, nodes] : doubts_about(window, stage)) {
+  for (const auto& [doubt, nodes] : doubts_about(window, window.route.stages[stage])) {
     if (is_of_misses(doubt) && doubt.one_in_log2 <= blinding_one_in_log2)
       leaks.push_back({window.begin(), window.end(), Reason::inconclusive, nodes});
   }
@@ -181,7 +228,8 @@ std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
-  Doubts doubts = doubts_about(window, window.to);
+  excuse_wrong_sources(window, packets);
+  Doubts doubts = doubts_about(window, window.route.stages[window.to]);
   if (back != nullptr) {
     const Stretch stretch = reverse_stretch(window, window.from, window.to);
     for (const TapDoubt& doubt : lacked_flows(window, stretch, *back, Audience::this_lane)) {

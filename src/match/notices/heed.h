@@ -16,4 +16,14 @@ void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const
 /// held. This too waits for reviews, so ask only where the answer can change a row.
 [[nodiscard]] std::vector<Blindness> noticed_leaks(Window& window, Stage stage);
 
+/// The segment's probes whose clock sources their own sites contradict, by `least` or more. If one of the `awaited`
+/// probes was out of touch, the verdict waits for its review.
+[[nodiscard]] NodeSet wrong_sources(Window& window, Time least, NodeSet awaited = 0);
+/// The same for any probes that are held.
+[[nodiscard]] NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited = 0);
+
+/// Beside such a source, packets seem to come from nowhere, and its capture seems to begin and end at other times.
+/// Makes those reasons `clock_uncertain`.
+void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<Packet> packets);
+
 }  // namespace sojourn::match

@@ -34,7 +34,8 @@ std::vector<const Loose*> unseen_packets(const Stretch& stretch, const Ledger& l
 struct Lack {
   size_t strangers = 0;
   Address sender{};
-  /// Their senders are several, or behind the tap. One router that sits before it says nothing of its protocols.
+  /// Their senders are in several subnets, or behind the tap. A router before it, or a subnet that has moved, says
+  /// nothing of the tap's ports and protocols.
   bool is_general = false;
 };
 
@@ -53,7 +54,9 @@ std::vector<batch::Trait> lacked_traits(std::span<const Loose* const> strangers,
       if (!is_behind && (trait == batch::host_trait(flow.dst) || trait == batch::subnet_trait(flow.dst))) continue;
       Lack& lack = lacks.try_emplace(trait, 0, flow.src).first->second;
       ++lack.strangers;
-      lack.is_general |= is_behind || lack.sender != flow.src;
+      const batch::Trait subnet = batch::subnet_trait(flow.src);
+      lack.is_general |=
+          is_behind || (trait == subnet ? lack.sender != flow.src : batch::subnet_trait(lack.sender) != subnet);
     }
   }
   std::vector<batch::Trait> traits;

@@ -56,6 +56,7 @@ struct Review {
 enum class OpenReview : uint8_t {
   await,    ///< It does not settle.
   presume,  ///< It settles on what the review says so far, and the caller must see to it that this stays so.
+  none,     ///< The caller scouts ahead of every verdict, so no review is open and any verdict may read them.
 };
 
 using Reviews = std::map<config::ProbeId, Review>;

@@ -1,8 +1,11 @@
 #include "match/notices/scout.h"
 
+#include "clock/lies.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/twins/leaks.h"
 #include "match/notices/lacked_flows.h"
+#include "match/rows/timing.h"
 
 namespace sojourn::match {
 namespace {
@@ -13,6 +16,8 @@ using Kind = batch::Notice::Kind;
 constexpr Time doubt_before = 2'000'000;
 /// A destination is named when it is first seen, and then once a second.
 constexpr Slot named_within_slots = slots_per_second + 1;
+/// A tap that doubles every frame has no single ones, and may yet miss both frames at once.
+constexpr double least_share_of_singles = 0.25;
 constexpr size_t records_of_a_busy_stage = 4096;
 
 /// A notice about some probes.
@@ -40,7 +45,9 @@ Find sum_up(const Window& window, const Ledger& ledger, std::span<const Blindnes
     passed +=
         account.trail.matched_within(misses.size() > 1 ? misses[0].end - slot_time : window.begin(), window.end());
   }
-  const auto one_in_log2 = static_cast<uint8_t>((std::bit_width(passed / misses.size()) - 1) / 2 * 2);
+  const double share = std::max(share_of_single_frames(window, window.from), least_share_of_singles);
+  const auto one_in = static_cast<size_t>(share * static_cast<double>(passed)) / misses.size();
+  const auto one_in_log2 = static_cast<uint8_t>((std::bit_width(one_in | 1) - 1) / 2 * 2);
   return {misses[0].nodes,
           {{slot_holding(misses[0].end - doubt_before),
             slot_holding(spells_around({misses.begin(), misses.end()}).back().end) + 1},
@@ -88,17 +95,26 @@ NodeSet probes_on_time(const Stretch& stretch) {
 }
 
 /// Whether the strangers may have yet to leave, because the probes that saw them stamp too early. No packet shows those
-/// to be on time, and either their partners get some that do, or the strangers have only just begun.
-bool may_be_stamped_early(const Window& window, const Stretch& stretch, std::span<const Loose> strangers) {
+/// to be on time, and their partners get some that do, or the strangers have only just begun, or no other stage has any
+/// traffic yet.
+bool may_be_stamped_early(Window& window, const Stretch& stretch, std::span<const Loose> strangers) {
   const NodeSet on_time = probes_on_time(stretch);
   return std::ranges::none_of(strangers, [&](const Loose& one) { return (on_time & only(one.node)) != 0; }) &&
-         (on_time != 0 || strangers.front().at >= time_of(window.own_slots.begin));
+         (on_time != 0 || strangers.front().at >= time_of(window.own_slots.begin) || is_ahead_of_its_site(window));
+}
+
+bool has_a_clock_out_of_step(const Window& window) {
+  bool found = false;
+  for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
+    found |= std::ranges::any_of(window.route.taps[node].holdings->batches(window.deep_slots()), &Held::is_out_of_step);
+  });
+  return found;
 }
 
 std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   const ClockAgreement agreement = agreement_of(window);
   // Where a clock lies, packets seem to come from nowhere.
-  if (agreement.may_lie || agreement.doubted != 0 || shows_a_lie(window, stretch) ||
+  if (agreement.may_lie || has_a_clock_out_of_step(window) || agreement.doubted != 0 || shows_a_lie(window, stretch) ||
       shows_a_lie(window, reverse_stretch(window, window.from, window.to)))
     return {};
   const Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
@@ -160,10 +176,44 @@ bool may_be_forwarded(const Route& route, batch::Passing passing, SlotRange slot
   return handoffs > 1;
 }
 
+std::vector<clock::Timeline> timelines_of(const Route& route, NodeSet nodes, Second second, SlotRange slots) {
+  std::vector<clock::Timeline> timelines;
+  for_each_node(nodes, [&](Node node) { timelines.emplace_back(clock_of(route.taps[node], slots), second); });
+  return timelines;
+}
+
+/// Finds the sources that a site's other probes contradict. A verdict on `wan` does not read those probes.
+void scout_clocks(const Route& route, Stage edges, Second second, Scouting& found) {
+  const SlotRange whole{first_slot_of(second), first_horizon(second)};
+  NodeSet nodes = 0;
+  bool is_new = false;
+  for_each_node(route.stages[edges] | route.stages[sibling_of(edges)], [&](Node node) {
+    for (const Held& last : route.taps[node].holdings->batches({whole.end - 1, whole.end})) {
+      nodes |= only(node);
+      is_new |= !std::exchange(last.is_compared, true);
+    }
+  });
+  if (!is_new || (nodes & route.stages[edges]) == 0 || (nodes & ~route.stages[edges]) == 0 ||
+      clock::keep_step(timelines_of(route, nodes, second, whole), second))
+    return;
+  const std::vector<clock::Us> lies = clock::lies_within(
+      timelines_of(route, nodes, second, {earliest_read(*route.network, second), whole.end}), second);
+  auto lie = lies.begin();
+  for_each_node(nodes, [&](Node node) {
+    const auto size = static_cast<uint32_t>(*lie / slot_time);
+    route.taps[node].holdings->batches(whole).back().is_out_of_step = *lie > copy_spacing;
+    // The packets that show it lie that far apart on the axis, and either end may be the wrong one.
+    const Slot room = size + doubt_before / slot_time + slots_per_second;
+    if (*lie++ > 0)
+      address(route, {only(node), {{whole.begin - room, whole.end + room}, Kind::wrong_source, size}}, found);
+  });
+}
+
 }  // namespace
 
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
+  for (const Stage edges : {source_edges, destination_edges}) scout_clocks(route, edges, second, found);
   for (Stage from = 0, to = 1; to < stage_count; ++to) {
     if (route.stages[to] == 0) continue;
     const Stage stage = std::exchange(from, to);

@@ -16,7 +16,8 @@ struct Scouted {
   StageSet dear = 0;
 };
 
-/// Finds the packets and flows that each stage lacks and the next one saw. `dear_before` is of the second before.
+/// Finds the packets and flows that each stage lacks and the next one saw, and the clock sources that are wrong.
+/// `dear_before` is of the second before.
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found);
 
 /// Passes on to the destination's probes what the source's say of packets from third sites to the destination's hosts.

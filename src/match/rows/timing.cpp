@@ -5,6 +5,7 @@
 
 #include "clock/site_memo.h"
 #include "match/fate/neighbours.h"
+#include "match/notices/heed.h"
 
 namespace sojourn::match {
 namespace {
@@ -68,6 +69,19 @@ void forget_arrival(Packet& packet) {
   packet.arrival = nullptr;
 }
 
+/// Over such a path a wrong source is likely enough to be worth waiting for a review.
+bool is_unusually_slow(const Followed& followed) {
+  const std::vector<PlainPacket>& extremes = followed.plain.extremes();
+  for (size_t fastest = 0; fastest < extremes.size(); fastest += 2) {
+    if (delay_of(extremes[fastest]) > usual_longest_delay) return true;
+  }
+  return extremes.empty() && std::ranges::all_of(followed.packets, [](const Packet& packet) {
+           return packet.arrival == nullptr || delay_of(packet) > usual_longest_delay;
+         });
+}
+
+}  // namespace
+
 clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
   const std::span<const Held> batches = tap.holdings->batches(slots);
   clock::ProbeClock clock{tap.probe};
@@ -81,11 +95,10 @@ clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
   return clock;
 }
 
-}  // namespace
-
 Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(window), memo_(memo) {
   const auto has_arrival = [](const Packet& packet) { return packet.arrival != nullptr; };
   if (followed.plain.size() == 0 && std::ranges::none_of(followed.packets, has_arrival)) return;
+  wrong_sources_ = wrong_sources(window, 0, is_unusually_slow(followed) ? ~NodeSet{0} : 0);
   include(window.from);
   include(window.to);
   is_anchored_ = std::ranges::all_of(timelines_, &clock::Timeline::stands_alone);
@@ -305,6 +318,11 @@ Nanos Timing::variation_error_across(Node from, NodeSet to) const {
 
 clock::Timeline Timing::timeline_of(Node node, SlotRange slots) const {
   const Tap& tap = window_.route.taps[node];
+  if (wrong_sources_.contains(node)) {
+    clock::ProbeClock clock = clock_of(tap, slots);
+    clock.is_contradicted = true;
+    return {clock, window_.second, tap.memo};
+  }
   return tap.memo->timeline(tap.probe->id, window_.second, slots, [&] { return clock_of(tap, slots); });
 }
 

@@ -10,6 +10,8 @@
 
 namespace sojourn::match {
 
+[[nodiscard]] clock::ProbeClock clock_of(const Tap& tap, SlotRange slots);
+
 class Timing {
  public:
   /// Sets the delay of each packet that can be timed, except the plain ones, and decides the borderline ones. Where the
@@ -71,6 +73,7 @@ class Timing {
   Window& window_;
   WitnessMemo& memo_;
   bool is_anchored_ = false;
+  NodeSet wrong_sources_ = 0;
   NodeSet included_ = 0;
   ByNode<clock::Node> places_;
   boost::container::small_vector<clock::Timeline, 8> timelines_;

@@ -9,6 +9,9 @@ namespace {
 
 /// A stage that dropped the first packet of a close run, or the first of two carriers' copies, stamps it too late.
 bool may_lack_its_head(const Window& window, const Stretch& stretch, const Sighting& sent, const Sighting& arrival) {
+  // A tap that leaks does not say so, but such a run is then early by no more than it is long.
+  const Time lead = sent.at() - arrival.at() - stretch.slack;
+  if (arrival.copies > 0 && lead > 0 && lead <= in_micros(batch::fold_window)) return true;
   if (arrival.copies <= sent.copies) return false;
   bool troubled = false;
   for_each_node(window.route.stages[window.stage_of(stretch.track, stretch.from)], [&](Node node) {

@@ -10,6 +10,7 @@
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
 #include "match/input/hop_audit.h"
+#include "match/notices/heed.h"
 
 namespace sojourn::match {
 namespace {
@@ -292,7 +293,7 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
   for (const Loose& one : between(ledger.strangers(), begin, begin + 2 * half - 1)) strangers.push_back(&one);
   const Reason reason =
       may_have_passed_outside(window, window.from, strangers) ? Reason::inconclusive : Reason::tap_missed_packets;
-  if (earlier.empty()) return reason;
+  if (earlier.empty()) return is_ahead_of_its_site(window) ? Reason::clock_uncertain : reason;
   const size_t slots = earlier.back().slot + 1 - earlier.front().slot;
   if ((halves[0] + halves[1]) * slots * like_numbers < records_in(earlier) * slots_per_second) return std::nullopt;
   return subnets.size() > 2 ? reason : Reason::inconclusive;
@@ -316,6 +317,18 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
     if (!is_hidden && !(may_be_late && one.may_be_late)) strangers.push_back(&one);
   }
   return strangers;
+}
+
+bool is_ahead_of_its_site(Window& window) {
+  const Stage sibling = sibling_of(window.to);
+  if (window.route.stages[sibling] == 0) return false;
+  size_t others = 0;
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    if (stage == window.to || window.route.stages[stage] == 0) continue;
+    if (!window.require(stage) || records_in(window.route.track->blocks(stage, window.own_slots)) > 0) return false;
+    ++others;
+  }
+  return others > 1;
 }
 
 bool shows_a_lie(const Window& window, const Stretch& hop) {
@@ -460,7 +473,8 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
       sibling > window.to ? forward_stretch(window, window.to, sibling) : reverse_stretch(window, sibling, window.to);
   const Time error = window.axis_error(sibling).largest;
   hop.slack += error;
-  if (!share_an_axis(window, sibling, hop)) return misses;
+  if (!share_an_axis(window, sibling, hop) || wrong_sources_among(window, route.stages[sibling], lie_tolerance) != 0)
+    return misses;
   const HopAudit audit = audit_hops(window, window.to, sibling);
   bool is_cleared = false;
   if (error <= most_slack_within_site &&

@@ -52,4 +52,8 @@ class Merging {
 /// Where to look for the strangers that would catch a stretch's first stage.
 [[nodiscard]] SlotRange slots_to_audit(const Window& window, const Stretch& stretch);
 
+/// Whether the far stage has the second's traffic to itself, though its site has another. Every other stage would have
+/// to be blind, so its clock is more likely early, and the traffic is yet to begin.
+[[nodiscard]] bool is_ahead_of_its_site(Window& window);
+
 }  // namespace sojourn::match

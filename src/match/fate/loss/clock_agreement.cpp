@@ -2,6 +2,7 @@
 
 #include "match/fate/neighbours.h"
 #include "match/fate/strangers.h"
+#include "match/notices/heed.h"
 
 namespace sojourn::match {
 namespace {
@@ -105,17 +106,15 @@ bool matched_before_a_blackout(Window& window) {
   return false;
 }
 
-/// For a window in which traffic runs both ways and none matches. A clock that is seconds off makes one direction's
+/// For a window in which no packet matches. A clock that is seconds off makes one direction's
 /// packets seem late, and puts the other's arrivals before the window.
 bool lies_by_more_than_the_window(Window& window) {
   std::array stretches{forward_stretch(window, window.from, window.to),
                        reverse_stretch(window, window.from, window.to)};
-  for (const Stretch& stretch : stretches) {
+  return std::ranges::any_of(stretches, [&](Stretch& stretch) {
     if (stretch.track.blocks(stretch.from, window.slots).empty() ||
         records_in(stretch.track.blocks(stretch.to, window.slots)) == 0)
       return false;
-  }
-  return std::ranges::any_of(stretches, [&](Stretch& stretch) {
     if (!window.require_deep(stretch.track, stretch.from, window.memory) ||
         !window.require_deep(stretch.track, stretch.to, window.memory))
       return false;
@@ -187,10 +186,13 @@ ClockAgreement agreement_of(Window& window) {
   }
   if (reverse.fastest < -window.slack) agreement.back_lead = copy_spacing - reverse.fastest;
   const bool unwitnessed = forward.timely + reverse.timely == 0 && !lookalikes_arrive_in_time(window);
-  const bool differ = axes_differ(window, !unwitnessed) || (unwitnessed && lies_by_more_than_the_window(window));
+  // With none in time, one early packet will do beside a late one the other way.
+  const bool is_lopsided = forward.all > forward.early && reverse.early > 0;
+  const bool differ =
+      axes_differ(window, !unwitnessed) || (unwitnessed && (is_lopsided || lies_by_more_than_the_window(window)));
   agreement.may_lie = std::max(forward.early_in_a_row, reverse.early_in_a_row) > 2 ||
                       (window.assumed && forward.fastest < -window.slack) || differ ||
-                      (window.assumed && agreement.crossed == 0);
+                      (window.assumed && agreement.crossed == 0) || wrong_sources(window, lie_tolerance) != 0;
   // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
   const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
   const NodeSet all = window.route.stages[window.from];

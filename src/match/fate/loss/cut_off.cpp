@@ -76,8 +76,10 @@ class Inquiry {
   [[nodiscard]] std::optional<Reason> about_singled_out(const Address& host, const Silence& silence,
                                                         SlotRange unmatched, bool to_the_end) {
     const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<Reason> {
-      if (counts.strangers(from_subnet(host), silent) < least_answers) return std::nullopt;
-      return counts.answers_another_way(host, silent) ? Reason::inconclusive : Reason::address_moved;
+      const int64_t answers = counts.strangers(from_subnet(host), silent);
+      if (answers < least_answers) return std::nullopt;
+      const bool may_be_strays = trickle * trickle * answers < silence.asked;
+      return may_be_strays || counts.answers_another_way(host, silent) ? Reason::inconclusive : Reason::address_moved;
     };
     if (const auto reason = proof(usual(), silence.slots)) return reason;
     const Whereabouts* counts = deep();

@@ -107,16 +107,16 @@ bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {
 size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const {
   Heard all;
   size_t named = 0;
-  size_t unnamed = 0;
+  double unnamed = 0;  // Less those that chance gives.
   for (const uint32_t asker : questions_to(host).askers) {
     // An end that other subnets get packets from is a server's, which may well have visitors from outside.
     if (const auto served = served_.find(asker); served != served_.end() && served->second != to_subnet(host)) continue;
     const Heard heard = heard_at_end(window_, window_.from, asker, slots);
     all = {all.frames + heard.frames, all.bits + heard.bits, all.lucky_bits + heard.lucky_bits};
     named += heard.frames > 0 ? 1 : 0;
-    unnamed += heard.frames == 0 && heard.bits > 0 ? 1 : 0;
+    if (heard.frames == 0) unnamed += heard.bits > 0 ? 1 : 1 - std::exp(heard.lucky_bits);
   }
-  if (is_beyond_chance(all.bits, all.lucky_bits, 1e-2)) return named + unnamed;
+  if (is_beyond_chance(all.bits, all.lucky_bits, 1e-3)) return named + static_cast<size_t>(std::max(unnamed, 1.0));
   return are_enough(all.frames, 2 * trickle, asked) ? named : 0;
 }
 

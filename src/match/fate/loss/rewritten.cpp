@@ -98,10 +98,11 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
     if (seen != 0 && splits_datagrams && track.flow(packet.group->flow).proto == udp) {
       packet.give_up(Reason::offload, only(packet.sent->node));
     } else if (is_sure) {
-      // The partner may be that of a twin, which crossed unchanged or was off the lane already.
-      const bool has_twins = std::ranges::any_of(packet.group->within(window.to, window.slots), is_twin) ||
-                             (!is_in_time && near_traces.find(track, *packet.group, *packet.sent, seen_in).is_sure);
-      packet.give_up(has_twins ? Reason::identical_packets : Reason::packets_rewritten, seen);
+      // The partner may be that of a twin which crossed unchanged, or of any like packet that was off the lane already.
+      const bool has_twins = std::ranges::any_of(packet.group->within(window.to, window.slots), is_twin);
+      const bool has_rival = !is_in_time && near_traces.find(track, *packet.group, *packet.sent, seen_in).is_sure;
+      const Reason reason = has_rival ? Reason::inconclusive : Reason::packets_rewritten;
+      packet.give_up(has_twins ? Reason::identical_packets : reason, seen);
     } else if (const NodeSet unsure =
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {

@@ -347,7 +347,7 @@ bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
 }
 
 void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shares) const {
-  Share& share = shares.emplace_back(Share{.group = group});
+  Share& share = shares.emplace_back(Share{.group = group, .whole = &group});
   const StageSet earlier = (1U << window_.from) - 1;
   share.group.sole &= earlier;
   share.group.crowded &= earlier;

@@ -14,6 +14,7 @@ namespace sojourn::match {
 /// A group that holds only one carrier's sightings at the segment's stages, and none at later ones.
 struct Share {
   Group group{};
+  const Group* whole = nullptr;
   std::array<Crowd, 2> crowds;
   NodeSet probes = 0;
   /// Set if its own sightings cannot decide it: its tap may only have seen another carrier's frame, or the far stage

@@ -52,7 +52,8 @@ size_t packets_at(Window& window, Survey& survey, const Group& group, Stage stag
 size_t arrivals_of(Window& window, Survey& survey, const Group& group) {
   const size_t far = packets_at(window, survey, group, window.to);
   const Stage next = window.from + 1;
-  if (far == 1 || next == window.to || group.within(window.from, window.slots).size() < 2 || !window.require(next))
+  if (far == 1 || next == window.to || (far > 0 && group.within(window.from, window.slots).size() < 2) ||
+      !window.require(next))
     return far;
   const size_t between = packets_at(window, survey, group, next);
   return far == 0 ? between : between == 0 ? far : std::min(far, between);

@@ -184,9 +184,9 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
   };
   votes.reserve(2 * most_votes);
   for_each_voter(window, stage, cast);
-  // Rare habits need more votes, and so does a tap whose drops leave few copies.
+  // Rare habits need more votes, and so do a thin lane and a tap whose drops leave few copies.
   const auto is_unusual = [](const FrameVote& vote) { return vote.frames > 2 || vote.dropping; };
-  if (4 * std::ranges::count_if(votes, is_unusual) > std::ssize(votes) &&
+  if ((4 * std::ranges::count_if(votes, is_unusual) > std::ssize(votes) || votes.size() < convincing_copies) &&
       std::ranges::any_of(track.blocks(stage, window.slots), &Block::has_copies)) {
     votes.clear();
     for_each_sample(track.blocks(stage, window.slots), many_votes, cast);

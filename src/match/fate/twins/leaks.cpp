@@ -18,7 +18,7 @@ constexpr Time sparsest_leak = 100;
 /// Of the chance that a leak took only twins. A leak is itself rare.
 constexpr int64_t convincing_halvings = 6;
 constexpr size_t enough_groups = 256;
-/// A leak may well leave no stranger among fewer packets a second.
+/// A leak may well leave no stranger among fewer packets a second, not counting runs.
 constexpr size_t fewest_to_show_a_leak = 32;
 
 struct TwinShare {
@@ -97,8 +97,7 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
   }
   // There, a stranger may also have left after the window.
   for (std::optional<Blindness>* leak : {&leaks.likely, &leaks.possible}) {
-    if (*leak &&
-        ((agreement.may_lie && (*leak)->reason == Reason::inconclusive) || most_arrive_before_they_leave(stretch)))
+    if (*leak && (agreement.may_lie || most_arrive_before_they_leave(stretch)))
       (*leak)->reason = Reason::clock_uncertain;
   }
   return leaks;
@@ -119,7 +118,13 @@ Leaks shown_by_any_strangers(Window& window, const Stretch& stretch) {
 
 bool is_thin_and_has_twins(const Window& window, Stage stage) {
   const Track& track = *window.route.track;
-  if (records_in(track.blocks(stage, window.own_slots)) >= fewest_to_show_a_leak) return false;
+  size_t singles = 0;
+  for (const Block& block : track.blocks(stage, window.own_slots)) {
+    for (const Group* group : block.groups) {
+      singles += !block.has_copies || group->within(stage, window.own_slots)[0].copies < 2 ? 1 : 0;
+      if (singles == fewest_to_show_a_leak) return false;
+    }
+  }
   bool has_twins = false;
   for_each_sample(track.blocks(stage, window.slots), enough_groups, [&](const Group& group, const Block& block) {
     const auto seen = group.within(stage, window.slots);
@@ -131,6 +136,13 @@ bool is_thin_and_has_twins(const Window& window, Stage stage) {
 }
 
 }  // namespace
+
+double share_of_single_frames(const Window& window, Stage stage) {
+  TwinShare runs;
+  for_each_sample(window.route.track->blocks(stage, window.slots), enough_groups,
+                  [&](const Group& group, const Block&) { runs.add(group.within(stage, window.slots)[0].copies > 0); });
+  return 1 - runs.twins / std::max(runs.packets, 1.0);
+}
 
 bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to, const Habits& far) {
   const Track& track = *window.route.track;

@@ -16,6 +16,9 @@ struct Leaks {
 /// tap's other lanes too, which can hold up the verdict.
 [[nodiscard]] Leaks leaks_between(Window& window, Stage from, Stage to);
 
+/// Of a stage's records. The others leave no stranger when the tap misses one of their frames.
+[[nodiscard]] double share_of_single_frames(const Window& window, Stage stage);
+
 /// Whether the arrivals too many are so few, and twins so common, that a leak may have taken only twins. It would then
 /// have left no stranger.
 [[nodiscard]] bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to,

@@ -48,7 +48,7 @@ void untime_the_too_fast(std::span<const Passage> senders, std::span<const Passa
     if (arrival == Pairing::none) {
       unanswered = &senders[index];
     } else if (unanswered != nullptr && arrivals[arrival].at - unanswered->at <= slowest &&
-               arrivals[arrival].at - senders[index].at < fastest - Spread::least_margin) {
+               arrivals[arrival].at - senders[index].at < fastest) {
       arrival = Pairing::none;
     }
   }

@@ -152,6 +152,8 @@ std::optional<Copying> gather_carriers_copies(Window& window, Survey& survey, co
     return senders[index].at - senders[index - 1].at <= side_by_side ||
            (index + 1 < senders.size() && senders[index + 1].at - senders[index].at <= side_by_side);
   };
+  // Closer ones are untimed even where their delay is known, and then keep to their own arrivals.
+  const bool are_spaced = shortest_gap(senders) > copy_spacing;
   Copying copying;
   for (size_t index = 0; index < senders.size(); ++index) {
     const size_t first = firsts[index].value_or(index);
@@ -166,6 +168,11 @@ std::optional<Copying> gather_carriers_copies(Window& window, Survey& survey, co
       absorb(arrivals[earlier], arrivals[later]);
     } else if (matters(index) && fates[index].fate != Fate::missing && meets_another(index)) {
       copying.hides_fates = true;
+    } else if (are_spaced && earlier == Pairing::none && fates[first].fate != Fate::missing &&
+               fates[index].fate != Fate::missing) {
+      // Both may have arrived, and the second arrival must deliver no other beat.
+      const auto due = std::ranges::lower_bound(arrivals, senders[index].at - window.slack, {}, &Passage::at);
+      if (due != arrivals.end()) due->unclear = true;
     }
     senders[first].comes_again = true;
     absorb(senders[first], senders[index]);

@@ -21,22 +21,23 @@ void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
 
 }  // namespace
 
-void TwinFollower::prepare(std::span<const Group* const> groups) {
-  const Stage first = window_.route.track->first_stage();
-  const auto has_a_copy = [&](const Group* group) {
-    const auto near = group->within(window_.from, window_.slots);
-    const auto far = group->within(window_.to, window_.slots);
-    if (far.size() < 2 || std::abs(far[1].at() - far[0].at()) <= side_by_side) return false;
-    return far.size() > near.size() || (first != window_.from && near.size() > 1 && window_.require(first) &&
-                                        near.size() > group->within(first, window_.slots).size());
-  };
-  const size_t copies = std::ranges::count_if(groups, has_a_copy);
-  if (copies * rarest_copy > records_in(window_.route.track->blocks(window_.from, window_.own_slots)))
-    shortcuts_.expect_copies();
+/// One packet that no later stage saw needs no witnesses or habits. False for anything else.
+bool TwinFollower::follow_vanished(const Group& group) {
+  const auto near = group.within(window_.from, window_.slots);
+  if (near.size() > 1 || near[0].flooded || near[0].copies > 0 || !group.within(window_.to, window_.slots).empty())
+    return false;
+  Packet packet{.sent = near.data(), .group = &group, .blamed = only(near[0].node)};
+  patience_.await_deadline(packet);
+  for (Stage stage = window_.to + 1; stage < stage_count && packet.fate == Fate::missing; ++stage) {
+    window_.require(stage);
+    if (!group.within(stage, window_.slots).empty()) return false;
+  }
+  packets_.push_back(packet);
+  return true;
 }
 
 void TwinFollower::follow(const Group& group) {
-  if (shortcuts_.follow(group)) return;
+  if (follow_vanished(group)) return;
   const auto own = group.within(window_.from, window_.own_slots);
   boost::container::small_vector<const Sighting*, most_kinds> kinds;
   for (const Sighting& sighting : own) {
@@ -284,10 +285,10 @@ void TwinFollower::contest(Packet& packet) {
   if (!arrival.contested) doubt.reset();
   // Whether the near tap comes back tells a restart, which hides twins, from the end of its capture.
   if (!doubt && arrival.odd && segment.is_blind_at(window_.end() - 1)) patience_.await_the_whole_wait();
-  // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
-  const bool may_be_two = !doubt && arrival.shaded &&
-                          packet.arrival->copies > survey_.habits(window_.to).copies[packet.arrival->node] &&
-                          packet.arrival->copies > packet.sent->copies;
+  // Where the near tap dropped frames, or the flow sends runs, a far copy may be a twin of which there is no record.
+  const bool may_be_two = !doubt && packet.arrival->copies > packet.sent->copies &&
+                          (arrival.shaded || survey_.sends_runs(window_.from, packet.group->flow)) &&
+                          packet.arrival->copies > survey_.habits(window_.to).copies[packet.arrival->node];
   if (may_be_two) packet.duplicates -= packet.arrival->copies;
   if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.group, *packet.sent, *packet.arrival))) {
     packet.arrival = nullptr;

@@ -2,25 +2,17 @@
 // packets.
 #pragma once
 
+#include "match/fate/patience.h"
 #include "match/fate/twins/origins.h"
-#include "match/fate/twins/shortcuts.h"
 
 namespace sojourn::match {
 
 class TwinFollower {
  public:
-  /// Appends to `packets`. `extremes` are the segment's fastest and slowest plain packets. All must outlive this.
-  TwinFollower(Window& window, Patience& patience, Survey& survey, Origins& origins,
-               const std::vector<PlainPacket>& extremes, std::vector<Packet>& packets)
-      : window_(window),
-        patience_(patience),
-        survey_(survey),
-        origins_(origins),
-        packets_(packets),
-        shortcuts_(window, patience, survey, extremes, packets) {}
+  /// Appends to `packets`. All must outlive this.
+  TwinFollower(Window& window, Patience& patience, Survey& survey, Origins& origins, std::vector<Packet>& packets)
+      : window_(window), patience_(patience), survey_(survey), origins_(origins), packets_(packets) {}
 
-  /// Comes first, with every group that is to be followed.
-  void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
   /// For bytes that passed before, and may be copies: each passage in the second is a repeat.
@@ -30,6 +22,7 @@ class TwinFollower {
   void contest(Packet& packet);
 
  private:
+  bool follow_vanished(const Group& group);
   void add_repeats(const Group& group, const Sighting& sighting, uint32_t frames);
   void give_up_on(const Group& group);
   bool count_lone_stream(const Group& group, const Sighting& kind);
@@ -44,7 +37,6 @@ class TwinFollower {
   Survey& survey_;
   Origins& origins_;
   std::vector<Packet>& packets_;
-  Shortcuts shortcuts_;
   std::vector<Passage> senders_;
   std::vector<Passage> arrivals_;  // At the stage that the senders were last paired with.
 };
