@@ -101,7 +101,7 @@ NodeSet probes_that_had_samples(const Window& window, const Shedding& shedding) 
   NodeSet nodes = 0;
   if (shedding.base_bits == 0) return nodes;
   for (const Block& block : window.route.track->blocks(window.from, window.own_slots))
-    nodes |= block.shed_bits > 0 || !block.groups.empty() ? only(block.node) : 0;
+    nodes |= block.shed_bits > 0 || block.most_thinned > 0 || !block.groups.empty() ? only(block.node) : 0;
   return nodes;
 }
 

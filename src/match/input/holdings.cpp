@@ -23,6 +23,7 @@ bool Holdings::add(const std::shared_ptr<const batch::Header>& shared, config::S
                           .one_in_log2 = header.one_in_log2,
                           .fingerprint = header.fingerprint,
                           .header = shared});
+  may_be_shed_ |= std::ranges::max(header.shed_bits) > 0;
   note_change();
   return true;
 }

@@ -67,6 +67,8 @@ class Holdings {
     for (const Held& held : batches(slots)) error.include({held.axis_error, held.axis_assumed});
     return error;
   }
+  /// False if no batch has had shed bits in its header.
+  [[nodiscard]] bool may_be_shed() const { return may_be_shed_; }
   /// Why a slot without a batch is unknown. Unset while it is waited for.
   [[nodiscard]] std::optional<Reason> gap_reason(Slot slot) const;
   /// The first of `slots` that is held neither way, or their end.
@@ -81,6 +83,7 @@ class Holdings {
 
   std::vector<Held> batches_;
   Slot first_ = 0;
+  bool may_be_shed_ = false;
   bool unbroken_ = true;             // The batches' slots follow one another from first_, as they nearly always do.
   std::map<Slot, batch::Gap> gaps_;  // By start.
   Slot gaps_end_ = earliest_slot;    // No gap reaches this slot.

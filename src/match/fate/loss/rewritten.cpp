@@ -60,6 +60,8 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   }
   StrangersByCore partners(
       track, strangers.unsent([&](const Stranger& one) { return cores.contains(core_of(one.group, one.sighting)); }));
+  // Under other addresses a packet is in another flow, which may have been thinned more than its own.
+  const Shedding far_rates(track, {window.to}, window.slots);
   const StageTraces traces(window.route, far, window.slots);
   const StageTraces near_traces(window.route, window.from != source_edges ? window.route.stages[window.from] : 0,
                                 seen_in);
@@ -107,7 +109,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
-    } else if (!traces.would_list(*packet.group, *packet.sent) &&
+    } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
                may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);
     }
