@@ -7,7 +7,7 @@ from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import totals
-from test_two_truths import by_a_relay, result_of_both
+from test_two_truths import by_a_relay, result_of_both, truly_lost
 
 
 def encrypted(number):
@@ -147,3 +147,76 @@ def test_a_relay_of_all_that_a_lane_carries_and_an_outage_beside_local_logging_g
             world.taps["b-e1"].hear(time + 20 * MS, plain(local) * (world is outage))
         world.chatter(T0 - S, T0 + 24 * S)
     assert result_of_both(relayed, outage, tmp_path)["lost"] == 200
+
+
+def test_a_steady_tunnel_with_under_a_quarter_of_what_is_missing_and_its_loss_give_the_same_captures(tmp_path):
+    """A flow is cut off in both truths. Short flows beside it take the tunnel, or are lost too."""
+    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n % 20 == 0)
+    for world in worlds:
+        for n in range(2000):
+            world.send(T0 + n * 10 * MS + MS, "a", "b", world.packet("a", "b", src_port=6000), reach=1)
+    assert same_captures(*worlds)
+    assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 2000
+
+
+def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_captures(tmp_path):
+    """The lane loses a tenth of its packets in both truths."""
+    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n == 1000)
+    for world in worlds:
+        for n in range(200):
+            world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)
+    assert same_captures(*worlds)
+    assert totals(analyze(worlds[0], tmp_path))["lost"] == truly_lost(worlds[1]) == 201
+
+
+def same_captures(one, other):
+    return [tap.pcap() for tap in one.taps.values()] == [tap.pcap() for tap in other.taps.values()]
+
+
+def test_either_of_two_sites_may_have_taken_a_tunnel_while_the_other_lost_as_much(tmp_path):
+    worlds = {site: World({"a": "h1", "b": "h1", "c": "h1"}) for site in "ac"}
+    for tunnelled, world in worlds.items():
+        for n in range(1200):
+            is_gone = 400 <= n < 800 and n % 4 == 0
+            world.taps["b-h1"].rewrite = (lambda _: encrypted(n)) if is_gone else (lambda one: one)
+            for site in "ac":
+                world.send(T0 + n * 10 * MS, site, "b", reach=2 - (is_gone and site != tunnelled))
+        world.chatter(T0, T0 + 16 * S)
+    assert same_captures(*worlds.values())
+    for site in "ac":
+        (folder := tmp_path / site).mkdir()
+        rows = [row for row in analyze(worlds[site], folder) if row["segment"] == "wan" and row["flow"] is None]
+        found = [sum(row[count] for row in rows if row["src_site"] != site) for count in ("lost", "unknown")]
+        assert found == [0, 100]
+
+
+def test_a_lone_tap_that_leaks_while_the_way_back_is_in_a_tunnel_and_loss_give_the_same_captures(tmp_path):
+    """Or the frames that no packet accounts for are other traffic in that tunnel."""
+    leaky, lossy = worlds = [World({"a": "e1", "b": "e1"}) for _ in range(2)]
+    leaky.taps["b-e1"].blind = lambda time: (time - T0) % (70 * MS) in (MS, 23 * MS)
+    for world in worlds:
+        for n in range(800):
+            time, is_gone = T0 + n * 10 * MS, n % 7 == 0 and world is lossy
+            world.taps["a-e1"].rewrite = lambda one: one
+            world.send(time + 3 * MS, "a", "b", of_four_flows(world, n), reach=2 - is_gone)
+            answer = world.packet("b", "a")
+            world.taps["a-e1"].rewrite = lambda _: encrypted(n)
+            if is_gone:
+                world.taps["a-e1"].hear(time + 21 * MS, plain(encrypted(n)))
+            else:
+                world.send(time + MS, "b", "a", answer)
+        world.chatter(T0, T0 + 12 * S)
+    assert result_of_both(leaky, lossy, tmp_path)["lost"] == truly_lost(lossy)
+
+
+def test_a_hand_off_that_leaks_while_the_wan_is_down_and_loss_before_it_give_the_same_captures(tmp_path):
+    leaky, lossy = worlds = [World({"a": "e1 h1", "b": "h1"}) for _ in range(2)]
+    leaky.taps["a-h1"].blind = lambda time: T0 + 2 * S < time < T0 + 5 * S and (time - T0) // MS % 70 == 1
+    for world in worlds:
+        world.random.randrange = lambda low, high: low
+        for n in range(800):
+            reach = 3 if not 200 <= n < 500 else 2 - (n % 7 == 0 and world is lossy)
+            world.send(T0 + n * 10 * MS + MS, "a", "b", of_four_flows(world, n), reach=reach)
+        world.chatter(T0, T0 + 12 * S)
+    assert same_captures(leaky, lossy)
+    assert totals(analyze(leaky, tmp_path), "egress")["lost"] == 43

@@ -269,6 +269,15 @@ TEST_F(Silence, IsNotSuspectIfItsFramesFollowInABurst) {
   EXPECT_TRUE(tap.vouches(t0, t0 + 1990ms));
 }
 
+TEST_F(Silence, IsNotSuspectIfOnlyALastClumpFollowsIt) {
+  tap.both_ways = true;
+  tap.consume(every(500us, t0, t0 + 1240ms));
+  tap.consume(every(10us, t0 + 1260ms, t0 + 1260400us));
+  tap.consume(every(10ms, t0 + 1270ms, t0 + 2s));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 1980ms));
+}
+
 TEST_F(Silence, OnABusyTapIsUnhealthyFromItsStart) {
   tap.consume(every(5ms, t0, t0 + 3s));
   tap.consume(every(5ms, t0 + 4s, t0 + 6s));

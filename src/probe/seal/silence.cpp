@@ -160,8 +160,10 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
 void SilenceWatch::judge_blinks(Nanos now, std::vector<packet::Impairment>& out) {
   std::erase_if(blinks_, [&](const Blink& blink) {
     if (blink.judged_at > now) return false;
+    // One clump may hold enough frames, though the traffic has ebbed.
+    const bool is_as_dense = 3 * blink.millis_after * recent_time() >= 2 * recent_millis_ * (blink.end - blink.begin);
     const bool as_before =
-        blink.frames_after >= blink.frames_expected && 4 * blink.frames_after < 7 * blink.frames_missing;
+        is_as_dense && blink.frames_after >= blink.frames_expected && 4 * blink.frames_after < 7 * blink.frames_missing;
     if (as_before) out.push_back({blink.begin + 1ns, blink.end - 1ns, Reason::tap_silent});
     return true;
   });
@@ -176,7 +178,10 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   }
   judge_blinks(tick.stamp, out);
   if (tick.stamp - last_frame_ >= least_brief_pause) judge_pause(tick.stamp, out);
-  for (Blink& blink : blinks_) blink.frames_after += tick.frames;
+  for (Blink& blink : blinks_) {
+    blink.frames_after += tick.frames;
+    blink.millis_after += tick.stamp / 1ms != last_frame_ / 1ms ? 1 : 0;
+  }
   last_frame_ = std::max(last_frame_, tick.last);
   ++ticks_seen_;
   if (return_) return_->frames += tick.frames;

@@ -68,6 +68,7 @@ class SilenceWatch {
     int64_t frames_missing = 0;
     int64_t frames_expected = 0;  ///< After it, at the least.
     int64_t frames_after = 0;     ///< In as long a time.
+    int64_t millis_after = 0;     ///< Those of that time that had frames.
   };
 
   /// The end of a suspect silence. A mirror that flaps comes back too briefly to show its rate anew.

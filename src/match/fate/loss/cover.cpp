@@ -7,6 +7,8 @@
 #include "match/fate/loss/edited.h"
 #include "match/fate/loss/expired.h"
 #include "match/fate/loss/outside.h"
+#include "match/fate/loss/proxied.h"
+#include "match/fate/loss/whose_tunnel.h"
 
 namespace sojourn::match {
 namespace {
@@ -37,6 +39,8 @@ class Volume {
   }
 
   Time blur = 0;
+  Series unsampled;      ///< Frames that show when it came, though they are in no sum.
+  bool is_near = false;  ///< Its times are those of the near stage, so it is due as its packets leave.
   std::optional<boost::unordered_flat_set<const Trail*>> flows;  ///< The only ones that it could hold.
 
  private:
@@ -48,6 +52,7 @@ class Volume {
   std::vector<double> sums_{0};
 };
 
+/// A lane's tunnel has the sites' own addresses, or is shown to be the lane's (whose_tunnel.h).
 enum class Kind : uint8_t { lane_tunnel, strangers, new_tunnel, old_tunnel, visitors };
 
 /// Sets one kind of cover against the missing packets.
@@ -56,6 +61,7 @@ class Weighing {
   Weighing(const Window& window, const Ledger& ledger, std::span<Suspect> suspects, Kind kind, const Volume& cover)
       : window_(window), ledger_(ledger), suspects_(suspects), kind_(kind), cover_(cover) {
     find_high_spell();
+    find_taken_flows();
     give_alibis();
     find_outages();
   }
@@ -76,8 +82,8 @@ class Weighing {
 
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
     const size_t exposed = exposed_matches();
-    const double odds =
-        static_cast<double>(others.count + 1) / static_cast<double>(ledger_.matched() - exposed + presumed_matches);
+    const double odds = static_cast<double>(others.count - stopped_ + 1) /
+                        static_cast<double>(ledger_.matched() - exposed + presumed_matches);
     const bool is_at_work = takes_any || is_shown_by(open, odds * static_cast<double>(exposed + 1));
     const auto hosts = Trails(ledger_, by_host);
     boost::unordered_flat_map<const Account*, size_t> open_by_flow;
@@ -140,10 +146,26 @@ class Weighing {
     if (kind_ == Kind::lane_tunnel || ledger_.matched() == 0) return true;
     const bool are_alike = open.packets <= 2 * cover_.total() && cover_.total() <= like_numbers * open.packets;
     if (are_alike && kind_ == Kind::strangers && open.count >= long_run) return true;
-    if (cover_.blur > 0 && luck_of_timing() < (kind_ <= Kind::new_tunnel ? 0.1 : 1e-2)) return true;
+    if (kind_ >= Kind::new_tunnel) open.count -= open_in_bursts();
+    if (cover_.blur > 0 && cover_.total() <= like_numbers * open.packets &&
+        luck_of_timing() < (kind_ <= Kind::new_tunnel ? 0.1 : 1e-2))
+      return true;
     // Twice the mean, since the odds are an estimate and loss comes in bursts.
     return is_beyond_chance(open.count, 2 * std::max(expected, least_odds),
                             are_alike && kind_ <= Kind::new_tunnel ? 0.2 : 1e-2);
+  }
+
+  /// A burst takes packets of any flow. So those between two lost ones, with no match among them, are no sign of cover.
+  [[nodiscard]] size_t open_in_bursts() const {
+    const std::vector<Time>& matches = ledger_.all_matches();
+    boost::unordered_flat_map<ptrdiff_t, std::array<size_t, 2>> runs;
+    for (const Suspect& one : suspects_) {
+      if (one.in_outage || one.is_unlisted) continue;
+      ++runs[std::ranges::upper_bound(matches, one.at) - matches.begin()][is_open(one) ? 1 : 0];
+    }
+    size_t count = 0;
+    for (const auto& [place, run] : runs) count += run[0] >= std::max<size_t>(run[1], 2) && run[1] > 0 ? run[1] - 1 : 0;
+    return count;
   }
 
   /// The chance that frames which have nothing to do with the open packets would come in the very slot of each. It is 1
@@ -169,8 +191,10 @@ class Weighing {
   [[nodiscard]] bool came_in_time(Time sent) const {
     const double unsampled = is_sampled_ ? 2 * long_run * cover_.grain() / peak_ : 0;
     const Time room = window_.slack + cover_.blur + batch::witness_step_us + static_cast<Time>(unsampled * one_second);
-    return cover_.within(sent - room, sent + std::min(ledger_.delays().most + one_second, window_.loss_wait) + room) >
-           0;
+    const Time longest = cover_.is_near ? 0 : std::min(ledger_.delays().most + one_second, window_.loss_wait);
+    return cover_.within(sent - room, sent + longest + room) > 0 ||
+           cover_.unsampled.sum(
+               {slot_holding(sent - window_.slack), slot_holding(sent + longest + window_.slack) + 1}) > 0;
   }
   [[nodiscard]] bool spares(const Trail& flow) const { return cover_.flows && !cover_.flows->contains(&flow); }
   [[nodiscard]] bool is_open(const Suspect& one) const {
@@ -199,10 +223,13 @@ class Weighing {
            (after && *after >= high_from_ && *after <= high_until_);
   }
   [[nodiscard]] bool crosses(const Trail& flow, Time sent) const {
-    // A witness's time is rounded down, so one from just after a failover may seem to have left before it.
-    const auto before = flow.matches_around(sent - (ledger_.has_witnesses() ? batch::witness_step_us : 0)).first;
+    // A match may seem to have left before a failover that it followed: it may be that of a twin which passed for its
+    // copy, and a witness's time is rounded down.
+    const Time doubt = copy_spacing + (ledger_.has_witnesses() ? 2 * batch::witness_step_us : 0);
+    const auto before = flow.matches_around(sent - doubt).first;
     const auto after = flow.matches_around(sent).second;
-    return (before && after && *after - *before < slot_time) || crosses_beside_cover(flow, sent);
+    return (before && after && *after - *before < slot_time && !taken_.contains(&flow)) ||
+           crosses_beside_cover(flow, sent);
   }
 
   /// For a flow that stops or starts: whether the cover is seen not to differ by the `gone` packets a second.
@@ -225,9 +252,21 @@ class Weighing {
     }
   }
 
-  void give_alibis() const {
+  /// Twins and copies blur just when such a flow changed its way, so close matches say nothing of it.
+  void find_taken_flows() {
     for (Suspect& one : suspects_) one.alibi = Alibi::none;
     find_outages();
+    boost::unordered_flat_map<std::pair<const Trail*, Time>, size_t> runs;
+    std::vector<const Trail*> taken;
+    for (const Suspect& one : suspects_) {
+      const Trail& flow = one.account->trail;
+      if (one.in_outage || one.is_unlisted || crosses(flow, one.at) || !came_in_time(one.at)) continue;
+      if (++runs[{&flow, flow.matches_around(one.at).first.value_or(0)}] == more_than_strays) taken.push_back(&flow);
+    }
+    taken_.insert(taken.begin(), taken.end());
+  }
+
+  void give_alibis() {
     // A flow's missing packets before its first match, between its matches, and after its last.
     const auto run_of = [](const Suspect& one) {
       return std::tuple(one.account, one.account->trail.matched_before(one.at),
@@ -253,6 +292,7 @@ class Weighing {
                            cover_.within(one.at + delay_ - room, one.at + delay_ + room) == 0;
       if (spares(flow) || resumes || (crosses(flow, one.at) && (!is_gone || stays_level(flow, one.at, packets))))
         one.alibi = Alibi::flow;
+      stopped_ += one.alibi == Alibi::flow && !one.in_outage && !one.is_unlisted && has_stopped(one) ? 1 : 0;
     }
   }
 
@@ -262,6 +302,13 @@ class Weighing {
     Volume missing;
     for (const Suspect& one : suspects_) missing.add(one.at, ledger_.weight_of(one));
     for (Suspect& one : suspects_) {
+      if (!one.in_outage) continue;
+      // The lane's own tunnel may be the slower way, and so meet an outage at another time.
+      const double frames = cover_.within(one.at + delay_ - cover_.blur, one.at + delay_ + one_second + cover_.blur);
+      if (kind_ == Kind::lane_tunnel && most_lost_for_each_ * frames >= missing.most_in_a_second_beside(one.at)) {
+        one.in_outage = one.outnumbers_cover = false;
+        if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
+      }
       // A second of thin cover would pass for ample beside a brief outage.
       if (!one.outnumbers_cover || ledger_.gap_around(one.at) < one_second) continue;
       const double packets = missing.most_in_a_second_beside(one.at);
@@ -304,10 +351,12 @@ class Weighing {
   const std::span<Suspect> suspects_;
   const Kind kind_;
   const Volume& cover_;
-  double peak_ = 1;  // A second.
+  boost::unordered_flat_set<const Trail*> taken_;  // They lost a run of packets while cover came.
+  size_t stopped_ = 0;  // Packets with an alibi whose flow has stopped, which is no ordinary loss.
+  double peak_ = 1;     // A second.
   Time high_from_ = window_.end();
   Time high_until_ = 0;
-  const Time delay_ = ledger_.median_delay();
+  const Time delay_ = cover_.is_near ? 0 : ledger_.median_delay();
   const bool is_sampled_ = cover_.blur == 0 && !ledger_.lists_all();
   const double most_lost_for_each_ = kind_ == Kind::lane_tunnel ? like_numbers * like_numbers : like_numbers;
 };
@@ -344,6 +393,8 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
       cover.add(one->at, ledger.weight_of(*one));
     }
     if (some.empty()) continue;
+    if (kind == Kind::lane_tunnel && esp_frames(*window.route.track, window.from, window.slots).peak() == 0)
+      cover.unsampled = esp_frames(*window.route.track, window.to, window.slots);
     // What edits TCP in place carries no other protocol.
     const auto is_no_tcp = [](const Loose* one) { return !one->account->is_tcp(); };
     if (some.size() >= long_run && std::ranges::none_of(some, is_no_tcp) && shows_tcp_edited(ledger)) {
@@ -418,6 +469,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
   };
   if (may_have_strangers && !is_done() && !forth().strangers().empty())
     excuse_by_strangers(window, forth(), back(), clocks_may_lie, packets);
+  excuse_renumbered(window, packets);
 
   // `cover_in` gives the cover over a ledger's slots.
   const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in) {
@@ -438,7 +490,17 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     }
     for (Packet* packet : covered) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
   };
-  const TunnelFrames outside = tunnel_frames(window, track, window.to, window.slots);
+  const bool has_tunnels = !is_done() && !tunnels_at(window, track, window.to, window.slots).empty();
+  const SortedTunnels outside = has_tunnels ? sort_tunnels(window, forth()) : SortedTunnels{};
+  for (const Series& own : outside.own)
+    weigh(Kind::lane_tunnel, [&](const Ledger&) { return Volume(own, window.slots); });
+  if (outside.leaving.peak() > 0) {
+    weigh(Kind::new_tunnel, [&](const Ledger&) {
+      Volume cover(outside.leaving, window.slots);
+      cover.is_near = true;
+      return cover;
+    });
+  }
   if (outside.fresh.peak() > 0)
     weigh(Kind::new_tunnel, [&](const Ledger&) { return Volume(outside.fresh, window.slots); });
   if (outside.old.peak() > 0) {

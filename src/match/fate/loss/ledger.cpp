@@ -175,7 +175,7 @@ void Ledger::enter_rewritten(Account& account, Loose packet, std::optional<Time>
 /// Whether an arrival may be that of a later twin: one that was seen to leave, or one that left in a blind spell. It
 /// would then show its flow crossing at a time when it did not.
 bool Ledger::may_be_a_twins(Time sent, Time sent_again, Time arrived) const {
-  return sent_again <= arrived ||
+  return sent_again <= arrived + lead_ || arrived < sent - lead_ - usual_longest_delay ||
          (arrived - sent > window_.loss_wait / 2 && was_blind(arrived - usual_longest_delay, arrived));
 }
 
@@ -222,8 +222,14 @@ void Ledger::enter_records() {
       } else if (!seen.empty() && may_be_a_twins(sent.at(), sent_again, seen.front().at())) {
         return;
       }
-      const Loose packet{.at = sent.at(), .node = static_cast<Node>(sent.node), .is_extra = sent.watch_only != 0};
+      const Loose packet{
+          .at = sent.at(), .node = static_cast<Node>(sent.node), .is_extra = !stretch_.shedding.is_even(group, sent)};
       Account& account = open(group.flow);
+      const bool is_lone = twins.back().at() - twins.front().at() <= copy_spacing;
+      if (is_lone && !seen.empty()) {
+        ++lone_matches_;
+        for (const Sighting& copy : seen) lone_frames_ += 1 + copy.copies;
+      }
       if (!seen.empty()) return enter(account, packet, seen.front().at(), false);
       if (const auto* partner = partners.find(group, sent)) {
         const bool is_timed = !partner->varies && twins.back().at() == sent.at();
@@ -233,7 +239,7 @@ void Ledger::enter_records() {
         return;
       }
       const auto trace = far_traces.find(track, group, sent, {slot_holding(sent.at() - lead_) - 1, slots.end});
-      if (trace.is_sure) enter_rewritten(account, packet, std::nullopt);
+      if (trace.is_sure && is_lone) enter_rewritten(account, packet, std::nullopt);
       if (trace.node != 0) return;
       // A packet that may have expired must not take another's stranger.
       const Remark* remark = block.remarks.on(group, sent);
@@ -272,7 +278,9 @@ void Ledger::enter_witnesses() {
 
   for (const auto& [id, sent] : left) {
     const auto far = arrived.find(id);
-    if (far != arrived.end() && may_be_a_twins(sent.at, sent.again, far->second.at)) continue;
+    if (far != arrived.end() && may_be_a_twins(sent.at, sent.again, far->second.at + batch::witness_step_us)) continue;
+    // So late an arrival may be that of a twin which the first stage did not list.
+    if (far != arrived.end() && far->second.at - sent.at > window_.loss_wait + lead_) continue;
     const Loose packet{.at = sent.at, .node = sent.node, .is_extra = true};
     if (far == arrived.end() && cores.contains(id.first)) {
       // Bare TCP segments of different flows may share an id.
@@ -320,8 +328,9 @@ void Ledger::close() {
   }
   // Packets of later seconds that are still on their way are not missing.
   missing_until_ = std::max(window_.end() - (timed ? delays_.most : 0) - window_.slack, time_of(window_.own_slots.end));
-  std::erase_if(missing_, [&](const Loose& packet) { return packet.at >= missing_until_; });
-  for (const Loose& packet : missing_) ++by_name_.at(packet.account->name)->trail.missing;
+  put_in_order(missing_);
+  overdue_ = between(missing_, INT64_MIN, missing_until_ - 1).size();
+  for (const Loose& packet : missing()) ++by_name_.at(packet.account->name)->trail.missing;
   for (Account& account : accounts_) std::ranges::sort(account.trail.matched);
   // Under other keys every packet is a stranger.
   std::erase_if(strangers_, [&](const Loose& stranger) {
@@ -330,11 +339,10 @@ void Ledger::close() {
         {slot_holding(stranger.at - delays_.most - window_.slack), slot_holding(stranger.at) + 1});
   });
   // Late packets are few. A middlebox's strangers are no reason to read far back for ever.
-  const size_t few = matched_ == 0 && !missing_.empty()
-                         ? std::min(most_late_packets, missing_.size() / like_numbers / like_numbers)
+  const size_t few = matched_ == 0 && !missing().empty()
+                         ? std::min(most_late_packets, missing().size() / like_numbers / like_numbers)
                          : std::max(most_late_packets, matched_ / most_late_packets);
   window_.strangers_may_be_late |= !strangers_.empty() && strangers_.size() <= few;
-  put_in_order(missing_);
   put_in_order(strangers_);
 
   for (Loose& stranger : strangers_) {

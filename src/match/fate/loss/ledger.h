@@ -117,13 +117,19 @@ class Ledger {
   /// Of the flows that get through at all, leaving out `spared` packets.
   [[nodiscard]] double share_missing(size_t spared) const;
   // Both in order of time.
-  [[nodiscard]] std::span<const Loose> missing() const { return missing_; }
+  [[nodiscard]] std::span<const Loose> missing() const { return unarrived().first(overdue_); }
   [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
+  /// The missing packets, and then those that may be on their way.
+  [[nodiscard]] std::span<const Loose> unarrived() const { return missing_; }
   /// Of the packets that matched within the loss wait, or all that is possible if none did.
   [[nodiscard]] DelayRange delays() const { return delays_; }
   [[nodiscard]] bool has_witnesses() const { return quiet_; }
   /// What left later may be on its way, and is not listed as missing.
   [[nodiscard]] Time missing_until() const { return missing_until_; }
+  /// How many frames the far stage saw of a matched packet, on average. Taps and carriers make copies.
+  [[nodiscard]] double frames_for_each() const {
+    return lone_matches_ == 0 ? like_numbers : static_cast<double>(lone_frames_) / static_cast<double>(lone_matches_);
+  }
   /// Zero if none matched.
   [[nodiscard]] Time median_delay() const { return median_delay_; }
   /// Whether both stages list every packet, as a record or a witness. Each disguised packet then leaves a stranger.
@@ -155,12 +161,15 @@ class Ledger {
   std::deque<Account> accounts_;
   boost::unordered_flat_map<uint64_t, Account*> by_name_;
   size_t matched_ = 0;
+  size_t lone_matches_ = 0;  // Those with no twin.
+  size_t lone_frames_ = 0;
   Time last_match_ = INT64_MIN;
   Time slowest_ = 0;  // Late packets too.
   std::vector<Time> timings_;
   Time median_delay_ = 0;
   Time missing_until_ = 0;
   std::vector<Loose> missing_;
+  size_t overdue_ = 0;
   std::vector<Loose> strangers_;
   DelayRange delays_;
 };

@@ -1,6 +1,5 @@
 #include "match/fate/loss/outside.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
 #include "packet/outside.h"
@@ -56,37 +55,46 @@ std::map<uint32_t, Series> frames_by_end(const Window& window, Stage stage, Slot
   return ends;
 }
 
-TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage, SlotRange slots) {
+std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, Stage stage, SlotRange slots) {
   const auto direction = at_source(stage) ? batch::Direction::outbound : batch::Direction::inbound;
   const auto for_each_header = [&](Stage at, auto visit) {
     for_each_node(window.route.stages[at], [&](Node node) {
       for (const Held& held : window.route.taps[node].holdings->batches(slots)) visit(*held.header);
     });
   };
-  TunnelFrames frames{Series(slots), Series(slots)};
-  boost::unordered_flat_map<uint32_t, Series*> kinds;
+  std::map<uint32_t, Tunnel> tunnels;
+  boost::unordered_flat_map<std::pair<uint32_t, config::ProbeId>, int64_t> by_probe;
+  const auto add = [&](const batch::Header& header, const batch::Tunnel& some) {
+    auto known = tunnels.find(some.ends);
+    if (known == tunnels.end()) known = tunnels.emplace(some.ends, Tunnel{Series(slots)}).first;
+    Tunnel& tunnel = known->second;
+    tunnel.frames.add(header.slot, some.frames);
+    tunnel.is_new |= some.is_new && window.slots.contains(header.slot);
+    if (window.witness_slots().contains(header.slot))
+      tunnel.most_at_a_probe = std::max(tunnel.most_at_a_probe, by_probe[{some.ends, header.probe}] += some.frames);
+  };
   for_each_header(window.stage_of(track, stage), [&](const batch::Header& header) {
     for (const batch::Tunnel& tunnel : header.tunnels) {
-      if (tunnel.is_new && tunnel.direction == direction && window.slots.contains(header.slot))
-        kinds[tunnel.ends] = &frames.fresh;
+      if (tunnel.direction == direction) add(header, tunnel);
     }
+    // Before version 6, all tunnels had one count.
+    if (header.tunnels.empty() && header.outside.names(packet::hidden_end))
+      add(header, {.frames = header.outside.ends.front().frames});
   });
   // Nothing joins a tunnel that has come in by the site's hand-offs.
   if (&track == window.route.track && window.from == destination_handoffs) {
     for_each_header(window.from, [&](const batch::Header& header) {
-      for (const batch::Tunnel& tunnel : header.tunnels) kinds[tunnel.ends] = nullptr;
+      for (const batch::Tunnel& tunnel : header.tunnels) tunnels.erase(tunnel.ends);
     });
   }
-  for_each_header(window.stage_of(track, stage), [&](const batch::Header& header) {
-    for (const batch::Tunnel& tunnel : header.tunnels) {
-      Series* kind = kinds.try_emplace(tunnel.ends, &frames.old).first->second;
-      if (kind != nullptr && tunnel.direction == direction) kind->add(header.slot, tunnel.frames);
-    }
-    // Before version 6, all tunnels had one count.
-    if (header.tunnels.empty() && header.outside.names(packet::hidden_end))
-      frames.old.add(header.slot, header.outside.ends.front().frames);
-  });
-  return frames;
+  return tunnels;
+}
+
+TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage, SlotRange slots) {
+  TunnelFrames sums{Series(slots), Series(slots)};
+  for (const auto& [ends, tunnel] : tunnels_at(window, track, stage, slots))
+    (tunnel.is_new ? sums.fresh : sums.old).add(tunnel.frames);
+  return sums;
 }
 
 Series esp_frames(const Track& track, Stage stage, SlotRange slots) {

@@ -22,12 +22,23 @@ struct Heard {
 [[nodiscard]] std::map<uint32_t, Series> frames_by_end(const Window& window, Stage stage, SlotRange slots,
                                                        uint32_t last = UINT32_MAX);
 
+/// One with an outside address.
+struct Tunnel {
+  Series frames;
+  bool is_new = false;          ///< It has lately appeared, or doubled.
+  int64_t most_at_a_probe = 0;  ///< Its frames around the second, at the probe that saw most.
+};
+
+/// Those that pass the stage in the direction of `track`, by their ends.
+[[nodiscard]] std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, Stage stage,
+                                                    SlotRange slots);
+
 struct TunnelFrames {
   Series old;
   Series fresh;  ///< Of the tunnels that have lately appeared, or doubled.
 };
 
-/// Those that pass the stage in the direction of `track`.
+/// Their sums.
 [[nodiscard]] TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage, SlotRange slots);
 /// The same for ESP between the sites' own addresses.
 [[nodiscard]] Series esp_frames(const Track& track, Stage stage, SlotRange slots);

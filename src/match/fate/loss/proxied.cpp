@@ -1,6 +1,7 @@
 #include "match/fate/loss/proxied.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
 
 #include "match/fate/loss/suspects.h"
 
@@ -11,6 +12,11 @@ namespace {
 constexpr size_t scarcity = 16;
 
 uint16_t service_port(const FlowKey& flow) { return std::min(flow.src_port, flow.dst_port); }
+
+bool may_have_a_new_id(const Window& window, const Packet& packet) {
+  return may_be_disguised(window, packet) && packet.sent->one_in_log2 > 0 &&
+         window.route.track->flow(packet.group->flow).proto == udp;
+}
 
 /// How the datagrams of some services fared over the window.
 struct Services {
@@ -64,14 +70,64 @@ void follow(const Window& window, const StageTraces& traces, StrangersByCore& pa
   for (auto& [flow, trail] : services.with_own_ids) std::ranges::sort(trail.matched);
 }
 
+/// Sampling may pass over all that a quiet flow brings in one window. So of the suspects' flows that lose several
+/// packets and get none through, returns those that earlier brought strangers and nothing else.
+boost::unordered_flat_set<FlowId> renumbered_flows(Window& window, auto&& suspects) {
+  const Track& track = *window.route.track;
+  boost::unordered_flat_map<FlowId, size_t> missing;
+  for (const Packet& packet : suspects) {
+    const Slot slot = packet.sent->slot;
+    // Reading far back is dear, and an outage must not ask for it.
+    if (is_ipv4(track.flow(packet.group->flow).src) && !track.blocks(window.to, {slot + 1, slot + 2}).empty())
+      missing.try_emplace(packet.group->flow);
+  }
+  if (missing.empty()) return {};
+  track.groups().for_each_irregular(window.slots, any_scatter, [&](const Group& group) {
+    const auto flow = missing.find(group.flow);
+    if (flow != missing.end() && group.within(window.to, window.slots).empty() &&
+        !group.within(window.from, window.slots).empty())
+      ++flow->second;
+  });
+  erase_if(missing, [](const auto& flow) { return flow.second < 2; });
+  boost::unordered_flat_set<FlowId> renumbered;
+  const auto read = [&](SlotRange arrived_in, SlotRange sent_in) {
+    for (const Block& block : track.blocks(window.to, arrived_in)) {
+      if (missing.empty()) return;
+      for_each_group(block.groups, [&](const Group& group) {
+        if (!missing.contains(group.flow)) return;
+        if (group.within(window.from, sent_in).empty()) {
+          renumbered.insert(group.flow);
+        } else {
+          missing.erase(group.flow);
+          renumbered.erase(group.flow);
+        }
+      });
+    }
+  };
+  read(window.slots, window.slots);
+  const Time memory = window.longest_memory();
+  if (missing.empty() || !window.require_deep(track, window.from, memory) ||
+      !window.require_deep(track, window.to, memory))
+    return {};
+  const SlotRange deep = window.deep_slots(memory);
+  read({deep.begin + window.loss_wait / slot_time, deep.end}, deep);
+  return renumbered;
+}
+
 }  // namespace
+
+void excuse_renumbered(Window& window, std::span<Packet> packets) {
+  auto suspects = std::views::filter(packets, [&](const Packet& one) { return may_have_a_new_id(window, one); });
+  const boost::unordered_flat_set<FlowId> flows = renumbered_flows(window, suspects);
+  for (Packet& packet : packets) {
+    if (flows.contains(packet.group->flow) && may_have_a_new_id(window, packet))
+      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
+}
 
 void excuse_proxied(const Window& window, const StageTraces& traces, const Strangers& all, std::span<Packet> packets) {
   const Track& track = *window.route.track;
-  const auto is_suspect = [&](const Packet& packet) {
-    const FlowKey& flow = track.flow(packet.group->flow);
-    return flow.proto == udp && packet.sent->one_in_log2 > 0 && may_be_disguised(window, packet);
-  };
+  const auto is_suspect = [&](const Packet& packet) { return may_have_a_new_id(window, packet); };
   if (std::ranges::none_of(packets, is_suspect)) return;
   const std::vector<Stranger> strangers =
       all.unsent([&](const Stranger& one) { return track.flow(one.group->flow).proto == udp; });

@@ -29,15 +29,21 @@ bool is_beyond_chance(size_t count, double mean, double chance) {
 }
 
 std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+  const Shedding shedding(*window.route.track, {window.from, window.to}, window.slots);
   std::vector<Suspect> own;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;
     own.push_back(
         {{.at = packet.sent->at(),
           .account = &ledger.account_of(packet.group->flow),
-          .is_extra = packet.sent->watch_only != 0,
+          .is_extra = !shedding.is_even(*packet.group, *packet.sent),
           .is_unlisted = !ledger.lists(*packet.group) || !packet.group->within(window.to, window.slots).empty()},
          &packet});
+    if (!packet.stands_in) continue;
+    // Any of its twins may be the missing one, so each needs an alibi.
+    const auto twins = packet.group->within(window.from, window.own_slots);
+    for (const Sighting* twin : {&twins.front(), &twins.back()})
+      own.push_back({{.at = twin->at(), .account = own.back().account, .is_unlisted = true}, &packet});
   }
   const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
   std::ranges::sort(own, {}, place);

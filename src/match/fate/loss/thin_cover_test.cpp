@@ -73,6 +73,26 @@ TEST(LittleTraffic, AnAnswerSecondsEarlierShowsThatAHostIsElsewhere) {
   }
 }
 
+TEST(LittleTraffic, AStrangerSecondsEarlierShowsThatAQuietFlowGetsNewIds) {
+  for (const bool is_renumbered : {true, false}) {
+    Lab lab({"ah", "bh"}, 16);
+    lab.add_background();
+    if (is_renumbered) lab.see("bh", -1s, {1});
+    lab.see("ah", 5200ms, {2});
+    lab.see("ah", 6100ms, {3});
+    for (const std::string probe : {"ah", "bh"}) {
+      lab.tamper(probe, [](batch::Batch& batch) {
+        edit_slices(batch, [](batch::Slice& slice) {
+          for (batch::FlowRun& run : slice.runs) run.flow.proto = packet::protocol::udp;
+        });
+      });
+    }
+    const Counts counts = lab.sum().counts;
+    EXPECT_EQ(counts.unknown, is_renumbered ? 2 : 0);
+    EXPECT_EQ(counts.lost, is_renumbered ? 0 : 2);
+  }
+}
+
 TEST(LittleTraffic, OneLostPacketWaitsForNoInputFromLongAgo) {
   Lab lab({"ah", "bh"}, 16);
   lab.add_background();

@@ -14,6 +14,9 @@ class Series {
   explicit Series(SlotRange slots) : first_(slots.begin), counts_(slots.end - slots.begin) {}
 
   void add(Slot slot, int64_t count) { counts_[slot - first_] += count; }
+  void add(const Series& more) {
+    for (Slot slot = first_; slot - first_ < std::ssize(counts_); ++slot) add(slot, more[slot]);
+  }
   [[nodiscard]] int64_t operator[](Slot slot) const {
     return slot >= first_ && slot - first_ < std::ssize(counts_) ? counts_[slot - first_] : 0;
   }

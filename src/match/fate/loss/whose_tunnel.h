@@ -1,0 +1,21 @@
+// A tunnel with an outside address may be this lane's, another site's or a VPN user's, and its addresses do not say.
+// Conservation does: a tunnel that carries only this lane brings no frame for which the lane lacks no packet.
+#pragma once
+
+#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/volumes.h"
+
+namespace sojourn::match {
+
+/// The frames of the outside tunnels that reach the far stage, over a ledger's slots.
+struct SortedTunnels {
+  /// Each began, grew or ended, and the lane lacks a packet for each of its frames. Beyond a few, the last is a sum.
+  std::vector<Series> own;
+  Series leaving;  ///< Other new ones that pass the source's hand-offs too. The counts are from there.
+  Series fresh;    ///< The rest of the new ones.
+  Series old;
+};
+
+[[nodiscard]] SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger);
+
+}  // namespace sojourn::match
