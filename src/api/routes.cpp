@@ -384,7 +384,7 @@ Result<> Routes::incidents(const Call& call) {
   const IncidentQuery wanted{
       .carrier = parameters.text("carrier"),
       .segment = read_segment(parameters),
-      .kind = parameters.choice<Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock"}),
+      .kind = parameters.choice<Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock", "moved"}),
       .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows))};
   SOJOURN_TRY(parameters.check());
   Result<> names = check_names(ends, *call.history, wanted.carrier);

@@ -73,7 +73,7 @@ void add_incidents_command(CLI::App& app) {
            {"site", "Either of those"},
            {"carrier", "Only those on this carrier alone"},
            {"segment", "egress, wan, ingress or end_to_end"},
-           {"kind", "outage, loss, delay, blind_tap or bad_clock"},
+           {"kind", "outage, loss, delay, moved, blind_tap or bad_clock"},
            {"flows", "How many of each one's worst flows to name [default: 5]"}}) {
     pass_on(command, options->parameters, name, help);
   }

@@ -45,6 +45,7 @@ class Timeline {
   [[nodiscard]] bool empty() const { return states_.empty(); }
   [[nodiscard]] bool has_unrecorded() const { return unrecorded_ > 0; }
   [[nodiscard]] bool has_old_time() const { return old_until_.has_value(); }
+  [[nodiscard]] const SecondStates& states() const { return states_; }
   /// In order of id.
   [[nodiscard]] std::span<const WatchedSeconds> watches() const { return watches_; }
 

@@ -9,7 +9,8 @@
 namespace sojourn::api {
 
 using results::Trouble;
-inline constexpr std::array<std::string_view, 5> trouble_names{"outage", "loss", "delay", "blind_tap", "bad_clock"};
+inline constexpr std::array<std::string_view, 6> trouble_names{"outage",    "loss",      "delay",
+                                                               "blind_tap", "bad_clock", "moved"};
 
 struct PathHit {
   std::string src_site;
@@ -42,6 +43,7 @@ struct Incident {
   std::optional<double> added_delay_ms;
   std::optional<std::vector<results::Row>> flows;
   bool flows_partial = false;  ///< Some of its time was not searched for them.
+  std::string moved_to;        ///< The carrier that took the traffic, or else its probe. Empty if that is not known.
 
   [[nodiscard]] Second counted_start() const { return start - (lost_before ? 1 : 0); }
   [[nodiscard]] Second counted_end() const { return end + (lost_after ? 1 : 0); }

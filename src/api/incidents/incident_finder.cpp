@@ -4,6 +4,7 @@
 #include <set>
 
 #include "api/incidents/crossings.h"
+#include "api/incidents/moves.h"
 #include "api/parameters.h"
 #include "results/episodes/find.h"
 
@@ -88,6 +89,14 @@ bool is_cut_short(const Incident& incident, const Overview& overview) {
   // Lanes that are not yet overdue, or too many, are not listed.
   return status.oldest_unfinished && (!is_oldest_listed || status.unlisted_holdups > 0) &&
          is_inside(*status.oldest_unfinished);
+}
+
+Second reported_until(const std::string& site, const Overview& overview) {
+  Second until = 0;
+  for (const cluster::ProbeView& probe : overview.status.probes) {
+    if (probe.site == site && probe.reported_through) until = std::max(until, second_of(*probe.reported_through));
+  }
+  return until;
 }
 
 /// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
@@ -196,6 +205,9 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
   const Second lately = (overview->status.now - history->back().network->loss_wait - usual_lag) / 1s;
   const auto group = [rows, history, overview, lately] {
     IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+    const auto heard_until = [&](const std::string& site) { return std::min(reported_until(site, *overview), lately); };
+    std::ranges::move(group_moves(rows->rows, heard_until), std::back_inserter(list.incidents));
+    std::ranges::stable_sort(list.incidents, std::greater(), &Incident::start);
     const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
     if (std::ranges::any_of(rows->rows, is_old))
       list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
@@ -208,7 +220,8 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
 
 void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {
   const size_t end = flows == 0 ? 0 : std::min(list.incidents.size(), most_incidents_with_flows);
-  while (index < end && !list.incidents[index].segment) ++index;
+  const auto harms_flows = [](const Incident& incident) { return incident.kind <= Trouble::delay; };
+  while (index < end && !harms_flows(list.incidents[index])) ++index;
   if (index >= end) return done(std::move(list));
   const results::Query query = flows_of(list.incidents[index], flows, unit);
   cluster_.query(query, [=, this, list = std::move(list)](results::Answer answer) mutable {

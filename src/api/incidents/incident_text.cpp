@@ -58,6 +58,11 @@ std::string summary_of(const Incident& incident) {
   const std::string probes = fmt::to_string(fmt::join(incident.probes, " or "));
   if (incident.kind == Trouble::bad_clock) return fmt::format("The clock of {} degraded its delays", probes);
   if (incident.reason) return fmt::format("The tap of {} was blind: {}", probes, sojourn::name_of(*incident.reason));
+  if (incident.kind == Trouble::moved) {
+    return fmt::format("Traffic {} moved from {} to {}", place_of(incident),
+                       incident.carrier.empty() ? incident.paths.front().from : incident.carrier,
+                       incident.moved_to.empty() ? "another circuit" : incident.moved_to);
+  }
   const std::string what = incident.suspected                 ? "Suspected outage"
                            : incident.kind == Trouble::outage ? "Outage"
                            : incident.added_delay_ms ? fmt::format("Up to {:g} ms more delay", *incident.added_delay_ms)
@@ -96,6 +101,7 @@ json::object json_of(const Incident& incident) {
       {"segment", or_null(incident.segment, segment_name)},
       {"carrier", or_null(incident.carrier)},
       {"other_carriers", json::value_from(incident.other_carriers)},
+      {"moved_to", or_null(incident.moved_to)},
       {"watch", or_null(incident.watch)},
       {"site", or_null(incident.site)},
       {"direction", or_null(direction_of(incident))},

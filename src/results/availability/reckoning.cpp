@@ -12,29 +12,6 @@ constexpr Second longest_poll = 1200;
 /// Senders that try at a steady rate pause for so many of their usual intervals once in 20,000.
 constexpr Second most_missed_tries = 10;
 
-/// Where a flow's packets are spread over two carriers, a circuit seems deserted in every second that happens to give
-/// it none. This is the longest such silence that chance explains, going by the minutes around the one at `index`.
-Second longest_chance_silence(std::span<const Minutes> minutes, size_t index) {
-  constexpr size_t reach = 2;
-  constexpr Second least = 2;
-  constexpr double unlikely = 1e-6;
-  // The seconds before the silence in question, and before the last of all, say nothing of chance.
-  int64_t good = -2;
-  int64_t silences = -2;
-  int64_t seconds = 0;
-  for (size_t at = index - std::min(index, reach); at < std::min(index + reach + 1, minutes.size()); ++at) {
-    const Minutes& run = minutes[at];
-    good += run.count * std::popcount(run.good);
-    silences += std::popcount(run.good << 1 & ~run.good & Minutes::whole);
-    seconds += run.count * Minutes::length;
-  }
-  if (silences <= 0) return least;
-  // The first share is too high for a steady poll, and the second for bursts.
-  const auto share = [](int64_t part, int64_t whole) { return static_cast<double>(part) / static_cast<double>(whole); };
-  const double silent = std::min(share(silences, good), 1 - share(good, seconds));
-  return std::max(least, static_cast<Second>(std::ceil(std::log(unlikely) / std::log(silent))));
-}
-
 /// Is shown the seconds that are not silent, in order.
 class Reckoner {
  public:
@@ -211,6 +188,27 @@ class Reckoner {
 };
 
 }  // namespace
+
+Second longest_chance_silence(std::span<const Minutes> minutes, size_t index) {
+  constexpr size_t reach = 2;
+  constexpr Second least = 2;
+  constexpr double unlikely = 1e-6;
+  // The seconds before the silence in question, and before the last of all, say nothing of chance.
+  int64_t good = -2;
+  int64_t silences = -2;
+  int64_t seconds = 0;
+  for (size_t at = index - std::min(index, reach); at < std::min(index + reach + 1, minutes.size()); ++at) {
+    const Minutes& run = minutes[at];
+    good += run.count * std::popcount(run.good);
+    silences += std::popcount(run.good << 1 & ~run.good & Minutes::whole);
+    seconds += run.count * Minutes::length;
+  }
+  if (silences <= 0) return least;
+  // The first share is too high for a steady poll, and the second for bursts.
+  const auto share = [](int64_t part, int64_t whole) { return static_cast<double>(part) / static_cast<double>(whole); };
+  const double silent = std::min(share(silences, good), 1 - share(good, seconds));
+  return std::max(least, static_cast<Second>(std::ceil(std::log(unlikely) / std::log(silent))));
+}
 
 Availability& Availability::operator+=(const Availability& more) {
   boost::pfr::for_each_field(*this, [&](uint64_t& field, auto index) { field += boost::pfr::get<index>(more); });

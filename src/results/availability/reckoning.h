@@ -49,6 +49,10 @@ struct Reckoning {
   std::vector<SlotRange> vanishings;
 };
 
+/// Where a flow's packets are spread over two carriers, a circuit seems deserted in every second that happens to give
+/// it none. This is the longest such silence that chance explains, going by the minutes around the one at `index`.
+[[nodiscard]] Second longest_chance_silence(std::span<const Minutes> minutes, size_t index);
+
 /// `end` is that of the row's interval. The silent seconds in `cut` are cut out of time, so what comes after them
 /// follows straight on. Adds to `reckoning`, which must hold only earlier time.
 void reckon_seconds(const SecondStates& seconds, Second end, const RangeSet& cut, Reckoning& reckoning);

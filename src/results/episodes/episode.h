@@ -5,14 +5,20 @@
 
 namespace sojourn::results {
 
-enum class Trouble : uint8_t { outage, loss, delay, blind_tap, bad_clock };
+/// `moved`: its traffic went by another circuit. `relief`: it took another's, which is no incident by itself.
+enum class Trouble : uint8_t { outage, loss, delay, blind_tap, bad_clock, moved, relief };
+
+/// The end of a move whose traffic has not returned.
+inline constexpr Second not_back_yet = latest_slot / slots_per_second;
 
 struct Episode {
   Trouble trouble = Trouble::loss;
   Second start = 0;
   Second end = 0;
-  Second quiet_until = 0;  ///< Of an outage: `end`, or the first delivery after it if senders were only backing off.
-  uint64_t sent = 0;       ///< Samples. For delay and clocks it is about that many.
+  /// Of an outage: `end`, or the first delivery after it if senders were only backing off. Of a move: it may be chance
+  /// unless it outlasts this.
+  Second quiet_until = 0;
+  uint64_t sent = 0;  ///< Samples. For delay and clocks it is about that many.
   uint64_t lost = 0;
   int64_t added_us = 0;      ///< The most by which a second's median delay exceeded the usual, give or take a step.
   match::Cause cause;        ///< Of a blind tap.

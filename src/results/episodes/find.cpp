@@ -247,6 +247,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);
+  std::ranges::move(find_moves(timeline.states()), std::back_inserter(episodes));
   // These have no share lost: they were picked for having a high one.
   std::ranges::copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   return episodes;

@@ -37,5 +37,6 @@ inline constexpr double least_evidence = 20;
 [[nodiscard]] std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes,
                                                     const Trace& trace);
 [[nodiscard]] std::vector<Episode> find_added_delay(const Trace& trace, const Volumes& volumes);
+[[nodiscard]] std::vector<Episode> find_moves(const SecondStates& seconds);
 
 }  // namespace sojourn::results

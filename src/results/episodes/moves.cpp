@@ -1,0 +1,49 @@
+#include "results/episodes/find.h"
+
+namespace sojourn::results {
+
+std::vector<Episode> find_moves(const SecondStates& seconds) {
+  std::vector<Episode> episodes;
+  std::optional<Episode> away;
+  std::optional<Episode> relief;
+  const auto end_relief = [&] {
+    if (relief) episodes.push_back(*std::exchange(relief, std::nullopt));
+  };
+  const auto carry = [&](SlotRange time) {
+    if (away && time.begin > away->quiet_until) episodes.emplace_back(*away).end = time.begin;
+    away.reset();
+    if (relief) relief->end = time.end;
+  };
+  const std::span<const Minutes> minutes = seconds.minutes();
+  Second silent_since = earliest_slot;
+  for (size_t index = 0; index < minutes.size(); ++index) {
+    const Minutes& run = minutes[index];
+    if (!run.is_eventful()) {
+      silent_since = run.heard_until();
+      carry({run.start() + std::countr_zero(run.good), silent_since});
+      continue;
+    }
+    for (uint64_t left = run.heard(); left != 0; left &= left - 1) {
+      const Second time = run.start() + std::countr_zero(left);
+      const uint64_t bit = left & -left;
+      const Health health = run.health_at(bit);
+      if (health == Health::deserted) {
+        end_relief();
+        if (!away) away = {Trouble::moved, time, not_back_yet, time + longest_chance_silence(minutes, index)};
+      } else if (health != Health::unclear) {
+        const bool relieves = health == Health::good && (run.proven & bit) != 0;
+        if (relieves && time - silent_since > longest_chance_silence(minutes, index)) {
+          end_relief();
+          relief = {Trouble::relief, time};
+        }
+        silent_since = time + 1;
+        carry({time, silent_since});
+      }
+    }
+  }
+  end_relief();
+  if (away) episodes.push_back(*away);
+  return episodes;
+}
+
+}  // namespace sojourn::results
