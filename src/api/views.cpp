@@ -250,20 +250,27 @@ json::object maintenance_json(const config::Maintenance& window) {
 
 std::string network_json(const config::Network& network) {
   const auto site_name = [&](config::SiteId id) { return network.site(id)->name; };
-  const auto site_json = [](const config::Site& site) {
-    return json::object{
-        {"name", site.name}, {"prefixes", array_of(site.prefixes, format_prefix)}, {"link_mbps", site.link_mbps}};
+  const auto site_json = [&](const config::Site& site) {
+    return json::object{{"name", site.name},
+                        {"prefixes", array_of(site.prefixes, format_prefix)},
+                        {"link_mbps", site.link_mbps},
+                        {"via", array_of(site.via, site_name)}};
   };
   const auto tap_json = [&](const config::Probe& probe) {
     return json::object{{"name", probe.name},
                         {"site", site_name(probe.site)},
                         {"position", config::position_names.at(static_cast<size_t>(probe.position))},
                         {"carrier", or_null(probe.carrier)},
+                        {"circuit", or_null(probe.circuit)},
                         {"clock_source", config::clock_source_names.at(static_cast<size_t>(probe.clock.source))}};
   };
   const auto ports_json = [](config::PortRange ports) {
     return ports.first == ports.last ? json::value(ports.first)
                                      : json::value(fmt::format("{}-{}", ports.first, ports.last));
+  };
+  const auto multicast_json = [&](const config::Multicast& table) {
+    return json::object{{"groups", array_of(table.groups, format_prefix)},
+                        {"receivers", array_of(table.receivers, site_name)}};
   };
   const auto watch_json = [&](const config::Watch& watch) {
     return json::object{{"name", watch.name},
@@ -291,6 +298,7 @@ std::string network_json(const config::Network& network) {
                                  {"loss_wait_ms", network.loss_wait / 1ms},
                                  {"sites", array_of(by_name(network.sites), site_json)},
                                  {"probes", array_of(by_name(network.probes), tap_json)},
+                                 {"multicast", array_of(network.multicast, multicast_json)},
                                  {"watches", array_of(network.watches, watch_json)},
                                  {"slas", array_of(network.slas, sla_json)},
                                  {"maintenance", array_of(network.maintenance, maintenance_json)}});

@@ -1,7 +1,8 @@
 // The collector's answers, as docs/api.md describes them.
 
+/** Those of every path. One with a hub also has legs and transits, which divide its `wan`. */
 export const segments = ["egress", "wan", "ingress", "end_to_end"] as const;
-export type Segment = (typeof segments)[number];
+export type Segment = (typeof segments)[number] | "leg" | "transit";
 
 export interface Flow {
   src: string;
@@ -100,7 +101,7 @@ export interface Matrix {
 
 export interface Incident {
   id: string;
-  kind: "outage" | "loss" | "delay" | "blind_tap" | "bad_clock";
+  kind: "outage" | "loss" | "delay" | "moved" | "blind_tap" | "bad_clock";
   start: number;
   end: number;
   /** With the second on either side, if that had some of its loss. */
@@ -113,6 +114,7 @@ export interface Incident {
   site: string | null;
   direction: "outbound" | "inbound" | "both" | null;
   probe: string | null;
+  moved_to: string | null;
   watch: string | null;
   reason: string | null;
   src_site: string | null;
@@ -138,7 +140,7 @@ export interface Network {
   one_in: number;
   automatic: boolean;
   loss_wait_ms: number;
-  sites: { name: string }[];
+  sites: { name: string; via: string[] }[];
   probes: { name: string; site: string; position: string; carrier: string | null; clock_source: string }[];
   watches: { name: string }[];
 }

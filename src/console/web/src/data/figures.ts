@@ -157,7 +157,12 @@ export function countsText(losses: Losses): string {
   return parts.filter(Boolean).join("; ") || whyNoCounts(losses);
 }
 
-export const segmentNames = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
+const ofEveryPath = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
+export const segmentNames = { ...ofEveryPath, leg: "Leg", transit: "Transit" };
+
+/** Those to choose from. */
+export const segmentsIn = ({ sites }: { sites: { via: string[] }[] }): Record<string, string> =>
+  sites.some((site) => site.via.length > 0) ? segmentNames : ofEveryPath;
 
 /** Under the names that they had then. No carrier is named alone for a path that crosses two. */
 export const carriersOf = ({

@@ -10,7 +10,7 @@ export const packetsLost = ({ lost, one_in, estimated }: Row): number => estimat
 
 /** Of ranked rows. End to end repeats what the stages lost, so a stage that lost most of it says more. */
 export function worstOfEachFlow(rows: Row[], byLoss: boolean): Row[] {
-  const telling = ["wan", "egress", "ingress", "end_to_end"];
+  const telling = ["leg", "transit", "wan", "egress", "ingress", "end_to_end"];
   const saysMore = (row: Row, known: Row) =>
     telling.indexOf(row.segment) < telling.indexOf(known.segment) &&
     packetsLost(row) >= (known.segment === "end_to_end" ? 0.8 : 1) * packetsLost(known);

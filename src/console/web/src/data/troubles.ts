@@ -33,6 +33,7 @@ const remedies = new Map(
     ttl_expired: "Packets left with few hops to live, as in a traceroute. Nothing is broken.",
     address_moved: "Check the sites' prefixes in the network file.",
     inconclusive: "Too little was seen to tell loss from a NAT or a router. Watch the flow at 1 in 1.",
+    left_group: "The receiver had left the multicast group. Nothing is broken.",
     identical_packets: "Packets with the same bytes cannot be told apart. Nothing is broken.",
   }),
 );

@@ -1,6 +1,6 @@
 // A path's headlines: each spell of loss by itself, with the API's figures for exactly that spell.
 import { holdupsOn } from "../data/absence";
-import { type Direction, type Parameters, type Row, getRows, urlOf } from "../data/api";
+import { type Direction, type Parameters, type Row, type Segment, getRows, urlOf } from "../data/api";
 import {
   carriersOf,
   clockTime,
@@ -44,20 +44,26 @@ const mostSharpened = 3;
 
 const worstFirst = (a: Spell, b: Spell) => b.lost - a.lost;
 
-/** An end-to-end spell counts only where the stages lack much of its loss, as when a tunnel hides the traffic from them. */
+/** A spell of `whole` counts only where its `parts` lack much of its loss, as when a tunnel hides traffic from them. */
+function withoutRepeats(spells: Spell[], rows: Row[], whole: Segment, parts: Segment[]): Spell[] {
+  const staged = spells.filter((spell) => parts.includes(spell.first.segment));
+  const lostInParts = ({ start, end }: Spell) =>
+    rows
+      .filter((row) => parts.includes(row.segment) && row.time <= end && start <= row.time + row.seconds)
+      .reduce((lost, row) => lost + row.lost, 0);
+  const isExplained = (one: Spell) =>
+    staged.some((spell) => spell.start <= one.end && one.start <= spell.end) && lostInParts(one) >= 0.75 * one.lost;
+  return spells.filter((spell) => spell.first.segment === whole && !isExplained(spell));
+}
+
 function spellsOf(rows: Row[]): Spell[] {
   const entries = groupBy(rows, (row) => `${row.segment} ${row.from}`);
   const spells = entries.flatMap(([, entry]) => spellsIn(entry));
-  const staged = spells.filter((spell) => spell.first.segment !== "end_to_end");
-  const lostInStages = ({ start, end }: Spell) =>
-    rows
-      .filter((row) => row.segment !== "end_to_end" && row.time <= end && start <= row.time + row.seconds)
-      .reduce((lost, row) => lost + row.lost, 0);
-  const isExplained = (whole: Spell) =>
-    staged.some((spell) => spell.start <= whole.end && whole.start <= spell.end) &&
-    lostInStages(whole) >= 0.75 * whole.lost;
-  const unexplained = spells.filter((spell) => spell.first.segment === "end_to_end" && !isExplained(spell));
-  return [...staged, ...unexplained];
+  return [
+    ...spells.filter(({ first }) => first.segment !== "wan" && first.segment !== "end_to_end"),
+    ...withoutRepeats(spells, rows, "wan", ["leg", "transit"]),
+    ...withoutRepeats(spells, rows, "end_to_end", ["egress", "wan", "ingress"]),
+  ];
 }
 
 /** Where the final seconds of a direction's rows may end: for all of them, and for those that are held up. */

@@ -12,6 +12,7 @@ export const kindNames = {
   outage: "Outage",
   loss: "Loss",
   delay: "Added delay",
+  moved: "Moved circuit",
   blind_tap: "Blind tap",
   bad_clock: "Bad clock",
 };
@@ -23,7 +24,8 @@ function whereOf({ probe, site, direction, paths, src_site, dst_site }: Incident
   return `${{ outbound: "from", inbound: "to", both: "to and from" }[direction ?? "both"]} ${site}, ${counted(paths.length, "path")}`;
 }
 
-function sizeOf({ kind, suspected, loss_percent, lost, added_delay_ms, reason, paths }: Incident): string {
+function sizeOf({ kind, suspected, loss_percent, lost, added_delay_ms, reason, paths, moved_to }: Incident): string {
+  if (kind === "moved") return `to ${moved_to ?? "another circuit"}`;
   if (suspected) return "suspected";
   if (kind === "delay") return `up to ${added_delay_ms} ms`;
   if (kind === "blind_tap" || kind === "bad_clock" || loss_percent === null)
@@ -68,6 +70,7 @@ function Evidence({ incident }: { incident: Incident }) {
   } = incident;
   if (kind === "blind_tap") return <Advice text={remedyFor(reason ?? "")} />;
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
+  if (kind === "moved") return <>The circuit carried none of this traffic. Ask its carrier why.</>;
   const { from, ...extent } = extentOf(incident);
   const whose = carrier && other_carriers.length === 0 ? { carrier } : { from };
   return (

@@ -1,13 +1,14 @@
 // One flow: its loss and delay in each segment, and its history in one of them.
 import { type AbsenceAt, absenceOf, blindAmong, notKnown, notYet } from "../data/absence";
 import { type Row, getRows, joinPages, segments } from "../data/api";
-import { entryName, groupBy, segmentNames, some, words } from "../data/figures";
+import { entryName, groupBy, segmentNames, segmentsIn, some, words } from "../data/figures";
 import { dscpName, flowName } from "../data/flows";
 import { useLive } from "../data/live";
 import { getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo, linkWith, pick } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
+import { Legs } from "../parts/legs";
 import { Degraded, Holdups, Unknowns } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline } from "../parts/timeline";
@@ -69,7 +70,7 @@ export function FlowView(view: ViewProps) {
     <>
       <div class="toolbar">
         <h1>{flowName({ src, dst, proto: Number(proto), src_port: Number(src_port), dst_port: Number(dst_port) })}</h1>
-        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <Choice place={place} name="segment" chosen={segment} options={segmentsIn(view.network)} />
         <TimeBar view={view} shown={live.data?.period} />
       </div>
       <Caveats live={live} />
@@ -95,6 +96,7 @@ export function FlowView(view: ViewProps) {
                 );
               })}
             </div>
+            <Legs sums={data.sums} network={view.network} linkOf={(sum) => linkWith(place, { segment: sum.segment })} />
           </Card>
           <div class="stack notes">
             <Unknowns rows={[...data.rows, ...data.blind]} />

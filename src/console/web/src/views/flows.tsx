@@ -15,6 +15,7 @@ import {
   measureOf,
   rangeText,
   segmentNames,
+  segmentsIn,
   shareText,
   some,
   variationOf,
@@ -206,7 +207,7 @@ export function FlowsView(view: ViewProps) {
         <span class="quiet">Worst by</span>
         <Choice place={place} name="order" chosen={order} options={metricNames} />
         <span class="quiet">in segment</span>
-        <Choice place={place} name="segment" chosen={segment} options={{ any: "Any", ...segmentNames }} />
+        <Choice place={place} name="segment" chosen={segment} options={{ any: "Any", ...segmentsIn(view.network) }} />
       </div>
       {(site || carrier) && (
         <p id="extent" class="quiet">

@@ -2,7 +2,7 @@
 import { useMemo } from "preact/hooks";
 import { absenceOf } from "../data/absence";
 import { type Losses, type Matrix, type Status, get } from "../data/api";
-import { count, countsText, lossShare, rangeText, segmentNames, shareText, some } from "../data/figures";
+import { count, countsText, lossShare, rangeText, segmentsIn, shareText, some } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Metric, type Path, loss, metrics, pathsOf } from "../data/paths";
 import { inKeptSteps, refreshMs, sameTime } from "../data/period";
@@ -179,7 +179,7 @@ export function Overview(view: ViewProps) {
     <>
       <div class="toolbar">
         <h1>Overview</h1>
-        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <Choice place={place} name="segment" chosen={segment} options={segmentsIn(view.network)} />
         <TimeBar view={view} shown={live.data} />
       </div>
       <div class="tiles">

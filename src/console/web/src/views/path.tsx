@@ -1,7 +1,7 @@
 // One pair of sites: which stage and carrier lost or delayed packets, in which direction, and when.
 import { type AbsenceAt, absenceOf } from "../data/absence";
-import { type Direction, type Page, type Row, type Segment, getRows, joinPages, segments } from "../data/api";
-import { entryName, groupBy, segmentNames } from "../data/figures";
+import { type Direction, type Page, type Row, getRows, joinPages, segments } from "../data/api";
+import { entryName, groupBy, segmentNames, segmentsIn } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Period, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
@@ -9,6 +9,7 @@ import { Classes } from "../parts/classes";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
 import { Headlines, findingsIn } from "../parts/findings";
+import { Legs } from "../parts/legs";
 import { Degraded, Holdups, Unknowns, Unseen } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline, type Track } from "../parts/timeline";
@@ -22,7 +23,7 @@ function Route(props: { src: string; dst: string; sums: Row[]; absence: string; 
   const hasStages = (site: string) =>
     new Set(view.network.probes.filter((probe) => probe.site === site).map((probe) => probe.position)).size > 1;
   const isTapped = { egress: hasStages(src), wan: true, ingress: hasStages(dst), end_to_end: true };
-  const stage = (segment: Segment) => {
+  const stage = (segment: (typeof segments)[number]) => {
     const sums = props.sums.filter((sum) => sum.src_site === src && sum.segment === segment);
     return (
       <div key={segment} class={`stage ${segment}`}>
@@ -37,6 +38,11 @@ function Route(props: { src: string; dst: string; sums: Row[]; absence: string; 
   return (
     <Card title={`${src} → ${dst}`} note="over the whole period">
       <div class="route">{segments.map(stage)}</div>
+      <Legs
+        sums={props.sums.filter((sum) => sum.src_site === src)}
+        network={view.network}
+        linkOf={(sum) => flowsLink(view, sum)}
+      />
     </Card>
   );
 }
@@ -60,7 +66,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   const { unavailable } = joinPages([page, sums, classes]);
   const absenceAt = absenceOf(view, page.unavailable);
   const tracks = new Map(
-    segments.map((segment) => [segment as string, tracksOf(page.rows, segment, period, absenceAt)]),
+    Object.keys(segmentNames).map((segment) => [segment, tracksOf(page.rows, segment, period, absenceAt)]),
   );
   const absence = absenceOf(view, unavailable)(period.end, src, dst).text;
   return {
@@ -77,7 +83,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   };
 }
 
-function tracksOf(rows: Row[], segment: Segment, { step, end }: Period, absenceAt: AbsenceAt): Track[] {
+function tracksOf(rows: Row[], segment: string, { step, end }: Period, absenceAt: AbsenceAt): Track[] {
   const name = (row: Row) => `${row.src_site} → ${row.dst_site} by ${entryName(row)}`;
   return groupBy(
     rows.filter((row) => row.segment === segment),
@@ -103,7 +109,7 @@ export function PathView(view: ViewProps) {
     <>
       <div class="toolbar">
         <h1>{`${src} → ${dst}`}</h1>
-        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <Choice place={place} name="segment" chosen={segment} options={segmentsIn(view.network)} />
         <TimeBar view={view} shown={live.data?.period} />
       </div>
       <Caveats live={live} />

@@ -1,6 +1,6 @@
 // The SLA report for a period: one for each carrier, which shows nothing of the others, and one for all.
 import { type Parameters, urlOf } from "../data/api";
-import { byName, distinct, lengthText, segmentNames } from "../data/figures";
+import { byName, distinct, lengthText, segmentsIn } from "../data/figures";
 import { type ViewProps, pick } from "../data/place";
 import { Card, Choice } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
@@ -17,7 +17,7 @@ export function ReportView(view: ViewProps) {
   const window = period.held ? { start: exact.start, end: exact.end } : { last: period.range };
   const question = { ...pick(place.settings, ["src_site", "dst_site", "segment"]), ...window };
   const present = network.probes.flatMap((probe) => probe.carrier ?? []).sort(byName);
-  const carriers = segment === "wan" ? distinct([former, present].flat()) : [];
+  const carriers = segment === "wan" || segment === "leg" ? distinct([former, present].flat()) : [];
   const link = (carrier: string, format: string): Parameters => ({ ...question, carrier, format });
   const columns: Columns<string> = {
     For: (carrier) => <b>{carrier || "All carriers, for your own use"}</b>,
@@ -36,7 +36,7 @@ export function ReportView(view: ViewProps) {
     <>
       <div class="toolbar">
         <h1>SLA report</h1>
-        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <Choice place={place} name="segment" chosen={segment} options={segmentsIn(network)} />
         <TimeBar view={view} shown={period.held ? exact : `The last ${lengthText(period.range)}`} />
       </div>
       <div class="filters few">
