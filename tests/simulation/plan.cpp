@@ -247,6 +247,24 @@ void add_spokes(Dice& dice, emulator::Scenario& scenario) {
   scenario.sites.link_mbps *= sites / 4.0;
 }
 
+void add_routes(Dice& dice, emulator::Scenario& scenario) {
+  scenario.sites.count = dice.choose({3U, 3U, 4U});
+  if (!dice.one_in(4)) {
+    emulator::ViaRule& via = scenario.via.emplace_back();
+    via.hubs.assign(scenario.sites.count - 2, "*");
+    via.turn_round = dice.one_in(3);
+    if (dice.one_in(3)) via.from_s = draw_window(dice, scenario.seconds).from_s;
+  }
+  if (dice.one_in(3)) {
+    emulator::StandbyRule& standby = scenario.standby.emplace_back();
+    standby.between = {"north", "ops"};
+    standby.from_s = draw_window(dice, scenario.seconds).from_s;
+  }
+  if (dice.one_in(2)) scenario.stream.push_back({.dst = "*", .per_second = 10, .flows = 2, .group = 1});
+  // A hub reports its own traffic, and twice what passes through.
+  scenario.sites.link_mbps *= 2;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -268,6 +286,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::expiring ? draw_expiring(dice)
               : mode == Mode::zones    ? draw_zone_faults(dice)
               : mode == Mode::uneven   ? draw_uneven_zones(dice)
+              : mode == Mode::routes   ? (dice.one_in(3) ? draw_single_faults : draw_mixed_faults)(dice)
               : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
@@ -280,6 +299,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
+  if (mode == Mode::routes) add_routes(dice, scenario);
   if (mode == Mode::wide) add_spokes(dice, scenario);
   if (mode == Mode::aged || mode == Mode::expiring) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.

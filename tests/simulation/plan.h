@@ -32,8 +32,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `uneven`: two to four zones of any size suffer among other faults, while collectors come and go.
 /// `wide`: 12 to 30 sites and nine collectors in three zones, under the faults of `single` and `zones`, or of `mixed`.
 /// `upgrade`: each process in turn gets a release with one more level, some go back, and the level is raised.
+/// `routes`: hubs, a standby circuit and multicast, under the faults of `single` or of `mixed`.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade)
+                              expiring, zones, uneven, wide, upgrade, routes)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
