@@ -88,6 +88,7 @@ void merge(Slice& to, const Slice& multicast) {
 
 /// Makes a hub's slice look as it would if the hub only received the groups.
 void leave_out_transit(Slice& slice) {
+  slice.evidence.traffic.reset();  // The lane's own slice has counted them.
   std::vector<Record> kept;
   std::vector<uint32_t> new_indices;
   for (FlowRun& run : slice.runs) {

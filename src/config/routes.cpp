@@ -37,18 +37,23 @@ bool may_exchange(const Probe& one, const Probe& other) {
   return one.site != other.site && (one.circuit.empty() || other.circuit.empty() || one.circuit == other.circuit);
 }
 
+bool may_carry(const Network& network, const Probe& handoff, Lane lane) {
+  const auto is_in_reach = [&](SiteId other) { return other != handoff.site && may_reach(network, handoff, other); };
+  const auto leads_to_or_via = [&](SiteId end) {
+    return is_in_reach(end) || std::ranges::any_of(network.site(end)->via, is_in_reach);
+  };
+  return handoff.circuit.empty() || leads_to_or_via(lane.low) || leads_to_or_via(lane.high);
+}
+
 std::vector<ProbeId> probes_of(const Network& network, Lane lane, SiteId site) {
   const bool is_end = site == lane.low || site == lane.high;
-  std::vector<SiteId> route = sites_on_the_way(network, lane);
-  route.insert(route.end(), {lane.low, lane.high});
   const std::vector<ProbeId>& all = network.site(site)->probes;
   std::vector<ProbeId> usable;
   bool has_handoff = false;
   for (const ProbeId id : all) {
     const Probe& probe = *network.probe(id);
-    const auto is_in_reach = [&](SiteId other) { return other != site && may_reach(network, probe, other); };
     const bool is_handoff = probe.position == Position::handoff;
-    if (is_handoff ? std::ranges::none_of(route, is_in_reach) : !is_end) continue;
+    if (is_handoff ? !may_carry(network, probe, lane) : !is_end) continue;
     usable.push_back(id);
     has_handoff |= is_handoff;
   }

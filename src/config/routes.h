@@ -12,6 +12,8 @@ namespace sojourn::config {
 
 /// Whether what leaves a site by one may arrive at another site by the other.
 [[nodiscard]] bool may_exchange(const Probe& one, const Probe& other);
+/// Whether a hand-off can exchange traffic with another of the lane's ends, or of the sites on its way.
+[[nodiscard]] bool may_carry(const Network& network, const Probe& handoff, Lane lane);
 /// The probes of an end, or the hand-offs of a site on the way, that the lane can use, in the site's order. If the
 /// circuits leave an end no hand-off, the file cannot be right about this lane, and the end keeps them all.
 [[nodiscard]] std::vector<ProbeId> probes_of(const Network& network, Lane lane, SiteId site);

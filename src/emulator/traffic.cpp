@@ -188,7 +188,9 @@ class Journey {
   bool drops(const PathRule& rule, Nanos time) {
     if (rule.burst_ms == 0) return chance_.happens(rule.loss_share);
     const auto spell = static_cast<uint64_t>(in_seconds(time) * 1e3 / rule.burst_ms);
-    return Chance(key_of(route_.key, burst_draw, carrier_, spell)).happens(rule.loss_share);
+    const bool is_for_all_receivers = packet_.group != 0 && rule.hop == Hop::egress;
+    return Chance(key_of(is_for_all_receivers ? route_.source_key : route_.key, burst_draw, carrier_, spell))
+        .happens(rule.loss_share);
   }
 
   Nanos extra_delay(const PathRule& rule, Nanos time) {

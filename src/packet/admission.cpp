@@ -94,9 +94,12 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   }
 
   const bool is_later = packet.fragment == Fragment::later;
-  if (!is_in_transit) {
-    census_.count_unhashed(way_of(route, home_), is_later ? 0 : 1, is_later ? carrier.length : bytes_of(carrier),
-                           frame.stamp, out);
+  const uint32_t packets = is_later ? 0 : 1;
+  const uint32_t bytes = is_later ? carrier.length : bytes_of(carrier);
+  if (is_in_transit) {
+    transit_census_.count(route, packets, bytes, hop_limit_of(carrier));
+  } else {
+    census_.count_unhashed(way_of(route, home_), packets, bytes, frame.stamp, out);
   }
   if (is_later) return skip(counts_.later_fragments);
   if (is_merged) {

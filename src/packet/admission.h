@@ -14,6 +14,7 @@
 #include "packet/membership.h"
 #include "packet/merge_signs.h"
 #include "packet/sampler.h"
+#include "packet/transit_census.h"
 #include "packet/unanswered.h"
 #include "packet/unmeasured.h"
 
@@ -123,6 +124,10 @@ class Admission {
     unanswered_calls_ = earlier.unanswered_calls_;
     unanswered_locals_ = earlier.unanswered_locals_;
   }
+  void sum_up(Nanos stamp, Sampled& out) {
+    census_.sum_up(stamp, out);
+    transit_census_.sum_up(declared_, stamp, out);
+  }
   /// Call after each chunk, with its last stamp.
   void end_chunk(Nanos stamp, Sampled& out) {
     blind_spots_.end_chunk(out);
@@ -147,10 +152,11 @@ class Admission {
     census_.count(way, carrier, frame, out);
     merge_signs_.note(way, innermost, frame, out.impairments);
   }
-  /// For a route that is reported. Packets in transit are not counted, since a tap may see each of them twice.
+  /// For a route that is reported.
   [[gnu::always_inline]] void count(Route route, const IpPacket& carrier, const IpPacket& innermost, const Frame& frame,
                                     Sampled& out) {
     if (!route.is_lane_of(home_)) {
+      transit_census_.count(route, 1, bytes_of(carrier), hop_limit_of(carrier));
       if (!declared_.receives(route.dst)) return;
       route.dst = home_;
     }
@@ -225,6 +231,7 @@ class Admission {
   DatagramQuota datagram_quota_{network_->one_in};
   uint64_t last_foreign_ = 0;
   Census census_{network_};
+  TransitCensus transit_census_;
   MergeSigns merge_signs_;
   Unmeasured unmeasured_{network_, home_};
 };

@@ -394,7 +394,7 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
 
 void Sampler::go_on_from(const Sampler& earlier) { state_->admission.go_on_from(earlier.state_->admission); }
 
-void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.census().sum_up(stamp, out); }
+void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.sum_up(stamp, out); }
 void Sampler::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
   state_->admission.census().sum_up_places(stamp, out);
 }

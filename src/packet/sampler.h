@@ -103,6 +103,7 @@ struct LaneFrame {
   bool is_datagram = false;
   uint32_t packets = 0;
   uint64_t bytes = 0;
+  std::optional<uint8_t> most_hops;  ///< Only of packets in transit, which have no witnesses to tell it.
 };
 
 /// A direction's packets, kept or not, that share a place.

@@ -127,9 +127,8 @@ std::vector<std::string> Foreigners::describe(const packet::SamplerSettings& set
                       name_of(subnet, listing), here));
     } else {
       sentences.push_back(
-          fmt::format("traffic between {} and {} passes this tap; that is as it should be if {} forwards it, and "
-                      "otherwise {} or {} "
-                      "has moved",
+          fmt::format("traffic between {} and {} passes this tap; if {} forwards it, add that site to via for either "
+                      "end, and otherwise {} or {} has moved",
                       listing.site->name, other.site->name, here, name_of(subnet, listing), name_of(partner, other)));
     }
   }

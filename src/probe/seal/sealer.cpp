@@ -5,6 +5,7 @@
 #include "batch/multicast.h"
 #include "batch/slicer.h"
 #include "probe/seal/axis.h"
+#include "probe/seal/circuit_watch.h"
 #include "probe/seal/intake.h"
 #include "probe/seal/notice_pad.h"
 #include "probe/seal/stamp_grain.h"
@@ -273,6 +274,7 @@ struct Sealer::State {
     batch.header.passing = intake.foreigners().hosts().take(*regime.settings.network, batch.header, budget_bytes);
     slicer.follow(regime.settings.network);
     slicer.fill(batch, samples, budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
+    circuits.note(batch, regime.settings.network);
     batch::name_audiences(batch, *regime.settings.network);
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
@@ -323,6 +325,7 @@ struct Sealer::State {
   Axis axis;
   Intake intake;
   batch::Slicer slicer;
+  CircuitWatch circuits;
   NoticePad notices;
   size_t most_batch_bytes = SIZE_MAX;
   uint64_t epoch;
@@ -352,7 +355,10 @@ std::vector<std::string> Sealer::take_warnings() { return state_->intake.take_wa
 
 std::vector<std::string> Sealer::misplaced_subnets() const {
   const Intake& intake = state_->intake;
-  return intake.foreigners().describe(intake.samplers().settings(), tamed(intake.sealed_until()));
+  std::vector<std::string> sentences = state_->circuits.describe();
+  std::ranges::move(intake.foreigners().describe(intake.samplers().settings(), tamed(intake.sealed_until())),
+                    std::back_inserter(sentences));
+  return sentences;
 }
 
 std::vector<batch::PassingPath> Sealer::passing() const { return state_->intake.passing(); }

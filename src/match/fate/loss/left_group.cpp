@@ -14,15 +14,17 @@ using packet::GroupSign;
 constexpr Time time_to_join = 1'000'000;
 /// A leave acts on packets that are already on their way, but by no more than a path's usual delay.
 constexpr Time longest_lead = 1'000'000;
+/// PIM forgets a join that is not repeated for this long.
+constexpr Time life_of_a_join = 210'000'000;
 
 /// When the receiver's taps saw signs of one group, on the axis, by packet::GroupSign::Kind.
 using Signs = std::array<std::vector<Time>, 3>;
 
-Signs signs_of(const Window& window, uint32_t group) {
+Signs signs_of(const Window& window, uint32_t group, NodeSet taps = ~NodeSet{0}) {
   constexpr uint64_t oldest_ms = uint64_t{1} << 40;
   Signs signs;
   for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
-    for_each_node(window.route.stages[stage], [&](Node node) {
+    for_each_node(window.route.stages[stage] & taps, [&](Node node) {
       for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
         for (const batch::Membership& membership : held.header->memberships) {
           if (membership.group != group && membership.group != 0) continue;
@@ -69,6 +71,23 @@ std::optional<Blindness> absentee(const Window& window) {
 }
 
 }  // namespace
+
+NodeSet taps_that_take(const Window& window, FlowId flow) {
+  const Address& group = window.route.track->flow(flow).dst;
+  if (!config::is_multicast({group, 128})) return 0;
+  const auto latest = [](const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); };
+  std::vector<std::pair<Time, Node>> last_signs;
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    const Signs signs = signs_of(window, batch::group_tag(group), only(node));
+    const Time last = std::max(latest(signs[GroupSign::joined]), latest(signs[GroupSign::arrived]));
+    if (last > 0 && !had_left(signs, time_of(window.own_slots.end), window.slack)) last_signs.emplace_back(last, node);
+  });
+  NodeSet taps = 0;
+  for (const auto& [last, node] : last_signs) {
+    if (last + life_of_a_join >= std::ranges::max(last_signs).first) taps |= only(node);
+  }
+  return taps;
+}
 
 void excuse_left_groups(Window& window, std::span<Packet> packets) {
   if (window.route.network->multicast.empty() || window.to < destination_handoffs) return;

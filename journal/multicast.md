@@ -1,0 +1,38 @@
+# Multicast: one report, many receivers
+
+## The problem
+
+In a trial on kernel traffic, a carrier dropped all 85,965 packets of a telemetry group, and its report read `met`. No probe sampled multicast, since a group belongs to no site.
+A source's report budget is 1% of its link, whatever the number of receivers, so it cannot report a packet once for each.
+
+## Where one record becomes many
+
+| Option | For | Against |
+|---|---|---|
+| The probe files a record under each receiver | No other change | Reports grow with receivers. Rejected by the budget. |
+| A lane of its own for each source and group | One stored copy | A receiver's path row sums unicast and multicast, and turns final at once. Two lanes on two shards cannot do that. |
+| The matcher takes several slices from one probe and slot | No decoding on arrival | Every rule that reads a block's counts, witnesses or rate would have to add them up. |
+| **The collector merges on arrival** | Shards, spools, recovery and every rule see ordinary slices | Input is stored and joined once for each receiver. A lane with both kinds is decoded and encoded again. |
+
+Only the last was built. The others were argued. Merging reads only the batch, which lists its receivers, so every collector gets the same bytes whatever network file it has.
+The list crosses a connection once. After the first batch, one with 199 receivers is exactly as long on the wire as one with 1 (`batch/multicast_test.cpp`).
+
+Where either slice was thinned to fit the budget, the merged one takes the sparser rate. A flood to a group thus thins its receivers' unicast too, as a flood on their lane would.
+
+In the sampler a `[[multicast]]` table is one more destination after the sites, so counting and witnesses needed no new code. The test for a group runs only once a destination has matched no site.
+
+## Who is owed a packet
+
+Owing a packet only between two that arrived needs no declaration, and hides the case that matters most: a receiver that is cut off. So receivers are declared, and a leave excuses.
+
+A verdict reads a few seconds, and a leave may be days old. The probe therefore remembers, and each batch gives the age of each group's last leave, join and arrival.
+A flag was not enough: one edge may see the leave and another the join, and only their times say which stands.
+
+- An arrival clears a leave only at the segment's far stage or beyond. A router with a static join goes on taking a group that no host wants, and `ingress` would be all loss.
+- It takes three signs of arrival. With one, a single packet held up for 6 s would turn a leave into loss for good.
+- A group that goes on 1 s after a missing packet does not prove it lost. That rule would find losses 4 s sooner after a leave, but packets that are late by over 1 s would then give false loss. It was not built.
+
+## A wrong guess
+
+Merging seemed to leave the matcher with nothing to learn. But `wan` counts a copy on each named carrier, and a source replicates for all its receivers.
+A receiver that joined over Red would be owed the copy that Green takes to somebody else. The same ages of signs say which of its hand-offs take the group.

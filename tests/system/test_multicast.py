@@ -1,0 +1,119 @@
+"""Each declared receiver of a multicast group has rows of its own."""
+
+import socket
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+from frames import Packet
+from players import analyze, final_rows, replay
+from taps import MS, S, T0, World
+
+GROUPS = ["239.1.1.1", "ff3e::9"]
+TICK = 50 * MS
+CARRIERS = {"1": 'carrier = "Red"', "2": 'carrier = "Green"'}
+
+
+class Feed(World):
+    """Site a sends to a group. The others receive it. Hand-offs h1 are on Red, and h2 on Green."""
+
+    def __init__(self, taps="e1 h1", group=GROUPS[0], **other_taps):
+        super().__init__(dict.fromkeys("abc", taps) | other_taps)
+        self.group = group
+        self.extra_settings = '[[multicast]]\ngroups = ["239.1.0.0/16", "ff3e::/32"]\nreceivers = ["a", "b", "c"]\n'
+        self.keys = {name: CARRIERS[name[-1]] for name in self.taps if "-h" in name}
+        self.chatter(T0 - S, T0 + 24 * S)
+
+    def network(self):
+        text = super().network().replace("prefixes", "link_mbps = 1000\nprefixes")
+        for name, keys in self.keys.items():
+            text = text.replace(f'name = "{name}"', f'name = "{name}"\n{keys}')
+        return text
+
+    def run(self, way_of):
+        """Sends 20 packets a second for 20 s. `way_of(tick)` gives the taps passed, each with the routers before it."""
+        for tick in range(400):
+            packet = replace(self.packet("a", "b", ":" in self.group, src_port=7000), dst=self.group)
+            for name, hops in way_of(tick).items():
+                tap = self.taps[name]
+                tap.hear(T0 + tick * TICK + hops * 3 * MS, tap.wire(replace(packet, ttl=64 - hops)))
+        return self
+
+    def say(self, tap, time, joins):
+        """In IGMPv2 or MLDv1."""
+        if ":" in self.group:
+            body = bytes([131 if joins else 132, 0, 0, 0, 0, 0, 0, 0]) + socket.inet_pton(socket.AF_INET6, self.group)
+            message = Packet("fe80::1", self.group if joins else "ff02::2", proto=253, payload=body, ttl=1)
+            frame = self.taps[tap].wire(message)[0]
+            self.taps[tap].hear(time, [frame[:20] + bytes([58]) + frame[21:]])
+        else:
+            body = bytes([0x16 if joins else 0x17, 0, 0, 0]) + socket.inet_aton(self.group)
+            message = Packet(self.host(tap[0]), self.group if joins else "224.0.0.2", proto=2, payload=body, ttl=1)
+            self.taps[tap].hear(time, self.taps[tap].wire(message))
+
+
+def way(*receivers):
+    return {"a-e1": 0, "a-h1": 1} | {f"{site}-{tap}": hops for site in receivers for tap, hops in (("h1", 4), ("e1", 5))}
+
+
+def fates(rows, dst, segment="wan", seconds=range(20), **fields):
+    total = Counter()
+    for row in rows:
+        is_wanted = all(row.get(name) == value for name, value in fields.items()) and row["time"] - T0 // S in seconds
+        if (row["src_site"], row["dst_site"], row["segment"], row["flow"]) == ("a", dst, segment, None) and is_wanted:
+            total += {fate: row[fate] for fate in ("delivered", "lost", "unknown")}
+    return dict(total)
+
+
+@pytest.mark.parametrize("group", GROUPS)
+def test_a_receiver_that_is_cut_off_shows_loss_and_one_that_left_shows_none(tmp_path, group):
+    world = Feed(group=group).run(lambda tick: way(*"bc" if tick < 100 else "c" if tick >= 300 and tick % 2 else ""))
+    world.say("c-e1", T0 + 3 * S, joins=False)
+    world.say("c-e1", T0 + 15 * S, joins=True)
+    rows = analyze(world, tmp_path)
+    for segment in ("wan", "end_to_end"):
+        assert fates(rows, "b", segment) == {"delivered": 100, "lost": 300}
+        assert fates(rows, "c", segment, range(15)) == {"delivered": 100, "unknown": 200}
+        assert fates(rows, "c", segment, range(17, 20)) == {"delivered": 30, "lost": 30}
+    assert fates(rows, "b", "egress") == fates(rows, "c", "egress") == {"delivered": 400}
+    assert {cause["reason"] for row in rows if row["unknown"] for cause in row["unknown_because"]} == {"left_group"}
+    assert {row["flow"]["dst"] for row in rows if row["flow"]} == {group}
+
+
+@pytest.mark.parametrize("taps_at_b", ["e1 h1", "e1 h1 h2"])
+def test_a_carrier_does_not_lose_what_it_takes_to_another_receiver(tmp_path, taps_at_b):
+    """B has joined over Red, and c over Green. Red drops one packet in ten, and from 12 s on all."""
+
+    def way_of(tick):
+        return way(*"b" if tick % 10 and tick < 240 else "") | {"a-h2": 1, "c-h2": 4, "c-e1": 5}
+
+    rows = analyze(Feed("e1 h1 h2", b=taps_at_b).run(way_of), tmp_path)
+    assert fates(rows, "b") == fates(rows, "b", carrier="Red") == {"delivered": 216, "lost": 184}
+    assert fates(rows, "c") == fates(rows, "c", carrier="Green") == {"delivered": 400}
+
+
+def test_a_carrier_loses_its_copy_where_both_bring_the_group(tmp_path):
+    world = Feed("e1 h1 h2").run(lambda tick: way("b", "c") | {"a-h2": 1} | ({"b-h2": 4} if tick < 100 else {}))
+    rows = analyze(world, tmp_path)
+    assert fates(rows, "b", carrier="Red") == {"delivered": 400}
+    assert fates(rows, "b", carrier="Green") == {"delivered": 100, "lost": 300}
+
+
+def test_a_cluster_serves_each_receivers_rows_reports_and_incidents(start_cluster, tmp_path):
+    world = Feed().run(lambda tick: way("c") if 100 <= tick < 340 else way("b", "c"))
+    for tick in range(20):
+        world.send(T0 + tick * S + 7 * MS, "a", "c")
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    rows = final_rows(cluster, T0, T0 + 19 * S)
+    assert fates(rows, "b") == {"delivered": 160, "lost": 240}
+    assert fates(rows, "c") == fates(analyze(world, tmp_path), "c") == {"delivered": 420}
+    period = {"start": T0 // S, "end": T0 // S + 20}
+    flows = cluster.get("flows", dst=world.group, segment="wan", step="all", **period)
+    assert {row["dst_site"]: row["lost"] for row in flows["rows"]} == {"b": 240, "c": 0}
+    assert flows["unavailable"] == []
+    report = cluster.get("report", carrier="Red", **period)
+    assert {line["dst_site"]: line["lost"] for line in report["lines"] if line["sent"]} == {"b": 240, "c": 0}
+    assert report["unmeasured"] == []
+    incidents = cluster.get("incidents", **period)["incidents"]
+    assert [(one["kind"], one["dst_site"]) for one in incidents] == [("outage", "b")]
