@@ -167,16 +167,21 @@ struct Slicer::State {
   bool count(std::span<const packet::LaneFrame> frames, size_t budget_bytes) {
     const size_t most_drafts = drafts.size() + budget_bytes / budget_bytes_per_empty_slice;
     bool counts_all = true;
-    for (const packet::LaneFrame& frame : frames) {
-      const bool is_large = frame.data_bytes > 0 || frame.is_datagram;
-      Draft* draft = find_draft(frame.peer, frame.direction, is_large ? SIZE_MAX : most_drafts);
-      counts_all &= draft != nullptr;
-      if (draft == nullptr) continue;
-      Slice& slice = draft->slice;
-      slice.largest_segment = std::max(slice.largest_segment, frame.data_bytes);
-      slice.has_large_datagram |= frame.is_datagram;
-      const Traffic so_far = slice.evidence.traffic.value_or(Traffic());
-      if (frame.bytes > 0) slice.evidence.traffic = {so_far.packets + frame.packets, so_far.bytes + frame.bytes};
+    // A hub's own paths come first, since there may be no room for all that pass through.
+    for (const bool own_turn : {true, false}) {
+      for (const packet::LaneFrame& frame : frames) {
+        if (own_turn == (frame.direction == Direction::through)) continue;
+        const bool is_large = frame.data_bytes > 0 || frame.is_datagram;
+        Draft* draft = find_draft(frame.peer, frame.direction, is_large ? SIZE_MAX : most_drafts);
+        counts_all &= draft != nullptr;
+        if (draft == nullptr) continue;
+        Slice& slice = draft->slice;
+        slice.largest_segment = std::max(slice.largest_segment, frame.data_bytes);
+        slice.has_large_datagram |= frame.is_datagram;
+        slice.evidence.most_hops = std::max(slice.evidence.most_hops, frame.most_hops);
+        const Traffic so_far = slice.evidence.traffic.value_or(Traffic());
+        if (frame.bytes > 0) slice.evidence.traffic = {so_far.packets + frame.packets, so_far.bytes + frame.bytes};
+      }
     }
     return counts_all;
   }

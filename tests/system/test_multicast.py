@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 from frames import Packet
+from harness import sojourn
 from players import analyze, final_rows, replay
 from taps import MS, S, T0, World
 
@@ -39,6 +40,12 @@ class Feed(World):
                 tap.hear(T0 + tick * TICK + hops * 3 * MS, tap.wire(replace(packet, ttl=64 - hops)))
         return self
 
+    def with_unicast_back(self):
+        """On each carrier, which shows that the hand-offs do not see each other's frames."""
+        for tick in range(800):
+            self.send(T0 + tick * TICK // 2, "bc"[tick % 2], "a", via=tick // 2 % len(self.stages("b")[-1]))
+        return self
+
     def say(self, tap, time, joins):
         """In IGMPv2 or MLDv1."""
         if ":" in self.group:
@@ -53,7 +60,9 @@ class Feed(World):
 
 
 def way(*receivers):
-    return {"a-e1": 0, "a-h1": 1} | {f"{site}-{tap}": hops for site in receivers for tap, hops in (("h1", 4), ("e1", 5))}
+    return {"a-e1": 0, "a-h1": 1} | {
+        f"{site}-{tap}": hops for site in receivers for tap, hops in (("h1", 4), ("e1", 5))
+    }
 
 
 def fates(rows, dst, segment="wan", seconds=range(20), **fields):
@@ -61,7 +70,7 @@ def fates(rows, dst, segment="wan", seconds=range(20), **fields):
     for row in rows:
         is_wanted = all(row.get(name) == value for name, value in fields.items()) and row["time"] - T0 // S in seconds
         if (row["src_site"], row["dst_site"], row["segment"], row["flow"]) == ("a", dst, segment, None) and is_wanted:
-            total += {fate: row[fate] for fate in ("delivered", "lost", "unknown")}
+            total += {fate: row[fate] for fate in ("delivered", "lost", "unknown", "repeats")}
     return dict(total)
 
 
@@ -87,16 +96,27 @@ def test_a_carrier_does_not_lose_what_it_takes_to_another_receiver(tmp_path, tap
     def way_of(tick):
         return way(*"b" if tick % 10 and tick < 240 else "") | {"a-h2": 1, "c-h2": 4, "c-e1": 5}
 
-    rows = analyze(Feed("e1 h1 h2", b=taps_at_b).run(way_of), tmp_path)
+    rows = analyze(Feed("e1 h1 h2", b=taps_at_b).run(way_of).with_unicast_back(), tmp_path)
     assert fates(rows, "b") == fates(rows, "b", carrier="Red") == {"delivered": 216, "lost": 184}
     assert fates(rows, "c") == fates(rows, "c", carrier="Green") == {"delivered": 400}
 
 
 def test_a_carrier_loses_its_copy_where_both_bring_the_group(tmp_path):
-    world = Feed("e1 h1 h2").run(lambda tick: way("b", "c") | {"a-h2": 1} | ({"b-h2": 4} if tick < 100 else {}))
-    rows = analyze(world, tmp_path)
+    world = Feed("e1 h1 h2").run(lambda tick: way("b", "c") | {"a-h2": 1} | ({"b-h2": 7} if tick < 100 else {}))
+    rows = analyze(world.with_unicast_back(), tmp_path)
     assert fates(rows, "b", carrier="Red") == {"delivered": 400}
     assert fates(rows, "b", carrier="Green") == {"delivered": 100, "lost": 300}
+
+
+def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):
+    world = Feed("h1", a="h1 h2")
+    world.keys = {name: f'circuit = "{"c" if name in ("a-h2", "c-h1") else "b"}"' for name in world.taps}
+    world.run(lambda _: {"a-h1": 1, "a-h2": 1, "b-h1": 4, "c-h1": 4})
+    assert "does not lead" not in sojourn("analyze", *world.write(tmp_path)).stderr
+    for tick in range(20):
+        world.send(T0 + tick * S, "a", "c")
+    said = sojourn("analyze", *world.write(tmp_path)).stderr
+    assert 'traffic between a and c passes this hand-off, though circuit "b" does not lead that way' in said
 
 
 def test_a_cluster_serves_each_receivers_rows_reports_and_incidents(start_cluster, tmp_path):

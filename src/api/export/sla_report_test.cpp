@@ -440,7 +440,7 @@ TEST(SlaReport, AWatchHasTheFlowsThatItHadAtTheTime) {
   const auto parts = [&](Second unit) {
     std::vector<std::array<Second, 3>> found;
     for (const results::Query& query : rows_for(request, "w", unit))
-      found.push_back({query.start, query.end, query.flows.at(0).dst_port.value()});
+      found.push_back({query.start, query.end, query.flows.at(0).dst_port.value().first});
     return found;
   };
   EXPECT_EQ(parts(1), (std::vector<std::array<Second, 3>>{{0, 430, 1}, {430, 1000, 2}}));

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "config/routes.h"
 #include "match/fate/loss/cut_off_signs.h"
 
 namespace sojourn::match {
@@ -166,7 +167,9 @@ class Inquiry {
 void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::span<Packet> packets) {
   const auto flow_of = [&](const Packet& packet) -> auto& { return window.route.track->flow(packet.group->flow); };
   const auto is_suspect = [&](const Packet& packet) {
-    return packet.fate == Fate::missing && flow_of(packet).proto != packet::protocol::esp;
+    // A group neither moves nor answers.
+    return packet.fate == Fate::missing && flow_of(packet).proto != packet::protocol::esp &&
+           !config::is_multicast({flow_of(packet).dst, 128});
   };
   MatchesBySubnet subnets;
   for (const Packet& packet : packets) {

@@ -1,5 +1,7 @@
 #include "match/fate/twins/carriers.h"
 
+#include "config/routes.h"
+#include "match/fate/loss/left_group.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/twins/missed_witnesses.h"
@@ -281,6 +283,9 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const Set left = carriers_of(near);
   const Set came = carriers_of(far);
   if (left == 0 || is_single(left | came)) return false;
+  if (!window_.route.network->multicast.empty() && (came != 0 || far.empty()) &&
+      split_multicast(group, left, came, shares))
+    return true;
   if ((left & unmatched_) != 0 || (came == 0 && !far.empty())) return split_by_count(group, shares);
   if (!taps_) taps_ = survey();
   const bool is_one_packet = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() <= near.size();
@@ -307,6 +312,18 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
+  return true;
+}
+
+/// A source sends a group over every carrier by which some receiver has joined. Only this receiver's copies count.
+bool Carriers::split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares) {
+  if (!config::is_multicast({window_.route.track->flow(group.flow).dst, 128}) || (came & ~left) != 0) return false;
+  const auto [known, is_new] = joined_.try_emplace(group.flow, 0);
+  Set& joined = known->second;
+  if (is_new) for_each_node(taps_that_take(window_, group.flow), [&](Node node) { joined |= carrier_of_[node]; });
+  const Set owed = left & ((joined | came) != 0 ? joined | came : ~unmatched_);
+  if (owed == 0 || owed == left) return false;
+  for_each_node(owed, [&](Node first) { add_share(group, only(first), shares); });
   return true;
 }
 

@@ -50,6 +50,7 @@ class Carriers {
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   [[nodiscard]] bool arrive_as_one(SlotRange seen_in) const;
+  bool split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares);
   bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, SlotRange sent_in, Votes& votes) const;
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
@@ -58,6 +59,7 @@ class Carriers {
   ByNode<Set> carrier_of_;        // 0 for a probe that is on none of them.
   Set unmatched_ = 0;             // No far probe has their names.
   std::vector<Blindness> blind_;  // The near taps, by their own word.
+  std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.
   std::optional<Taps> taps_;
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
