@@ -84,6 +84,23 @@ def test_a_rare_edit_and_a_loss_beside_an_unsampled_stray_give_the_same_captures
     assert result_of_both(*worlds, tmp_path)["lost"] > 0
 
 
+def test_cleared_ids_in_a_quiet_flow_and_its_loss_beside_unsampled_strays_give_the_same_captures(tmp_path):
+    """The lane is too busy for witnesses, and sampling passes over what arrives."""
+    worlds = [World({"a": "h1", "b": "h1"}, one_in=16) for _ in range(2)]
+    for world, is_lossy in zip(worlds, (False, True)):
+        far = world.taps["b-h1"]
+        for n in range(20_000):
+            time, is_taken = T0 + n * MS // 5, n % 200 == 0
+            packet = world.packet("a", "b", src_port=6000, payload=b"alive", ip_id=n + 1)
+            packet = packet if is_taken else of_four_flows(world, n)
+            renumbered = replace(packet, ip_id=0, ttl=packet.ttl - 2)
+            far.rewrite = (lambda _: renumbered) if is_taken else (lambda one: one)
+            world.send(time, "a", "b", packet, reach=2 - (is_taken and is_lossy))
+            far.hear(time + 20 * MS, plain(renumbered) * (is_taken and is_lossy))
+        world.chatter(T0 - S, T0 + 8 * S)
+    assert result_of_both(*worlds, tmp_path)["lost"] > 0
+
+
 @pytest.mark.parametrize("far", ["e1 h1", "e1"])
 @pytest.mark.parametrize("is_answered", [True, False])
 def test_polls_of_a_router_before_the_last_tap_are_lost_only_if_it_does_not_answer(tmp_path, far, is_answered):
