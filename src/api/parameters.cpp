@@ -203,7 +203,9 @@ results::Query read_filters(Parameters& parameters, results::RowKind kind, const
 }
 
 void read_grouping(Parameters& parameters, results::Query& query) {
-  query.by_dscp = query.kind == results::RowKind::path && parameters.choice<size_t>("by", {"dscp"});
+  query.by_dscp = parameters.choice<size_t>("by", {"dscp"}).has_value();
+  if (query.by_dscp && query.kind == results::RowKind::flow)
+    parameters.refuse("by is for paths; a flow has a row for each of its classes anyway");
 }
 
 Result<> check_names(const results::Query& query, const config::History& history,

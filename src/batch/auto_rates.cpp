@@ -145,9 +145,11 @@ void AutoRates::measure_paces() {
     flow.pace = memories_.at({flow.hash, lane.way}).pace.add(flow.packets, slot_);
     fastest_ = std::max(fastest_, flow.pace);
     lane.packets += flow.packets;
-    lane.new_flows[flow.watch_bits ? 1 : 0] += flow.is_new ? 1 : 0;
+    // When a probe starts, all flows are new to it.
+    lane.new_flows[flow.watch_bits ? 1 : 0] += flow.is_new && busy_slots_ >= slots_per_second ? 1 : 0;
     lasting += flow.is_new ? 0 : 1;
   }
+  busy_slots_ = flows_.empty() ? 0 : std::min(busy_slots_ + 1, memory_slots);
   const Level counted_as = level_of(std::max(lasting * newcomers_part, fewest_newcomers));
   for (Lane& lane : lanes_) {
     lane.pace = lane.all.add(lane.packets, slot_);

@@ -117,6 +117,7 @@ class AutoRates {
 
   config::NetworkPtr network_;
   uint32_t slot_ = 0;
+  uint32_t busy_slots_ = 0;  // In a row.
   boost::unordered_flat_map<std::pair<uint64_t, Way>, Memory> memories_;
   std::map<Way, uint32_t> lane_numbers_;
   std::vector<Lane> lanes_;

@@ -77,6 +77,12 @@ size_t room_for_traces(size_t budget_bytes, size_t used_bytes) {
   return used_bytes <= budget_bytes ? std::min(share, budget_bytes - used_bytes) : share / 4;
 }
 
+/// Automatic rates trace every frame that is on no lane, so traces may also have some of what the records leave.
+size_t spare_for_traces(size_t budget_bytes, size_t used_bytes) {
+  const auto allowed = static_cast<size_t>(automatic_part * static_cast<double>(budget_bytes));
+  return std::min({allowed - std::min(allowed, used_bytes), budget_bytes / 4, most_trace_bytes / 2});
+}
+
 void note_hops(Evidence& evidence, uint8_t hop_limit) {
   evidence.most_hops = std::max(evidence.most_hops, packet::hops_taken(hop_limit));
 }
@@ -355,7 +361,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
-  state.add_sizes(records, header.clock, wire_budget_bytes / evidence_share);
+  if (!is_auto || state.choice->rates.empty())
+    state.add_sizes(records, header.clock, wire_budget_bytes / evidence_share);
   state.reassembly.follow(
       is_auto ? state.choice->fragments : sidelights.fragments, header.clock, loss_wait,
       wire_budget_bytes / evidence_share / orphan_bytes,
@@ -377,9 +384,12 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   const size_t slice_bytes = state.encode(batch, spill_bytes);
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
-  header.traces = encode_traces(sidelights.traces, room_for_traces(wire_budget_bytes, header_bytes + slice_bytes));
+  const size_t used_bytes = header_bytes + slice_bytes;
+  const size_t trace_bytes = room_for_traces(wire_budget_bytes, used_bytes);
+  header.traces = encode_traces(sidelights.traces,
+                                std::max(trace_bytes, is_auto ? spare_for_traces(wire_budget_bytes, used_bytes) : 0));
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
-  if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);
+  if (is_auto) state.auto_rates.note_size(used_bytes + std::min(header.traces.size(), trace_bytes));
   const size_t owed = state.overdrawn_bytes + header_bytes + slice_bytes;
   const size_t overdrawn = owed - std::min(owed, wire_budget_bytes);
   if (overdrawn <= wire_budget_bytes || state.drafts.empty()) {

@@ -15,8 +15,9 @@ namespace {
 void check(const std::string& file) {
   const config::NetworkPtr network = or_throw(config::load_network(file));
   or_throw(probe::check_budgets(*network));
-  fmt::print("{} is valid: {} sites, {} probes, {} watches, 1 in {} sampled, loss wait {} ms\n", file,
-             network->sites.size(), network->probes.size(), network->watches.size(), network->one_in,
+  fmt::print("{} is valid: {} sites, {} probes, {} watches, {}, loss wait {} ms\n", file, network->sites.size(),
+             network->probes.size(), network->watches.size(),
+             network->is_auto ? "automatic rates" : fmt::format("1 in {} sampled", network->one_in),
              network->loss_wait / 1ms);
   for (const config::Site& site : network->sites) {
     if (site.probes.empty())

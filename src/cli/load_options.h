@@ -8,6 +8,10 @@
 
 namespace sojourn::cli {
 
+inline CLI::Validator rate_or_auto() {
+  return CLI::Transformer(std::map<std::string, uint32_t>{{"auto", demo::automatic}}).description("");
+}
+
 inline void add_load_options(CLI::App& command, demo::Load& load, uint64_t& seed) {
   command.add_option("--scenario", load.scenario, "A built-in scenario's name, or a scenario file")
       ->capture_default_str();
@@ -15,7 +19,7 @@ inline void add_load_options(CLI::App& command, demo::Load& load, uint64_t& seed
   command.add_option("--duration", load.seconds, "Seconds of traffic")->check(CLI::Range(1.0, 1e7));
   command.add_option("--sites", load.sites, "How many sites")->check(CLI::Range(size_t{2}, config::most_sites));
   command.add_option("--fraction", load.fraction, "Scales each site's traffic")->check(CLI::Range(1e-4, 100.0));
-  command.add_option("--one-in", load.one_in, "The sampling rate");
+  command.add_option("--one-in", load.one_in, "The sampling rate, or auto")->transform(rate_or_auto());
 }
 
 /// For the commands that start a cluster of their own.

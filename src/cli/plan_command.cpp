@@ -17,17 +17,18 @@ struct Options {
 
 std::string rate_name(std::optional<uint32_t> one_in) { return one_in ? fmt::format("1 in {}", *one_in) : "none"; }
 
-void print_table(const std::vector<probe::LinkPlan>& plans) {
+void print_table(const std::vector<probe::LinkPlan>& plans, bool is_auto) {
   size_t width = 4;
   for (const probe::LinkPlan& plan : plans) width = std::max(width, plan.site->name.size());
-  fmt::print("{:<{}}  probes  link Mb/s  budget Mb/s  load Mb/s  of link  catch-up s  6 h spool GiB  highest rate\n",
-             "site", width);
+  fmt::print("{:<{}}  probes  link Mb/s  budget Mb/s  load Mb/s  of link  catch-up s  6 h spool GiB  {}\n", "site",
+             width, is_auto ? "samples/s a probe" : "highest rate");
   for (const probe::LinkPlan& plan : plans) {
     fmt::print("{:<{}}  {:>6}  {:>9g}  {:>11.3f}  {:>9.3f}  {:>6.2f}%  {:>10}  {:>13.2f}  {}{}\n", plan.site->name,
                width, plan.site->probes.size(), plan.site->link_mbps, plan.budget_bits_per_second / 1e6,
                plan.load_bits_per_second / 1e6, plan.load_bits_per_second / plan.site->link_mbps / 1e4,
                std::chrono::ceil<std::chrono::seconds>(plan.catch_up).count(),
-               static_cast<double>(plan.spool_bytes) / (1 << 30), rate_name(plan.densest_one_in),
+               static_cast<double>(plan.spool_bytes) / (1 << 30),
+               is_auto ? fmt::format("{:.0f}", plan.records_per_second) : rate_name(plan.densest_one_in),
                plan.fits ? "" : "  does not fit");
   }
 }
@@ -49,12 +50,13 @@ Result<> run(Options& options) {
   SOJOURN_TRY(probe::check_budgets(*network));
   options.load.outage = std::chrono::seconds(options.outage_seconds);
   const std::vector<probe::LinkPlan> plans = probe::plan_links(*network, options.load);
-  fmt::print("{:.0f} packets/s at each probe, 1 in {} kept, {:g} bytes a record, an outage of {} s\n\n",
-             options.load.packets_per_second, network->one_in, options.load.wire_bytes_per_record,
-             options.outage_seconds);
-  print_table(plans);
-  const double records = static_cast<double>(network->probes.size()) *
-                         (options.load.packets_per_second / network->one_in + options.load.watched_per_second);
+  fmt::print("{:.0f} packets/s at each probe, {} kept, {:g} bytes a record, an outage of {} s\n\n",
+             options.load.packets_per_second, network->is_auto ? "as many as fit" : rate_name(network->one_in),
+             options.load.wire_bytes_per_record, options.outage_seconds);
+  print_table(plans, network->is_auto);
+  double records = 0;
+  for (const probe::LinkPlan& plan : plans)
+    records += plan.records_per_second * static_cast<double>(plan.site->probes.size());
   print_collectors(*network, options, records);
   Result<> crossings_fit = plan_crossings(*network, records);
   const auto tight = std::ranges::find(plans, false, &probe::LinkPlan::fits);

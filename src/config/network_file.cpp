@@ -178,7 +178,10 @@ class NetworkReader {
  private:
   void read_settings() {
     const Section sampling = top_.table("sampling", {"one_in", "key_epoch"});
-    network_.one_in = read_one_in(sampling).value_or(network_.one_in);
+    network_.is_auto = sampling.has_text("one_in");
+    if (network_.is_auto && sampling.text("one_in") != "auto")
+      sampling.refuse("one_in", R"(one_in must be "auto", or a power of two with no quotes)");
+    network_.one_in = network_.is_auto ? 1 : read_one_in(sampling).value_or(network_.one_in);
     network_.key_epoch = sampling.integer<uint32_t>("key_epoch").value_or(network_.key_epoch);
     if (const auto wait = top_.table("matching", {"loss_wait_ms"}).integer<uint32_t>("loss_wait_ms", 1, 60'000)) {
       network_.loss_wait = *wait * 1ms;

@@ -119,10 +119,26 @@ class Costs {
   std::vector<Moment> moments_;  ///< While the traffic ran.
 };
 
-std::string describe_storage(const Apis& apis, uint64_t records) {
+Result<std::string> read_status(const Apis& apis) {
   ClusterClient client(apis, 0, 10s);
   Result<std::string> status = client.get(api::Target("/api/v1/status"));
   if (!status) status = client.get(api::Target("/api/v1/status"));
+  return status;
+}
+
+/// By the probes' own word, since the emulator cannot know what automatic rates keep.
+uint64_t records_reported(const Apis& apis) {
+  const Result<std::string> status = read_status(apis);
+  if (!status) return 0;
+  uint64_t records = 0;
+  const boost::json::value json = boost::json::parse(*status);
+  for (const boost::json::value& probe : json.at("probes").as_array())
+    records += probe.at("reports").at("records").to_number<uint64_t>();
+  return records;
+}
+
+std::string describe_storage(const Apis& apis, uint64_t records) {
+  const Result<std::string> status = read_status(apis);
   if (!status) return fmt::format("stored bytes per record: no answer: {}\n", status.error().message);
   double bytes = 0;
   size_t answering = 0;
@@ -139,10 +155,11 @@ std::string describe_storage(const Apis& apis, uint64_t records) {
 
 std::string describe_load(const RunSettings& settings, const Emulation& emulation, const FeedFigures& feed) {
   const double seconds = in_seconds(emulation.traffic_end());
-  std::string text = fmt::format(
-      "{}, seed {}, {:.0f} s on {} cores: {} sites, {} probes, {} collectors, {} readers, 1 in {}\n",
-      settings.scenario.name, settings.seed, seconds, io::core_count(), emulation.sites().size(),
-      emulation.taps().size(), settings.scenario.cluster.collectors, settings.readers, settings.scenario.one_in);
+  std::string text =
+      fmt::format("{}, seed {}, {:.0f} s on {} cores: {} sites, {} probes, {} collectors, {} readers, {}\n",
+                  settings.scenario.name, settings.seed, seconds, io::core_count(), emulation.sites().size(),
+                  emulation.taps().size(), settings.scenario.cluster.collectors, settings.readers,
+                  settings.scenario.is_auto ? "automatic rates" : fmt::format("1 in {}", settings.scenario.one_in));
   text += fmt::format("{:.0f} records/s; {:.0f} frames/s a probe ({}); frames reached probes up to {:.3f} s late\n",
                       static_cast<double>(feed.records) / seconds,
                       per(static_cast<double>(feed.frames), emulation.taps().size()) / seconds,
@@ -166,13 +183,14 @@ Result<> run_bench(const RunSettings& settings) {
   Record record;
   Readers readers(run.emulation(), apis, settings.readers, record);
   Costs costs(emulation, run);
-  const Result<FeedFigures> feed = run.play([&] { costs.step(); });
+  Result<FeedFigures> feed = run.play([&] { costs.step(); });
   SOJOURN_TRY(feed);
   // Waiting for the final rows reads them all, which is no part of the load. Costs stop when the followers fall idle.
   const Nanos deadline = wall_now() + catch_up_patience;
   for (; readers.idle_for() < idle_enough && wall_now() < deadline && !abandoned(); std::this_thread::sleep_for(100ms))
     costs.step();
   costs.sample();
+  if (settings.scenario.is_auto) feed->records = records_reported(apis);
   const std::string links = costs.describe_links(feed->records);
   const Result<> settled = await_final_rows(emulation, apis, idle_patience);
   const ReadFigures reads = readers.stop();

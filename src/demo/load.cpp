@@ -24,6 +24,11 @@ void resize(emulator::Scenario& scenario, uint32_t sites) {
 
 }  // namespace
 
+void set_rate(emulator::Scenario& scenario, uint32_t one_in) {
+  scenario.is_auto = one_in == automatic;
+  scenario.one_in = scenario.is_auto ? 1 : one_in;
+}
+
 Result<emulator::Scenario> make_scenario(const Load& load) {
   Result<emulator::Scenario> scenario = emulator::load_scenario(load.scenario);
   SOJOURN_TRY(scenario);
@@ -32,7 +37,7 @@ Result<emulator::Scenario> make_scenario(const Load& load) {
   const double share = load.fraction.value_or(1) * scenario->total_weight() / full_weight;
   if (share != 1) scenario->name = fmt::format("{:.3g}% of {}", 100 * share, scenario->name);
   scenario->seconds = load.seconds.value_or(scenario->seconds);
-  scenario->one_in = load.one_in.value_or(scenario->one_in);
+  if (load.one_in) set_rate(*scenario, *load.one_in);
   emulator::Traffic& traffic = scenario->traffic;
   traffic.packets_per_second *= load.fraction.value_or(1);
   traffic.flows = static_cast<uint32_t>(traffic.flows * share);

@@ -7,6 +7,10 @@
 
 namespace sojourn::demo {
 
+/// In place of a rate, for automatic ones.
+inline constexpr uint32_t automatic = UINT32_MAX;
+void set_rate(emulator::Scenario& scenario, uint32_t one_in);
+
 struct Load {
   std::string scenario;  ///< A built-in name, or a file.
   std::optional<double> seconds;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "batch/auto_rates.h"
 #include "batch/witnesses.h"
 #include "probe/spool/spool.h"
 
@@ -45,25 +46,29 @@ LinkPlan plan_link(const config::Network& network, const config::Site& site, con
   const double directions = 2 * static_cast<double>(std::max<size_t>(network.sites.size(), 2) - 1);
   const double batch_header_bytes =
       std::clamp(static_cast<double>(budget.batch_bytes) / 10, least_header_bytes, most_header_bytes);
-  const auto rate_at = [&](uint32_t one_in) {
-    const double records = load.packets_per_second / one_in + load.watched_per_second;
+  const auto records_at = [&](uint32_t one_in) { return load.packets_per_second / one_in + load.watched_per_second; };
+  const auto rate_for = [&](double records) {
     const double lanes = lane_bytes(directions, load.packets_per_second / slots_per_second, records / slots_per_second,
                                     static_cast<double>(budget.batch_bytes));
     return records * record_bytes + (batch_header_bytes + lanes) * slots_per_second;
   };
   const auto live_limit = static_cast<double>(budget.batch_bytes * slots_per_second);
   const auto probes = static_cast<double>(site.probes.size());
-  const double wanted = rate_at(network.one_in);
+  double records = network.is_auto ? load.packets_per_second : records_at(network.one_in);
+  while (network.is_auto && records > 1 && rate_for(records) > live_limit * batch::automatic_part) records *= 0.99;
+  const double wanted = rate_for(records);
   const double sent = std::min(wanted, live_limit);  // The rest is shed.
 
   LinkPlan plan{.site = &site,
                 .budget_bits_per_second = budget.share * probes * 8,
                 .load_bits_per_second = wanted / budget.report_rate * budget.paced_rate * probes * 8,
+                .records_per_second = records,
                 .fits = wanted <= live_limit,
                 .catch_up = std::chrono::ceil<Nanos>(load.outage * (sent / (budget.report_rate - sent))),
                 .spool_bytes =
                     static_cast<uint64_t>(sent / record_bytes * load.spool_bytes_per_record * (least_spool_time / 1s))};
-  for (uint32_t one_in = config::largest_one_in; one_in > 0 && rate_at(one_in) <= live_limit; one_in /= 2) {
+  for (uint32_t one_in = config::largest_one_in; one_in > 0 && rate_for(records_at(one_in)) <= live_limit;
+       one_in /= 2) {
     plan.densest_one_in = one_in;
   }
   return plan;

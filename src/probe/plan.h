@@ -17,6 +17,7 @@ struct LinkPlan {
   const config::Site* site = nullptr;
   double budget_bits_per_second = 0;  ///< This and the next are for all the site's probes, on the wire.
   double load_bits_per_second = 0;
+  double records_per_second = 0;           ///< At each probe.
   bool fits = false;                       ///< Without shedding.
   Nanos catch_up{};                        ///< From the outage's end until its backlog has been sent.
   uint64_t spool_bytes = 0;                ///< For six hours of one probe.

@@ -72,6 +72,8 @@ def test_answers_and_parameters_are_as_described(cluster, path):
     assert check_answer(cluster, path, **usual) == 200
     for name, item in described.items():
         others = {key: value for key, value in usual.items() if name != "last" or key not in WINDOW}
+        if name == "by":
+            others.pop("kind", None)
         example = NORTH if name == "src_site" else item.get("example", "")
         assert check_answer(cluster, path, **others | {name: example}) == 200, name
         assert check_answer(cluster, path, **others | {name: "?"}) == 400, name
@@ -158,6 +160,31 @@ def test_following_carries_on_from_its_cursor_file(cluster, tmp_path):
     wait_for(lambda: (tmp_path / "place").stat().st_mtime_ns != written)
     again.terminate()
     assert again.communicate()[0] == b""
+
+
+@pytest.mark.parametrize("step", [1, 10])
+def test_classes_divide_a_path_and_verify(cluster, tmp_path, step):
+    options = ["--dir", cluster.dir, *SELECTION, "--by", "dscp", "--format", "jsonl"]
+    exported = sojourn("paths", *options, "--step", step).stdout
+    rows = [(row["dscp"], row["sent"], row["lost"]) for row in map(json.loads, exported.splitlines())]
+    assert rows == [(0, 50 * step, 0), (46, 50 * step, 5 * step)] * (SECONDS // step)
+    if step == 1:
+        followed = sojourn("paths", *options, "--follow", "--limit", len(rows)).stdout
+        assert sorted(followed.splitlines()) == sorted(exported.splitlines())
+    for text, status in [(exported, 0), (exported.replace('"dscp":46', '"dscp":34', 1), 1)]:
+        (tmp_path / "rows.jsonl").write_text(text)
+        assert sojourn("verify", "--dir", cluster.dir, tmp_path / "rows.jsonl", check=False).returncode == status
+
+
+def test_traffic_reaches_the_csv_ipfix_and_the_metrics(cluster, tmp_path):
+    packets, size = SECONDS * 100, SECONDS * 50 * (36 + 56)
+    options = ["--dir", cluster.dir, *SELECTION, "--step", "all"]
+    (row,) = csv.DictReader(sojourn("paths", *options, "--format", "csv").stdout.splitlines())
+    assert (row["packets"], row["bytes"], row["reordered"]) == (str(packets), str(size), "0")
+    sojourn("export", *options, "--rows", "path", "--to", tmp_path / "paths.ipfix")
+    assert [record["cflow.octets"] for record in decode_ipfix(tmp_path / "paths.ipfix")] == [str(size)]
+    metrics = "".join(urllib.request.urlopen(one["api"] + "/metrics").read().decode() for one in cluster.collectors)
+    assert sum(map(float, re.findall(r'sojourn_path_bytes_total.*"wan".* (\S+)', metrics))) == size
 
 
 def test_exported_rows_verify_against_the_evidence(cluster, tmp_path):

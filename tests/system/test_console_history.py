@@ -184,6 +184,12 @@ def test_each_burst_has_its_own_headline_in_the_direction_asked_for(api, page, l
     assert "before this period" not in first + second
 
 
+def test_a_path_shows_its_traffic_and_its_classes(api, page):
+    page.open(api, "path", **OUTWARD, range=120, end=START + 120)
+    assert re.search(r"b/s, [\d,]+ packets", page.text("#history table", "b/s"))
+    assert "(120 of" in page.text("#classes tbody", "north → ops by Blue")
+
+
 def test_a_burst_that_the_period_cuts_claims_no_start(api, page):
     page.open(api, "path", **OUTWARD, range=30, end=START + 42)
     assert "may have begun before this period" in page.text(".finding", "Blue")

@@ -8,11 +8,15 @@
 
 namespace sojourn::match {
 
+class Track;
+
 /// What one probe's batch holds for the track. Only its slot, node and bytes are set until it is joined.
 struct Block {
   Slot slot = 0;
   Node node = 0;
   bool joined = false;
+  const Track* track = nullptr;
+  Stage stage = 0;
   bool damaged = false;
   bool has_copies = false;
   bool repeats_a_core = false;  ///< In two records in a row.

@@ -18,12 +18,17 @@ class Shedding {
 
   /// Heeds one more stage, which may be of one other track. Groups must still be those of the first.
   void include(const Track& track, Stage stage) {
+    for (const Holdings* probe : track.probes(stage)) {
+      if (!probe->may_be_shed()) continue;
+      for (const Held& held : probe->batches(slots_)) {
+        const auto [unwatched, watched] = held.header->shed_bits;
+        raise(unwatched, watched, watched);
+      }
+    }
     if (!track.may_be_shed()) return;
     if (&track != track_) other_ = &track;
     for (const Block& block : track.blocks(stage, slots_)) {
-      unwatched_bits_ = std::max(unwatched_bits_, block.shed_bits);
-      watched_bits_ = std::max(watched_bits_, block.watch_shed_bits);
-      base_bits = std::max({base_bits, block.shed_bits, block.most_thinned});
+      raise(block.shed_bits, block.watch_shed_bits, block.most_thinned);
       (&track == track_ ? listing_ : other_listing_) |= block.most_thinned > 0 ? 1U << stage : 0;
     }
   }
@@ -47,9 +52,17 @@ class Shedding {
     return is_even(group, sighting) || group.leading_zeros >= bits_of(group, sighting);
   }
 
+  [[nodiscard]] bool keeps_all() const { return base_bits == 0 && watched_bits_ == 0; }
+
   uint8_t base_bits = 0;  ///< Those of the even sample: the most that any flow has.
 
  private:
+  void raise(uint8_t unwatched, uint8_t watched, uint8_t most_thinned) {
+    unwatched_bits_ = std::max(unwatched_bits_, unwatched);
+    watched_bits_ = std::max(watched_bits_, watched);
+    base_bits = std::max({base_bits, unwatched, most_thinned});
+  }
+
   [[nodiscard]] uint8_t listed_bits(FlowId flow, bool is_watched) const {
     uint8_t bits = 0;
     for (unsigned rest = listing_; rest != 0; rest &= rest - 1)

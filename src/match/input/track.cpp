@@ -96,6 +96,8 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   thread_local batch::SliceReader reader;
   const std::optional<batch::SliceView> slice = reader.read(block.encoded.view());
   block.joined = true;
+  block.track = this;
+  block.stage = stage;
   block.damaged = !slice || slice->latest_offset_us > in_micros(batch::longest_batch);
   may_be_damaged_ |= block.damaged;
   if (block.damaged) return;
