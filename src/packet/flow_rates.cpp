@@ -8,7 +8,7 @@ namespace sojourn::packet {
 FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>& collectors, const SiteTable& sites)
     : base_log2_(std::countr_zero(network.one_in)) {
   for (const Endpoint& collector : collectors) {
-    // A collector outside every site is on no lane. Leaving it out keeps the fingerprint steady as collectors change.
+    // A collector outside every site is on no lane.
     const auto host = parse_prefix(collector.host);
     if (!host) continue;
     const bool ipv6 = !is_ipv4(host->address);
@@ -53,7 +53,10 @@ std::optional<uint8_t> FlowRates::apply_rules(const IpPacket& packet) const {
 
 void FlowRates::describe(ByteWriter& out) const {
   put(out, base_log2_);
-  put(out, rules_);
+  // Batches name the collectors apart, since probes hear of a change at different times.
+  std::vector<Rule> watches = rules_;
+  std::erase_if(watches, [](const Rule& rule) { return !rule.one_in_log2; });
+  put(out, watches);
   for (const config::FlowFilter& flows : favoured_) put(out, flows);
 }
 

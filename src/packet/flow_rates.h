@@ -33,7 +33,7 @@ class FlowRates {
     return may_apply_rule(packet) ? apply_rules(packet) : base_log2_;
   }
 
-  /// Writes the same bytes for any two that give the same answers by the same rules.
+  /// Writes the same bytes for any two that give the same answers by the same rules, collectors' traffic aside.
   void describe(ByteWriter& out) const;
 
  private:

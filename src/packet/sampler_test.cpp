@@ -178,7 +178,7 @@ TEST(Sampler, TheFingerprintCoversWhatDecidesTheSamples) {
   EXPECT_EQ(usual, changed([](auto& settings) { settings.hashed_transport_bytes = 100; }));
   EXPECT_NE(usual, fingerprint(settings_at("a", 8)));
   EXPECT_NE(usual, fingerprint(settings_at("a", 16, "[[watch]]\nname = 'w'\nproto = 17\none_in = 1\n")));
-  EXPECT_NE(usual, changed([](auto& settings) { settings.collectors = {{"10.2.0.1", 9}}; }));
+  EXPECT_EQ(usual, changed([](auto& settings) { settings.collectors = {{"10.2.0.1", 9}}; }));
   EXPECT_NE(usual, changed([](auto& settings) { settings.hashed_transport_bytes = 30; }));
   EXPECT_NE(usual, changed([](auto& settings) { settings.secret[31] = 1; }));
   EXPECT_NE(usual, changed([](auto& settings) {

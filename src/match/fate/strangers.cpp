@@ -2,17 +2,21 @@
 
 #include <algorithm>
 
+#include "match/input/own_traffic.h"
+
 namespace sojourn::match {
 namespace {
 
 /// Tests arrivals against the senders in some slots.
 class StrangerTest {
  public:
-  StrangerTest(const Stretch& stretch, SlotRange sent_in, Time lead)
-      : from_(stretch.from),
+  StrangerTest(const Window& window, const Stretch& stretch, SlotRange sent_in, Time lead)
+      : track_(stretch.track),
+        from_(stretch.from),
         sent_in_(sent_in),
         room_(lead + copy_spacing),
-        shedding_(stretch.track, {stretch.from}, sent_in) {}
+        shedding_(stretch.track, {stretch.from}, sent_in),
+        own_traffic_(window, track_, from_, sent_in, stretch.to, stretch.slots) {}
 
   [[nodiscard]] bool passes(const Stranger& stranger) const {
     const Sighting& arrival = *stranger.sighting;
@@ -22,20 +26,23 @@ class StrangerTest {
     const auto sent_it = [&](const Sighting& sighting) {
       return sighting.at() <= latest && same_bytes(sighting, arrival);
     };
-    return sent.size() > node_count ? sent.front().at() > latest : std::ranges::none_of(sent, sent_it);
+    const bool is_unsent = sent.size() > node_count ? sent.front().at() > latest : std::ranges::none_of(sent, sent_it);
+    return is_unsent && !own_traffic_.has(track_.flow(stranger.group->flow));
   }
 
  private:
+  const Track& track_;
   Stage from_;
   SlotRange sent_in_;
   Time room_;
   Shedding shedding_;
+  DisputedOwnTraffic own_traffic_;
 };
 
 }  // namespace
 
 void Strangers::find(auto visit) const {
-  const StrangerTest test(stretch_, stretch_.slots, lead_);
+  const StrangerTest test(window_, stretch_, stretch_.slots, lead_);
   if (zero_bits_ > 0) {
     for (const Block& block : stretch_.track.blocks(stretch_.to, seen_in_)) {
       for (const Group* group : block.groups_with(zero_bits_)) {
@@ -74,7 +81,7 @@ std::vector<Stranger> Strangers::unsent(const std::function<bool(const Stranger&
 
 std::vector<Stranger> Strangers::confirmed(Time memory) const {
   if (seem_none() || !window_.require_deep(stretch_.track, stretch_.from, memory)) return {};
-  const StrangerTest test(stretch_, window_.deep_slots(memory), lead_);
+  const StrangerTest test(window_, stretch_, window_.deep_slots(memory), lead_);
   std::vector<Stranger> strangers;
   find([&](const Stranger& one) {
     if (test.passes(one)) strangers.push_back(one);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "match/fate/loss/partners.h"
+#include "match/input/own_traffic.h"
 
 namespace sojourn::match {
 namespace {
@@ -204,6 +205,7 @@ void Ledger::enter_records() {
   const auto traces_at = [&](Stage stage) {
     return StageTraces(window_.route, window_.route.stages[window_.stage_of(track, stage)], slots);
   };
+  const DisputedOwnTraffic own_traffic(window_, track, stretch_.from, slots, stretch_.to, slots);
   const StageTraces far_traces = traces_at(stretch_.to);
   for (const Block& block : near) {
     for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
@@ -211,6 +213,7 @@ void Ledger::enter_records() {
       const Sighting& sent = group.within(stretch_.from, {block.slot, block.slot + 1}).front();
       if (sent.node != block.node) return;
       const auto seen = group.within(stretch_.to, slots);
+      if (seen.empty() && own_traffic.has(track.flow(group.flow))) return;
       const auto twins = group.within(stretch_.from, slots);
       const auto next = std::ranges::upper_bound(twins, sent.at() + copy_spacing, {}, &Sighting::at);
       const Time sent_again = next != twins.end() ? next->at() : INT64_MAX;

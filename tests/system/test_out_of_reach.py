@@ -1,4 +1,4 @@
-"""Open bugs of probes that hear nothing from the cluster for a while. journal/index.md explains the names."""
+"""Probes that hear nothing from the cluster for a while."""
 
 import socket
 
@@ -8,7 +8,7 @@ from taps import S, T0, World
 from test_odd_captures import steady, totals
 
 
-def test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss(start_cluster, tmp_path):
+def test_a_probe_that_has_not_heard_of_a_new_collector_hides_no_loss(start_cluster, tmp_path):
     world = World({"a": "h1", "b": "h1"})
     steady(world, lose=lambda n: n % 50 == 25)
     world.write(tmp_path)
