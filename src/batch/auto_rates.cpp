@@ -10,7 +10,6 @@ namespace {
 /// A level counts this many steps for each doubling above one packet a second.
 constexpr int steps_in_a_doubling = 32;
 constexpr int lowest_level = -(most_shed_bits + 1) * steps_in_a_doubling;
-constexpr int highest_level = 32 * steps_in_a_doubling;
 
 /// A pace forgets with this time constant, and a flow that is idle for twice as long is forgotten.
 constexpr uint32_t memory_slots = 12s / slot_length;
@@ -22,6 +21,8 @@ constexpr double watched_part = 0.5;
 /// A direction's new flows together count as this part of the probe's other flows, so a scan thins only its own lane.
 constexpr double newcomers_part = 1.0 / 4;
 constexpr double fewest_newcomers = 16;
+
+constexpr double most_owed_slots = 3.0 * slots_per_second;
 
 // Costs, in bits.
 constexpr double record_bits = 74;
@@ -47,7 +48,7 @@ int steer(int allowed, int fastest, double target, const auto& cost) {
   constexpr int slots_to_settle = 8;
   allowed = std::min(allowed, fastest);
   const double now = cost(allowed);
-  if (allowed == fastest && now <= target) return highest_level;
+  if (allowed == fastest && now <= target) return AutoRates::highest_level;
   int fits = lowest_level;
   for (int too_high = fastest + 1; too_high - fits > 1;) {
     const int middle = fits + (too_high - fits) / 2;
@@ -89,7 +90,14 @@ const AutoRates::Choice& AutoRates::choose(std::span<const packet::Sample> sampl
   forget_idle_flows();
   count(samples);
   measure_paces();
-  share_out(8 * automatic_part * static_cast<double>(budget_bytes), thinning);
+  budget_bits_ = 8 * automatic_part * static_cast<double>(budget_bytes);
+  if (thinning.steps == 0 && can_keep_all()) {
+    allowed_ = {};
+  } else {
+    share_out(thinning);
+  }
+  for (Flow& flow : flows_) flow.shed_bits = shed_bits(flow, allowed_);
+  expected_bits_ = cost(allowed_);
   thin(samples);
   thin(fragments);
   state_rates();
@@ -99,6 +107,8 @@ const AutoRates::Choice& AutoRates::choose(std::span<const packet::Sample> sampl
 void AutoRates::note_size(size_t bytes) {
   constexpr uint32_t slots_averaged = 8;
   other_bits_ += (8 * static_cast<double>(bytes) - expected_bits_ - other_bits_) / std::min(slot_, slots_averaged);
+  debt_bits_ =
+      std::clamp(debt_bits_ + 8 * static_cast<double>(bytes) - budget_bits_, 0.0, most_owed_slots * budget_bits_);
 }
 
 void AutoRates::forget_idle_flows() {
@@ -186,10 +196,16 @@ double AutoRates::cost(const Allowances& allowed, bool watched_only) const {
   return total;
 }
 
-void AutoRates::share_out(double budget_bits, Thinning thinning) {
-  constexpr Allowances everything{highest_level, highest_level, highest_level};
+/// Traffic that fits on average may borrow for its peaks from the room for a backlog.
+bool AutoRates::can_keep_all() const {
+  const double most_owed = most_owed_slots * budget_bits_ / (allowed_.flow == highest_level ? 1 : 2);
+  return debt_bits_ < most_owed && cost({}) + other_bits_ <= budget_bits_ / automatic_part;
+}
+
+void AutoRates::share_out(Thinning thinning) {
+  constexpr Allowances everything;
   // On the thinnest links a header takes most of a batch, and records then come before the room for a backlog.
-  double room = std::max(budget_bits - other_bits_, budget_bits / 4);
+  double room = std::max(budget_bits_ - other_bits_, budget_bits_ / 4);
   double watched_room = room * watched_part;
   if (thinning.steps > 0) {
     const auto thinned = [](double bits, int times) { return std::max(std::ldexp(bits, -times), least_thinned_bits); };
@@ -201,7 +217,7 @@ void AutoRates::share_out(double budget_bits, Thinning thinning) {
     room = std::min(room, thinned(others_now, thinning.halvings()) + std::min(watched_room, watched));
   }
 
-  Allowances& allowed = allowed_ ? *allowed_ : allowed_.emplace(everything);
+  Allowances& allowed = allowed_;
   allowed.lane = steer(allowed.lane, fastest_, room * even_part, [&](Level level) {
     return cost({level, lowest_level, lowest_level});
   });
@@ -211,8 +227,6 @@ void AutoRates::share_out(double budget_bits, Thinning thinning) {
   allowed.flow = steer(allowed.flow, fastest_, room, [&](Level level) {
     return cost({allowed.lane, allowed.watched_flow, level});
   });
-  for (Flow& flow : flows_) flow.shed_bits = shed_bits(flow, allowed);
-  expected_bits_ = cost(allowed);
 }
 
 void AutoRates::thin(std::span<const packet::Sample> samples) {
@@ -250,7 +264,7 @@ void AutoRates::state_rates() {
   choice_.rates.clear();
   // A rate that left nothing out need not be stated, and the far end may then make use of more.
   std::map<Way, std::array<std::vector<ThinnedFlows::Flow>, 2>> lists;
-  const Allowances allowed = allowed_.value();
+  const Allowances allowed = allowed_;
   for (const Flow& flow : flows_) {
     if (!flow.lost_some) continue;
     const Lane& lane = lanes_[flow.lane];

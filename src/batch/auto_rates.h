@@ -24,6 +24,9 @@ inline constexpr double automatic_part = 0.64;
 class AutoRates {
  public:
   using Way = Filing;
+  /// Packets a second, as a logarithm (auto_rates.cpp).
+  using Level = int;
+  static constexpr Level highest_level = 1 << 20;
 
   /// As in Slice.
   struct Rates {
@@ -49,9 +52,6 @@ class AutoRates {
   void note_size(size_t bytes);
 
  private:
-  /// Packets a second, as a logarithm (auto_rates.cpp).
-  using Level = int;
-
   /// Counts packets over the last few seconds.
   class Pace {
    public:
@@ -96,16 +96,17 @@ class AutoRates {
 
   /// The samples a second that each may have.
   struct Allowances {
-    Level lane = 0;
-    Level watched_flow = 0;
-    Level flow = 0;
+    Level lane = highest_level;
+    Level watched_flow = highest_level;
+    Level flow = highest_level;
   };
 
   void count(std::span<const packet::Sample> samples);
   uint32_t open_flow(const packet::Sample& sample);
   void measure_paces();
   void forget_idle_flows();
-  void share_out(double budget_bits, Thinning thinning);
+  [[nodiscard]] bool can_keep_all() const;
+  void share_out(Thinning thinning);
   void thin(std::span<const packet::Sample> samples);
   void thin(std::span<const packet::FragmentFrame> fragments);
   void state_rates();
@@ -124,7 +125,9 @@ class AutoRates {
   std::vector<Flow> flows_;
   std::vector<uint32_t> flow_of_;  // For each sample.
   Level fastest_ = 0;              // At this allowance nothing is thinned.
-  std::optional<Allowances> allowed_;
+  Allowances allowed_;
+  double budget_bits_ = 0;  // The part that is aimed at.
+  double debt_bits_ = 0;
   double expected_bits_ = 0;
   double other_bits_ = 0;  // What batches have lately taken beyond that.
   Choice choice_;

@@ -177,7 +177,7 @@ export function Fleet({ place, status, network }: ViewProps) {
       </Card>
       <Card
         id="probes"
-        title={`Probes, keeping 1 packet in ${network.one_in}`}
+        title={`Probes, keeping ${network.automatic ? "as many packets as fit" : `1 packet in ${network.one_in}`}`}
         note={<TextField place={place} name="find" label="Probe or site" />}
       >
         <Table
