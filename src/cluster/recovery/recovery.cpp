@@ -512,6 +512,11 @@ void Recovery::recall_terms(const Attempt& attempt) const {
 void Recovery::give_up_input(const AttemptPtr& attempt) {
   const Look look = look_for_input(*attempt);
   if (look.lost.empty()) {
+    // A probe tells only its oldest unacknowledged report, so later ones show as lost only once that has been sent.
+    const auto may_hide_losses = [](const auto& probe) { return !probe.second.has_no_backlog; };
+    if (awaits_probes(*attempt) ||
+        (the_.loop.steady_now() - started_ < probes_awaited && std::ranges::any_of(attempt->owed, may_hide_losses)))
+      return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
     if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
     if (hears_of_a_lost_file())
       deeds_.emplace_back("Some probes follow a network file that was lost; run `sojourn apply`.");
