@@ -16,7 +16,6 @@ namespace {
 /// For a collector with no peer to echo.
 constexpr Nanos briefing_period = 500ms;
 constexpr Nanos status_patience = 50ms;
-constexpr Slot lead_on_full_disks = 8 * slots_per_second;
 
 /// What was on the disk at the start.
 struct Opened {
@@ -223,8 +222,9 @@ class Node final : public Collector {
   void save_batch(const Arrival& arrival, Intake::Done done) {
     const store::BatchId& id = arrival.parcel.id;
     if (const Result<> admitted = admit(id.probe, id.slot); !admitted) return refuse(admitted.error(), std::move(done));
-    // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
-    if (intake_.is_short_of_disks() && id.slot - lead_on_full_disks > roll_.oldest_offered())
+    const Roll::Heard* heard = roll_.heard(id.probe);
+    if (intake_.is_out_of_turn(
+            id.slot, heard != nullptr ? heard->status.oldest_unacknowledged.value_or(latest_slot) : latest_slot))
       return refuse({"the disks are nearly full, so older input goes first"}, std::move(done));
     if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
       overview_.note_batch_too_late();

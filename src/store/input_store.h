@@ -62,6 +62,8 @@ class InputStore {
   [[nodiscard]] virtual Room room() const = 0;
   /// The disk is near its reserve, or in it. Does not block.
   [[nodiscard]] virtual bool is_filling() const = 0;
+  /// Less than room() while a backlog lies in the reserve. Does not block.
+  [[nodiscard]] virtual Room room_for_backlog() const = 0;
   /// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };

@@ -181,6 +181,7 @@ class SegmentStore final : public InputStore {
 
   [[nodiscard]] Room room() const override { return room_; }
   [[nodiscard]] bool is_filling() const override { return is_filling_; }
+  [[nodiscard]] Room room_for_backlog() const override { return room_for_backlog_; }
   [[nodiscard]] uint64_t stored_bytes() const override { return stored_bytes_; }
 
  private:
@@ -240,11 +241,13 @@ class SegmentStore final : public InputStore {
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
     segment_bytes_ = std::clamp(reserve / segments_in_reserve, least_segment_bytes, largest_segment_bytes);
     is_filling_ = free <= reserve + reserve / 2;
+    room_for_backlog_ = free > reserve           ? Room::plenty
+                        : free > reserve * 7 / 8 ? Room::for_late_input
+                        : free > reserve / 4     ? Room::for_oldest_input
+                                                 : Room::none;
     // The reserve is there for a backlog, so one that uses it is no reason to refuse live input.
-    if (free > reserve || (free > reserve / 2 && free + passing_backlog_bytes() > reserve)) return room_ = Room::plenty;
-    return room_ = free > reserve * 7 / 8 ? Room::for_late_input
-                   : free > reserve / 4   ? Room::for_oldest_input
-                                          : Room::none;
+    const bool only_backlog_fills = is_filling_ && free > reserve / 2 && free + passing_backlog_bytes() > reserve;
+    return room_ = only_backlog_fills ? Room::plenty : room_for_backlog_.load();
   }
 
   Result<SegmentPtr> create_segment() {
@@ -410,6 +413,7 @@ class SegmentStore final : public InputStore {
   std::atomic<uint64_t> segment_bytes_ = largest_segment_bytes;
   std::atomic<uint64_t> moves_ = 0;
   std::atomic<Room> room_ = Room::plenty;
+  std::atomic<Room> room_for_backlog_ = Room::plenty;
   std::atomic<bool> is_filling_ = false;  // It is near its reserve, or in it.
 
   std::mutex write_mutex_;  // Taken first. Guards the next three.

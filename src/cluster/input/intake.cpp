@@ -18,6 +18,7 @@ constexpr Nanos acknowledgement_spacing = 10ms;
 constexpr Nanos longest_wait = 20s;
 constexpr Nanos longest_wait_while_failing = 1s;
 constexpr Nanos slow_write = 500ms;
+constexpr Slot lead_on_full_disks = 8 * slots_per_second;
 constexpr Nanos retry_period = 1s;
 constexpr size_t most_failed_retries = 16;
 constexpr size_t most_retries = 4096;
@@ -139,6 +140,17 @@ bool Intake::is_short_of_disks() const {
     return (peer != nullptr ? peer->condition.disk_fails : disk_problem().has_value()) ? 0 : all_shards;
   };
   return with_quorum(takes_input) != all_shards && can_make_copies();
+}
+
+bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
+  // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
+  if (is_short_of_disks()) return slot - lead_on_full_disks > oldest_offered();
+  // One disk that is full by itself takes nothing, and holds nobody up.
+  if (!store_.is_filling() || disk_problem() || offered >= newest_slot_ - lead_on_full_disks) return false;
+  // The live reports of a probe that is behind stay on the disk beside its hole, and its backlog comes faster than it
+  // is freed. Either would leave no room for the probes that keep up.
+  return slot - lead_on_full_disks > offered ||
+         (store_.room_for_backlog() >= store::Room::for_oldest_input && !oldest_needed_.contains(slot));
 }
 
 Result<> Intake::admit(config::ProbeId probe, std::optional<config::SiteId> site) const {

@@ -51,6 +51,9 @@ class Intake {
     const store::Room room = store_.room();
     return !write_error_ && room != store::Room::plenty && room != store::Room::none && is_short_of_disks();
   }
+  /// Whether a probe whose oldest unacknowledged report is `offered` must keep that of `slot` for now, since the disks
+  /// fill.
+  [[nodiscard]] bool is_out_of_turn(Slot slot, Slot offered) const;
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// What is here but fails to read, which may pass.

@@ -14,6 +14,8 @@ using batch::Channel;
 /// Of the reports' rate, however often they change.
 constexpr double most_remarks_part = 0.05;
 constexpr Nanos pause_after_refusal = 500ms;
+/// Live batches that are sent only to be refused would take most of the link from a backlog that is wanted.
+constexpr Nanos pause_for_the_backlog = 2s;
 /// The most that may wait in the socket, where a live batch cannot overtake it.
 constexpr double longest_queue_seconds = 0.015;
 constexpr Nanos wait_for_socket = 5ms;
@@ -87,6 +89,8 @@ void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt, Ch
   outbox_.note_refusal(receipt.slots);
   // The other channel goes on, since a disk that is nearly full refuses live batches and takes the backlog.
   if (failing) paused_until_.at(static_cast<size_t>(channel)) = now + pause_after_refusal;
+  if (!failing && channel == Channel::live && outbox_.unacknowledged_batches() > most_batches_when_calm)
+    paused_until_.at(static_cast<size_t>(channel)) = now + pause_for_the_backlog;
 }
 
 std::optional<Channel> Uplink::next_channel() {
