@@ -4,7 +4,7 @@
 #include <CLI/App.hpp>
 #include <filesystem>
 
-#include "cluster/charter/admin.h"
+#include "cluster/orders/admin.h"
 #include "io/event_loop.h"
 
 namespace sojourn::cli {

@@ -5,7 +5,7 @@
 
 #include "base/record_file.h"
 #include "cluster/admin/steward.h"
-#include "cluster/input/porter.h"
+#include "cluster/input/probe_gateway.h"
 #include "cluster/input/via_teller.h"
 #include "cluster/overview.h"
 #include "cluster/query/gatherer.h"
@@ -55,22 +55,22 @@ class Node final : public Collector {
         puller_(loop, scheduler_, *agreement_, peers_, intake_, chains_, *store_),
         coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
         proposer_(loop, *agreement_, peers_, chains_),
-        duty_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_,
-              chains_, ledger_, puller_),
-        keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
+        roles_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_,
+               chains_, ledger_, puller_),
+        upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_},
                 opened.recalled.memory),
-        answerer_(loop, scheduler_, *agreement_, peers_, chains_, duty_, *store_, *archive_),
+        answerer_(loop, scheduler_, *agreement_, peers_, chains_, roles_, *store_, *archive_),
         gatherer_(loop, *agreement_, peers_, answerer_),
         succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
                   opened.recalled.memory.generation > 0),
         steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, roll_, chains_, recovery_),
         overview_({loop, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
-                   proposer_, duty_, keeper_, succession_}),
-        porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
-                {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
-                 std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
-    duty_.crew().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
+                   proposer_, roles_, upkeep_, succession_}),
+        gateway_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
+                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
+                  std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
+    roles_.dispatcher().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
     intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
     if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
     peers_.on<ProbeNotice>([this](Peer&, const ProbeNotice& passed) { tell_here(passed); });
@@ -79,20 +79,20 @@ class Node final : public Collector {
     agreement_->on_head.listen([this] {
       if (on_final_) on_final_();
     });
-    const auto brief_porter = [this] {
-      porter_.brief(allowance(), peers_.clock_vote(), milestone());
+    const auto brief_gateway = [this] {
+      gateway_.brief(allowance(), peers_.clock_vote(), milestone());
       review_welcome();
     };
-    brief_porter();
-    peers_.on_echo.listen(brief_porter);
-    agreement_->on_reach.listen(brief_porter);
-    repeat(loop, briefing_period, brief_porter);
+    brief_gateway();
+    peers_.on_echo.listen(brief_gateway);
+    agreement_->on_reach.listen(brief_gateway);
+    repeat(loop, briefing_period, brief_gateway);
   }
 
   /// Called on the loop that the connection belongs to.
   void accept(std::unique_ptr<Connection> connection) {
     const Role role = connection->peer().role;
-    if (role == Role::probe) return porter_.serve(std::move(connection));
+    if (role == Role::probe) return gateway_.serve(std::move(connection));
     if (role == Role::collector) return peers_.accept(std::move(connection));
     if (role == Role::admin) return steward_.serve(std::move(connection));
   }
@@ -112,7 +112,7 @@ class Node final : public Collector {
     const config::NetworkPtr newest = network();
     if (newest->probe(probe) == nullptr || status.pin.reign != welcome(probe, status) || status.pin.reign == 0) return;
     if (auto vias = via_teller_.news_for(probe, incarnation, *newest, loop_.steady_now()); !vias.empty())
-      porter_.tell(newest->probe(probe)->name, std::move(vias));
+      gateway_.tell(newest->probe(probe)->name, std::move(vias));
   }
 
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
@@ -139,7 +139,7 @@ class Node final : public Collector {
         done(std::move(answer));
       };
     }
-    const Nanos wait = duty_.crew().note_query(query);
+    const Nanos wait = roles_.dispatcher().note_query(query);
     if (wait == 0ns) return gatherer_.query(std::move(query), std::move(done));
     loop_.schedule(wait, [this, query = std::move(query), done = std::move(done)] { gatherer_.query(query, done); });
   }
@@ -183,7 +183,7 @@ class Node final : public Collector {
 
   void tell_here(const ProbeNotice& addressed) {
     if (const config::Probe* probe = agreement_->atlas()->probe(addressed.probe))
-      porter_.tell(probe->name, addressed.notice);
+      gateway_.tell(probe->name, addressed.notice);
   }
 
   /// Whether any network file that has the probe reads this slot or a later one.
@@ -228,7 +228,7 @@ class Node final : public Collector {
       return refuse({"the disks are nearly full, so older input goes first"}, std::move(done));
     if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
       overview_.note_batch_too_late();
-      porter_.tell_too_late(probe->name, id.slot);
+      gateway_.tell_too_late(probe->name, id.slot);
     }
     intake_.save(arrival, std::move(done));
   }
@@ -261,12 +261,12 @@ class Node final : public Collector {
       if (!seat.zone.empty()) directory.zones[seat.member.name] = seat.zone;
     }
     directory_ = std::make_shared<const batch::Directory>(std::move(directory));
-    porter_.publish(directory_, agreement_->atlas()->newest());
+    gateway_.publish(directory_, agreement_->atlas()->newest());
     review_welcome();
   }
 
   void review_welcome() {
-    if (auto welcome = succession_.welcome(); welcome != welcome_) porter_.set_welcome(welcome_ = std::move(welcome));
+    if (auto welcome = succession_.welcome(); welcome != welcome_) gateway_.set_welcome(welcome_ = std::move(welcome));
     transport_.set_banner(welcome_ ? welcome_->banner() : 0);
   }
 
@@ -288,8 +288,8 @@ class Node final : public Collector {
   Puller puller_;
   Coverage coverage_;
   Proposer proposer_;
-  Duty duty_;
-  Keeper keeper_;
+  ShardRoles roles_;
+  DiskUpkeep upkeep_;
   Answerer answerer_;
   Gatherer gatherer_;
   Succession succession_;
@@ -299,7 +299,7 @@ class Node final : public Collector {
   std::shared_ptr<const batch::Directory> directory_;
   std::shared_ptr<const Welcome> welcome_;
   Task on_final_;
-  Porter porter_;
+  ProbeGateway gateway_;
 };
 
 Result<Opened> open_disk(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {

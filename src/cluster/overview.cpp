@@ -43,7 +43,7 @@ Overview::Overview(const Parts& parts)
     respond({oldest_unfinished(request.shards & the_.peers.condition().able, std::nullopt)});
   });
   // A reader who has seen a replay acknowledged must not find a status with nothing unfinished.
-  the_.duty.crew().on_older_seconds().listen([this] { early_digest_.request(); });
+  the_.roles.dispatcher().on_older_seconds().listen([this] { early_digest_.request(); });
   repeat(the_.loop, digest_period, [this] {
     count_copies();
     the_.peers.broadcast(digest());
@@ -80,7 +80,7 @@ CollectorView Overview::self() const {
           static_cast<uint32_t>(std::popcount(held & ~(condition.intact & condition.whole & condition.able))),
       .input_bytes = the_.store.stored_bytes(),
       .result_bytes = the_.archive.stored_bytes(),
-      .free_bytes = the_.keeper.free_bytes(),
+      .free_bytes = the_.upkeep.free_bytes(),
       .batches_saved = counters.batches_saved,
       .batches_refused = counters.batches_refused,
       .batches_too_late = batches_too_late_,
@@ -108,8 +108,8 @@ Digest Overview::digest() const {
   Digest digest{.view = self(),
                 .hearings = the_.roll.hearings_by(hearers),
                 .newest_row = the_.archive.newest_row(),
-                .problems = the_.keeper.problems()};
-  for (Shard shard = 0; shard < shard_count; ++shard) the_.duty.worker(shard).describe(digest);
+                .problems = the_.upkeep.problems()};
+  for (Shard shard = 0; shard < shard_count; ++shard) the_.roles.worker(shard).describe(digest);
   digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
   std::ranges::move(the_.scheduler.problems(), std::back_inserter(problems));

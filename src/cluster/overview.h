@@ -1,9 +1,9 @@
 // The status of the whole cluster. Each collector sends the others a digest, so any of them can give it at once.
 #pragma once
 
-#include "cluster/keeper.h"
 #include "cluster/margin.h"
 #include "cluster/recovery/succession.h"
+#include "cluster/upkeep/disk_upkeep.h"
 
 namespace sojourn::cluster {
 
@@ -21,8 +21,8 @@ class Overview {
     const Ledger& ledger;
     Roll& roll;
     const Proposer& proposer;
-    Duty& duty;
-    const Keeper& keeper;
+    ShardRoles& roles;
+    const DiskUpkeep& upkeep;
     const Succession& succession;
   };
 

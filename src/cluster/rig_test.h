@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "cluster/charter/admin.h"
 #include "cluster/collector.h"
+#include "cluster/orders/admin.h"
 #include "fakes/fake_disk.h"
 #include "fakes/world.h"
 

@@ -1,7 +1,7 @@
 // An operator who gives orders through the real admin client, and repeats each until it is done.
 #pragma once
 
-#include "cluster/charter/admin.h"
+#include "cluster/orders/admin.h"
 #include "simulation/collector_machine.h"
 
 namespace sojourn::simulation {

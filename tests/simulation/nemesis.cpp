@@ -7,7 +7,7 @@
 
 #include "base/record_file.h"
 #include "cluster/charter/charter_keys.h"
-#include "cluster/keeper.h"
+#include "cluster/upkeep/disk_upkeep.h"
 
 namespace sojourn::simulation {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "cluster/admin/fleet.h"
 #include "cluster/charter/counters.h"
-#include "cluster/input/needs.h"
 #include "cluster/peers/absence.h"
+#include "cluster/repair/needs.h"
 #include "match/matcher.h"
 
 namespace sojourn::cluster {

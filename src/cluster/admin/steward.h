@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "cluster/admin/zone_watch.h"
-#include "cluster/charter/admin.h"
 #include "cluster/charter/balance.h"
 #include "cluster/commit/chains.h"
 #include "cluster/input/intake.h"
+#include "cluster/orders/admin.h"
 #include "cluster/recovery/recovery.h"
 
 namespace sojourn::cluster {

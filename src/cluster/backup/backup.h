@@ -4,7 +4,7 @@
 // lacks, checks each block against its chain, and needs nothing of the cluster but reads.
 #pragma once
 
-#include "cluster/charter/admin.h"
+#include "cluster/orders/admin.h"
 #include "store/archive/archive.h"
 
 namespace sojourn::cluster {

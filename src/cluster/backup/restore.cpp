@@ -5,7 +5,7 @@
 #include "base/record_file.h"
 #include "base/salvaged.h"
 #include "cluster/backup/folder.h"
-#include "cluster/keeper.h"
+#include "cluster/upkeep/disk_upkeep.h"
 
 namespace sojourn::cluster {
 namespace {

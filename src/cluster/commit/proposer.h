@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/commit/chains.h"
-#include "cluster/judging/judge.h"
+#include "cluster/commit/finding.h"
 #include "cluster/service.h"
 
 namespace sojourn::cluster {

@@ -7,7 +7,7 @@
 // are the backlog, which is gathered into long runs and gets only the capacity that live seconds leave.
 #pragma once
 
-#include "cluster/judging/idle.h"
+#include "cluster/gaps/idle.h"
 #include "cluster/judging/judge.h"
 #include "cluster/judging/survey.h"
 #include "results/row.h"

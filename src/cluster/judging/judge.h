@@ -4,20 +4,11 @@
 #include <mutex>
 #include <set>
 
-#include "cluster/judging/coverage.h"
+#include "cluster/commit/finding.h"
+#include "cluster/input/coverage.h"
 #include "match/matcher.h"
 
 namespace sojourn::cluster {
-
-using VerdictPtr = std::shared_ptr<const match::Verdict>;
-
-struct Question {
-  Second second = 0;
-  uint32_t lane_index = 0;  ///< Among the shard's lanes in the atlas.
-  config::Lane lane;
-  match::SegmentSet wanted = 0;  ///< With none, the second is only scouted.
-  bool needs_rows = true;        ///< Provisional ones, for the segments that do not settle.
-};
 
 /// Questions of one era, in order of time, with a copy of all that is needed to answer them.
 struct Docket {
@@ -27,17 +18,6 @@ struct Docket {
   match::ReviewsPtr reviews;
   match::OpenReview open_review = match::OpenReview::await;
   bool scouts = false;  ///< Its findings are to have notices.
-};
-
-struct Finding {
-  Question question;
-  match::SegmentSet settled = 0;
-  std::array<VerdictPtr, 2> verdicts;  ///< Null where there is no row and nothing to commit.
-  bool reads_wide = false;             ///< It waits for input beyond the usual reach.
-  std::array<std::string, 2> clock_blame;
-  size_t bytes = 0;
-  std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews.
-  bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
 };
 
 /// About how much memory it holds.

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "cluster/judging/coverage.h"
+#include "cluster/input/coverage.h"
 
 namespace sojourn::cluster {
 

@@ -37,17 +37,17 @@ SlotRange seconds_read_by(const results::Query& query) {
 
 }  // namespace
 
-Worker::Worker(Workshop& workshop, Shard shard) : shop_(workshop), shard_(shard) {}
+Worker::Worker(WorkerContext& context, Shard shard) : context_(context), shard_(shard) {}
 
 void Worker::set_acting(bool acting) {
   if (std::exchange(acting_, acting) == acting) return;
   start_afresh();
-  shop_.on_room();
+  context_.on_room();
 }
 
 void Worker::start_afresh() {
   first_valid_job_ = ++jobs_;
-  agenda_.emplace(shop_.agreement.atlas(), shard_);
+  agenda_.emplace(context_.agreement.atlas(), shard_);
   board_ = {};
   tray_ = {};
   blame_.clear();
@@ -56,18 +56,20 @@ void Worker::start_afresh() {
   live_ = {acting_ ? new_judge() : nullptr};
   backlog_ = {};
   next_turn_.reset();
-  waiting_since_ = free_at_ = shop_.loop.steady_now();
+  waiting_since_ = free_at_ = context_.loop.steady_now();
   if (acting_) survey();
 }
 
-std::shared_ptr<Judge> Worker::new_judge() const { return std::make_shared<Judge>(shop_.store, shard_, shop_.bin); }
+std::shared_ptr<Judge> Worker::new_judge() const {
+  return std::make_shared<Judge>(context_.store, shard_, context_.bin);
+}
 
 void Worker::survey(bool reader_waits) {
-  if (!agenda_ || &agenda_->atlas() != shop_.agreement.atlas().get()) start_afresh();
-  agenda_->review(shop_.coverage, final(),
-                  {shop_.loop.steady_now(), shop_.wall_now(), committing(), shop_.scheduler.is_thrifty(),
-                   shop_.roll_ups, reader_waits, shop_.store.is_filling()});
-  if (acting_ && agenda_->has_opened_older_seconds()) shop_.on_older_seconds.raise();
+  if (!agenda_ || &agenda_->atlas() != context_.agreement.atlas().get()) start_afresh();
+  agenda_->review(context_.coverage, final(),
+                  {context_.loop.steady_now(), context_.wall_now(), committing(), context_.scheduler.is_thrifty(),
+                   context_.roll_ups, reader_waits, context_.store.is_filling()});
+  if (acting_ && agenda_->has_opened_older_seconds()) context_.on_older_seconds.raise();
 }
 
 bool Worker::has_ripe_seconds() {
@@ -85,11 +87,11 @@ void Worker::review() {
 void Worker::note_if_free() {
   const std::optional<Second> next = agenda_->next_live();
   const bool rests = !live_.judge && !turn_due();
-  if (!next || !agenda_->is_urgent(*next) || rests) free_at_ = shop_.loop.steady_now();
+  if (!next || !agenda_->is_urgent(*next) || rests) free_at_ = context_.loop.steady_now();
 }
 
 bool Worker::is_late() const {
-  return can_judge() && agenda_->lag() > 0 && shop_.loop.steady_now() - free_at_ > late_after;
+  return can_judge() && agenda_->lag() > 0 && context_.loop.steady_now() - free_at_ > late_after;
 }
 
 Second Worker::lag() const {
@@ -97,7 +99,7 @@ Second Worker::lag() const {
 }
 
 bool Worker::is_hung() const {
-  return !running_.empty() && shop_.loop.steady_now() - running_.begin()->second > hung_after * patience_;
+  return !running_.empty() && context_.loop.steady_now() - running_.begin()->second > hung_after * patience_;
 }
 
 bool Worker::has_old_seconds_in_view() const {
@@ -106,44 +108,45 @@ bool Worker::has_old_seconds_in_view() const {
 }
 
 bool Worker::committing() const {
-  return shop_.agreement.can_commit() && (tray_.empty() || shop_.loop.steady_now() - waiting_since_ < stuck_after);
+  return context_.agreement.can_commit() &&
+         (tray_.empty() || context_.loop.steady_now() - waiting_since_ < stuck_after);
 }
 
 /// Peers drop the slices of final lanes, so input is whole only for a replica that knows what is final.
 bool Worker::can_judge() const {
-  return acting_ && &agenda_->atlas() == shop_.agreement.atlas().get() &&
-         (shop_.chains.is_current(shard_) || shop_.agreement.records()[shard_].head.hash == proposed_);
+  return acting_ && &agenda_->atlas() == context_.agreement.atlas().get() &&
+         (context_.chains.is_current(shard_) || context_.agreement.records()[shard_].head.hash == proposed_);
 }
 
 void Worker::carry_on() {
   if (!acting_) return;
-  const Nanos now = shop_.loop.steady_now();
-  const uint64_t height = shop_.chains.tip(shard_).head.height;
+  const Nanos now = context_.loop.steady_now();
+  const uint64_t height = context_.chains.tip(shard_).head.height;
   const bool advanced = std::exchange(seen_height_, height) != height;
   if (advanced) {
     board_.remove_final(final());
     tray_.remove_final(final());
     waiting_since_ = now;
   }
-  if (shop_.agreement.can_commit() && (advanced || now - unshelved_at_ > stuck_after)) {
+  if (context_.agreement.can_commit() && (advanced || now - unshelved_at_ > stuck_after)) {
     unshelved_at_ = now;
     agenda_->unshelve();
   }
   resume_reviewed();
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
   if (!is_in_turn() || live_.busy) return;
-  const bool presses = can_judge_pressing() && shop_.scheduler.has_thread_for(Work::backlog);
+  const bool presses = can_judge_pressing() && context_.scheduler.has_thread_for(Work::backlog);
   if (!can_judge() || (agenda_->lag() <= 0 && !presses)) end_turn();
 }
 
 void Worker::set_taking_turns(bool takes_turns) {
-  next_turn_ = takes_turns ? std::optional(shop_.loop.steady_now()) : std::nullopt;
+  next_turn_ = takes_turns ? std::optional(context_.loop.steady_now()) : std::nullopt;
   if (takes_turns && !live_.busy) end_turn();
   if (!takes_turns && !live_.judge) begin_turn();
 }
 
 std::optional<Nanos> Worker::turn_due() const {
-  const bool is_due = next_turn_ && !live_.judge && shop_.loop.steady_now() >= *next_turn_ && can_judge() &&
+  const bool is_due = next_turn_ && !live_.judge && context_.loop.steady_now() >= *next_turn_ && can_judge() &&
                       (agenda_->lag() > 0 || agenda_->has_pressing());
   return is_due ? next_turn_ : std::nullopt;
 }
@@ -153,14 +156,14 @@ void Worker::begin_turn() { live_.judge = new_judge(); }
 /// Each shard has its own place in the period, so that few need room at once.
 void Worker::end_turn() {
   live_.judge = nullptr;
-  const Nanos now = shop_.loop.steady_now();
+  const Nanos now = context_.loop.steady_now();
   next_turn_ = now + turn_period - (now + turn_period * shard_ / shard_count) % turn_period;
 }
 
 size_t Worker::drop_backlog_joins() { return std::exchange(backlog_.judge, nullptr) ? backlog_.bytes : 0; }
 
 void Worker::resume_reviewed() {
-  WaitingRoom::Released released = unreviewed_.release(shop_.notices->reviewer().reviews());
+  WaitingRoom::Released released = unreviewed_.release(context_.notices->reviewer().reviews());
   for (WaitingRoom::Kept& kept : released.standing) {
     const Question question = kept.finding.question;
     if (agenda_->outdated(question.lane_index).contains(question.second)) {
@@ -180,14 +183,14 @@ void Worker::resume_reviewed() {
 std::optional<Second> Worker::next_live() const {
   const std::optional<Second> second = can_judge_live() ? agenda_->next_live() : std::nullopt;
   // Fewer and larger jobs cost less.
-  const bool can_wait = shop_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
-                        shop_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
+  const bool can_wait = context_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
+                        context_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
   return can_wait ? std::nullopt : second;
 }
 
 void Worker::judge_live() {
   const Slot oldest = agenda_->oldest_live_slot();
-  if (!agenda_->is_urgent(*agenda_->next_live())) fresh_job_at_ = shop_.loop.steady_now();
+  if (!agenda_->is_urgent(*agenda_->next_live())) fresh_job_at_ = context_.loop.steady_now();
   auto docket = agenda_->take_live(final());
   note_if_free();
   if (!docket) return;
@@ -198,12 +201,13 @@ void Worker::judge_live() {
 }
 
 bool Worker::can_scout() const {
-  return !shop_.scheduler.is_thrifty() && shop_.loop.steady_now() - scouted_at_ >= slot_length && can_judge_live();
+  return !context_.scheduler.is_thrifty() && context_.loop.steady_now() - scouted_at_ >= slot_length &&
+         can_judge_live();
 }
 
 void Worker::scout() {
-  scouted_at_ = shop_.loop.steady_now();
-  const Second second = whole_second(shop_.wall_now() - usual_input_lag);
+  scouted_at_ = context_.loop.steady_now();
+  const Second second = whole_second(context_.wall_now() - usual_input_lag);
   std::vector<RangeSet> seconds(agenda_->lanes().size());
   for (size_t index = 0; index < seconds.size(); ++index) {
     if (agenda_->open(index).contains(second)) seconds[index].add(second);
@@ -253,19 +257,19 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
       question.wanted = 0;
     }
   }
-  taken.reviews = shop_.notices->reviewer().reviews();
+  taken.reviews = context_.notices->reviewer().reviews();
   if (committing() && unreviewed_.has_room() && &bench == &backlog_) taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
   bench.first_second = taken.questions.front().second;
-  bench.started_at = shop_.loop.steady_now();
+  bench.started_at = context_.loop.steady_now();
   const Work work = &bench == &live_ ? Work::live : Work::backlog;
-  shop_.scheduler.begin_job(work);
+  context_.scheduler.begin_job(work);
   running_[++jobs_] = bench.started_at;
   const auto docket = std::make_shared<const Docket>(std::move(taken));
-  shop_.loop.compute(
+  context_.loop.compute(
       Pool::compute,
-      [judge = bench.judge, bin = shop_.bin, docket, hear = std::move(hear)] {
+      [judge = bench.judge, bin = context_.bin, docket, hear = std::move(hear)] {
         bin->empty_out();
         Findings findings = hear(*judge, *docket);
         findings.bytes_held = judge->bytes();
@@ -273,26 +277,26 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
       },
       [this, &bench, docket, work, job = jobs_](Findings findings) {
         // One that comes back late was only slow, and the next must be let finish.
-        const Nanos took = shop_.loop.steady_now() - running_.extract(job).mapped();
-        shop_.scheduler.end_job(work, shard_, took);
+        const Nanos took = context_.loop.steady_now() - running_.extract(job).mapped();
+        context_.scheduler.end_job(work, shard_, took);
         if (took > hung_after * patience_) patience_ *= 2;
         if (took < hung_after && &bench == &backlog_) patience_ = 1;
-        shop_.intake.forget(findings.missing, findings.damaged);
-        for (const match::TapNotice& notice : findings.notices) shop_.notices->post(notice);
-        shop_.on_room();
+        context_.intake.forget(findings.missing, findings.damaged);
+        for (const match::TapNotice& notice : findings.notices) context_.notices->post(notice);
+        context_.on_room();
         if (job < first_valid_job_) return;
         bench.busy = false;
         bench.bytes = findings.bytes_held;
-        if (&bench == &backlog_) backlog_seconds_.note(shop_.loop.steady_now() - bench.started_at);
+        if (&bench == &backlog_) backlog_seconds_.note(context_.loop.steady_now() - bench.started_at);
         // Another shard gets its turn when a run is over.
         if (&bench == &backlog_ && findings.findings.size() == docket->questions.size()) bench.judge = nullptr;
         note(*docket, std::move(findings), job);
-        if (std::ranges::any_of(docket->questions, &Question::needs_rows)) shop_.on_rows.raise();
+        if (std::ranges::any_of(docket->questions, &Question::needs_rows)) context_.on_rows.raise();
       });
 }
 
 void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
-  const Nanos now = shop_.loop.steady_now();
+  const Nanos now = context_.loop.steady_now();
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size()))
     agenda_->put_back(question);
   for (Finding& finding : findings.findings) {
@@ -300,7 +304,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     agenda_->note_answer(finding);
     if (!findings.missing.empty()) agenda_->ask_again(question);
     unreviewed_.note(finding);
-    for (const config::ProbeId probe : finding.unreviewed) shop_.notices->reviewer().want(probe, question.second);
+    for (const config::ProbeId probe : finding.unreviewed) context_.notices->reviewer().want(probe, question.second);
     if (finding.unreviewed.empty() || docket.open_review == match::OpenReview::await) {
       take_in(std::move(finding), job);
       continue;
@@ -317,7 +321,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
 }
 
 void Worker::take_in(Finding finding, uint64_t job) {
-  const Nanos now = shop_.loop.steady_now();
+  const Nanos now = context_.loop.steady_now();
   if (tray_.empty()) waiting_since_ = now;
   const Question& question = finding.question;
   if (question.wanted == 0 || (finding.settled == 0 && !question.needs_rows)) return;
@@ -335,29 +339,29 @@ void Worker::take_in(Finding finding, uint64_t job) {
 
 bool Worker::can_propose() const {
   // The tray is up to date only once carry_on() has seen the tip.
-  return !proposing_ && can_judge() && shop_.chains.is_current(shard_) &&
-         shop_.chains.tip(shard_).head.height == seen_height_ && shop_.agreement.can_commit() &&
-         shop_.loop.steady_now() >= next_proposal_ && (!tray_.empty() || !agenda_->idle_seconds(final()).empty());
+  return !proposing_ && can_judge() && context_.chains.is_current(shard_) &&
+         context_.chains.tip(shard_).head.height == seen_height_ && context_.agreement.can_commit() &&
+         context_.loop.steady_now() >= next_proposal_ && (!tray_.empty() || !agenda_->idle_seconds(final()).empty());
 }
 
 void Worker::propose() {
   proposing_ = true;
-  shop_.proposer.expect();
+  context_.proposer.expect();
   const auto finish = [this](bool committed) {
     // Each try encodes the whole block again.
     failures_ = committed ? 0 : std::min(failures_ + 1, most_counted_failures);
-    if (!committed) next_proposal_ = shop_.loop.steady_now() + (failures_ - 1) * retry_step;
+    if (!committed) next_proposal_ = context_.loop.steady_now() + (failures_ - 1) * retry_step;
     proposing_ = false;
-    shop_.on_room();
+    context_.on_room();
   };
-  shop_.loop.compute(
+  context_.loop.compute(
       Pool::compute,
-      [shard = shard_, parent = shop_.chains.tip(shard_), findings = tray_.next_block(agenda_->live_from()),
+      [shard = shard_, parent = context_.chains.tip(shard_), findings = tray_.next_block(agenda_->live_from()),
        idle = agenda_->idle_seconds(final())] { return build_block(shard, parent, findings, idle); },
-      [this, finish, base = shop_.agreement.records()[shard_],
-       version = shop_.agreement.charter().version](Proposal proposal) {
+      [this, finish, base = context_.agreement.records()[shard_],
+       version = context_.agreement.charter().version](Proposal proposal) {
         proposed_ = proposal.hash;
-        shop_.proposer.propose(std::move(proposal), base, version, finish);
+        context_.proposer.propose(std::move(proposal), base, version, finish);
       });
 }
 
@@ -375,7 +379,7 @@ bool Worker::prepare(const results::Query& query) {
     if (seconds.end > agenda_->live_from())
       waits |= agenda_->ask_for_rows(index, seconds, query.order == results::Order::time);
   }
-  if (agenda_->next_live()) shop_.on_room();
+  if (agenda_->next_live()) context_.on_room();
   return waits;
 }
 
@@ -400,12 +404,12 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
 
 void Worker::collect(const results::Query& query, Provisional& provisional) {
   SlotRange seconds = seconds_read_by(query);
-  if (seconds.begin < shop_.heads_known_from) {
-    seconds.begin = std::min(shop_.heads_known_from, seconds.end);
+  if (seconds.begin < context_.heads_known_from) {
+    seconds.begin = std::min(context_.heads_known_from, seconds.end);
     provisional.lack(agenda_->lanes());
   }
   const auto concerns = lane_filter(query);
-  const SlotRange past{earliest_slot, std::max(whole_second(shop_.wall_now() - 500ms), provisional.losses_before)};
+  const SlotRange past{earliest_slot, std::max(whole_second(context_.wall_now() - 500ms), provisional.losses_before)};
   const SlotRange shown_with_losses{seconds.begin, std::min(seconds.end, provisional.losses_before)};
   std::vector<RangeSet> unshown;
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
@@ -418,13 +422,14 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
         (agenda_->may_have_lost_input(index, shown_with_losses) ||
          (acting_ && (agenda_->outdated(index) - absent).overlaps(shown_with_losses))))
       provisional.doubt(lane);
-    if (agenda_->is_asked_for(index, seconds) && !shop_.scheduler.is_thrifty()) provisional.incomplete.insert(lane);
+    if (agenda_->is_asked_for(index, seconds) && !context_.scheduler.is_thrifty()) provisional.incomplete.insert(lane);
     if (absent.empty()) continue;
     unshown.resize(agenda_->lanes().size());
     unshown[index] = absent;
   }
   // A ranked query has no pages, so it would judge all that waits. Nor may readers take what live seconds need.
-  const bool judges = !unshown.empty() && query.order == results::Order::time && shop_.scheduler.matches_for_queries();
+  const bool judges =
+      !unshown.empty() && query.order == results::Order::time && context_.scheduler.matches_for_queries();
   // A second can count as unshown and still have a draft, as when it was withdrawn with a job under way.
   // One that has gone back to being idle will never be judged again, so its draft says nothing.
   const auto takes_draft = [&](const Question& question) {
@@ -439,7 +444,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   };
   if (!judges) return leave_out(seconds);
   Docket docket = *agenda_->docket(unshown, final());
-  docket.reviews = shop_.notices->reviewer().reviews();
+  docket.reviews = context_.notices->reviewer().reviews();
   leave_out({docket.questions.back().second + 1, latest_slot});
   provisional.dockets.emplace_back(shard_, std::move(docket));
 }
@@ -451,7 +456,7 @@ void Worker::describe(Digest& digest) const {
   if (!acting_) return;
   digest.shards |= only(shard_);
   const Atlas& atlas = agenda_->atlas();
-  const Second now = whole_second(shop_.wall_now());
+  const Second now = whole_second(context_.wall_now());
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
     const config::Lane lane = agenda_->lanes()[index].lane;
     const RangeSet finished = final().seconds(lane) & SlotRange{earliest_slot, now};
@@ -468,16 +473,18 @@ void Worker::describe(Digest& digest) const {
       continue;
     }
     std::vector<std::string> lacking = agenda_->lacking(index, since);
-    const char* why = !lacking.empty()                  ? "records are late"
-                      : shop_.agreement.rolled_back()   ? "etcd was rolled back"
-                      : !shop_.agreement.reaches_etcd() ? "etcd cannot be reached"
-                      : !committing()                   ? "results cannot be put on two disks"
-                                                        : "the backlog is being matched";
+    const char* why = !lacking.empty()                     ? "records are late"
+                      : context_.agreement.rolled_back()   ? "etcd was rolled back"
+                      : !context_.agreement.reaches_etcd() ? "etcd cannot be reached"
+                      : !committing()                      ? "results cannot be put on two disks"
+                                                           : "the backlog is being matched";
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
   }
   std::set<std::string_view> kinds;
   for (const auto& [path, faults] : blame_) {
-    const auto lasts = [&](const auto& fault) { return shop_.loop.steady_now() - fault.second.second <= blame_lasts; };
+    const auto lasts = [&](const auto& fault) {
+      return context_.loop.steady_now() - fault.second.second <= blame_lasts;
+    };
     const size_t known = kinds.size();
     for (const auto& fault : faults) {
       if (lasts(fault)) kinds.insert(fault.first);

@@ -7,13 +7,13 @@
 #include "cluster/commit/proposer.h"
 #include "cluster/judging/board.h"
 #include "cluster/judging/tray.h"
+#include "cluster/judging/waiting_room.h"
 #include "cluster/notices/notice_desk.h"
-#include "cluster/notices/waiting_room.h"
 
 namespace sojourn::cluster {
 
 /// What all of a collector's workers share.
-struct Workshop {
+struct WorkerContext {
   Loop& loop;
   Scheduler& scheduler;
   const Agreement& agreement;
@@ -59,7 +59,7 @@ struct Provisional {
 
 class Worker {
  public:
-  Worker(Workshop& workshop, Shard shard);
+  Worker(WorkerContext& context, Shard shard);
 
   [[nodiscard]] bool acting() const { return acting_; }
   /// A standby keeps nothing in memory, and reads the input from disk when it steps in.
@@ -143,9 +143,9 @@ class Worker {
   void resume_reviewed();
   void note_silences(size_t lane_index, const results::Query& query, SlotRange seconds, results::Silences& all) const;
   [[nodiscard]] bool committing() const;
-  [[nodiscard]] const store::FinalRanges& final() const { return *shop_.chains.tip(shard_).final; }
+  [[nodiscard]] const store::FinalRanges& final() const { return *context_.chains.tip(shard_).final; }
 
-  Workshop& shop_;
+  WorkerContext& context_;
   Shard shard_;
   bool acting_ = false;
   uint64_t jobs_ = 0;

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "cluster/judging/coverage.h"
+#include "cluster/input/coverage.h"
 #include "cluster/notices/passing_log.h"
 #include "match/notices/review.h"
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cluster/charter/charter.h"
-#include "cluster/input/runs.h"
-#include "cluster/judging/idle.h"
+#include "cluster/gaps/idle.h"
+#include "cluster/gaps/runs.h"
 #include "cluster/service.h"
 #include "store/archive/archive.h"
 #include "store/input_store.h"

@@ -138,13 +138,13 @@ std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::
 }
 
 Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains,
-                   Duty& duty, store::InputStore& store, const store::Archive& archive)
+                   ShardRoles& roles, store::InputStore& store, const store::Archive& archive)
     : loop_(loop),
       scheduler_(scheduler),
       agreement_(agreement),
       peers_(peers),
       chains_(chains),
-      duty_(duty),
+      roles_(roles),
       store_(store),
       archive_(archive),
       judging_budget_(scheduler.budget().query_input()),
@@ -156,7 +156,7 @@ Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement,
             },
             true});
   });
-  for (Signal* signal : {&chains.on_advance, &duty.crew().on_rows()}) {
+  for (Signal* signal : {&chains.on_advance, &roles.dispatcher().on_rows()}) {
     signal->listen([this] {
       if (!waiting_.empty()) serve_.request();
     });
@@ -271,7 +271,7 @@ void Answerer::serve() {
     bool lacks_rows = false;
     if (!waiting.request.stored_only) {
       const results::Query query = provisional_part(waiting.request.query);
-      for (const Shard shard : each(asked)) lacks_rows |= duty_.worker(shard).prepare(query);
+      for (const Shard shard : each(asked)) lacks_rows |= roles_.worker(shard).prepare(query);
     }
     const bool is_due = (shards == asked && !lacks_rows) || now - waiting.since > patience(waiting, asked & ~shards);
     if (now - waiting.since > (is_survey(waiting.request.query) ? longest_queueing_of_a_survey : longest_queueing)) {
@@ -290,7 +290,7 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   if (request.stored_only) return provisional;
 
   const results::Query query = provisional_part(request.query);
-  for (const Shard shard : each(shards)) duty_.worker(shard).collect(query, provisional);
+  for (const Shard shard : each(shards)) roles_.worker(shard).collect(query, provisional);
   ShardSet unsure = shards & ~peers_.condition().acting & ~peers_.condition().able;
   // A collector that is out of reach may already show losses up to the level that all have saved.
   const SlotRange contested{std::max(losses_before, query.start),

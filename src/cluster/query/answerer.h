@@ -1,7 +1,7 @@
 // Answers a query for shards that this collector holds.
 #pragma once
 
-#include "cluster/judging/duty.h"
+#include "cluster/judging/shard_roles.h"
 #include "cluster/query/judging_budget.h"
 
 namespace sojourn::cluster {
@@ -17,8 +17,8 @@ class Answerer {
   };
   using Respond = std::function<void(Found)>;
 
-  Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty,
-           store::InputStore& store, const store::Archive& archive);
+  Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains,
+           ShardRoles& roles, store::InputStore& store, const store::Archive& archive);
 
   /// The answer reaches at least the heads known now. A shard that cannot do so soon is declined.
   void answer(ShardQuery request, Respond respond) { accept({std::move(request), std::move(respond)}); }
@@ -74,7 +74,7 @@ class Answerer {
   const Agreement& agreement_;
   const Peers& peers_;
   const Chains& chains_;
-  Duty& duty_;
+  ShardRoles& roles_;
   store::InputStore& store_;
   const store::Archive& archive_;
   std::vector<Waiting> waiting_;

@@ -2,8 +2,8 @@
 // and `atlas` is that of `charter`.
 #pragma once
 
-#include "cluster/charter/admin.h"
 #include "cluster/charter/atlas.h"
+#include "cluster/orders/admin.h"
 
 namespace sojourn::cluster {
 

@@ -8,9 +8,9 @@
 
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
-#include "cluster/input/needs.h"
 #include "cluster/peers/absence.h"
 #include "cluster/recovery/salvage.h"
+#include "cluster/repair/needs.h"
 #include "store/archive/forks.h"
 #include "store/archive/history.h"
 

@@ -3,10 +3,10 @@
 
 #include <set>
 
-#include "cluster/charter/admin.h"
 #include "cluster/commit/chains.h"
 #include "cluster/input/intake.h"
 #include "cluster/input/roll.h"
+#include "cluster/orders/admin.h"
 #include "cluster/recovery/succession.h"
 #include "cluster/recovery/write_off.h"
 

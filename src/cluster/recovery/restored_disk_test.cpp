@@ -4,8 +4,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/record_file.h"
-#include "cluster/keeper.h"
 #include "cluster/rig_test.h"
+#include "cluster/upkeep/disk_upkeep.h"
 
 namespace sojourn::cluster {
 namespace {

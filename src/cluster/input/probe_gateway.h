@@ -9,7 +9,7 @@
 
 namespace sojourn::cluster {
 
-class Porter final : private batch::ReportSink {
+class ProbeGateway final : private batch::ReportSink {
  public:
   /// Called only on the logic's loop.
   struct Hooks {
@@ -19,7 +19,7 @@ class Porter final : private batch::ReportSink {
     std::function<void(Nanos took)> note_live_save;
   };
 
-  Porter(Loop& front, Loop& logic, Levels levels, Hooks hooks)
+  ProbeGateway(Loop& front, Loop& logic, Levels levels, Hooks hooks)
       : front_(front), logic_(logic), hooks_(std::move(hooks)), server_(front, *this, levels) {}
 
   /// Call on the front loop.

@@ -1,4 +1,4 @@
-#include "cluster/charter/admin.h"
+#include "cluster/orders/admin.h"
 
 namespace sojourn::cluster {
 namespace {

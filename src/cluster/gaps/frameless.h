@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/charter/atlas.h"
-#include "cluster/input/runs.h"
+#include "cluster/gaps/runs.h"
 
 namespace sojourn::cluster {
 

@@ -1,4 +1,4 @@
-#include "cluster/judging/duty.h"
+#include "cluster/judging/shard_roles.h"
 
 #include <spdlog/spdlog.h>
 
@@ -24,35 +24,35 @@ constexpr Nanos etcd_patience = 1500ms;
 
 }  // namespace
 
-Duty::Duty(const Workshop& workshop, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
-           const Puller& puller)
-    : loop_(workshop.loop),
-      scheduler_(workshop.scheduler),
+ShardRoles::ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
+                       const Puller& puller)
+    : loop_(context.loop),
+      scheduler_(context.scheduler),
       agreement_(agreement),
       peers_(peers),
       chains_(chains),
-      standing_(loop_, scheduler_, agreement, peers, workshop.intake, chains, puller),
-      crew_(workshop, peers, agreement, chains, ledger),
-      loss_mark_(loop_, agreement, peers, workshop.intake),
+      disk_trust_(loop_, scheduler_, agreement, peers, context.intake, chains, puller),
+      dispatcher_(context, peers, agreement, chains, ledger),
+      loss_mark_(loop_, agreement, peers, context.intake),
       review_(loop_, 5ms, [this] { review(); }) {
   watches_.fill({.fit_at = loop_.steady_now()});
-  for (Signal* signal : {&standing_.on_doubt, &peers.on_change}) signal->listen([this] { review_.request(); });
+  for (Signal* signal : {&disk_trust_.on_doubt, &peers.on_change}) signal->listen([this] { review_.request(); });
   repeat(loop_, Scheduler::tick_period, [this] {
     scheduler_.tick();
-    crew_.tick();
-    standing_.review();
+    dispatcher_.tick();
+    disk_trust_.review();
     review();
   });
 }
 
-void Duty::review() {
+void ShardRoles::review() {
   const Nanos now = loop_.steady_now();
   const ShardSet held = agreement_.held();
   if (agreement_.can_commit()) could_commit_at_ = now;
   Condition own{.commits = agreement_.synced() && now - could_commit_at_ < etcd_patience,
                 .synced = agreement_.synced()};
-  standing_.describe(own);
-  crew_.describe(own);
+  disk_trust_.describe(own);
+  dispatcher_.describe(own);
   loss_mark_.describe(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Watch& watch = watches_[shard];
@@ -77,7 +77,7 @@ void Duty::review() {
   }
 }
 
-Duty::Others Duty::others_of(Shard shard, const Condition& own) {
+ShardRoles::Others ShardRoles::others_of(Shard shard, const Condition& own) {
   const bool fit = has(own.live, shard);
   Others others;
   bool passed_self = false;
@@ -100,7 +100,7 @@ Duty::Others Duty::others_of(Shard shard, const Condition& own) {
   return others;
 }
 
-bool Duty::should_act(Shard shard, const Condition& own) {
+bool ShardRoles::should_act(Shard shard, const Condition& own) {
   const Others others = others_of(shard, own);
   const bool acting = worker(shard).acting();
   const Nanos now = loop_.steady_now();
@@ -123,7 +123,7 @@ bool Duty::should_act(Shard shard, const Condition& own) {
   return others.ahead == 0 || proposer_has_stalled(shard, others.ahead, others.is_late);
 }
 
-bool Duty::proposer_has_stalled(Shard shard, int ahead, bool is_late) {
+bool ShardRoles::proposer_has_stalled(Shard shard, int ahead, bool is_late) {
   Watch& watch = watches_[shard];
   const Nanos now = loop_.steady_now();
   if (now < watch.stepping_in_until) return true;

@@ -1,7 +1,7 @@
 // When a probe is expected to see. Its gaps in that time may hide any traffic, so they get rows on every path.
 #pragma once
 
-#include "cluster/input/runs.h"
+#include "cluster/gaps/runs.h"
 
 namespace sojourn::cluster {
 

@@ -1,4 +1,4 @@
-#include "cluster/input/porter.h"
+#include "cluster/input/probe_gateway.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -12,65 +12,65 @@ constexpr Slot live_slots = 4;
 
 }  // namespace
 
-void Porter::brief(const batch::Allowance& allowance, const ClockVote& clock_vote,
-                   std::optional<batch::Milestone> milestone) {
+void ProbeGateway::brief(const batch::Allowance& allowance, const ClockVote& clock_vote,
+                         std::optional<batch::Milestone> milestone) {
   const std::scoped_lock lock(mutex_);
   allowance_ = allowance;
   clock_vote_ = clock_vote;
   milestone_ = milestone;
 }
 
-std::optional<batch::Milestone> Porter::milestone() const {
+std::optional<batch::Milestone> ProbeGateway::milestone() const {
   const std::scoped_lock lock(mutex_);
   return milestone_;
 }
 
-void Porter::note_live_save(Nanos took) { save_times_.push_back(took); }
+void ProbeGateway::note_live_save(Nanos took) { save_times_.push_back(took); }
 
-batch::Allowance Porter::allowance() const {
+batch::Allowance ProbeGateway::allowance() const {
   const std::scoped_lock lock(mutex_);
   return allowance_;
 }
 
-Nanos Porter::agreed_time(Nanos steady_now, Nanos wall_now) const {
+Nanos ProbeGateway::agreed_time(Nanos steady_now, Nanos wall_now) const {
   const std::scoped_lock lock(mutex_);
   return clock_vote_.agreed_time(steady_now, wall_now);
 }
 
-bool Porter::knows_time() const {
+bool ProbeGateway::knows_time() const {
   const std::scoped_lock lock(mutex_);
   return clock_vote_.is_settled();
 }
 
-bool Porter::confirms_time(Nanos steady_now, Nanos wall_now) const {
+bool ProbeGateway::confirms_time(Nanos steady_now, Nanos wall_now) const {
   const std::scoped_lock lock(mutex_);
   return clock_vote_.confirms(steady_now, wall_now);
 }
 
-void Porter::tell_too_late(std::string probe, Slot slot) {
+void ProbeGateway::tell_too_late(std::string probe, Slot slot) {
   front_.post([this, probe = std::move(probe), slot] { server_.tell_too_late(probe, slot); });
 }
 
-void Porter::tell(std::string probe, batch::Notice notice) {
+void ProbeGateway::tell(std::string probe, batch::Notice notice) {
   front_.post([this, probe = std::move(probe), notice] { server_.tell(probe, notice); });
 }
 
-void Porter::tell(std::string probe, batch::Vias vias) {
+void ProbeGateway::tell(std::string probe, batch::Vias vias) {
   front_.post([this, probe = std::move(probe), vias = std::move(vias)] { server_.tell(probe, vias); });
 }
 
-void Porter::publish(std::shared_ptr<const batch::Directory> directory, config::NetworkPtr newest) {
+void ProbeGateway::publish(std::shared_ptr<const batch::Directory> directory, config::NetworkPtr newest) {
   front_.post([this, directory = std::move(directory), newest = std::move(newest)] {
     directory_ = directory;
     newest_ = newest;
   });
 }
 
-void Porter::set_welcome(std::shared_ptr<const Welcome> welcome) {
+void ProbeGateway::set_welcome(std::shared_ptr<const Welcome> welcome) {
   front_.post([this, welcome = std::move(welcome)] { welcome_ = welcome; });
 }
 
-void Porter::save(batch::Report report, std::function<void(Result<>)> done) {
+void ProbeGateway::save(batch::Report report, std::function<void(Result<>)> done) {
   Intake::Done answer = [this, done = std::move(done)](Result<> outcome) mutable {
     front_.post([done = std::move(done), outcome = std::move(outcome)] { done(outcome); });
   };
@@ -88,7 +88,7 @@ void Porter::save(batch::Report report, std::function<void(Result<>)> done) {
   }
 }
 
-void Porter::hand_over() {
+void ProbeGateway::hand_over() {
   group_timer_ = nullptr;
   hurrying_ = false;
   logic_.post([this, group = std::exchange(group_, {}), save_times = std::exchange(save_times_, {})]() mutable {
@@ -97,7 +97,7 @@ void Porter::hand_over() {
   });
 }
 
-void Porter::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) {
+void ProbeGateway::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) {
   logic_.post([this, probe, incarnation, status] { hooks_.hear(probe, incarnation, status); });
 }
 

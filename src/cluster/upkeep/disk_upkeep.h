@@ -1,7 +1,7 @@
 // Looks after the disk about once a second: saves what the collector must remember, then deletes what it need not.
 #pragma once
 
-#include "cluster/judging/duty.h"
+#include "cluster/judging/shard_roles.h"
 
 namespace sojourn::cluster {
 
@@ -37,7 +37,7 @@ inline const std::string restoring_file = "restoring";
 /// Whether finish_restoring() gave it this charter, and no collector has run on it since.
 [[nodiscard]] bool is_just_restored(Disk& disk, Charter charter);
 
-class Keeper {
+class DiskUpkeep {
  public:
   struct Parts {
     Loop& loop;
@@ -49,10 +49,10 @@ class Keeper {
     Intake& intake;
     Chains& chains;
     Roll& roll;
-    Duty& duty;
+    ShardRoles& roles;
   };
 
-  Keeper(const Parts& parts, Memory memory);
+  DiskUpkeep(const Parts& parts, Memory memory);
 
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }

@@ -1,4 +1,4 @@
-#include "cluster/keeper.h"
+#include "cluster/upkeep/disk_upkeep.h"
 
 #include <spdlog/spdlog.h>
 
@@ -73,18 +73,18 @@ Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<S
   return Recalled{std::move(*recalled), **charter};
 }
 
-Keeper::Keeper(const Parts& parts, Memory memory)
+DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory)
     : the_(parts), memory_(std::move(memory)), kept_at_(parts.loop.steady_now()), free_bytes_(parts.disk.free_bytes()) {
   marked_ = !the_.disk.list(from_backup_file).value_or(std::vector<FileInfo>()).empty();
   if (marked_) the_.agreement.note_restored();
-  the_.duty.loss_mark().show_losses_before(memory_.losses_before);
+  the_.roles.loss_mark().show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
   for (Signal* signal : {&the_.agreement.on_charter, &the_.agreement.on_placement}) signal->listen([this] { hurry(); });
   keep_after(period / 4);
   the_.loop.schedule(period / 2, [this] { maintain_archive(); });
 }
 
-void Keeper::check_generation() {
+void DiskUpkeep::check_generation() {
   if (!the_.agreement.synced() || std::exchange(checked_, true)) return;
   const uint64_t recorded = the_.agreement.recorded_generation().value_or(0);
   if (memory_.generation < recorded) {
@@ -93,28 +93,28 @@ void Keeper::check_generation() {
     memory_.intact = 0;
   }
   the_.chains.set_maybe_put_back(put_back_);
-  the_.duty.standing().trust_disk(memory_.intact);
+  the_.roles.disk_trust().trust_disk(memory_.intact);
   // Until a disk has saved a generation, `recover` takes it for one that was replaced.
   if (memory_.generation == 0) hurry();
 }
 
 /// The placement on the disk may be older than the input beside it, which would then seem to be of no use.
-bool Keeper::knows_its_shards() const {
+bool DiskUpkeep::knows_its_shards() const {
   const auto is_synced = [](const Peer* peer) { return peer->reachable && peer->condition.synced; };
   return the_.agreement.synced() || (!the_.peers.all().empty() && std::ranges::all_of(the_.peers.all(), is_synced));
 }
 
 /// Should etcd and the power both go, only a saved charter and placement tell what was ordered and where it is.
-void Keeper::hurry() {
+void DiskUpkeep::hurry() {
   if (!std::exchange(hurried_, true) && next_)
     keep_after(std::max(0ns, kept_at_ + hurried_period - the_.loop.steady_now()));
 }
 
-void Keeper::keep_after(Nanos delay) {
+void DiskUpkeep::keep_after(Nanos delay) {
   next_ = the_.loop.after(delay, [this] { keep(); });
 }
 
-void Keeper::keep() {
+void DiskUpkeep::keep() {
   next_ = nullptr;
   hurried_ = false;
   const Agreement& agreement = the_.agreement;
@@ -128,8 +128,8 @@ void Keeper::keep() {
   if (tidying) the_.intake.prune(needs->any);
   if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
-  memory_.intact = the_.duty.standing().undoubted(memory_.intact) | the_.peers.condition().intact;
-  memory_.losses_before = the_.duty.loss_mark().level_before();
+  memory_.intact = the_.roles.disk_trust().undoubted(memory_.intact) | the_.peers.condition().intact;
+  memory_.losses_before = the_.roles.loss_mark().level_before();
   // Until then the old generation stays, so that a restart finds the disk out again.
   put_back_ &= the_.chains.unconfirmed() != 0;
   const bool counts = checked_ && !put_back_;
@@ -177,13 +177,13 @@ void Keeper::keep() {
                       if (outcome.saved &&
                           (version < the_.agreement.charter().version || encoded == the_.agreement.encoded_charter()))
                         the_.agreement.note_saved_charter(version);
-                      if (outcome.saved) the_.duty.loss_mark().note_saved_level(memory_.losses_before);
+                      if (outcome.saved) the_.roles.loss_mark().note_saved_level(memory_.losses_before);
                       if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
                       keep_after(hurried_ ? hurried_period : period);
                     });
 }
 
-ShardSet Keeper::moved_shards() const {
+ShardSet DiskUpkeep::moved_shards() const {
   if (!the_.agreement.can_commit()) return 0;
   ShardSet moved = the_.chains.kept() & ~the_.agreement.held();
   for (const Peer* peer : the_.peers.all()) {
@@ -194,7 +194,7 @@ ShardSet Keeper::moved_shards() const {
   return moved;
 }
 
-void Keeper::drop_moved_shards() {
+void DiskUpkeep::drop_moved_shards() {
   const ShardSet moved = moved_shards();
   if (moved == 0 || std::exchange(offering_, true)) return;
   the_.chains.find_spare(moved, [this, placed_at = the_.agreement.placed_at()](ShardSet spare) {
@@ -206,13 +206,13 @@ void Keeper::drop_moved_shards() {
   });
 }
 
-void Keeper::maintain_archive() {
+void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
       [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(),
        network = the_.agreement.atlas()->newest(),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
-       budget = the_.duty.scheduler().budget_for_caches()] {
+       budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);
         return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()}, input_bytes);
       },

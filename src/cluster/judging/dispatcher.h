@@ -7,9 +7,9 @@
 
 namespace sojourn::cluster {
 
-class Crew {
+class Dispatcher {
  public:
-  Crew(Workshop workshop, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger);
+  Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger);
 
   /// Where the notices that its judges find go.
   struct Outlets {
@@ -21,8 +21,8 @@ class Crew {
   void connect(const Outlets& outlets);
 
   [[nodiscard]] Worker& worker(Shard shard) { return workers_[shard]; }
-  [[nodiscard]] Signal& on_rows() { return shop_.on_rows; }
-  [[nodiscard]] Signal& on_older_seconds() { return shop_.on_older_seconds; }
+  [[nodiscard]] Signal& on_rows() { return context_.on_rows; }
+  [[nodiscard]] Signal& on_older_seconds() { return context_.on_older_seconds; }
   /// Returns how long the query should wait for the seconds with no rows that it makes final.
   [[nodiscard]] Nanos note_query(const results::Query& query);
 
@@ -41,7 +41,7 @@ class Crew {
   void begin_round();
   void describe_roll_ups(Condition& condition);
 
-  Workshop shop_;
+  WorkerContext context_;
   const Peers& peers_;
   std::deque<Worker> workers_;
   std::array<Nanos, 3> wanted_until_{};  // By RollUps.

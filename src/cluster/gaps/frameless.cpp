@@ -1,4 +1,4 @@
-#include "cluster/judging/frameless.h"
+#include "cluster/gaps/frameless.h"
 
 #include <ranges>
 

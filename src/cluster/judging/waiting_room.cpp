@@ -1,4 +1,4 @@
-#include "cluster/notices/waiting_room.h"
+#include "cluster/judging/waiting_room.h"
 
 namespace sojourn::cluster {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/input/runs.h"
+#include "cluster/gaps/runs.h"
 
 #include <gtest/gtest.h>
 

@@ -2,21 +2,21 @@
 // both act only waste work, and if none does, one soon steps in.
 #pragma once
 
-#include "cluster/commit/standing.h"
-#include "cluster/judging/crew.h"
+#include "cluster/judging/dispatcher.h"
 #include "cluster/judging/loss_mark.h"
+#include "cluster/repair/disk_trust.h"
 
 namespace sojourn::cluster {
 
-class Duty {
+class ShardRoles {
  public:
-  Duty(const Workshop& workshop, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
-       const Puller& puller);
+  ShardRoles(const WorkerContext& context, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger,
+             const Puller& puller);
 
-  [[nodiscard]] Worker& worker(Shard shard) { return crew_.worker(shard); }
+  [[nodiscard]] Worker& worker(Shard shard) { return dispatcher_.worker(shard); }
   [[nodiscard]] const Scheduler& scheduler() const { return scheduler_; }
-  [[nodiscard]] Crew& crew() { return crew_; }
-  [[nodiscard]] Standing& standing() { return standing_; }
+  [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
+  [[nodiscard]] DiskTrust& disk_trust() { return disk_trust_; }
   [[nodiscard]] LossMark& loss_mark() { return loss_mark_; }
 
  private:
@@ -51,8 +51,8 @@ class Duty {
   const Agreement& agreement_;
   Peers& peers_;
   const Chains& chains_;
-  Standing standing_;
-  Crew crew_;
+  DiskTrust disk_trust_;
+  Dispatcher dispatcher_;
   LossMark loss_mark_;
   std::array<Watch, shard_count> watches_;
   Nanos could_commit_at_{};

@@ -1,4 +1,4 @@
-#include "cluster/input/needs.h"
+#include "cluster/repair/needs.h"
 
 namespace sojourn::cluster {
 

@@ -2,10 +2,10 @@
 // once it is on two disks, and a gap only once no batch can be hiding behind it.
 #pragma once
 
+#include "cluster/gaps/frameless.h"
+#include "cluster/gaps/step_guard.h"
 #include "cluster/input/intake.h"
 #include "cluster/input/roll.h"
-#include "cluster/judging/frameless.h"
-#include "cluster/judging/step_guard.h"
 
 namespace sojourn::cluster {
 

@@ -2,14 +2,14 @@
 // caught up. Peers close gaps and delete spare copies on its word.
 #pragma once
 
-#include "cluster/input/puller.h"
+#include "cluster/repair/puller.h"
 
 namespace sojourn::cluster {
 
-class Standing {
+class DiskTrust {
  public:
-  Standing(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
-           const Chains& chains, const Puller& puller);
+  DiskTrust(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
+            const Chains& chains, const Puller& puller);
 
   /// The disk has been shown to hold all that it ever saved for these shards, and not for the others.
   void trust_disk(ShardSet shards);

@@ -1,4 +1,4 @@
-#include "cluster/input/puller.h"
+#include "cluster/repair/puller.h"
 
 #include <spdlog/spdlog.h>
 

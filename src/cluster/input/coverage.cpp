@@ -1,10 +1,10 @@
-#include "cluster/judging/coverage.h"
+#include "cluster/input/coverage.h"
 
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/judging/idle.h"
-#include "cluster/judging/term.h"
+#include "cluster/gaps/idle.h"
+#include "cluster/gaps/term.h"
 
 namespace sojourn::cluster {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/judging/idle.h"
+#include "cluster/gaps/idle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/judging/term.h"
+#include "cluster/gaps/term.h"
 
 #include <algorithm>
 

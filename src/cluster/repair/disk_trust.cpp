@@ -1,4 +1,4 @@
-#include "cluster/commit/standing.h"
+#include "cluster/repair/disk_trust.h"
 
 #include <algorithm>
 
@@ -13,8 +13,8 @@ constexpr Nanos patience_with_slow_peers = 2s;
 
 }  // namespace
 
-Standing::Standing(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
-                   const Chains& chains, const Puller& puller)
+DiskTrust::DiskTrust(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Intake& intake,
+                     const Chains& chains, const Puller& puller)
     : loop_(loop),
       scheduler_(scheduler),
       agreement_(agreement),
@@ -33,7 +33,7 @@ Standing::Standing(Loop& loop, const Scheduler& scheduler, Agreement& agreement,
   agreement.on_placement.listen([this] { follow_placement(); });
 }
 
-void Standing::follow_placement() {
+void DiskTrust::follow_placement() {
   const ShardSet held = agreement_.held();
   const ShardSet before = std::exchange(held_, held);
   ShardSet broken = 0;
@@ -50,7 +50,7 @@ void Standing::follow_placement() {
   doubt(broken);
 }
 
-void Standing::doubt(ShardSet shards) {
+void DiskTrust::doubt(ShardSet shards) {
   doubted_ |= shards;
   intact_ &= ~shards;
   for (const Shard shard : each(shards)) watches_[shard].behind_since = loop_.steady_now();
@@ -62,14 +62,14 @@ void Standing::doubt(ShardSet shards) {
 }
 
 /// Waiting to catch up with a dead collector would keep its shards from ever moving.
-bool Standing::is_written_off(const Peer& peer, Shard shard) const {
+bool DiskTrust::is_written_off(const Peer& peer, Shard shard) const {
   return !peer.reachable && loop_.steady_now() - peer.reachable_at > leaver_patience &&
          (!has(peer.shards, shard) || agreement_.charter().seat(peer.name)->leaving);
 }
 
 /// Where no other replica is intact, as when the one that stayed in a move loses its disk, what was saved before the
 /// move may be only on the collector that left.
-bool Standing::has_all_that_was_saved(Shard shard) const {
+bool DiskTrust::has_all_that_was_saved(Shard shard) const {
   const auto vouches = [shard](const Peer* peer) {
     return peer->reachable && has(peer->shards & peer->condition.intact, shard);
   };
@@ -80,13 +80,13 @@ bool Standing::has_all_that_was_saved(Shard shard) const {
   });
 }
 
-bool Standing::is_level(const Peer& peer, Shard shard) const {
+bool DiskTrust::is_level(const Peer& peer, Shard shard) const {
   return has(puller_.caught_up(peer, watches_[shard].behind_since), shard);
 }
 
 /// A former replica deletes its copy once the replicas are whole. It may hold the second copy of input that this one
 /// missed just before the move.
-ShardSet Standing::whole_shards() const {
+ShardSet DiskTrust::whole_shards() const {
   ShardSet shards = chains_.whole();
   for (const Peer* peer : peers_.all()) {
     if (!peer->reachable) continue;
@@ -100,13 +100,13 @@ ShardSet Standing::whole_shards() const {
   return shards;
 }
 
-void Standing::trust_disk(ShardSet shards) {
+void DiskTrust::trust_disk(ShardSet shards) {
   intact_ |= shards & ~doubted_;
   needs_fence_ |= (agreement_.held() & ~shards) != 0;
 }
 
 /// A block that this disk has lost may have been one of the two copies behind a swap that is yet to land.
-void Standing::fence() {
+void DiskTrust::fence() {
   if (!needs_fence_ || fencing_ || !agreement_.can_commit()) return;
   needs_fence_ = false;
   fencing_ = true;
@@ -116,7 +116,7 @@ void Standing::fence() {
   });
 }
 
-void Standing::review() {
+void DiskTrust::review() {
   fence();
   whole_ = whole_shards();
   for (const Shard shard : each(held_ & ~(intact_ & caught_up_))) {
@@ -139,7 +139,7 @@ void Standing::review() {
 }
 
 /// A shard keeps up if its chain has reached what was the head a moment ago.
-ShardSet Standing::shards_keeping_up() {
+ShardSet DiskTrust::shards_keeping_up() {
   const Nanos now = loop_.steady_now();
   ShardSet shards = 0;
   for (const Shard shard : each(held_)) {
@@ -155,7 +155,7 @@ ShardSet Standing::shards_keeping_up() {
 }
 
 /// Under strain deliveries are slow everywhere. Handing shards on would then only make a busy peer start cold.
-ShardSet Standing::live_shards() {
+ShardSet DiskTrust::live_shards() {
   const Nanos now = loop_.steady_now();
   const ShardSet level = shards_keeping_up() & ~puller_.behind_the_present();
   ShardSet shards = level;
@@ -168,7 +168,7 @@ ShardSet Standing::live_shards() {
   return shards;
 }
 
-void Standing::describe(Condition& condition) {
+void DiskTrust::describe(Condition& condition) {
   condition.disk_fails = intake_.disk_problem().has_value();
   const ShardSet usable = condition.disk_fails ? 0 : held_;
   condition.intact = intact_ & held_;

@@ -1,4 +1,4 @@
-#include "cluster/judging/crew.h"
+#include "cluster/judging/dispatcher.h"
 
 #include <algorithm>
 
@@ -18,49 +18,50 @@ constexpr Nanos idle_closing_time = 500ms;
 
 }  // namespace
 
-Crew::Crew(Workshop workshop, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger)
-    : shop_(std::move(workshop)),
+Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agreement, Chains& chains, Ledger& ledger)
+    : context_(std::move(context)),
       peers_(peers),
-      review_(shop_.loop, least_review_spacing,
+      review_(context_.loop, least_review_spacing,
               [this] {
-                const auto sites = std::ssize(shop_.agreement.atlas()->sites());
+                const auto sites = std::ssize(context_.agreement.atlas()->sites());
                 review_.set_spacing(std::max(least_review_spacing, review_spacing_per_site * sites));
                 for (Worker& worker : workers_) worker.review();
                 hand_out_work();
               }),
-      carry_on_(shop_.loop, 0ms, [this] { hand_out_work(); }),
-      round_(shop_.loop, least_round_spacing, [this] { begin_round(); }) {
-  for (Shard shard = 0; shard < shard_count; ++shard) workers_.emplace_back(shop_, shard);
-  shop_.heads_known_from = second_of(slot_at(shop_.loop.wall_now()));
-  shop_.scheduler.make_room = std::bind_front(&Crew::drop_joins, this);
-  shop_.on_room = [this] { carry_on_.request(); };
-  for (Signal* signal : {&shop_.intake.on_input, &ledger.on_change}) signal->listen([this] { review_.request(); });
-  for (Signal* signal : {&chains.on_advance, &agreement.on_reach}) signal->listen(shop_.on_room);
+      carry_on_(context_.loop, 0ms, [this] { hand_out_work(); }),
+      round_(context_.loop, least_round_spacing, [this] { begin_round(); }) {
+  for (Shard shard = 0; shard < shard_count; ++shard) workers_.emplace_back(context_, shard);
+  context_.heads_known_from = second_of(slot_at(context_.loop.wall_now()));
+  context_.scheduler.make_room = std::bind_front(&Dispatcher::drop_joins, this);
+  context_.on_room = [this] { carry_on_.request(); };
+  for (Signal* signal : {&context_.intake.on_input, &ledger.on_change}) signal->listen([this] { review_.request(); });
+  for (Signal* signal : {&chains.on_advance, &agreement.on_reach}) signal->listen(context_.on_room);
 }
 
-void Crew::connect(const Outlets& outlets) {
-  shop_.notices = std::make_shared<NoticeDesk>(Reviewer::Parts{shop_.loop, outlets.registry, shop_.agreement, peers_,
-                                                               shop_.intake, shop_.coverage, outlets.roll},
-                                               outlets.tell);
+void Dispatcher::connect(const Outlets& outlets) {
+  context_.notices =
+      std::make_shared<NoticeDesk>(Reviewer::Parts{context_.loop, outlets.registry, context_.agreement, peers_,
+                                                   context_.intake, context_.coverage, outlets.roll},
+                                   outlets.tell);
 }
 
-void Crew::tick() {
-  const Nanos now = shop_.loop.steady_now();
+void Dispatcher::tick() {
+  const Nanos now = context_.loop.steady_now();
   // One collector's wrong clock must not make live seconds look old, or yet to come.
-  const Nanos own = shop_.loop.wall_now();
-  shop_.clock_error = own - peers_.clock_vote().agreed_time(now, own);
-  if (shop_.agreement.synced() ||
+  const Nanos own = context_.loop.wall_now();
+  context_.clock_error = own - peers_.clock_vote().agreed_time(now, own);
+  if (context_.agreement.synced() ||
       std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->condition.synced; }))
-    shop_.heads_known_from = earliest_slot;
-  shop_.notices->reviewer().tick();
+    context_.heads_known_from = earliest_slot;
+  context_.notices->reviewer().tick();
   keep_joins_again();
   review_.request();
 }
 
-void Crew::describe(Condition& condition) {
+void Dispatcher::describe(Condition& condition) {
   Second lag = 0;
-  condition.unscouted_from = shop_.notices->reviewer().oldest_unfiled();
-  for (const Shard shard : each(shop_.agreement.held())) {
+  condition.unscouted_from = context_.notices->reviewer().oldest_unfiled();
+  for (const Shard shard : each(context_.agreement.held())) {
     condition.unscouted_from = std::min(condition.unscouted_from, workers_[shard].oldest_unscouted());
     condition.late |= workers_[shard].is_late() ? only(shard) : 0;
     lag = std::max(lag, workers_[shard].lag());
@@ -68,22 +69,22 @@ void Crew::describe(Condition& condition) {
     if (workers_[shard].is_hung()) condition.live &= ~only(shard);
   }
   // With every thread hung, the other shards get no turn either.
-  if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), shop_.scheduler.matching_threads()))
+  if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), context_.scheduler.matching_threads()))
     condition.live = 0;
-  shop_.scheduler.note_matching(std::popcount(condition.late), lag);
-  shop_.scheduler.note_shards_without_memory(std::ranges::count_if(workers_, &Worker::takes_turns));
-  shop_.scheduler.note_others(others());
-  condition.load = shop_.scheduler.load();
+  context_.scheduler.note_matching(std::popcount(condition.late), lag);
+  context_.scheduler.note_shards_without_memory(std::ranges::count_if(workers_, &Worker::takes_turns));
+  context_.scheduler.note_others(others());
+  condition.load = context_.scheduler.load();
   describe_roll_ups(condition);
 }
 
-Scheduler::Others Crew::others() const {
+Scheduler::Others Dispatcher::others() const {
   Scheduler::Others others;
   for (const Peer* peer : peers_.all()) {
     if (!peer->reachable) continue;
     const Load& load = peer->condition.load;
     others.thinning = std::max(others.thinning, load.thinning);
-    if ((peer->shards & shop_.agreement.held()) == 0) continue;
+    if ((peer->shards & context_.agreement.held()) == 0) continue;
     ++others.count;
     others.strained |= load.strained;
     others.late |= peer->condition.late != 0;
@@ -92,17 +93,17 @@ Scheduler::Others Crew::others() const {
   return others;
 }
 
-void Crew::hand_out_work() {
+void Dispatcher::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
   if (std::ranges::any_of(workers_, &Worker::can_propose)) round_.request();
   hand_out_turns();
-  while (shop_.scheduler.has_thread_for(Work::live)) {
+  while (context_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
         workers_, {}, [](const Worker& worker) { return worker.next_live().value_or(latest_slot); });
     if (!next.next_live()) break;
     next.judge_live();
   }
-  const auto has_spare_thread = [this] { return shop_.scheduler.has_thread_for(Work::backlog); };
+  const auto has_spare_thread = [this] { return context_.scheduler.has_thread_for(Work::backlog); };
   if (!has_spare_thread()) return;
   for (Worker& worker : workers_) {
     while (has_spare_thread() && worker.can_judge_pressing()) worker.judge_pressing();
@@ -112,21 +113,21 @@ void Crew::hand_out_work() {
 }
 
 /// One shard can always have its turn, or a collector with no room would judge nothing.
-void Crew::hand_out_turns() {
+void Dispatcher::hand_out_turns() {
   for (;;) {
     Worker& next = *std::ranges::min_element(
         workers_, {}, [](const Worker& worker) { return worker.turn_due().value_or(Nanos::max()); });
     if (!next.turn_due()) return;
-    if (!shop_.scheduler.has_bytes_for(Work::live, next.live_bytes()) &&
+    if (!context_.scheduler.has_bytes_for(Work::live, next.live_bytes()) &&
         std::ranges::any_of(workers_, &Worker::is_in_turn))
       return;
-    shop_.scheduler.take_bytes(next.live_bytes());
+    context_.scheduler.take_bytes(next.live_bytes());
     next.begin_turn();
   }
 }
 
 /// Live shards go before the last run of the backlog, since they keep time by taking turns, and it would only crawl.
-size_t Crew::drop_joins(size_t bytes) {
+size_t Dispatcher::drop_joins(size_t bytes) {
   size_t dropped = 0;
   const auto drop_backlog = [&](ptrdiff_t spared) {
     ptrdiff_t runs = std::ranges::count_if(workers_, &Worker::is_in_backlog);
@@ -149,16 +150,16 @@ size_t Crew::drop_joins(size_t bytes) {
   return dropped;
 }
 
-void Crew::keep_joins_again() {
-  if (shop_.loop.steady_now() < next_keeping_) return;
+void Dispatcher::keep_joins_again() {
+  if (context_.loop.steady_now() < next_keeping_) return;
   for (Worker& worker : workers_) {
-    if (!worker.takes_turns() || !shop_.scheduler.has_lasting_room_for(worker.live_bytes())) continue;
-    next_keeping_ = shop_.loop.steady_now() + keeping_spacing;
+    if (!worker.takes_turns() || !context_.scheduler.has_lasting_room_for(worker.live_bytes())) continue;
+    next_keeping_ = context_.loop.steady_now() + keeping_spacing;
     return worker.set_taking_turns(false);
   }
 }
 
-void Crew::begin_round() {
+void Dispatcher::begin_round() {
   round_.set_spacing(std::max<Nanos>(least_round_spacing, round_spacing_per_peer * peers_.all().size()));
   for (Worker& worker : workers_) {
     worker.carry_on();
@@ -167,9 +168,9 @@ void Crew::begin_round() {
 }
 
 /// The shard that is furthest behind starts first, since it keeps the most input on the disks.
-void Crew::hand_out_backlog() {
+void Dispatcher::hand_out_backlog() {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
-  const size_t most_runs = shop_.scheduler.backlog_runs();
+  const size_t most_runs = context_.scheduler.backlog_runs();
   std::vector<std::pair<Second, Shard>> waiting;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (const auto second = workers_[shard].next_backlog()) waiting.emplace_back(*second, shard);
@@ -177,17 +178,17 @@ void Crew::hand_out_backlog() {
   std::ranges::sort(waiting);
   for (const auto& [second, shard] : waiting) {
     Worker& worker = workers_[shard];
-    if (!shop_.scheduler.has_thread_for(Work::backlog) || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
+    if (!context_.scheduler.has_thread_for(Work::backlog) || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
     worker.judge_backlog();
   }
 }
 
-Nanos Crew::note_query(const results::Query& query) {
+Nanos Dispatcher::note_query(const results::Query& query) {
   const RollUps wanted = roll_ups_for(query.step);
   if (wanted == RollUps::none) return 0ns;
-  const Nanos now = shop_.loop.steady_now();
+  const Nanos now = context_.loop.steady_now();
   wanted_until_.at(static_cast<size_t>(wanted)) = now + roll_up_interest;
-  if (wanted > shop_.roll_ups) {
+  if (wanted > context_.roll_ups) {
     const auto spares = [](const Peer* peer) { return peer->reachable && peer->condition.spares_idle_seconds; };
     if (peers_.condition().spares_idle_seconds || std::ranges::any_of(peers_.all(), spares))
       idle_closed_by_ = now + idle_closing_time;
@@ -195,14 +196,14 @@ Nanos Crew::note_query(const results::Query& query) {
   return std::max(idle_closed_by_ - now, 0ns);
 }
 
-void Crew::describe_roll_ups(Condition& condition) {
+void Dispatcher::describe_roll_ups(Condition& condition) {
   for (const RollUps kind : {RollUps::minutes, RollUps::hours}) {
-    if (shop_.loop.steady_now() < wanted_until_.at(static_cast<size_t>(kind))) condition.roll_ups = kind;
+    if (context_.loop.steady_now() < wanted_until_.at(static_cast<size_t>(kind))) condition.roll_ups = kind;
   }
   condition.spares_idle_seconds = std::ranges::any_of(workers_, &Worker::spares_idle_seconds);
-  shop_.roll_ups = condition.roll_ups;
+  context_.roll_ups = condition.roll_ups;
   for (const Peer* peer : peers_.all()) {
-    if (peer->reachable) shop_.roll_ups = std::max(shop_.roll_ups, peer->condition.roll_ups);
+    if (peer->reachable) context_.roll_ups = std::max(context_.roll_ups, peer->condition.roll_ups);
   }
 }
 

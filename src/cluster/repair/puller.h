@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "cluster/input/needs.h"
+#include "cluster/repair/needs.h"
 
 namespace sojourn::cluster {
 

@@ -1,0 +1,29 @@
+// What judging hands over to be committed: the verdicts on one second of one lane.
+#pragma once
+
+#include "match/matcher.h"
+
+namespace sojourn::cluster {
+
+using VerdictPtr = std::shared_ptr<const match::Verdict>;
+
+struct Question {
+  Second second = 0;
+  uint32_t lane_index = 0;  ///< Among the shard's lanes in the atlas.
+  config::Lane lane;
+  match::SegmentSet wanted = 0;  ///< With none, the second is only scouted.
+  bool needs_rows = true;        ///< Provisional ones, for the segments that do not settle.
+};
+
+struct Finding {
+  Question question;
+  match::SegmentSet settled = 0;
+  std::array<VerdictPtr, 2> verdicts;  ///< Null where there is no row and nothing to commit.
+  bool reads_wide = false;             ///< It waits for input beyond the usual reach.
+  std::array<std::string, 2> clock_blame;
+  size_t bytes = 0;
+  std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews.
+  bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
+};
+
+}  // namespace sojourn::cluster
