@@ -139,6 +139,7 @@ class Node final : public Collector {
         done(std::move(answer));
       };
     }
+    fit_page(query, scheduler_);
     const Nanos wait = roles_.dispatcher().note_query(query);
     if (wait == 0ns) return gatherer_.query(std::move(query), std::move(done));
     loop_.schedule(wait, [this, query = std::move(query), done = std::move(done)] { gatherer_.query(query, done); });

@@ -72,7 +72,8 @@ void Dispatcher::describe(Condition& condition) {
   if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), context_.scheduler.matching_threads()))
     condition.live = 0;
   context_.scheduler.note_matching(std::popcount(condition.late), lag);
-  context_.scheduler.note_shards_without_memory(std::ranges::count_if(workers_, &Worker::takes_turns));
+  context_.scheduler.note_joins(std::ranges::count_if(workers_, &Worker::takes_turns),
+                                std::ranges::max_element(workers_, {}, &Worker::live_bytes)->live_bytes());
   context_.scheduler.note_others(others());
   condition.load = context_.scheduler.load();
   describe_roll_ups(condition);
@@ -179,6 +180,11 @@ void Dispatcher::hand_out_backlog() {
   for (const auto& [second, shard] : waiting) {
     Worker& worker = workers_[shard];
     if (!context_.scheduler.has_thread_for(Work::backlog) || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
+    // A run holds about as much as the shard's live seconds do.
+    if (!worker.is_in_backlog() && !context_.scheduler.has_bytes_for(Work::backlog, worker.live_bytes())) {
+      if (runs > 1) continue;
+      std::ignore = drop_joins(worker.live_bytes());
+    }
     worker.judge_backlog();
   }
 }

@@ -130,6 +130,11 @@ std::map<config::SiteId, RangeSet> lives_in(const Atlas& atlas) {
 
 }  // namespace
 
+void fit_page(results::Query& query, const Scheduler& scheduler) {
+  if (query.order == results::Order::time && query.limit != results::no_limit && !query.after)
+    query.limit = std::min(query.limit, scheduler.rows_for_a_page());
+}
+
 std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query) {
   std::vector<config::Lane> lanes;
   for (const Shard shard : each(shards))
@@ -357,6 +362,7 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   const bool judges = !provisional.dockets.empty();
   const QueryWeight weight = weight_of(waiting.request.query);
   judging_ |= judges;
+  fit_page(waiting.request.query, scheduler_);
   scheduler_.begin_query(weight);
   loop_.compute(
       Pool::read,

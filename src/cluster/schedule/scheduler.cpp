@@ -27,6 +27,9 @@ constexpr Nanos backup_rest = 1s;
 constexpr size_t places_of_a_weight = 3;
 /// By QueryWeight: what a large one may take before the next tick could see it.
 constexpr std::array<size_t, 4> query_bytes{8 << 20, 32 << 20, 48 << 20, 48 << 20};
+/// As it is read, packed for a peer, merged and rendered.
+constexpr size_t bytes_for_a_row = 4 << 10;
+constexpr size_t least_rows_for_a_page = 2000;
 /// A query that waited much longer would be declined.
 constexpr Nanos longest_giving_way = 3s;
 constexpr Nanos longest_query_rest = 500ms;
@@ -42,6 +45,7 @@ constexpr size_t most_kept = 890;
 constexpr size_t most_after_dropping = 850;
 /// Above this the allocator keeps no freed pages, which costs page faults.
 constexpr size_t most_with_spare_pages = 840;
+constexpr size_t least_join_worth_thinning = 256;
 constexpr size_t most_after_taking_back = 800;
 constexpr Nanos calm_before_taking_back = 10s;
 
@@ -80,6 +84,11 @@ void Scheduler::note_matching(int late_shards, Second lag) {
   trio_late_until_ = now() + strain_lasts;
 }
 
+void Scheduler::note_joins(uint32_t shards_without_memory, size_t largest_bytes) {
+  shards_without_memory_ = shards_without_memory;
+  largest_join_bytes_ = largest_bytes;
+}
+
 void Scheduler::note_others(const Others& others) {
   if (std::exchange(others_, others).count != others.count) overload_.note_upheaval();
   worst_lag_ = std::max(worst_lag_, others.lag);
@@ -112,11 +121,14 @@ void Scheduler::watch_memory() {
       },
       [this](size_t in_use) {
         giving_back_ = false;
+        can_make_room_ = true;
         if (in_use <= budget().share(most_kept)) return;
         made_room_at_ = now();
         const size_t dropped = make_room(in_use - budget().share(most_after_dropping));
-        // No reader may cost the probes their samples.
-        lacked_memory_ |= in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
+        can_make_room_ = in_use <= budget().share(most_kept) + dropped;
+        // No reader and no backlog may cost the probes their samples.
+        lacked_memory_ |= largest_join_bytes_ > budget().share(least_join_worth_thinning) &&
+                          in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
       });
 }
 
@@ -161,7 +173,9 @@ void Scheduler::weigh_overload() {
 }
 
 bool Scheduler::has_thread_for(Work work) const {
-  return jobs_ < resources_.matching_threads && (work == Work::live || !is_late_);
+  // Jobs can take memory faster than joins are dropped. With none left to drop, waiting gains nothing.
+  const bool awaits_room = can_make_room_ && !has_bytes_for(Work::live);
+  return jobs_ < (awaits_room ? 1 : resources_.matching_threads) && (work == Work::live || !is_late_);
 }
 
 size_t Scheduler::backlog_runs() const {
@@ -223,6 +237,12 @@ bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const
   if (gives_way(work) && waited < longest_giving_way) return places.taken == 0 && now() >= places.rested_at;
   const size_t bytes = bytes_promised_to_queries() + query_bytes.at(static_cast<size_t>(weight));
   return places.taken < (has_bytes_for(work, bytes) ? places_of_a_weight : 1);
+}
+
+uint32_t Scheduler::rows_for_a_page() const {
+  const size_t ceiling = memory_ceiling(Work::live, budget());
+  const size_t room = ceiling - std::min(ceiling, resident_bytes_ + bytes_promised_to_queries());
+  return std::clamp<size_t>(room / bytes_for_a_row, least_rows_for_a_page, UINT32_MAX);
 }
 
 void Scheduler::begin_query(QueryWeight weight) { ++places_.at(static_cast<size_t>(weight)).taken; }

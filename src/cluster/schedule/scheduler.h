@@ -92,6 +92,8 @@ class Scheduler {
   [[nodiscard]] bool has_place_for(Work work, QueryWeight weight, Nanos waited) const;
   void begin_query(QueryWeight weight);
   void end_query(QueryWeight weight, Nanos took);
+  /// The most rows that there is room for in one page.
+  [[nodiscard]] uint32_t rows_for_a_page() const;
   /// Whether a query may have provisional rows made from the disk.
   [[nodiscard]] bool matches_for_queries() const { return !is_thrifty() && !gives_way(Work::queries); }
 
@@ -107,7 +109,8 @@ class Scheduler {
   void take_bytes(size_t bytes) { resident_bytes_ += bytes; }
   /// Whether joins of this size that were dropped could stay in memory again, with a margin.
   [[nodiscard]] bool has_lasting_room_for(size_t bytes) const;
-  void note_shards_without_memory(uint32_t shards) { shards_without_memory_ = shards; }
+  /// `largest_bytes` are those of the shard whose live joins take the most.
+  void note_joins(uint32_t shards_without_memory, size_t largest_bytes);
   [[nodiscard]] uint32_t shards_without_memory() const { return shards_without_memory_; }
   /// Is to drop joins of about this many bytes. Returns how many it could.
   std::function<size_t(size_t)> make_room = [](size_t) { return 0; };
@@ -146,7 +149,9 @@ class Scheduler {
   std::array<Places, 4> places_{};  // By QueryWeight.
 
   size_t resident_bytes_ = 0;
+  size_t largest_join_bytes_ = 0;
   bool giving_back_ = false;
+  bool can_make_room_ = true;
   Nanos made_room_at_{};
   uint32_t shards_without_memory_ = 0;
 

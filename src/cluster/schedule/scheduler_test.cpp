@@ -133,7 +133,11 @@ TEST_F(SchedulerTest, MemoryIsDeniedInOrderAndFreedPagesGoBeforeJoins) {
 }
 
 TEST_F(SchedulerTest, ProbesThinForMemoryThatCannotBeDroppedUnlessReadersHoldIt) {
+  EXPECT_GT(scheduler.rows_for_a_page(), 50'000);
   used_mib = 950;
+  run_for(20s);
+  EXPECT_EQ(scheduler.rows_for_a_page(), 2000);
+  scheduler.note_joins(0, 500 << 20);
   scheduler.begin_query(QueryWeight::survey);
   run_for(20s);
   EXPECT_EQ(scheduler.allowance().thinning.steps, 0);
