@@ -27,6 +27,7 @@ from rig import API_PORT, ETCD_PORT, REPORT_PORT, RESTARTS, Case, Fault, Feeder,
 HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.
 SETTLE_S = 15
+USUAL_MIB = 1024  # The budget of a collector that is given none.
 RECORDED_COLLECTORS = 3
 UNREPORTED_S = 1  # What a killed probe has captured but not yet delivered.
 SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
@@ -121,6 +122,7 @@ class Collector(Machine):
         command += [f"--data-dir={self.data / 'collector'}", f"--listen=0.0.0.0:{REPORT_PORT}"]
         command += [f"--api=0.0.0.0:{API_PORT}", f"--api-token-file={rig.secrets / 'token'}"]
         command += [*rig.collector_options(), *(f"--etcd={host}:{ETCD_PORT}" for _, host in members)]
+        command += [f"--memory-gib={self.options.most_mib / 1024}"] if self.options.most_mib != USUAL_MIB else []
         self.processes.append(self.spawn("collector", [*command, *rig.zone_options()]))
 
     def impose(self, fault: Fault) -> None:
@@ -315,7 +317,7 @@ def main() -> None:
     case.add_argument("--start", type=int, required=True, help=f"a Unix second, at least {LEAD_S} s ahead")
     case.add_argument("--linger", type=int, default=90, help="seconds after the traffic, for checking the rows")
     case.add_argument("--check", default="--flow-seconds=2", help="options of `sojourn emulate check`")
-    case.add_argument("--most-mib", type=int, default=1024, help="the memory that a collector may take")
+    case.add_argument("--most-mib", type=int, default=USUAL_MIB, help="the memory that a collector may take")
     case.add_argument("--kill-for-loss", action="store_true", help="nobody will cut the power, so kill instead")
     case.add_argument("--data", type=Path, required=True, help="a folder for the processes' data, removed at the end")
     case.add_argument("--out", type=Path, required=True, help="a folder for logs and verdicts")

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <boost/json.hpp>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -21,6 +22,24 @@ constexpr uint32_t most_collectors = 48;
 constexpr Nanos step = 100ms;
 /// How long a probe that is behind at the end gets to read the rest of its capture.
 constexpr Nanos slow_probe_patience = 30s;
+constexpr Nanos starting_patience = 120s;
+
+/// A thousand probes take a while to start and connect, which is no part of the load.
+Result<> await_probes(const Apis& apis, size_t count) {
+  ClusterClient client(apis, 0, 10s);
+  size_t connected = 0;
+  for (const Nanos deadline = wall_now() + starting_patience; wall_now() < deadline;
+       std::this_thread::sleep_for(step)) {
+    if (abandoned()) return fail("interrupted");
+    const Result<std::string> text = client.get(api::Target("/api/v1/status"));
+    if (!text) continue;
+    const boost::json::value status = boost::json::parse(*text);
+    connected = std::ranges::count_if(status.at("probes").as_array(),
+                                      [](const auto& probe) { return !probe.at("collector").is_null(); });
+    if (connected >= count) return {};
+  }
+  return fail("only {} of {} probes reached a collector in {} s", connected, count, starting_patience / 1s);
+}
 
 }  // namespace
 
@@ -68,7 +87,8 @@ Result<> LocalRun::launch() {
   std::ofstream(folder_ / "emulated.toml") << (*network)->text;
   const emulator::Cluster& size = emulation_->scenario().cluster;
   auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, size.collectors, abandoned,
-                                             size.zones > 0 ? std::optional<int>(size.zones) : std::nullopt);
+                                             size.zones > 0 ? std::optional<int>(size.zones) : std::nullopt,
+                                             {"--memory-gib", fmt::to_string(size.memory_gib)});
   SOJOURN_TRY(cluster);
   cluster_ = std::move(*cluster);
   const auto secret = io::load_hash_secret(cluster_->secrets());
@@ -84,6 +104,7 @@ Result<> LocalRun::launch() {
     SOJOURN_TRY(pipe);
     pipes[tap] = *pipe;
   }
+  SOJOURN_TRY(await_probes(apis(), pipes.size()));
   SOJOURN_TRY(cluster_->publish());
   emulation_->start_at((wall_now() - Emulation::capture_begin + 1200ms) / 1s);
   feeder_ = std::make_unique<Feeder>(emulation_, *network, *secret, pipes);

@@ -24,6 +24,8 @@ using asio::ip::tcp;
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr size_t sites_per_thread = 10;
+/// Each wakes 2,000 times a second, even with nothing to relay.
+constexpr size_t most_threads = 8;
 constexpr size_t most_bytes_in_flight = 8 << 20;
 
 /// One thread's work. When the thread is kept from running, bytes pile up unread and would look like a burst, so it
@@ -181,10 +183,11 @@ struct Relay::State {
 
 Relay::Relay(emulator::EmulationPtr emulation, const std::vector<Member>& collectors)
     : state_(std::make_unique<State>()) {
-  for (const emulator::Site& site : emulation->sites()) {
-    if (state_->links.size() % sites_per_thread == 0) state_->workers.emplace_back();
-    state_->links.emplace_back(state_->workers.back(), site.report_round_trip / 2);
-  }
+  const size_t threads = std::min(most_threads, (emulation->sites().size() + sites_per_thread - 1) / sites_per_thread);
+  while (state_->workers.size() < threads) state_->workers.emplace_back();
+  // In turn, since the busiest sites come first.
+  for (const emulator::Site& site : emulation->sites())
+    state_->links.emplace_back(state_->workers[state_->links.size() % threads], site.report_round_trip / 2);
   for (const emulator::Tap& tap : emulation->taps()) {
     Link& link = state_->links[tap.site];
     std::vector<bool> cuts;

@@ -16,7 +16,7 @@ namespace sojourn::emulator {
 BOOST_DESCRIBE_STRUCT(Window, (), (from_s, until_s, story, every_s))
 BOOST_DESCRIBE_STRUCT(SiteGroup, (), (count, edges, handoffs, link_mbps))
 BOOST_DESCRIBE_STRUCT(Spokes, (SiteGroup), (weight, hubs))
-BOOST_DESCRIBE_STRUCT(Cluster, (), (collectors, zones, cores))
+BOOST_DESCRIBE_STRUCT(Cluster, (), (collectors, zones, cores, memory_gib))
 BOOST_DESCRIBE_STRUCT(Sites, (SiteGroup),
                       (peers, least_delay_ms, most_delay_ms, least_report_round_trip_ms, most_report_round_trip_ms))
 BOOST_DESCRIBE_STRUCT(Traffic, (),

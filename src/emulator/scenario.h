@@ -80,8 +80,9 @@ struct Spokes : SiteGroup {
 /// What `demo` and `bench` play the scenario into.
 struct Cluster {
   uint32_t collectors = 3;
-  uint32_t zones = 0;   ///< If not 0, the collectors are dealt out over this many.
-  uint32_t cores = 32;  ///< On a machine with fewer, `bench` scales the load down.
+  uint32_t zones = 0;     ///< If not 0, the collectors are dealt out over this many.
+  uint32_t cores = 32;    ///< On a machine with fewer, `bench` scales the load down.
+  double memory_gib = 1;  ///< Each collector's budget.
 };
 
 struct Traffic {

@@ -134,7 +134,8 @@ struct LocalCluster::State {
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem::path& network_file,
                                                           const std::filesystem::path& folder,
                                                           std::optional<int> collectors,
-                                                          std::function<bool()> must_stop, std::optional<int> zones) {
+                                                          std::function<bool()> must_stop, std::optional<int> zones,
+                                                          const std::vector<std::string>& collector_options) {
   const auto network = config::load_network(network_file);
   SOJOURN_TRY(network);
   const std::filesystem::path home = std::filesystem::weakly_canonical(std::filesystem::absolute(folder));
@@ -145,6 +146,8 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
   SOJOURN_TRY(ports);
   auto layout = lay_out(**network, home, ports->ports, ports->zones);
   SOJOURN_TRY(layout);
+  for (Process& collector : layout->collectors)
+    std::ranges::copy(collector_options, std::back_inserter(collector.command));
 
   std::unique_ptr<LocalCluster> cluster(new LocalCluster(
       std::make_unique<State>(State{std::move(*lock), ports->hold, std::move(*layout), std::move(must_stop)})));

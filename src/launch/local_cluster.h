@@ -27,7 +27,8 @@ class LocalCluster {
   /// Returns once every collector is ready. Resumes a folder that was used before.
   [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> start(
       const std::filesystem::path& network_file, const std::filesystem::path& folder, std::optional<int> collectors,
-      std::function<bool()> must_stop = [] { return false; }, std::optional<int> zones = std::nullopt);
+      std::function<bool()> must_stop = [] { return false; }, std::optional<int> zones = std::nullopt,
+      const std::vector<std::string>& collector_options = {});
   ~LocalCluster();
 
   /// Starts a probe with `--read -`, and returns the writing end of its input, which the caller closes. It
