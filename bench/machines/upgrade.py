@@ -182,6 +182,10 @@ def levels(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, boo
         trial.sojourn = binary
         trial.bring_up()
 
+    def names_the_level(*arguments: str) -> bool:
+        process = trial.start(*arguments, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+        return b"is at level" in process.communicate(PCAP_HEADER, READY_WITHIN_S)[1] and process.returncode != 0
+
     raising = ("raise-level", f"--dir={trial.folder}")
     yield "new probes report to old collectors", play(options.new)
     yield "the status names the collectors as lagging", level()["lagging_collectors"] == ["c1", "c2", "c3"]
@@ -198,10 +202,11 @@ def levels(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, boo
     yield "rows are right at the new level", play(options.new)
     trial.take_down()
     trial.sojourn = options.old
-    yield "an old collector refuses its folder", not succeeds(trial, *trial.collectors[0]["command"][1:])
-    probe = trial.probe(ABSENT, "--read=-", *trial.addresses, stdin=subprocess.PIPE)
-    probe.communicate(PCAP_HEADER, timeout=READY_WITHIN_S)
-    yield "an old probe refuses its folder", probe.returncode != 0
+    yield "an old collector refuses its folder", names_the_level(*trial.collectors[0]["command"][1:])
+    probe = [f"--name={ABSENT}", f"--config={trial.network}", f"--data-dir={trial.folder / 'probes' / ABSENT}"]
+    yield "an old probe refuses its folder", names_the_level(
+        "probe", *probe, "--read=-", trial.secrets, *trial.addresses
+    )
 
 
 def main() -> None:

@@ -4,9 +4,11 @@ import signal
 import time
 
 import pytest
+from browser import Page, chromium
 from harness import sojourn, wait_for
 from live_network import NETWORK, LiveNetwork
 from test_faults import check, has_recovered, kill
+from test_monitoring import scrape
 
 
 def names_in(cluster, zone):
@@ -77,6 +79,15 @@ def test_zones_outlast_a_restart_and_add_collector_changes_one(start_cluster):
     status = cluster.get("status")
     assert [collector["zone"] for collector in status["collectors"]] == ["z1", "z2", "z1"]
     assert any("only two zones" in problem for problem in status["problems"])
+
+
+def test_the_console_and_the_metrics_give_each_collectors_zone(start_cluster):
+    first = start_cluster(NETWORK, zones=3).collectors[0]
+    assert 'sojourn_cluster_collector_reachable{collector="c2",zone="z2"}' in scrape(first)
+    with chromium() as driver:
+        page = Page(driver)
+        page.open(first["api"], "fleet")
+        assert "c3 zone z3" in page.text("#collectors", "c1 zone z1")
 
 
 def test_up_refuses_more_zones_than_collectors(tmp_path):
