@@ -31,3 +31,8 @@ The unit tests found that a peer's levels were never stored.
 |---|---|
 | `simulate --mode upgrade`, seeds 1 to 120 | None fails. |
 | The same with `speak_too_soon`, seeds 1 to 12 | 5 fail. In runs with other faults the operator does not wait for a collector to be ready, so the upgrade ends the trouble. |
+| `rehearse OUT upgrade '--sites 8 --fraction 0.1'`, two builds, three collectors, on a busy machine | No wrong row and no violation. Time to final had p99 2.1 s, and at most 2.5 s. The worst at a collector that was restarting was 3.7 s. |
+| The same at `--fraction 0.02`, with the edit of `PLANT=speak_too_soon` | It fails, with 228 of `served_late`. |
+| `upgrade.py levels`, and `test_rolling_upgrade.py` with two builds | All holds. |
+
+Each of the last three is one run.
