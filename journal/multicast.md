@@ -35,4 +35,4 @@ A flag was not enough: one edge may see the leave and another the join, and only
 ## A wrong guess
 
 Merging seemed to leave the matcher with nothing to learn. But `wan` counts a copy on each named carrier, and a source replicates for all its receivers.
-A receiver that joined over Red would be owed the copy that Green takes to somebody else. The same ages of signs say which of its hand-offs take the group.
+A receiver that joined over Red was owed the copy that Green took to somebody else: `tests/system/test_multicast.py` gave 584 lost, where the truth was 184. The same ages of signs say which of its hand-offs take the group.

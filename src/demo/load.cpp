@@ -40,6 +40,9 @@ Result<emulator::Scenario> make_scenario(const Load& load) {
   if (load.one_in) set_rate(*scenario, *load.one_in);
   emulator::Traffic& traffic = scenario->traffic;
   traffic.packets_per_second *= load.fraction.value_or(1);
+  for (emulator::StreamRule& stream : scenario->stream) {
+    if (stream.group != 0) stream.per_second *= load.fraction.value_or(1);
+  }
   traffic.flows = static_cast<uint32_t>(traffic.flows * share);
   traffic.every_frame = traffic.every_frame || load.every_frame;
 

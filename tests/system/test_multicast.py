@@ -102,10 +102,10 @@ def test_a_carrier_does_not_lose_what_it_takes_to_another_receiver(tmp_path, tap
 
 
 def test_a_carrier_loses_its_copy_where_both_bring_the_group(tmp_path):
-    world = Feed("e1 h1 h2").run(lambda tick: way("b", "c") | {"a-h2": 1} | ({"b-h2": 7} if tick < 100 else {}))
+    world = Feed("e1 h1 h2").run(lambda tick: way("b", "c") | {"a-h2": 1} | ({"b-h2": 7} if tick % 10 else {}))
     rows = analyze(world.with_unicast_back(), tmp_path)
     assert fates(rows, "b", carrier="Red") == {"delivered": 400}
-    assert fates(rows, "b", carrier="Green") == {"delivered": 100, "lost": 300}
+    assert fates(rows, "b", carrier="Green") == {"delivered": 360, "lost": 40}
 
 
 def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):

@@ -32,10 +32,11 @@ void CircuitWatch::note(const batch::Batch& batch, const config::NetworkPtr& net
   }
 }
 
-std::vector<std::string> CircuitWatch::describe() const {
+std::vector<std::string> CircuitWatch::take_warnings() {
   std::vector<std::string> sentences;
+  if (now_ - warned_at_ < 1min / slot_length) return sentences;
   for (const auto& [lane, seen] : lanes_) {
-    if (seen.is_in_reach || seen.batches < least_batches || now_ - seen.last > memory_slots) continue;
+    if (seen.is_in_reach || seen.batches < least_batches || seen.last <= warned_at_) continue;
     const auto [one, other] = std::minmax(network_->site(lane.low)->name, network_->site(lane.high)->name);
     sentences.push_back(fmt::format(
         "traffic between {} and {} passes this hand-off, though circuit \"{}\" does not lead that way; correct "
@@ -43,6 +44,7 @@ std::vector<std::string> CircuitWatch::describe() const {
         one, other, probe_->circuit));
     if (sentences.size() == most_described) break;
   }
+  if (!sentences.empty()) warned_at_ = now_;
   return sentences;
 }
 

@@ -12,8 +12,8 @@ class CircuitWatch {
  public:
   /// Call with each of the probe's batches, and the network file under which it was sealed.
   void note(const batch::Batch& batch, const config::NetworkPtr& network);
-  /// A sentence for each of a few lanes that have lately contradicted the file.
-  [[nodiscard]] std::vector<std::string> describe() const;
+  /// Once a minute, a sentence for each of a few lanes that have contradicted the file since.
+  [[nodiscard]] std::vector<std::string> take_warnings();
 
  private:
   struct Seen {
@@ -25,6 +25,7 @@ class CircuitWatch {
   config::NetworkPtr network_;
   const config::Probe* probe_ = nullptr;  // In network_.
   Slot now_ = 0;
+  Slot warned_at_ = earliest_slot;
   std::map<config::Lane, Seen> lanes_;
 };
 

@@ -275,6 +275,7 @@ struct Sealer::State {
     slicer.follow(regime.settings.network);
     slicer.fill(batch, samples, budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
     circuits.note(batch, regime.settings.network);
+    for (std::string& warning : circuits.take_warnings()) intake.warn(std::move(warning));
     batch::name_audiences(batch, *regime.settings.network);
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
@@ -355,10 +356,7 @@ std::vector<std::string> Sealer::take_warnings() { return state_->intake.take_wa
 
 std::vector<std::string> Sealer::misplaced_subnets() const {
   const Intake& intake = state_->intake;
-  std::vector<std::string> sentences = state_->circuits.describe();
-  std::ranges::move(intake.foreigners().describe(intake.samplers().settings(), tamed(intake.sealed_until())),
-                    std::back_inserter(sentences));
-  return sentences;
+  return intake.foreigners().describe(intake.samplers().settings(), tamed(intake.sealed_until()));
 }
 
 std::vector<batch::PassingPath> Sealer::passing() const { return state_->intake.passing(); }
