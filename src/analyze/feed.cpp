@@ -3,8 +3,20 @@
 #include <algorithm>
 
 #include "batch/multicast.h"
+#include "probe/uplink/budget.h"
 
 namespace sojourn::analyze {
+namespace {
+
+/// Reports cross no link here, so only automatic rates have a budget: that of a live probe beside its collectors.
+size_t batch_budget(const packet::SamplerSettings& sampling) {
+  const config::Network& network = *sampling.network;
+  if (!network.is_auto) return SIZE_MAX;
+  const std::array collectors{Member{.address = {"127.0.0.1"}}};
+  return probe::budget_of(network, *network.site(sampling.site), collectors).batch_bytes;
+}
+
+}  // namespace
 
 Feed::Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source,
            const packet::SamplerSettings& sampling, Alignment alignment, Lookout& lookout, Transits& transits)
@@ -12,7 +24,7 @@ Feed::Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source
       lookout_(lookout),
       transits_(transits),
       source_(std::move(source)),
-      settings_{.sampler = sampling, .probe = capture.probe},
+      settings_{.sampler = sampling, .probe = capture.probe, .wire_budget_bytes = batch_budget(sampling)},
       alignment_(std::move(alignment)),
       sealer_(settings_),
       ahead_(std::async(std::launch::async, &Feed::seal_some, this)) {}

@@ -50,6 +50,8 @@ class Sweep {
   [[nodiscard]] SlotRange reach(Second second) const { return match::reach(network_, second, axis_error_); }
 
   [[nodiscard]] Slot needed_until(Second second) const {
+    // A packet may pass a hub in the second before the one in which, by a loose clock, it left.
+    if (has_hubs_) return match::reach(network_, second, 24h).end;
     return std::max(reach(second).end, first_slot_of(second + scouting_lead + 1) + 1);
   }
 
@@ -138,6 +140,8 @@ class Sweep {
   }
 
   const config::Network& network_;
+  const bool has_hubs_ =
+      std::ranges::any_of(network_.sites, [](const config::Site& site) { return !site.via.empty(); });
   std::deque<Feed>& feeds_;
   const Listener& listener_;
   const std::function<Result<>()>& on_contradiction_;

@@ -18,7 +18,9 @@ using SiteId = uint32_t;
 using ProbeId = uint32_t;
 [[nodiscard]] uint32_t id_of(std::string_view name);
 
-inline constexpr size_t most_probes_per_site = 16;
+inline constexpr size_t most_probes_per_site = 128;
+/// Those that one lane can use, at its ends and on its way (config/routes.h).
+inline constexpr size_t most_probes_per_route = 256;
 inline constexpr size_t most_sites = 2048;
 inline constexpr size_t most_via_sites = 8;
 inline constexpr size_t most_multicast_tables = 256;

@@ -192,7 +192,7 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   for (size_t i = 0; i < most_probes_per_site; ++i) {
     probes += fmt::format("[[probe]]\nname = \"p{}\"\nsite = \"north\"\nposition = \"edge\"\n", i);
   }
-  EXPECT_THAT(parse_with(probes).error().message, HasSubstr("limit of 16 probes"));
+  EXPECT_THAT(parse_with(probes).error().message, HasSubstr("limit of 128 probes"));
   EXPECT_THAT(parse_with(std::string(largest_file_bytes, '#')).error().message, HasSubstr("at most 4 MiB"));
   std::string deep = "a";
   while (deep.size() < 1'000'000) deep += ".a";

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "match/input/window.h"
+#include "config/routes.h"
+#include "match/legs/journey.h"
 
 namespace sojourn::match {
 namespace {
@@ -51,6 +52,7 @@ bool counts_against_a_carrier(const Entry& entry) {
 std::vector<config::ProbeId> probes_on_the_way(Window& window, Node from, const Entry& entry, config::SiteId peer) {
   const Route& route = window.route;
   const Tap& tap = route.taps[from];
+  if (route.on_the_way.contains(from)) return {};
   std::vector<config::ProbeId> probes;
   const auto read = [&](std::span<const batch::Via> vias) {
     for (const batch::Via& via : vias) {
@@ -72,16 +74,27 @@ std::vector<config::ProbeId> probes_on_the_way(Window& window, Node from, const 
   return probes;
 }
 
+/// The site to which what leaves by `from` most likely goes.
+const config::Site& next_site(const Window& window, Node from) {
+  const Route& route = window.route;
+  Node best = first_of(route.stages[window.to]);
+  for_each_node(route.stages[window.to], [&](Node node) {
+    if (route.on_the_way != 0 && affinity(route, from, node) > affinity(route, from, best)) best = node;
+  });
+  return *route.network->site(route.taps[best].probe->site);
+}
+
 }  // namespace
 
 CarrierNames carriers_of(const config::Network& network, Segment segment, std::string_view from,
                          std::string_view dst_site, std::span<const std::string> to,
                          std::span<const config::ProbeId> on_the_way) {
-  if (segment != Segment::wan && segment != Segment::end_to_end) return {};
+  if (segment != Segment::wan && segment != Segment::end_to_end && segment != Segment::leg) return {};
   const config::Probe* near = network.probe(config::id_of(from));
   if (near == nullptr || near->carrier.empty()) return {};
   const config::Site* far = network.site(config::id_of(dst_site));
   if (far == nullptr) return {};
+  if (segment != Segment::leg && config::has_legs(network, config::Lane::between(near->site, far->id))) return {};
   if (segment == Segment::end_to_end &&
       !(has_one_stage(network, *network.site(near->site)) && has_one_stage(network, *far))) {
     return {};
@@ -117,12 +130,12 @@ void name_carriers(Verdict& verdict, const config::Network& network, const OnThe
 
 void name_carriers(Window& window, SegmentVerdict& segment) {
   const Route& route = window.route;
-  const config::Site& far = *route.network->site(route.taps[first_of(route.stages[window.to])].probe->site);
+  const config::SiteId far = route.taps[first_of(route.stages[window.to] & ~route.on_the_way)].probe->site;
   for_each_node(route.stages[window.from], [&](Node from) {
     const auto entry = std::ranges::find(segment.entries, route.taps[from].probe->name, &Entry::from);
     if (entry == segment.entries.end()) return;
-    name_entry(*entry, *route.network, window.segment, far.name,
-               [&] { return probes_on_the_way(window, from, *entry, far.id); });
+    name_entry(*entry, *route.network, segment.segment, next_site(window, from).name,
+               [&] { return probes_on_the_way(window, from, *entry, far); });
   });
 }
 

@@ -17,8 +17,8 @@ struct CarrierNames {
   std::vector<std::string> others;
 };
 
-/// Empty unless the segment is the circuit between the two sites. `to` are the probes where packets left it, and
-/// `on_the_way` the third sites' probes that see the path pass.
+/// Empty unless the segment is the circuit to `dst_site`: a leg, or the WAN of a path with none. `to` are the probes
+/// where packets left it, and `on_the_way` the third sites' probes that see the path pass.
 [[nodiscard]] CarrierNames carriers_of(const config::Network& network, Segment segment, std::string_view from,
                                        std::string_view dst_site, std::span<const std::string> to,
                                        std::span<const config::ProbeId> on_the_way = {});

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "batch/slicer.h"
 #include "match/matcher.h"
@@ -59,14 +60,29 @@ struct Sum {
 
 class Lab {
  public:
-  /// A name is its site, a or b, then e for an edge or h for a hand-off, then anything. Clocks are perfect.
-  explicit Lab(const std::vector<std::string>& probes = {"ah", "bh"}, uint32_t one_in = 1) {
+  /// A name is its site, then e for an edge or h for a hand-off, then anything. Sites other than a and b are on the
+  /// way. What follows a hyphen is the value of each of `keys`, such as "carrier". Clocks are perfect.
+  explicit Lab(const std::vector<std::string>& probes = {"ah", "bh"}, uint32_t one_in = 1,
+               const std::vector<std::string>& keys = {}) {
+    std::set<char> hubs;
+    for (const std::string& name : probes) {
+      if (name[0] > 'b') hubs.insert(name[0]);
+    }
     std::string text = fmt::format("[sampling]\none_in = {}\n", one_in);
+    std::string via;
+    for (const char hub : hubs) {
+      text += fmt::format("[[site]]\nname = '{}'\nprefixes = ['10.{}.0.0/16']\n", hub, int{hub});
+      via += fmt::format("'{}',", hub);
+    }
     text += "[[site]]\nname = 'a'\nprefixes = ['10.1.0.0/16']\n[[site]]\nname = 'b'\nprefixes = ['10.2.0.0/16']\n";
+    if (!via.empty()) text += fmt::format("via = [{}]\n", via);
     for (const std::string& name : probes) {
       text += fmt::format("[[probe]]\nname = '{}'\nsite = '{}'\nposition = '{}'\n", name, name[0],
                           name[1] == 'e' ? "edge" : "handoff");
       text += "clock = { source = 'declared', max_error_us = 25 }\n";
+      if (const size_t hyphen = name.find('-'); hyphen != std::string::npos) {
+        for (const std::string& key : keys) text += fmt::format("{} = '{}'\n", key, name.substr(hyphen + 1));
+      }
     }
     network = or_throw(config::parse_network(text, "lab.toml"));
   }
@@ -85,6 +101,11 @@ class Lab {
         {stamp, bytes.digest(), flow, bytes.check, config::id_of(probe[0] == 'a' ? "b" : "a"),
          outbound ? packet::Direction::outbound : packet::Direction::inbound,
          static_cast<uint8_t>(watched ? 0 : std::countr_zero(network->one_in)), bytes.watch_only, bytes.hop_limit});
+    if (probe[0] <= 'b') return;
+    packet::Sample& passing = samples_[{config::id_of(probe), slot_at(stamp)}].back();
+    passing.direction = packet::Direction::through;
+    passing.peer =
+        packet::peer_between(config::id_of(bytes.backwards ? "b" : "a"), config::id_of(bytes.backwards ? "a" : "b"));
   }
 
   void cross(Nanos time, Nanos delay, const Bytes& bytes) {

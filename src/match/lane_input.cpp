@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/routes.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -10,44 +12,96 @@ constexpr Second patience = 3;
 /// Once that has run out, the input is not merely late, and the next seconds would only hold memory.
 constexpr Second patience_in_an_outage = 1;
 
+static_assert(config::most_probes_per_route <= node_count);
+
 }  // namespace
 
 LaneInput::LaneInput(const config::Network& network, std::vector<SiteInput*> sites, const Reread& reread)
     : network_(network), sites_(std::move(sites)), stops_(sites_.size()) {
-  for (size_t stop = 0; stop < sites_.size(); ++stop) {
-    SiteInput& site = *sites_[stop];
-    for (size_t position = 0; position < site.probes.size(); ++position) {
-      const NodeSet node = only(taps_.size());
-      taps_.push_back({site.probes[position], &site.holdings[position], &site.memo, static_cast<uint8_t>(position)});
-      stops_[stop] |= node;
-      stages_[stage_of(site.probes[position]->position, stop == 0)] |= node;
-    }
+  seat_probes();
+  for (const int direction : {0, 1}) {
+    tracks_.push_back(make_track(
+        direction,
+        stages_of(network, *sites_[direction]->site, true) | stages_of(network, *sites_[1 - direction]->site, false),
+        reread));
   }
-  for (const int direction : {0, 1}) tracks_.push_back(make_track(direction, reread));
+  if (route_.on_the_way != 0) {
+    for (const int direction : {0, 1}) tracks_.push_back(make_track(direction, 1U << passing_stage, reread));
+    route_.through = &tracks_[2];
+    route_.through_back = &tracks_[3];
+  }
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    for_each_node(route_.stages[stage], [&](Node node) {
+      tracks_[0].add(stage, *taps_[node].holdings);
+      tracks_[1].add(opposite(stage), *taps_[node].holdings);
+    });
+  }
+  for (Track& track : std::span(tracks_).subspan(2))
+    for_each_node(route_.on_the_way, [&](Node node) { track.add(passing_stage, *taps_[node].holdings); });
+  route_.network = &network;
+  route_.taps = taps_;
+  route_.track = tracks_.data();
+  route_.reverse = &tracks_[1];
 }
 
-Track LaneInput::make_track(int direction, const Reread& reread) const {
-  const StageSet stages =
-      stages_of(network_, *sites_[direction]->site, true) | stages_of(network_, *sites_[1 - direction]->site, false);
+void LaneInput::seat_probes() {
+  const config::Lane lane{sites_[0]->site->id, sites_[1]->site->id};
+  size_t probes = 0;
+  for (const SiteInput* site : sites_) probes += site->probes.size();
+  // The network file makes sure that those which the lane can use do fit.
+  const bool seats_all = probes <= node_count;
+  for (size_t stop = 0; stop < sites_.size(); ++stop) {
+    SiteInput& site = *sites_[stop];
+    const bool is_end = stop < 2;
+    const std::vector<config::ProbeId> usable = config::probes_of(network_, lane, site.site->id);
+    for (size_t position = 0; position < site.probes.size(); ++position) {
+      const config::Probe& probe = *site.probes[position];
+      const bool is_usable = std::ranges::count(usable, probe.id) > 0;
+      if (!is_usable && (!seats_all || probe.position == config::Position::edge)) continue;
+      const NodeSet node = only(taps_.size());
+      taps_.push_back({&probe, &site.holdings[position], &site.memo, static_cast<uint8_t>(position)});
+      stops_[stop] |= node;
+      (is_end ? route_.stages[stage_of(probe.position, stop == 0)] : route_.on_the_way) |= node;
+      if (!probe.circuit.empty()) route_.on_circuits |= node;
+      if (!is_usable) route_.unusable |= node;
+    }
+    for_each_node(stops_[stop], [&](Node node) { taps_[node].site = stops_[stop]; });
+  }
+  if (seats_all) route_.whole_stages = route_.stages;
+  for (Tap& tap : taps_) {
+    for_each_node(route_.departures() | route_.on_the_way | route_.arrivals(), [&](Node node) {
+      tap.partners |= config::may_exchange(*tap.probe, *taps_[node].probe) ? only(node) : 0;
+    });
+  }
+}
+
+Track LaneInput::make_track(int direction, StageSet stages, const Reread& reread) const {
   if (!reread) return Track(stages);
-  return Track(stages, [this, direction, &reread](const Block& block) {
-    const bool is_source = stops_[direction].contains(block.node);
-    return reread(*taps_[block.node].holdings->batches({block.slot, block.slot + 1}).front().header,
-                  sites_[is_source ? 1 - direction : direction]->site->id,
-                  is_source ? batch::Direction::outbound : batch::Direction::inbound);
+  const config::SiteId src = sites_[direction]->site->id;
+  const config::SiteId dst = sites_[1 - direction]->site->id;
+  return Track(stages, [this, src, dst, &reread](const Block& block) {
+    const batch::Header& header = *taps_[block.node].holdings->batches({block.slot, block.slot + 1}).front().header;
+    if (header.site == src) return reread(header, dst, batch::Direction::outbound);
+    if (header.site == dst) return reread(header, src, batch::Direction::inbound);
+    return reread(header, packet::peer_between(src, dst), batch::Direction::through);
   });
 }
 
 void LaneInput::add(const config::Probe& probe, Slot slot, const batch::EncodedSlice& slice) {
-  const auto node = static_cast<Node>(std::ranges::find(taps_, &probe, &Tap::probe) - taps_.begin());
-  const bool is_source = slice.direction == batch::Direction::outbound;
-  tracks_[stops_[0].contains(node) == is_source ? 0 : 1].add(stage_of(probe.position, is_source),
-                                                             {.slot = slot, .node = node, .encoded = slice.bytes});
+  const auto tap = std::ranges::find(taps_, &probe, &Tap::probe);
+  const auto node = static_cast<Node>(tap - taps_.begin());
+  const bool passes = slice.direction == batch::Direction::through;
+  if (tap == taps_.end() || passes != route_.on_the_way.contains(node)) return;
+  const size_t direction = batch::path_of(probe.site, slice).src == sites_[0]->site->id ? 0 : 1;
+  const Stage stage = passes ? passing_stage : stage_of(probe.position, slice.direction == batch::Direction::outbound);
+  tracks_[direction + (passes ? 2 : 0)].add(stage, {.slot = slot, .node = node, .encoded = slice.bytes});
 }
 
 void LaneInput::forget(SlotRange slots) {
   for (Track& track : tracks_) track.forget(slots);
   scouted_.erase(scouted_.lower_bound(second_of(slots.begin)), scouted_.upper_bound(second_of(slots.end - 1)));
+  for (WanOutcomes& outcomes : outcomes_)
+    outcomes.erase(outcomes.lower_bound(second_of(slots.begin)), outcomes.upper_bound(second_of(slots.end - 1)));
   for (OpenSecond& open : unsettled_) {
     for (auto& direction : open.progress) {
       for (Progress& progress : direction) progress = progress.read_from < slots.end ? Progress() : progress;
@@ -64,13 +118,9 @@ size_t LaneInput::bytes() const {
 Route LaneInput::route(int direction) {
   superseded_ = sites_[0]->superseded;
   std::ranges::copy(sites_[1]->superseded, std::back_inserter(superseded_));
-  Route route{.network = &network_,
-              .taps = taps_,
-              .stages = stages_,
-              .track = &tracks_[direction],
-              .reverse = &tracks_[1 - direction],
-              .superseded = superseded_};
-  if (direction != 0) std::ranges::reverse(route.stages);
+  Route route = direction == 0 ? route_ : route_.reversed();
+  route.superseded = superseded_;
+  if (route.on_the_way != 0) route.outcomes = &outcomes_[direction];
   return route;
 }
 
@@ -87,6 +137,7 @@ NodeSet LaneInput::absent_probes(Second second) const {
 OpenSecond LaneInput::resume(Second second, uint64_t revisions) {
   if (std::exchange(revisions_, revisions) != revisions) {
     for (OpenSecond& open : unsettled_) open.progress = {};
+    outcomes_ = {};
   }
   const auto open = std::ranges::find(unsettled_, second, &OpenSecond::second);
   return open != unsettled_.end() ? *open : OpenSecond{second};
@@ -105,6 +156,11 @@ void LaneInput::note_judged(const OpenSecond& judged, bool settled) {
   Second oldest = judged.second;
   for (const OpenSecond& open : unsettled_) oldest = std::min(oldest, open.second);
   for (Track& track : tracks_) track.release_before(oldest);
+  for (WanOutcomes& outcomes : outcomes_) {
+    std::erase_if(outcomes, [&](const auto& one) {
+      return one.second.is_tentative || one.first < std::min(oldest, too_old) - patience;
+    });
+  }
 }
 
 }  // namespace sojourn::match

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/input/site_input.h"
+#include "match/legs/wan_outcome.h"
 #include "match/matcher.h"
 #include "match/notices/scout.h"
 #include "match/segment.h"
@@ -38,14 +39,16 @@ class LaneInput {
   void note_judged(const OpenSecond& judged, bool settled);
 
  private:
-  [[nodiscard]] Track make_track(int direction, const Reread& reread) const;
+  void seat_probes();
+  [[nodiscard]] Track make_track(int direction, StageSet stages, const Reread& reread) const;
 
   const config::Network& network_;
   std::vector<SiteInput*> sites_;
-  std::vector<Tap> taps_;                      // By node.
-  std::vector<NodeSet> stops_;                 // Each site's nodes.
-  std::array<NodeSet, stage_count> stages_{};  // In direction 0.
-  std::vector<Track> tracks_;                  // By direction.
+  std::vector<Tap> taps_;       // By node.
+  std::vector<NodeSet> stops_;  // Each site's nodes.
+  Route route_;                 // In direction 0.
+  std::vector<Track> tracks_;   // By direction: the ends', and then any of the sites on the way.
+  std::array<WanOutcomes, 2> outcomes_;
   std::vector<Superseded> superseded_;
   Second latest_judged_ = second_of(earliest_slot);
   Second gave_up_at_ = second_of(earliest_slot);  // `latest_judged_`, when patience last ran out.

@@ -4,7 +4,9 @@
 
 #include "base/blame.h"
 #include "config/routes.h"
+#include "match/circuits.h"
 #include "match/lane_input.h"
+#include "match/legs/legs.h"
 #include "match/rows/unsampled.h"
 
 namespace sojourn::match {
@@ -113,7 +115,9 @@ struct Matcher::State {
     SiteInput* low = site(lane.low);
     SiteInput* high = site(lane.high);
     if (low == nullptr || high == nullptr || lane.low >= lane.high) return nullptr;
-    return lanes.emplace(key_of(lane), std::make_unique<LaneInput>(*network, std::vector{low, high}, reread))
+    std::vector<SiteInput*> route;
+    for (const config::SiteId id : sites_of(*network, lane)) route.push_back(site(id));
+    return lanes.emplace(key_of(lane), std::make_unique<LaneInput>(*network, std::move(route), reread))
         .first->second.get();
   }
 };
@@ -136,7 +140,7 @@ void Matcher::add(const std::shared_ptr<const batch::Header>& shared, std::span<
   site.memo.clear();
   if (!site.holdings[position].add(shared, probe->site) || header.site != probe->site) return;
   for (const batch::EncodedSlice& slice : slices) {
-    if (!packet::is_own(slice.direction)) continue;
+    if (slice.direction == batch::Direction::multicast) continue;
     if (LaneInput* input = state_->lane(batch::lane_of(probe->site, slice))) input->add(*probe, header.slot, slice);
   }
 }
@@ -190,7 +194,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,
                static_cast<uint32_t>(network.loss_wait / 1ms)};
     verdict.segments.reserve(std::popcount<unsigned>(wanted & existing & segments_in_direction(direction)));
-    for (int index = 0; index < main_segment_count; ++index) {
+    for (int index = 0; index < segment_count; ++index) {
       const auto segment = static_cast<Segment>(index);
       if ((wanted & existing & segment_bit(direction, segment)) != 0)
         verdict.segments.push_back({.segment = segment, .settled = true});
@@ -207,11 +211,16 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     route.reviews = state_->reviews.get();
     route.open_review = state_->open_review;
     FlowIndex flows(*route.track, judgement.verdicts[direction].flows);
+    const bool provisional = unsettled == Unsettled::rows;
+    std::optional<std::array<SegmentJudgement, 2>> legs;
     for (SegmentVerdict& verdict : judgement.verdicts[direction].segments) {
       const Segment segment = verdict.segment;
       Progress& progress = open.progress[direction][static_cast<int>(segment)];
-      SegmentJudgement judged =
-          judge_segment(route, segment, second, absent, unsettled == Unsettled::rows, progress, witnesses, flows);
+      if (is_part_of_wan(segment) && !legs)
+        legs = judge_legs(route, second, absent, provisional, progress, witnesses, flows);
+      SegmentJudgement judged = is_part_of_wan(segment) ? std::move((*legs)[segment == Segment::leg ? 0 : 1])
+                                                        : judge_segment(route, segment, second, absent, provisional,
+                                                                        progress, witnesses, flows);
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
       add_blame(judgement.clock_blame[direction], judged.clock_blame);
@@ -235,7 +244,7 @@ Scouting Matcher::scout(config::Lane lane, Second second) {
   if (!has_traffic(lane) && !sites[0]->sees_passing(second) && !sites[1]->sees_passing(second)) return found;
   LaneInput& input = *state_->lane(lane);
   for (int direction = 0; direction < 2; ++direction) {
-    const Route route = input.route(direction);
+    const Route route = without_idle_circuits(input.route(direction), second, first_horizon(second));
     scout_passing(route, second, found);
     if (!route.track->empty())
       scout_taps(route, second, input.scouted(second - 1, direction).dear, input.scouted(second, direction), found);

@@ -3,27 +3,20 @@
 #include <algorithm>
 
 #include "match/carriers.h"
+#include "match/circuits.h"
 #include "match/fate/fragment_counts.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/loss.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/unseen.h"
+#include "match/legs/wan_outcome.h"
 #include "match/notices/heed.h"
-#include "match/rows/unsampled.h"
 
 namespace sojourn::match {
 namespace {
 
 /// A probe is named as late once another probe of its lane is this many slots ahead of it.
 constexpr Slot late_after_slots = 2;
-
-/// A blind probe goes on sending empty slices for the paths that were in use when it last could see.
-bool has_traffic(const Window& window) {
-  for (Stage stage = 0; stage < stage_count; ++stage) {
-    if (!window.route.track->blocks(stage, window.slots).empty()) return true;
-  }
-  return false;
-}
 
 bool is_capturing(const Window& window) {
   bool found = false;
@@ -75,27 +68,6 @@ std::vector<Blindness> blindness_at_entry(Window& window, NodeSet absent) {
   return blind;
 }
 
-std::vector<std::string> late_probes(const Window& window) {
-  const Route& route = window.route;
-  Slot furthest = window.own_slots.begin;
-  for (const NodeSet nodes : route.stages) {
-    for_each_node(nodes, [&](Node node) {
-      furthest =
-          std::max(furthest, route.taps[node].holdings->first_lacking(
-                                 {window.own_slots.begin,
-                                  full_window(window.second, window.loss_wait, window.slack).end + late_after_slots}));
-    });
-  }
-  std::vector<std::string> names;
-  for_each_node(window.lacking(), [&](Node node) {
-    const Slot lacking = window.first_lacking(node);
-    if (lacking < window.own_slots.end || lacking + late_after_slots <= furthest)
-      names.push_back(route.taps[node].probe->name);
-  });
-  std::ranges::sort(names);
-  return names;
-}
-
 /// If shedding left none of a probe's samples, its row must still show that the path was in use, and at what rate.
 NodeSet probes_that_had_samples(const Window& window, const Shedding& shedding) {
   NodeSet nodes = 0;
@@ -121,8 +93,10 @@ class SegmentJudge {
  public:
   SegmentJudge(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional, Progress& progress,
                WitnessMemo& witnesses)
-      : route_(route),
-        segment_(segment),
+      : whole_route_(route),
+        route_(route),
+        name_(segment),
+        segment_(segment == Segment::leg ? Segment::wan : segment),
         ends_(*ends_of(route.track->stages(), segment)),
         second_(second),
         absent_(absent),
@@ -137,14 +111,22 @@ class SegmentJudge {
     SegmentJudgement judgement = make_entries(flows);
     // Only the entries show whether their carriers' names must wait for a review.
     if (judgement.verdict.settled && window_->lacking() != 0) judgement = make_entries(flows);
+    whole_route_.unreviewed |= route_.unreviewed;
+    if (judgement.verdict.settled && name_ == Segment::wan && route_.outcomes != nullptr) keep_outcome();
     return judgement;
   }
 
  private:
+  void keep_outcome() {
+    WanOutcome& outcome = (*route_.outcomes)[second_] = {.blind = blind_, .is_tentative = route_.unreviewed != 0};
+    outcome.keep(followed_.packets);
+    for_each_node(route_.departures(), [&](Node node) { outcome.unsampled.emplace_back(node, unsampled_[node]); });
+  }
+
   SegmentJudgement make_entries(FlowIndex& flows) {
     Window& window = *window_;
-    const auto unsampled = window.lacking() == 0 ? follow_unsampled(window, followed_) : UnsampledByNode();
-    SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
+    unsampled_ = window.lacking() == 0 ? follow_unsampled(window, followed_) : UnsampledByNode();
+    SegmentJudgement judgement{.verdict = {.segment = name_, .settled = window.lacking() == 0}};
     NodeSet entries = probes_that_had_samples(window, followed_.shedding);
     for (const Blindness& span : blind_) entries |= span.nodes;
     for (const PlainEntry& plain : followed_.plain.entries()) entries |= only(plain.node);
@@ -163,10 +145,10 @@ class SegmentJudge {
     judgement.verdict.entries.reserve(size_of(entries));
     for_each_node(route_.stages[ends_.from], [&](Node from) {
       const bool has_row = (entries & only(from)) != 0;
-      if (!has_row && !unsampled[from].shows_anything()) return;
+      if (!has_row && !unsampled_[from].shows_anything()) return;
       judgement.verdict.entries.push_back(
           tally_entry(window, from, followed_, *timing_, blind_, flows, judgement.clock_blame));
-      unsampled[from].add_to(judgement.verdict.entries.back(), has_row);
+      unsampled_[from].add_to(judgement.verdict.entries.back(), has_row);
     });
     name_carriers(window, judgement.verdict);
     return judgement;
@@ -229,6 +211,10 @@ class SegmentJudge {
 
   /// Whether both stages are held up to `horizon`.
   bool open_window(Slot horizon) {
+    if (route_.on_circuits != 0) {
+      whole_route_.unreviewed |= route_.unreviewed;
+      route_ = without_idle_circuits(whole_route_, second_, horizon);
+    }
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
     window.segment = segment_;
     if (looks_far_back_) window.memory = window.longest_memory();
@@ -254,8 +240,10 @@ class SegmentJudge {
   [[nodiscard]] bool is_pointless() const { return !provisional_ && window_->lacking() != 0; }
   [[nodiscard]] SlotRange full_slots() const { return full_window(second_, window_->loss_wait, window_->slack); }
 
-  const Route& route_;
-  Segment segment_;
+  const Route& whole_route_;
+  Route route_;
+  Segment name_;
+  Segment segment_;  // Whose rules apply.
   SegmentEnds ends_;
   Second second_;
   NodeSet absent_;
@@ -268,9 +256,38 @@ class SegmentJudge {
   Followed followed_;
   std::vector<Blindness> blind_;
   std::optional<Timing> timing_;
+  UnsampledByNode unsampled_;
 };
 
 }  // namespace
+
+bool has_traffic(const Window& window) {
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    if (!window.route.track->blocks(stage, window.slots).empty()) return true;
+  }
+  return false;
+}
+
+std::vector<std::string> late_probes(const Window& window) {
+  const Route& route = window.route;
+  Slot furthest = window.own_slots.begin;
+  for (const NodeSet nodes : route.stages) {
+    for_each_node(nodes, [&](Node node) {
+      furthest =
+          std::max(furthest, route.taps[node].holdings->first_lacking(
+                                 {window.own_slots.begin,
+                                  full_window(window.second, window.loss_wait, window.slack).end + late_after_slots}));
+    });
+  }
+  std::vector<std::string> names;
+  for_each_node(window.lacking(), [&](Node node) {
+    const Slot lacking = window.first_lacking(node);
+    if (lacking < window.own_slots.end || lacking + late_after_slots <= furthest)
+      names.push_back(route.taps[node].probe->name);
+  });
+  std::ranges::sort(names);
+  return names;
+}
 
 std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
   const auto has = [&](Stage stage) { return (stages >> stage & 1) != 0; };
@@ -280,6 +297,8 @@ std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
       ends = {0, 1};
       break;
     case Segment::wan:
+    case Segment::leg:
+    case Segment::transit:
       ends = {has(1) ? 1 : 0, has(2) ? 2 : 3};
       break;
     case Segment::ingress:
@@ -294,10 +313,7 @@ std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
 
 SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional,
                                Progress& progress, WitnessMemo& witnesses, FlowIndex& flows) {
-  SegmentJudgement judgement =
-      SegmentJudge(route, segment, second, absent, provisional, progress, witnesses).run(flows);
-  judgement.verdict.segment = segment;
-  return judgement;
+  return SegmentJudge(route, segment, second, absent, provisional, progress, witnesses).run(flows);
 }
 
 }  // namespace sojourn::match

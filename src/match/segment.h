@@ -11,7 +11,7 @@ struct SegmentEnds {
   Stage to = 0;
 };
 
-/// Unset if a route with these stages has no such segment.
+/// Unset if a route with these stages has no such segment. Legs and transits lie between the ends of `wan`.
 [[nodiscard]] std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment);
 
 struct SegmentJudgement {
@@ -28,8 +28,14 @@ struct Progress {
   Straggler straggler;
 };
 
-/// The segment must exist. If it is not settled, it has entries only if `provisional`. The `absent` probes have a
-/// gap in the second, and were expected to see.
+/// Whether either end has a slice of the path in the window. A blind probe goes on sending empty ones for the paths
+/// that were in use when it last could see.
+[[nodiscard]] bool has_traffic(const Window& window);
+/// In order: the probes that the window lacks, and that are behind the others.
+[[nodiscard]] std::vector<std::string> late_probes(const Window& window);
+
+/// The segment must exist, and be a main one or a path's only leg. If it is not settled, it has entries only if
+/// `provisional`. The `absent` probes have a gap in the second, and were expected to see.
 [[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent,
                                              bool provisional, Progress& progress, WitnessMemo& witnesses,
                                              FlowIndex& flows);

@@ -281,7 +281,7 @@ TEST_F(Silences, ABusySecondIsShownOrNamedWhileProbesReturn) {
                                  .end = rig.now() - 2,
                                  .src_site = "s0",
                                  .dst_site = "s1",
-                                 .segment = static_cast<match::Segment>(random() % match::segment_count)};
+                                 .segment = static_cast<match::Segment>(random() % match::main_segment_count)};
       const results::Answer answer = rig.ask(fmt::format("c{}", random() % 3 + 1), query);
       if (!answer.unavailable.empty()) continue;
       ASSERT_EQ(static_cast<Second>(answer.rows.size()), query.end - query.start) << turn;

@@ -252,6 +252,7 @@ bool RouteChecker::has_good_clocks(const Tap& from, const SegmentEnds& ends) con
            tap.clock.rule.source == Source::declared && !is_true_to_its_word(tap);
   });
   std::vector<size_t> exits = route_.stages[ends.far_stage];
+  if (ends.segment == Segment::leg) exits.insert(exits.end(), route_.stages.back().begin(), route_.stages.back().end());
   return !any_false_clock && is_true_to_its_word(from) && std::ranges::all_of(exits, [&](size_t index) {
     const Tap& to = emulation_.taps()[index];
     return is_true_to_its_word(to) && from.clock.rule.max_error_us + to.clock.rule.max_error_us <= good_errors_sum_us;

@@ -16,7 +16,9 @@ struct SegmentEnds {
 };
 
 /// Whether it is one of those into which hubs cut `wan`.
-[[nodiscard]] inline bool is_step(results::Segment segment) { return segment > results::Segment::end_to_end; }
+[[nodiscard]] inline bool is_step(results::Segment segment) {
+  return segment == results::Segment::leg || segment == results::Segment::transit;
+}
 [[nodiscard]] inline bool crosses_wan(const SegmentEnds& ends) {
   return is_step(ends.segment) || (ends.near_stage < 2 && ends.far_stage >= 2);
 }

@@ -65,11 +65,14 @@ std::vector<SegmentEnds> segments_of(const Route& route) {
   std::vector<SegmentEnds> segments{{Segment::wan, handoffs ? 1 : 0, handoffs ? 2 : 3},
                                     {Segment::end_to_end, edges ? 0 : 1, edges ? 3 : 2}};
   if (edges && handoffs) segments.insert(segments.end(), {{Segment::egress, 0, 1}, {Segment::ingress, 2, 3}});
+  if (route.has_legs) segments.push_back({Segment::leg, 1, 2});
+  if (!route.stages.back().empty()) segments.push_back({Segment::transit, stage_into_hub(0), stage_into_hub(0) + 1});
   return segments;
 }
 
 std::vector<size_t> entrances_of(const Route& route, const SegmentEnds& ends) {
   std::vector<size_t> taps = route.stages[ends.near_stage];
+  if (ends.segment == Segment::leg) taps.insert(taps.end(), route.stages.back().begin(), route.stages.back().end());
   return taps;
 }
 
@@ -105,6 +108,8 @@ Passages RouteTruth::take(Second second) {
         // Each carrier answers for its own copy.
         if (ends.segment == Segment::wan) {
           file({&packet, 1}, ends);
+        } else if (is_step(ends.segment)) {
+          file_steps(packet, ends.segment);
         } else if (!packet.is_second_copy) {
           file({&packet, is_copied ? 2U : 1U}, ends);
         }
@@ -114,6 +119,14 @@ Passages RouteTruth::take(Second second) {
   Passages passages = std::move(seconds_[second]);
   seconds_.erase(seconds_.begin(), seconds_.upper_bound(second));
   return passages;
+}
+
+void RouteTruth::file_steps(const Packet& packet, Segment segment) {
+  for (int stage = 1; stage != 2; stage = packet.stage_after(stage).value()) {
+    const bool enters_a_hub = stage % 2 == 0;
+    if (enters_a_hub == (segment == Segment::transit))
+      file({&packet, 1}, {segment, stage, packet.stage_after(stage).value()});
+  }
 }
 
 Nanos RouteTruth::enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const {

@@ -20,6 +20,11 @@ class Fragments {
   /// whole arrival does not make up for a torn one.
   void judge(std::span<Packet> packets, Patience& patience, bool hides_twins);
 
+  /// Whether the sighting is of a first fragment, and its probe did not see all the others.
+  [[nodiscard]] bool is_torn(Stage stage, const Group& group, const Sighting& first) const {
+    return pieces_of(stage, group, first, {only(first.node), first.at() + window_.loss_wait}).has_value();
+  }
+
  private:
   using Pieces = std::vector<batch::Piece>;
   enum class Arrival : uint8_t { none, torn, cut_off, unclear, scattered, mixed, whole };

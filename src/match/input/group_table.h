@@ -29,6 +29,8 @@ class GroupTable {
   void add(const batch::SliceView& slice, Stage stage, Place batch, GroupList& groups, const void* upcoming);
   /// The key of the group that add() puts a record in.
   [[nodiscard]] static uint64_t key_of_record(batch::EncodedFlow flow, uint64_t digest);
+  /// Null if there is none. Keys are the same in every table.
+  [[nodiscard]] const Group* find(uint64_t key) const;
   /// The record's, with zeros for the bits that it did not carry.
   [[nodiscard]] uint64_t digest_of(const Group& group, const Sighting& sighting) const;
   /// Finds out which of the groups added to are now regular.
@@ -104,7 +106,7 @@ class GroupTable {
   std::vector<std::forward_list<Crowd>> crowds_;  // Beside the pages.
   std::vector<uint32_t> free_pages_;
   GroupId next_group_ = 0;  // A new page is needed when this is the start of one.
-  KeyIndex index_;
+  mutable KeyIndex index_;  // Its entries are lent for reading too.
   FlowTable flows_;
 };
 

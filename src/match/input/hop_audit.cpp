@@ -180,8 +180,8 @@ NodeSet guilty_among(NodeSet audited, std::span<const Blindness> misses) {
 }  // namespace
 
 HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
-  const NodeSet audited = window.route.stages[stage];
-  const NodeSet others = window.route.stages[sibling];
+  const NodeSet audited = window.route.whole_stages[stage];
+  const NodeSet others = window.route.whole_stages[sibling];
   if (others == 0) return {};
   const bool is_edge = is_edges(stage);
   const auto direction = is_edge ? batch::Direction::outbound : batch::Direction::inbound;

@@ -56,6 +56,17 @@ class KeyIndex {
       }
     }
 
+    /// Offers `accepts` each number that may be the key's, until it takes one.
+    template <typename Accepts>
+    [[nodiscard]] bool find(uint64_t key, Accepts&& accepts) const {
+      for (Bucket* bucket = buckets_ + home_of(key);; bucket = next(bucket)) {
+        for (unsigned left = matches(*bucket, key); left != 0; left &= left - 1) {
+          if (accepts(bucket->entries[std::countr_zero(left)] & ~tag_mask_)) return true;
+        }
+        if (used(*bucket) < bucket->entries.size()) return false;
+      }
+    }
+
     void add(uint64_t key, uint32_t number) const {
       Bucket* bucket = buckets_ + home_of(key);
       while (bucket->entries.back() != 0) bucket = next(bucket);

@@ -107,6 +107,15 @@ SOJOURN_VECTORISED void GroupTable::sum_up(Page& page) const {
   page.regular |= regular;
 }
 
+const Group* GroupTable::find(uint64_t key) const {
+  const Group* group = nullptr;
+  const auto is_its_group = [&](GroupId id) {
+    const Page& page = pages_[id / page_size];
+    return page.groups && (group = &(*page.groups)[id % page_size])->key == key;
+  };
+  return !pages_.empty() && index_.entries().find(key, is_its_group) ? group : nullptr;
+}
+
 void GroupTable::prepare_for(Slot slot) const {
   for (const Page& page : pages_) {
     if (page.last < slot - usual_flight) continue;

@@ -134,6 +134,7 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<
   }
   if (nodes == 0) return;
   for (const PlainPacket& witness : witnesses) nodes |= only(witness.sent.node) | only(witness.arrival.node);
+  wrong_sources_ = wrong_sources_among(window, nodes, 0);
   include_nodes(nodes);
   for (const PlainPacket& witness : witnesses) add_crossing(witness.sent, witness.arrival);
   solve(followed.packets);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/flat_map.hpp>
 
+#include "match/circuits.h"
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
@@ -151,7 +152,8 @@ class Suspects {
   void excuse(const Spells& spells, Packet& packet, DelayRange delays) const {
     const Time first = packet.stands_in ? time_of(window_.own_slots.begin) : packet.sent->at();
     const Time last = packet.stands_in ? time_of(window_.own_slots.end) : packet.sent->at();
-    if (const Blindness* span = spells.find(first + delays.least, last + delays.most))
+    if (const Blindness* span =
+            spells.find(first + delays.least, last + delays.most, reach_of(window_.route, packet.sent->node)))
       packet.give_up(span->reason, span->nodes);
   }
 

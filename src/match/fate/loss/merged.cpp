@@ -7,23 +7,23 @@ namespace {
 
 /// Visits (group, sighting, size) for the packets that the stage saw once.
 void for_each_size(const Window& window, Stage stage, auto visit) {
-  std::vector<std::pair<const Group*, const Sighting*>> cells;
+  using Order = std::pair<decltype(batch::column_order(0, 0, 0)), uint64_t>;
+  std::vector<std::tuple<Order, const Group*, const Sighting*>> cells;
+  const GroupTable& table = window.route.track->groups();
   for (const Block& block : window.route.track->blocks(stage, window.slots)) {
     if (block.evidence.sizes.empty()) continue;
     cells.clear();
     for_each_group(block.groups, [&](const Group& group) {
       for (const Sighting& sighting : group.within(stage, {block.slot, block.slot + 1})) {
-        if (block.holds(sighting)) cells.emplace_back(&group, &sighting);
+        if (!block.holds(sighting)) continue;
+        const auto order =
+            batch::column_order(sighting.offset_us, group.leading_zeros, table.digest_of(group, sighting));
+        cells.emplace_back(Order(order, group.key), &group, &sighting);
       }
     });
     if (cells.size() != block.evidence.sizes.size()) continue;
-    std::ranges::sort(cells, {}, [&](const auto& cell) {
-      const auto& [group, sighting] = cell;
-      return std::pair(batch::column_order(sighting->offset_us, group->leading_zeros,
-                                           window.route.track->groups().digest_of(*group, *sighting)),
-                       group->key);
-    });
-    for (size_t index = 0; const auto& [group, sighting] : cells) {
+    std::ranges::sort(cells, {}, [](const auto& cell) -> const Order& { return std::get<Order>(cell); });
+    for (size_t index = 0; const auto& [order, group, sighting] : cells) {
       const uint8_t size = block.evidence.sizes[index++];
       if (group->within(stage, window.slots).size() == 1) visit(*group, *sighting, size);
     }

@@ -1,0 +1,42 @@
+# Legs: `wan` says whether, and the journey says where
+
+**Problem.** On a rig with north, Red, a hub, Blue and ops, nftables dropped 5,554 packets on Blue. The incident said "on Red + Blue", and Blue's report left out the path with 290 of the 301 lost samples.
+Both of the hub's probes had seen every packet.
+
+## Which judge decides a leg
+
+| Option | Outcome |
+|---|---|
+| A column in each group for every stage of the route, and today's rules between neighbouring columns | Argued. A route is not one list: each packet may pass any of the listed sites, in any order, or none. The rules take a packet that skips a stage for a leaky tap, so a direct standby would blind the hub. A hub's sightings in the shared groups would also decide which packets are plain in `end_to_end`, which must not wait for the hub. |
+| A join of four stages for each leg, made from the packets that took it | Argued. Only a join shows which leg a packet took, so each window would be joined twice. The rules also read counts of all packets, which cannot be divided by leg. |
+| Judge `wan` once, and place each of its losses by the packet's sightings on the way | Built, in `src/match/legs`. |
+
+So every rule against false loss holds for legs without knowing of them, and the steps' losses add up to that of `wan`. The sites on the way have a join of their own, and a lane with none has no such join.
+Clocks and rows are worked out by the same code as for other segments, between one set of probes where steps begin and one where they end.
+
+**The price.** Legs turn final no sooner than `wan`, and transits with them. While an end is blind, `wan` says nothing. A step between healthy taps then counts a loss only if the same flow is seen to get across it.
+No packet of a leg takes the fast path of plain packets.
+
+## Coming or going
+
+A tap at a hub sees a packet from north to ops, and cannot say which way it runs. Its two taps' clocks may be further apart than the router takes. So records on the way carry their hop limit, which gives the order.
+A hub that bridges leaves it alone. Carriers and circuits decide then, and time after them.
+
+| What went wrong | How it showed | Remedy |
+|---|---|---|
+| A packet seen once at a hub took the role that its probe usually has | With two carriers crossing at the hub, a loss inside it read as a missed arrival: 21 of 53 losses hidden at 1 in 16 | It has come and not gone, unless its own flow or a blind tap says otherwise |
+| Identical packets were told apart by the gaps between them alone | A slow twin counted as a duplicate | `wan`'s pairing is checked against each burst, and stands as it is where no hub saw the packets |
+| A datagram that entered torn was torn at the hub too | False loss on the first leg | A step loses it only if it has fewer fragments afterwards |
+| A mirror's copy with a lower hop limit read as a second passage | Packets counted twice, and good clocks degraded | One visit lasts until another site's first sighting |
+
+## Circuits
+
+Dropping the slices of a hand-off that the file says a path cannot use would make a misspelt circuit read as total loss. So a verdict does without such a probe only while it holds no slice of the lane from it.
+The same goes for the far end of a circuit whose near end is healthy and saw nothing. A verdict can then depend on whether such a slice had come, but only where traffic contradicts the file or has just begun to use the circuit.
+
+## 128 probes at a site
+
+A set of probes was 32 bits, and a sighting had 5 for its probe. It now has 8, taken from the digest's tail, and a set has 256 bits. Tables by probe fill only as far as the highest one used.
+Sharing one number among a site's idle probes was argued, and fails where flows are spread over all of them.
+
+Two rules had read bits of the tail that the join did not need. One of 74 built-in cases showed it, with 32 untrue reasons. With that mended, all 74 and 60 mixes scored as at c1abcd0a.

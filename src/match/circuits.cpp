@@ -1,0 +1,66 @@
+#include "match/circuits.h"
+
+#include "match/input/window.h"
+#include "match/matcher.h"
+
+namespace sojourn::match {
+namespace {
+
+NodeSet with_slices(const Route& route, SlotRange slots) {
+  NodeSet nodes = 0;
+  for (const Track* track : {route.track, route.reverse, route.through, route.through_back}) {
+    for (Stage stage = 0; stage < stage_count && track != nullptr; ++stage) {
+      for (const Block& block : track->blocks(stage, slots)) nodes |= only(block.node);
+    }
+  }
+  return nodes;
+}
+
+/// A site on the way may send a packet on by any of its hand-offs.
+NodeSet reached_from(const Route& route, NodeSet exits) {
+  NodeSet reached = 0;
+  while (exits != 0) {
+    NodeSet next = 0;
+    for_each_node(exits, [&](Node node) { next |= route.taps[node].partners; });
+    for_each_node(next & route.on_the_way, [&](Node node) { next |= route.taps[node].site & ~route.unusable; });
+    exits = next & route.on_the_way & ~reached;
+    reached |= next;
+  }
+  return reached;
+}
+
+/// An idle circuit's tap may well be silent, or have no link.
+bool would_have_seen(const Tap& tap, SlotRange slots) {
+  const auto hides_packets = [](const batch::Unhealthy& span) {
+    return span.reason != Reason::tap_silent && span.reason != Reason::link_down;
+  };
+  const auto sees = [&](const Held& held) { return std::ranges::none_of(held.header->unhealthy, hides_packets); };
+  return std::ranges::count_if(tap.holdings->batches(slots), sees) == slots.end - slots.begin;
+}
+
+}  // namespace
+
+Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
+  if (route.on_circuits == 0) return route;
+  const SlotRange slots{full_window(second, in_micros(route.network->loss_wait), 0).begin, horizon};
+  NodeSet entered = route.departures() & with_slices(route, slots);
+  for_each_node(route.departures() & ~route.unusable,
+                [&](Node node) { entered |= would_have_seen(route.taps[node], slots) ? 0 : only(node); });
+  const NodeSet unreached = (route.on_the_way | route.arrivals()) & route.on_circuits & ~reached_from(route, entered);
+  const NodeSet silent = ~with_slices(route, reach(*route.network, second, Micros(most_axis_error)));
+  Route narrowed = route;
+  for (const NodeSet idle : {route.unusable & silent, unreached & silent}) {
+    // A verdict needs some probe of each stage.
+    for (NodeSet& stage : narrowed.stages) stage = (stage & ~idle) != 0 ? stage & ~idle : stage;
+    narrowed.on_the_way &= ~idle;
+  }
+  return narrowed;
+}
+
+NodeSet reach_of(const Route& route, Node from) {
+  if (!(route.on_circuits & route.departures()).contains(from)) return ~NodeSet{0};
+  const NodeSet reached = reached_from(route, only(from));
+  return (reached & route.arrivals()) != 0 ? reached | route.stages[destination_edges] : ~NodeSet{0};
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,78 @@
+#include "match/legs/counts.h"
+
+namespace sojourn::match {
+
+PassingCounts::PassingCounts(const Route& route, const Window& window, const Itinerary& itinerary)
+    : route_(route), window_(window), itinerary_(itinerary) {
+  for (const Block& block : route.through->blocks(passing_stage, {window.own_slots.begin, window.slots.end})) {
+    if (!route.on_the_way.contains(block.node)) continue;
+    const batch::Traffic counted = block.evidence.traffic.value_or(batch::Traffic());
+    const bool is_own = window.own_slots.contains(block.slot);
+    if (counted.packets > 0 || !block.groups.empty()) (is_own ? carrying_ : carrying_later_) |= only(block.node);
+    if (!is_own) continue;
+    traffic_[block.node].packets += counted.packets;
+    traffic_[block.node].bytes += counted.bytes;
+    hops_[block.node] = std::max(hops_[block.node], block.evidence.most_hops.value_or(0));
+  }
+  for_each_node(route.on_the_way, [&](Node node) {
+    const std::span<const Held> held = route.taps[node].holdings->batches(window.own_slots);
+    const auto counts_all = [](const Held& one) { return one.header->counts_every_direction; };
+    if (std::ranges::count_if(held, counts_all) < slots_per_second) uncounted_ |= only(node);
+  });
+}
+
+std::optional<batch::Traffic> PassingCounts::traffic_at(Node node) const {
+  return uncounted_.contains(node) || !itinerary_.customs().role_of(node) ? std::nullopt
+                                                                          : std::optional(traffic_[node]);
+}
+
+/// The probes that had packets in this role. Those that leave a site have passed one more router than those that come.
+NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
+  NodeSet nodes = 0;
+  for_each_node(carrying_, [&](Node node) {
+    const NodeSet others = route_.taps[node].site & carrying_ & ~only(node);
+    bool is_later = false;
+    for_each_node(others, [&](Node other) { is_later |= hops_[other] < hops_[node]; });
+    const bool turns_round = others == 0 && 2 * traffic_[node].packets > 3 * packets_sent;
+    const std::optional<Role> usual = itinerary_.customs().role_of(node);
+    if (usual ? usual == role : turns_round || is_later == (role == Role::goes)) nodes |= only(node);
+  });
+  return nodes;
+}
+
+UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) const {
+  UnsampledByNode placed;
+  uint64_t sent = 0;
+  for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots))
+    sent += block.evidence.traffic.value_or(batch::Traffic()).packets;
+  const NodeSet going = entrances(Role::goes, sent);
+  const NodeSet own = segment == Segment::leg ? going : entrances(Role::comes, sent);
+  const bool sees_all = uncounted_ == 0 && (carrying_later_ & ~carrying_) == 0 &&
+                        itinerary_.blindness().find(time_of(window_.own_slots.begin), window_.end()) == nullptr;
+  std::optional<Node> furthest;
+  for_each_node(carrying_, [&](Node node) {
+    const auto distance = [&](Node one) { return std::pair(hops_[one], !going.contains(one)); };
+    if (!furthest || distance(node) > distance(*furthest)) furthest = node;
+  });
+
+  for (const auto& [source, whole] : wan.unsampled) {
+    const Unsampled found = whole;
+    const auto step = [&](bool is_last) {
+      if (found.vanished == 0) return Unsampled{.passed = found.passed, .untold = found.untold};
+      if (!sees_all) return Unsampled{.untold = true};
+      return is_last ? Unsampled{.vanished = found.vanished} : Unsampled{.passed = true};
+    };
+    if (segment == Segment::leg) {
+      placed[source] = step(!furthest);
+      placed[source].deserted = found.deserted;
+      placed[source].relieves = found.relieves;
+    }
+    for_each_node(own, [&](Node node) {
+      const Unsampled there = step(node == furthest && (segment == Segment::leg || !going.contains(node)));
+      if (there.shows_anything()) placed[node] = there;
+    });
+  }
+  return placed;
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,219 @@
+#include "match/legs/itinerary.h"
+
+#include "match/fate/lone.h"
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+namespace {
+
+constexpr size_t most_surveyed = 192;
+
+Route way_of(const Route& route) {
+  Route way = route;
+  way.track = route.through;
+  way.stages = {};
+  way.stages[passing_stage] = route.on_the_way;
+  return way;
+}
+
+Visit visit_of(const Group& group, const Sighting& seen, Role role) {
+  return {.seen = &seen,
+          .group = &group,
+          .extra_copies = static_cast<uint32_t>(seen.copies),
+          .role = role,
+          .nodes = only(seen.node)};
+}
+
+/// One visit for all of them, if they look like one packet.
+std::optional<Visit> merged(const Journey& copies, Time spread) {
+  if (copies.empty()) return std::nullopt;
+  Visit first = copies.front();
+  for (const Visit& copy : std::span(copies.data(), copies.size()).subspan(1)) {
+    if (first.nodes.contains(copy.node()) || copy.at() - first.at() > spread) return std::nullopt;
+    first.add_copy(copy);
+  }
+  return first;
+}
+
+}  // namespace
+
+Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
+    : route_(route),
+      way_(way_of(route)),
+      way_window_(way_, passing_stage, passing_stage, second, slots.end),
+      slots_(slots),
+      slack_(slack),
+      shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots) {
+  way_window_.slots = slots;
+  shedding_.include(*route.through, passing_stage);
+  blind_ = Spells(find_blindness());
+  NodeSet blind = 0;
+  for (const Blindness& span : blind_.all()) blind |= span.nodes;
+  customs_ = Customs(blind);
+  survey();
+}
+
+/// A probe with other settings than the source's keeps other packets.
+std::vector<Blindness> Itinerary::find_blindness() const {
+  std::vector<Blindness> spans = way_window_.blindness(passing_stage, slots_);
+  for_each_node(route_.on_the_way, [&](Node node) {
+    for (const Held& held : route_.taps[node].holdings->batches(slots_)) {
+      const SlotRange before{std::max(held.slot - slots_per_second, slots_.begin), std::min(held.slot + 2, slots_.end)};
+      bool differs = false;
+      for_each_node(route_.departures(), [&](Node source) {
+        for (const Held& other : route_.taps[source].holdings->batches(before))
+          differs |= other.fingerprint != held.fingerprint;
+      });
+      if (differs) spans.push_back({time_of(held.slot), time_of(held.slot + 1), Reason::settings_differ, only(node)});
+    }
+  });
+  return spans;
+}
+
+Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
+  Burst burst{at_ends};
+  const auto add = [&](Journey& visits, const Group& group, Stage stage, NodeSet nodes, Role role) {
+    for (const Sighting& seen : group.within(stage, slots_)) {
+      if (nodes.contains(seen.node)) visits.push_back(visit_of(group, seen, role));
+    }
+    if (visits.size() > 1)
+      std::ranges::sort(visits, {}, [](const Visit& one) { return std::pair(one.at(), one.seen); });
+  };
+  if (at_ends != nullptr) {
+    add(burst.sent, *at_ends, route_.departure_stage(), route_.departures(), Role::goes);
+    add(burst.arrived, *at_ends, route_.arrival_stage(), route_.arrivals(), Role::comes);
+  } else {
+    Group& stand_in = stand_ins_.emplace_back();
+    stand_in.flow = route_.track->id_of(route_.through->flow(passing->flow));
+    stand_in.leading_zeros = passing->leading_zeros;
+    burst.group = &stand_in;
+  }
+  if (passing == nullptr) return burst;
+  add(burst.on_the_way, *passing, passing_stage, route_.on_the_way, Role::comes);
+  for (Visit& visit : burst.on_the_way) {
+    const Slot slot = visit.seen->slot;
+    const Remark* remark = remark_on(route_.through->blocks(passing_stage, {slot, slot + 1}), *passing, *visit.seen);
+    visit.hop_limit = remark != nullptr ? remark->hop_limit : 0;
+  }
+  return burst;
+}
+
+/// Traces a sample of the packets that have no twin.
+void Itinerary::survey() {
+  const auto look = [&](const Group* at_ends, const Group* passing) {
+    Burst burst = gather(at_ends, passing);
+    const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
+    const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
+    if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;
+    if ((!sent && !arrival) || !shedding_.keeps(*burst.group, *(sent ? sent : arrival)->seen)) return;
+    const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
+    if (!runs_forwards(journey, slack_)) return;
+    slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
+    for (size_t index = 0; index + 1 < journey.size(); ++index) {
+      const Visit& near = journey[index];
+      const Visit& far = journey[index + 1];
+      if (same_bytes(*near.seen, *far.seen) && !near.is_guess && !far.is_guess)
+        witnesses_.push_back({*near.seen, *far.seen});
+    }
+  };
+  // A packet that seems alone in the window's first part may have had a twin just before.
+  const SlotRange sampled = way_window_.witness_slots();
+  for_each_sample(route_.track->blocks(route_.departure_stage(), sampled), most_surveyed,
+                  [&](const Group& group, const Block&) { look(&group, route_.through->groups().find(group.key)); });
+  for_each_sample(route_.through->blocks(passing_stage, sampled), most_surveyed, [&](const Group& group, const Block&) {
+    const Group* at_ends = route_.track->groups().find(group.key);
+    if (at_ends != nullptr && at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
+  });
+}
+
+Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
+  Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
+  customs_.learn(route_, burst.group->flow, journey);
+  note_gaps(journey);
+  return journey;
+}
+
+/// A packet that was seen later must have passed both sides of each site, and kept to the circuits.
+void Itinerary::note_gaps(const Journey& journey) {
+  const auto other_side = [&](const Visit& visit) {
+    const NodeSet site = route_.taps[visit.node()].site;
+    if (const NodeSet mates = customs_.mates_of(visit.node()); mates != 0) return mates;
+    return (site & ~visit.nodes) != 0 ? site & ~visit.nodes : site;
+  };
+  for (size_t index = 0; index + 1 < journey.size(); ++index) {
+    const Visit& near = journey[index];
+    const Visit& far = journey[index + 1];
+    const Tap& tap = route_.taps[near.node()];
+    // The sighting that seems to be missing may lie just outside the window.
+    const Time margin = slack_ + copy_spacing;
+    if (tap.site.contains(far.node()) || near.at() - margin < time_of(slots_.begin) ||
+        far.at() + margin >= time_of(slots_.end))
+      continue;
+    NodeSet missed_by =
+        (near.role == Role::comes ? other_side(near) : 0) | (far.role == Role::goes ? other_side(far) : 0);
+    if (missed_by == 0 && !tap.partners.contains(far.node()))
+      missed_by = tap.partners | route_.taps[far.node()].partners;
+    missed_by &= route_.on_the_way;
+    if (missed_by != 0 && blind_.find(near.at() - slack_, far.at() + slack_, missed_by) == nullptr) leaky_ |= missed_by;
+  }
+}
+
+void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit) {
+  const Stage source = route_.departure_stage();
+  for (const Block& block : route_.track->blocks(source, seen_in)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      if (block.holds(group.within(source, seen_in).front()))
+        split(gather(&group, route_.through->groups().find(group.key)), visit);
+    });
+  }
+  const auto is_on_the_way = [&](const Sighting& seen) { return route_.on_the_way.contains(seen.node); };
+  for (const Block& block : route_.through->blocks(passing_stage, seen_in)) {
+    if (!route_.on_the_way.contains(block.node)) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      if (!block.holds(*std::ranges::find_if(group.within(passing_stage, seen_in), is_on_the_way))) return;
+      const Group* at_ends = route_.track->groups().find(group.key);
+      if (at_ends == nullptr || at_ends->within(source, seen_in).empty()) split(gather(at_ends, &group), visit);
+    });
+  }
+}
+
+/// Identical packets are told apart where one leaves long after the last was seen.
+void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit) const {
+  boost::container::small_vector<std::pair<const Visit*, Journey Burst::*>, 8> left;
+  for (const auto part : {&Burst::sent, &Burst::on_the_way, &Burst::arrived}) {
+    for (const Visit& one : all.*part) left.emplace_back(&one, part);
+  }
+  if (!shedding_.keeps(*all.group, *left.front().first->seen)) return;
+  std::ranges::sort(left, {}, [](const auto& one) { return std::pair(one.first->at(), one.first); });
+  const Time apart = (witnesses_.empty() ? usual_longest_delay : 2 * slowest_) + slack_ + copy_spacing;
+  boost::container::small_vector<Burst, 1> bursts;
+  while (!left.empty()) {
+    Burst& burst = bursts.emplace_back(Burst{all.group});
+    const Sighting& first = *left.front().first->seen;
+    Time last = first.at();
+    auto* kept = left.data();
+    for (const auto& next : left) {
+      const auto [one, part] = next;
+      if (same_bytes(first, *one->seen) && (all.sent.size() == 1 || one->at() - last <= apart)) {
+        (burst.*part).push_back(*one);
+        last = one->at();
+      } else {
+        *kept++ = next;
+      }
+    }
+    left.resize(kept - left.data());
+  }
+  const auto has_no_sender = [](const Burst& burst) { return burst.sent.empty(); };
+  for (Burst& burst : bursts) {
+    burst.has_twins = bursts.size() > 1;
+    burst.may_be_scattered = burst.has_twins && std::ranges::any_of(bursts, has_no_sender);
+    visit(burst);
+  }
+}
+
+bool Itinerary::is_torn(const Visit& visit) {
+  if (!fragments_) fragments_.emplace(way_window_);
+  return fragments_->is_torn(passing_stage, *visit.group, *visit.seen);
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,68 @@
+// Finds the journeys in one window, by looking each packet up in the join of the path's ends and in that of the sites
+// on its way.
+#pragma once
+
+#include <deque>
+
+#include "match/fate/fragments.h"
+#include "match/fate/spells.h"
+#include "match/legs/journey.h"
+
+namespace sojourn::match {
+
+/// The sightings of the same bytes that are too close in time to be told apart: nearly always one packet's.
+struct Burst {
+  const Group* group = nullptr;  ///< Its flow is the route's track's, even if neither end saw it.
+  Journey sent;                  ///< Each sighting by itself, in order of time.
+  Journey on_the_way;
+  Journey arrived;
+  bool has_twins = false;  ///< The window has other bursts of these bytes.
+  /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
+  bool may_be_scattered = false;
+};
+
+class Itinerary {
+ public:
+  /// `window` is on the route's `wan`, and both of its tracks must be joined.
+  Itinerary(const Route& route, Second second, SlotRange slots, Time slack);
+
+  /// Visits each burst with a sighting in `seen_in`, at the source or on the way.
+  void for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit);
+
+  /// Also learns from it.
+  [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
+  /// Whether a site on the way saw the first fragment of a datagram, and not all the others.
+  [[nodiscard]] bool is_torn(const Visit& visit);
+
+  [[nodiscard]] const Customs& customs() const { return customs_; }
+  [[nodiscard]] const Shedding& shedding() const { return shedding_; }
+  /// Of the probes on the way, by their own word.
+  [[nodiscard]] const Spells& blindness() const { return blind_; }
+  /// Those of them that missed a packet and did not say so.
+  [[nodiscard]] NodeSet leaky() const { return leaky_; }
+  /// Steps of some packets with no twin, which tie the clocks together.
+  [[nodiscard]] std::span<const PlainPacket> witnesses() const { return witnesses_; }
+
+ private:
+  [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
+  [[nodiscard]] std::vector<Blindness> find_blindness() const;
+  void survey();
+  void note_gaps(const Journey& journey);
+  void split(const Burst& all, const std::function<void(Burst&)>& visit) const;
+
+  const Route& route_;
+  Route way_;  // The same probes, with the track of those on the way.
+  Window way_window_;
+  SlotRange slots_;
+  Time slack_;
+  Shedding shedding_;
+  Spells blind_;
+  Customs customs_;
+  NodeSet leaky_ = 0;
+  Time slowest_ = 0;  // Of the witnesses' whole journeys.
+  std::vector<PlainPacket> witnesses_;
+  std::deque<Group> stand_ins_;
+  std::optional<Fragments> fragments_;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,198 @@
+#include "match/legs/journey.h"
+
+#include <algorithm>
+
+#include "config/routes.h"
+
+namespace sojourn::match {
+namespace {
+
+uint64_t key_of(FlowId flow, Node node, uint8_t detail) { return uint64_t{flow} << 16 | node << 8 | detail; }
+
+class Tracer {
+ public:
+  Tracer(const Route& route, const Customs& customs, FlowId flow, Time slack, Journey on_the_way, const Visit* arrival)
+      : route_(route), customs_(customs), flow_(flow), slack_(slack), left_(std::move(on_the_way)), arrival_(arrival) {
+    std::ranges::sort(left_, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });
+  }
+
+  Journey run(const Visit* sent) {
+    if (sent != nullptr) journey_.push_back(*sent);
+    while (!left_.empty() && !branches_off()) pass_a_site();
+    if (arrival_ != nullptr) journey_.push_back(*arrival_);
+    return std::move(journey_);
+  }
+
+ private:
+  [[nodiscard]] bool is_multicast() const { return config::is_multicast({route_.track->flow(flow_).dst, 128}); }
+  [[nodiscard]] int fit_after_last(const Visit& visit) const {
+    return journey_.empty() ? 0 : affinity(route_, journey_.back().node(), visit.node());
+  }
+
+  /// Whether the remaining sightings are of copies for a group's other receivers.
+  [[nodiscard]] bool branches_off() const {
+    if (arrival_ == nullptr || !is_multicast()) return false;
+    return std::ranges::all_of(left_,
+                               [&](const Visit& one) { return fit_after_last(one) < fit_after_last(*arrival_); });
+  }
+
+  /// Removes those that are `wanted`, and gives them in order.
+  Journey take(const auto& wanted) {
+    Journey taken;
+    std::ranges::copy_if(left_, std::back_inserter(taken), wanted);
+    left_.erase(std::remove_if(left_.begin(), left_.end(), wanted), left_.end());
+    return taken;
+  }
+
+  /// Only a router lowers the hop limit. Without one between them, the earliest is next, as far as clocks can tell.
+  [[nodiscard]] Visit next_sighting() const {
+    const Visit* best = &left_.front();
+    for (const Visit& other : std::span(left_.data(), left_.size()).subspan(1)) {
+      if (other.hop_limit != best->hop_limit || other.at() > left_.front().at() + slack_) break;
+      if (fit_after_last(other) > fit_after_last(*best)) best = &other;
+    }
+    return *best;
+  }
+
+  void pass_a_site() {
+    Visit coming = next_sighting();
+    const NodeSet site = route_.taps[coming.node()].site;
+    Journey alike =
+        take([&](const Visit& one) { return site.contains(one.node()) && one.hop_limit == coming.hop_limit; });
+    alike.erase(std::ranges::find(alike, coming.seen, &Visit::seen));
+    // Up to the next site's first sighting. A mirror may show a frame again with a lower hop limit.
+    const auto elsewhere = std::ranges::find_if(left_, [&](const Visit& one) { return !site.contains(one.node()); });
+    const uint8_t lowest = elsewhere == left_.end() ? 0 : elsewhere->hop_limit;
+    Journey going = take([&](const Visit& one) { return site.contains(one.node()) && one.hop_limit >= lowest; });
+    const auto same_probe = std::stable_partition(going.begin(), going.end(),
+                                                  [&](const Visit& one) { return one.node() != coming.node(); });
+    if (same_probe != going.begin() && !is_multicast()) {
+      alike.insert(alike.end(), same_probe, going.end());
+      going.erase(same_probe, going.end());
+    }
+    const Visit* next = left_.empty() ? arrival_ : &left_.front();
+    if (going.empty() && !customs_.is_routed(coming.node())) going = take_bridged(coming, alike, next != nullptr);
+    for (const Visit& copy : alike) coming.add_copy(copy);
+    if (!going.empty() && is_multicast()) keep_own_branch(going, next);
+    if (going.empty()) return journey_.push_back(with_role(coming, next));
+    journey_.push_back(coming);
+    Visit& leaving = journey_.emplace_back(going.front());
+    leaving.role = Role::goes;
+    for (const Visit& copy : std::span(going.data(), going.size()).subspan(1)) leaving.add_copy(copy);
+    leaving.is_guess = leaving.node() == coming.node() && going.back().hop_limit != leaving.hop_limit;
+  }
+
+  /// A site that bridges leaves the hop limit alone. A second sighting at the same probe is then a copy, unless the
+  /// site sends packets back out by it.
+  [[nodiscard]] Journey take_bridged(const Visit& coming, Journey& alike, bool goes_on) const {
+    if (customs_.role_of(flow_, coming) == Role::goes && !customs_.mates_of(coming.node()).contains(coming.node()))
+      return {};
+    auto others = std::stable_partition(alike.begin(), alike.end(),
+                                        [&](const Visit& one) { return one.node() == coming.node(); });
+    if (others == alike.end() && (goes_on || customs_.mates_of(coming.node()).contains(coming.node())))
+      others = alike.begin();
+    Journey going(others, alike.end());
+    alike.erase(others, alike.end());
+    return going;
+  }
+
+  /// A site makes a copy of a multicast packet for each receiver. Leaves the one that is for this path, if any.
+  void keep_own_branch(Journey& going, const Visit* next) const {
+    const auto fit = [&](const Visit& one) {
+      if (next != nullptr) return affinity(route_, one.node(), next->node());
+      if (customs_.exits() != 0 && (customs_.exits() & route_.taps[one.node()].site) != 0)
+        return customs_.exits().contains(one.node()) ? 1 : -1;
+      int best = -1;
+      for_each_node(route_.taps[one.node()].partners & ~route_.departures(),
+                    [&](Node onward) { best = std::max(best, affinity(route_, one.node(), onward)); });
+      return best;
+    };
+    const Visit best = std::ranges::max(going, {}, fit);
+    going.assign(next == nullptr && fit(best) < 0 ? 0 : 1, best);
+  }
+
+  /// The site saw it only once: it ended there, or a tap missed it.
+  [[nodiscard]] Visit with_role(Visit visit, const Visit* next) const {
+    std::optional<Role> role = customs_.role_of(flow_, visit);
+    // Two carriers may meet between the sites, so other names alone do not show that a packet came some other way.
+    if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
+      role = Role::goes;
+    if (!role && next != nullptr) {
+      const int lean = fit_after_last(visit) - affinity(route_, visit.node(), next->node());
+      if (lean != 0) role = lean > 0 ? Role::comes : Role::goes;
+    }
+    const bool may_be_missed = next != nullptr || (customs_.blind() & route_.taps[visit.node()].site) != 0;
+    visit.is_guess = !role && may_be_missed;
+    visit.role = (visit.is_guess ? customs_.role_of(visit.node()) : role).value_or(Role::comes);
+    return visit;
+  }
+
+  const Route& route_;
+  const Customs& customs_;
+  FlowId flow_;
+  Time slack_;
+  Journey left_;
+  const Visit* arrival_;
+  Journey journey_;
+};
+
+}  // namespace
+
+bool runs_forwards(const Journey& journey, Time slack) {
+  const auto runs_back = [&](const Visit& near, const Visit& far) { return far.at() < near.at() - slack; };
+  return std::ranges::none_of(journey, &Visit::extra_copies) ||
+         std::ranges::adjacent_find(journey, runs_back) == journey.end();
+}
+
+int affinity(const Route& route, Node from, Node to) {
+  if (!route.taps[from].partners.contains(to)) return -2;
+  const config::Probe& near = *route.taps[from].probe;
+  const config::Probe& far = *route.taps[to].probe;
+  if (!near.circuit.empty() && !far.circuit.empty()) return 2;
+  if (near.carrier.empty() || far.carrier.empty()) return 0;
+  return near.carrier == far.carrier ? 1 : -1;
+}
+
+void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
+  for (size_t index = 0; index + 1 < journey.size(); ++index) {
+    const Visit& visit = journey[index];
+    const Visit& next = journey[index + 1];
+    if (visit.role == next.role || visit.is_guess || next.is_guess) continue;
+    const bool is_transit = route.taps[visit.node()].site.contains(next.node());
+    if (is_transit != (visit.role == Role::comes)) continue;
+    onward_[key_of(flow, visit.node(), static_cast<uint8_t>(visit.role))] = true;
+    if (!is_transit) {
+      exits_ |= visit.nodes;
+      roles_.try_emplace(key_of(flow, visit.node(), visit.hop_limit), Role::goes);
+      continue;
+    }
+    if (next.hop_limit < visit.hop_limit) routed_ |= visit.nodes;
+    for (const auto& [one, other] : {std::pair(&visit, &next), std::pair(&next, &visit)}) {
+      roles_.try_emplace(key_of(flow, one->node(), one->hop_limit), one->role);
+      by_role_[static_cast<size_t>(one->role)] |= one->nodes;
+      mates_[one->node()] |= other->nodes;
+    }
+  }
+}
+
+std::optional<Role> Customs::role_of(FlowId flow, const Visit& visit) const {
+  const auto known = roles_.find(key_of(flow, visit.node(), visit.hop_limit));
+  return known != roles_.end() ? std::optional(known->second) : std::nullopt;
+}
+
+std::optional<Role> Customs::role_of(Node node) const {
+  const bool comes = by_role_[static_cast<size_t>(Role::comes)].contains(node);
+  if (comes == by_role_[static_cast<size_t>(Role::goes)].contains(node)) return std::nullopt;
+  return comes ? Role::comes : Role::goes;
+}
+
+bool Customs::goes_on(FlowId flow, const Visit& visit) const {
+  return onward_.contains(key_of(flow, visit.node(), static_cast<uint8_t>(visit.role)));
+}
+
+Journey trace_journey(const Route& route, const Customs& customs, FlowId flow, Time slack, const Visit* sent,
+                      Journey on_the_way, const Visit* arrival) {
+  return Tracer(route, customs, flow, slack, std::move(on_the_way), arrival).run(sent);
+}
+
+}  // namespace sojourn::match

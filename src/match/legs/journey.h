@@ -1,0 +1,79 @@
+// A packet's way from its source's hand-off to its destination's: where it came to each site, and where it left.
+//
+// A tap on the way cannot say whether a packet is coming or going, and the clocks of two taps in one site may be
+// further apart than the packet takes between them. But each router lowers the hop limit, so that gives the order.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+enum class Role : uint8_t { comes, goes };
+
+/// One passing of a site's hand-offs.
+struct Visit {
+  const Sighting* seen = nullptr;  ///< The first of its copies.
+  const Group* group = nullptr;
+  uint32_t extra_copies = 0;
+  uint8_t hop_limit = 0;  ///< Known only on the way.
+  Role role = Role::comes;
+  bool is_guess = false;  ///< Nothing shows its role, or which of its sightings is the first in that role.
+  NodeSet nodes = 0;      ///< All that saw a copy.
+
+  [[nodiscard]] Node node() const { return seen->node; }
+  [[nodiscard]] Time at() const { return seen->at(); }
+  void add_copy(const Visit& copy) {
+    extra_copies += 1 + copy.extra_copies;
+    nodes |= copy.nodes;
+  }
+};
+
+/// In order. A whole one goes, comes, goes and so on, and ends by coming to the destination.
+using Journey = boost::container::small_vector<Visit, 6>;
+
+/// False if it has copies, and a step that ends before it begins: the sightings are then not all of one copy. With no
+/// copies, that is for the clocks to explain.
+[[nodiscard]] bool runs_forwards(const Journey& journey, Time slack);
+
+/// How well the network file fits a packet that leaves by one probe and next comes to the other: below 0 badly, and
+/// above 0 well.
+[[nodiscard]] int affinity(const Route& route, Node from, Node to);
+
+/// What the plain journeys of a window show of the route, by which the others are read.
+class Customs {
+ public:
+  /// These probes on the way were blind for some of the window.
+  explicit Customs(NodeSet blind = 0) : blind_(blind) {}
+
+  void learn(const Route& route, FlowId flow, const Journey& journey);
+
+  [[nodiscard]] std::optional<Role> role_of(FlowId flow, const Visit& visit) const;
+  /// Unset if the probe has had both roles, or neither.
+  [[nodiscard]] std::optional<Role> role_of(Node node) const;
+  /// Whether a packet of the flow went on from such a visit.
+  [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
+  /// The probes that saw the other side of the transits that this one saw.
+  [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
+  /// Whether what comes by it leaves with a lower hop limit.
+  [[nodiscard]] bool is_routed(Node node) const { return routed_.contains(node); }
+  [[nodiscard]] NodeSet blind() const { return blind_; }
+  [[nodiscard]] NodeSet exits() const { return exits_; }
+
+ private:
+  NodeSet blind_;
+  boost::unordered_flat_map<uint64_t, Role> roles_;   // By flow, node and hop limit.
+  boost::unordered_flat_map<uint64_t, bool> onward_;  // By flow, node and role.
+  ByNode<NodeSet> mates_;
+  std::array<NodeSet, 2> by_role_{};
+  NodeSet routed_ = 0;
+  NodeSet exits_ = 0;  // Packets that left by these were seen again.
+};
+
+/// Puts one packet's sightings on the way in order, between its visits to the two ends, either of which may be null.
+/// `slack` is how far apart two probes' times can be wrong.
+[[nodiscard]] Journey trace_journey(const Route& route, const Customs& customs, FlowId flow, Time slack,
+                                    const Visit* sent, Journey on_the_way, const Visit* arrival);
+
+}  // namespace sojourn::match

@@ -1,0 +1,188 @@
+#include "match/legs/legs.h"
+
+#include "match/carriers.h"
+#include "match/circuits.h"
+#include "match/legs/counts.h"
+#include "match/legs/steps.h"
+#include "match/matcher.h"
+
+namespace sojourn::match {
+namespace {
+
+/// The route as the rules for clocks and rows see it: from every probe where a step can begin, to all where one can
+/// end.
+Route as_one_step(const Route& route) {
+  Route step = route;
+  step.stages = {};
+  step.stages[route.departure_stage()] = route.departures() | route.on_the_way;
+  step.stages[route.arrival_stage()] = route.on_the_way | route.arrivals();
+  return step;
+}
+
+class LegJudge {
+ public:
+  LegJudge(const Route& route, Second second, NodeSet absent, bool provisional, Progress& progress,
+           WitnessMemo& witnesses)
+      : whole_route_(route),
+        second_(second),
+        absent_(absent),
+        provisional_(provisional),
+        progress_(progress),
+        memo_(witnesses) {}
+
+  std::array<SegmentJudgement, 2> run(FlowIndex& flows) {
+    hear_wan(second_);
+    for (Slot horizon = progress_.horizon.value_or(first_horizon(second_)); open_window(horizon);) {
+      itinerary_.emplace(route_, second_, window_->slots, window_->slack);
+      steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
+      const Slot closing =
+          std::min(slot_holding(std::max(steps_.open_until, window_->begin()) + window_->slack + copy_spacing) + 1,
+                   full_window(second_, window_->loss_wait, window_->slack).end);
+      if (window_->lacking() != 0 || !awaited_.empty()) break;
+      if (!steps_.unheard.empty()) {
+        for (const Second second : std::exchange(steps_.unheard, {})) hear_wan(second);
+      } else if (closing > horizon) {
+        progress_ = {horizon = closing, window_->slots.begin};
+      } else {
+        break;
+      }
+    }
+    std::array judgements{make_entries(Segment::leg, flows), make_entries(Segment::transit, flows)};
+    // Only the entries show whether their carriers' names must wait for a review.
+    if (judgements[0].verdict.settled && !is_settled())
+      judgements = {make_entries(Segment::leg, flows), make_entries(Segment::transit, flows)};
+    whole_route_.unreviewed |= step_.unreviewed;
+    return judgements;
+  }
+
+ private:
+  [[nodiscard]] bool is_settled() const { return awaited_.empty() && window_->lacking() == 0; }
+
+  /// Gets the outcome of `wan` in a second, or notes what that waits for. It may join the tracks anew.
+  void hear_wan(Second second) {
+    if (whole_route_.outcomes->contains(second)) return;
+    Progress progress;
+    WitnessMemo memo;
+    std::vector<FlowKey> keys;
+    FlowIndex flows(*whole_route_.track, keys);
+    const SegmentJudgement wan = judge_segment(whole_route_, Segment::wan, second, second == second_ ? absent_ : 0,
+                                               false, progress, memo, flows);
+    // Input beyond this second's own reach is not kept for it.
+    const SlotRange kept = reach(*whole_route_.network, second_, Micros(most_axis_error));
+    const auto is_beyond = [&](const auto& one) { return one.second != latest_slot && !kept.contains(one.second); };
+    if (std::ranges::any_of(wan.awaited, is_beyond)) return void((*whole_route_.outcomes)[second].is_tentative = true);
+    std::ranges::copy(wan.awaited, std::back_inserter(awaited_));
+    // Its blind spells were found without knowing which probes were absent.
+    if (wan.verdict.settled && second != second_) whole_route_.outcomes->at(second).is_tentative = true;
+  }
+
+  /// False if there is no point in following packets.
+  bool open_window(Slot horizon) {
+    itinerary_.reset();
+    steps_ = {};
+    route_ = without_idle_circuits(whole_route_, second_, horizon);
+    step_ = as_one_step(route_);
+    Window& window = window_.emplace(step_, route_.departure_stage(), route_.arrival_stage(), second_, horizon);
+    window.require(window.from);
+    window.require(window.to);
+    if (!provisional_ && !is_settled()) return false;
+    for (Track* track : {route_.track, route_.reverse, route_.through, route_.through_back})
+      track->join(second_, window.slots);
+    return true;
+  }
+
+  /// Packets that come back bound the clocks from the other side.
+  std::span<const PlainPacket> witnesses() {
+    if (!witnesses_.empty()) return witnesses_;
+    const Route back = route_.reversed();
+    const Itinerary coming_back(back, second_, window_->slots, window_->slack);
+    for (const Itinerary* some : {&std::as_const(*itinerary_), &coming_back})
+      std::ranges::copy(some->witnesses(), std::back_inserter(witnesses_));
+    return witnesses_;
+  }
+
+  /// When the probes at which the segment's steps begin were blind, if the path may have been in use.
+  [[nodiscard]] std::vector<Blindness> blindness_at_entry(Segment segment, const WanOutcome& wan) const {
+    std::vector<Blindness> blind = segment == Segment::leg ? wan.blind : std::vector<Blindness>();
+    if (wan.blind.empty() && !has_traffic(*window_)) return blind;
+    const Role role = segment == Segment::leg ? Role::goes : Role::comes;
+    for (const Blindness& span : itinerary_->blindness().all()) {
+      if (span.touches(time_of(window_->own_slots.begin), time_of(window_->own_slots.end) - 1) &&
+          itinerary_->customs().role_of(first_of(span.nodes)).value_or(role) == role)
+        blind.push_back(span);
+    }
+    return blind;
+  }
+
+  SegmentJudgement make_entries(Segment segment, FlowIndex& flows) {
+    Window& window = *window_;
+    window.segment = segment;
+    SegmentJudgement judgement{.verdict = {.segment = segment, .settled = is_settled()}, .awaited = awaited_};
+    for_each_node(window.lacking(), [&](Node node) {
+      judgement.awaited.emplace_back(route_.taps[node].probe->id, window.first_lacking(node));
+    });
+    if (!itinerary_ || (!provisional_ && !is_settled())) return judgement;
+
+    Followed& followed = steps_.of(segment);
+    const Timing timing(window, followed, memo_,
+                        followed.packets.empty() ? std::span<const PlainPacket>() : witnesses());
+    const auto outcome = route_.outcomes->find(second_);
+    static const WanOutcome unheard;
+    const WanOutcome& wan = outcome != route_.outcomes->end() ? outcome->second : unheard;
+    const std::vector<Blindness> blind = blindness_at_entry(segment, wan);
+    const NodeSet entrances = route_.on_the_way | (segment == Segment::leg ? route_.departures() : 0);
+    NodeSet entries = 0;
+    for (const Blindness& span : blind) entries |= span.nodes;
+    for (Packet& packet : followed.packets) {
+      entries |= only(packet.sent->node);
+      if (packet.fate == Fate::late) packet.fate = Fate::lost;
+      if (packet.fate != Fate::delivered && !is_settled()) packet.fate = Fate::pending;
+      if (packet.arrival != nullptr) packet.to = packet.probes;
+    }
+    if (!is_settled()) judgement.verdict.waiting_for = late_probes(window);
+    for_each_node(window.lacking(), [&](Node node) {
+      if (window.first_lacking(node) < window.own_slots.end && has_traffic(window)) entries |= only(node);
+    });
+
+    const PassingCounts counts(route_, window, *itinerary_);
+    const UnsampledByNode unsampled = is_settled() ? counts.place(wan, segment) : UnsampledByNode();
+    for_each_node(entrances, [&](Node from) {
+      if (!entries.contains(from) && !unsampled[from].shows_anything()) return;
+      Entry& entry = judgement.verdict.entries.emplace_back(
+          tally_entry(window, from, followed, timing, blind, flows, judgement.clock_blame));
+      unsampled[from].add_to(entry, entries.contains(from));
+      if (route_.on_the_way.contains(from)) entry.traffic = counts.traffic_at(from);
+    });
+    std::ranges::sort(judgement.verdict.entries, {}, &Entry::from);
+    name_carriers(window, judgement.verdict);
+    for (Packet& packet : followed.packets) packet.to = packet.arrival != nullptr ? only(packet.arrival->node) : 0;
+    return judgement;
+  }
+
+  const Route& whole_route_;
+  Second second_;
+  NodeSet absent_;
+  bool provisional_;
+  Progress& progress_;
+  WitnessMemo& memo_;
+  std::vector<std::pair<config::ProbeId, Slot>> awaited_;  // By `wan`.
+  Route route_;
+  Route step_;
+  std::optional<Window> window_;
+  std::optional<Itinerary> itinerary_;
+  Steps steps_;
+  std::vector<PlainPacket> witnesses_;
+};
+
+}  // namespace
+
+std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent, bool provisional,
+                                           Progress& progress, WitnessMemo& witnesses, FlowIndex& flows) {
+  if (route.on_the_way != 0) return LegJudge(route, second, absent, provisional, progress, witnesses).run(flows);
+  // The one leg is all of `wan`.
+  SegmentJudgement leg = judge_segment(route, Segment::leg, second, absent, provisional, progress, witnesses, flows);
+  SegmentJudgement transit{.verdict = {.segment = Segment::transit, .settled = leg.verdict.settled}};
+  return {std::move(leg), std::move(transit)};
+}
+
+}  // namespace sojourn::match

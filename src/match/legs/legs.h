@@ -1,0 +1,13 @@
+// The verdicts on the legs and transits of one direction in one second (docs/routes.md).
+#pragma once
+
+#include "match/segment.h"
+
+namespace sojourn::match {
+
+/// `leg`, and then `transit`. They settle together, and not before `wan`. The other arguments are judge_segment()'s.
+[[nodiscard]] std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent,
+                                                         bool provisional, Progress& progress, WitnessMemo& witnesses,
+                                                         FlowIndex& flows);
+
+}  // namespace sojourn::match

@@ -1,0 +1,262 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "match/lab_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+/// Each probe, and how long after the last it sees a packet.
+using Way = std::vector<std::pair<std::string, Nanos>>;
+
+const Way by_hub{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-blue", 200us}, {"bh-blue", 15ms}};
+const Way direct{{"ah-green", 0ms}, {"bh-green", 40ms}};
+
+Lab lab_of(std::initializer_list<Way> ways, const std::vector<std::string>& keys = {"carrier"}) {
+  std::set<std::string> probes;
+  for (const Way& way : ways) {
+    for (const auto& [probe, delay] : way) probes.insert(probe);
+  }
+  return Lab({probes.begin(), probes.end()}, 1, keys);
+}
+
+/// Only the first `taps` see it. Each site on the way is a router, unless they are all `bridges`.
+void send(Lab& lab, const Way& way, Nanos time, Bytes bytes, size_t taps = SIZE_MAX, bool bridges = false) {
+  for (size_t tap = 0; tap < std::min(taps, way.size()); ++tap) {
+    if (tap > 0 && tap % 2 == 0 && !bridges) --bytes.hop_limit;
+    lab.see(way[tap].first, time += way[tap].second, bytes);
+  }
+}
+
+/// 400 packets in 4 s. Step n loses n + 1 in every hundred.
+void send_lossy(Lab& lab, const Way& way, bool bridges = false) {
+  for (uint64_t id = 0; id < 400; ++id) {
+    size_t taps = SIZE_MAX;
+    for (size_t step = 0; step + 1 < way.size(); ++step)
+      taps = id % 100 / 10 == step + 1 && id % 10 <= step ? step + 1 : taps;
+    send(lab, way, id * 10ms + 3ms, {.id = id}, taps, bridges);
+  }
+}
+
+struct Step : Sum {
+  std::set<std::string> carriers;
+};
+
+/// The path rows of all seconds, by `from`.
+std::map<std::string, Step> rows_of(Matcher matcher, Segment segment) {
+  std::map<std::string, Step> rows;
+  for (Second second = 0; second < 9; ++second) {
+    const Verdict verdict = Lab::judge(matcher, second, segment);
+    EXPECT_TRUE(verdict.segments.at(0).settled);
+    for (const Entry& entry : verdict.segments.at(0).entries) {
+      rows[entry.from].add(entry, entry.path);
+      rows[entry.from].carriers.insert(entry.carrier);
+      rows[entry.from].carriers.insert(entry.other_carriers.begin(), entry.other_carriers.end());
+    }
+  }
+  return rows;
+}
+
+Matcher without(const Lab& lab, std::string_view probe, bool is_retired) {
+  Matcher matcher(lab.network);
+  for (const batch::Batch& batch : lab.batches()) {
+    if (batch.header.probe != config::id_of(probe)) matcher.add(batch);
+  }
+  if (is_retired) matcher.add(batch::Gap{config::id_of(probe), slots, 0, Reason::retired});
+  return matcher;
+}
+
+void expect_each_step_to_have_its_own(const Way& way, bool bridges = false) {
+  Lab lab = lab_of({way});
+  send_lossy(lab, way, bridges);
+  auto rows = std::array{rows_of(lab.matcher(), Segment::leg), rows_of(lab.matcher(), Segment::transit)};
+  ASSERT_EQ(rows[0].size() + rows[1].size(), way.size() - 1);
+  for (uint32_t step = 0, left = 400; step + 1 < way.size(); ++step) {
+    SCOPED_TRACE(step);
+    const Step& found = rows[step % 2][way[step].first];
+    left -= 4 * (step + 1);
+    EXPECT_EQ(found.counts, (Counts{.delivered = left, .lost = 4 * (step + 1)}));
+    EXPECT_EQ(found.delays_us, std::vector(left, static_cast<int32_t>(way[step + 1].second / 1us)));
+    EXPECT_EQ(found.carriers, std::set{step % 2 == 0 ? way[step].first.substr(3) : ""});
+  }
+}
+
+TEST(Legs, LossAndDelayShowOnTheirOwnStepAndNoOther) { expect_each_step_to_have_its_own(by_hub); }
+
+TEST(Legs, AHubMayBridge) { expect_each_step_to_have_its_own(by_hub, true); }
+
+TEST(Legs, AHubMayTurnPacketsRoundOnOneHandoff) {
+  expect_each_step_to_have_its_own({{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-red", 200us}, {"bh-red", 15ms}});
+}
+
+TEST(Legs, TwoHubsMayComeInAnyOrder) {
+  for (const bool bridges : {false, true}) {
+    expect_each_step_to_have_its_own(
+        {{"ah-red", 0ms}, {"kh-red", 10ms}, {"kh-teal", 90us}, {"hh-teal", 700ms}, {"hh-red", 3ms}, {"bh-red", 15ms}},
+        bridges);
+  }
+}
+
+TEST(Legs, TheWanOfAPathWithLegsIsNoCarriers) {
+  Lab lab = lab_of({by_hub});
+  send_lossy(lab, by_hub);
+  const Step wan = rows_of(lab.matcher(), Segment::wan).at("ah-red");
+  EXPECT_EQ(wan.counts, (Counts{.delivered = 376, .lost = 24}));
+  EXPECT_EQ(wan.carriers, std::set<std::string>{""});
+}
+
+TEST(Legs, ARouteMayChange) {
+  Lab lab = lab_of({by_hub, direct});
+  for (uint64_t id = 0; id < 400; ++id)
+    send(lab, id < 150 ? by_hub : direct, id * 10ms, {.id = id}, id % 50 == 7 ? 1 : 4);
+  auto legs = rows_of(lab.matcher(), Segment::leg);
+  EXPECT_EQ(legs["ah-red"].counts, (Counts{.delivered = 147, .lost = 3}));
+  EXPECT_EQ(legs["hh-blue"].counts, (Counts{.delivered = 147}));
+  EXPECT_EQ(legs["ah-green"].counts, (Counts{.delivered = 245, .lost = 5}));
+  EXPECT_EQ(legs["ah-green"].delays_us, std::vector(245, 40'000));
+}
+
+TEST(Legs, APacketThatIsLateOnOneLegGoesOnOverTheNext) {
+  Lab lab = lab_of({by_hub});
+  for (uint64_t id = 1; id < 700; ++id) send(lab, by_hub, id * 10ms, {.id = id});
+  Way slow = by_hub;
+  slow[1].second = 2500ms;
+  send(lab, slow, 1005ms, {});
+  auto legs = rows_of(lab.matcher(), Segment::leg);
+  EXPECT_EQ(legs["ah-red"].counts, (Counts{.delivered = 699, .lost = 1}));
+  EXPECT_EQ(legs["hh-blue"].counts, (Counts{.delivered = 700}));
+}
+
+TEST(Legs, HeartbeatsWithTheSameBytesAreEachFollowed) {
+  Lab lab = lab_of({by_hub});
+  for (uint64_t id = 1; id < 700; ++id) send(lab, by_hub, id * 10ms, {.id = id});
+  for (int beat = 0; beat < 6; ++beat) send(lab, by_hub, beat * 1s + 995ms, {.src_port = 7}, beat == 3 ? 3 : 4);
+  auto legs = rows_of(lab.matcher(), Segment::leg);
+  const Counts wan = lab.sum().counts;
+  EXPECT_EQ(legs["ah-red"].counts, (Counts{.delivered = 705}));
+  EXPECT_EQ(legs["hh-blue"].counts, wan);
+}
+
+TEST(Legs, ABlindTapAtTheHubMovesNoLossToAnotherStep) {
+  Lab lab = lab_of({by_hub});
+  send_lossy(lab, by_hub);
+  for (const std::string blind : {"hh-red", "hh-blue"}) {
+    auto legs = rows_of(without(lab, blind, true), Segment::leg);
+    auto transits = rows_of(without(lab, blind, true), Segment::transit);
+    EXPECT_EQ(legs["ah-red"].counts.lost + transits["hh-red"].counts.lost + transits["hh-blue"].counts.lost, 0);
+    EXPECT_EQ(legs["ah-red"].causes, (std::vector<Cause>{{Reason::retired, blind}}));
+    EXPECT_EQ(legs["ah-red"].delays_us, std::vector(blind == "hh-red" ? 0 : 376, 10'000));
+    EXPECT_EQ(legs["hh-blue"].counts, (blind == "hh-red" ? Counts{.delivered = 376, .lost = 12} : Counts()));
+  }
+}
+
+TEST(Legs, ATapThatMissesPacketsUnawaresPutsNoLossInsideTheHub) {
+  Lab lab = lab_of({by_hub});
+  for (uint64_t id = 0; id < 400; ++id) {
+    send(lab, by_hub, id * 10ms, {.id = id}, id % 5 == 0 ? 2 : 4);
+    if (id % 10 == 0) lab.see("bh-blue", id * 10ms + 25200us, {.id = id, .hop_limit = 63});
+  }
+  const Step transit = rows_of(lab.matcher(), Segment::transit).at("hh-red");
+  EXPECT_EQ(transit.counts, (Counts{.delivered = 360, .unknown = 40}));
+  EXPECT_EQ(transit.causes, (std::vector<Cause>{{Reason::tap_missed_packets, "hh-blue"}}));
+}
+
+TEST(Legs, ALegBetweenHealthyTapsHasItsLossWhileAnEndIsBlind) {
+  Lab lab = lab_of({by_hub}, {"carrier", "circuit"});
+  send_lossy(lab, by_hub);
+  EXPECT_EQ(rows_of(without(lab, "ah-red", true), Segment::leg)["hh-blue"].counts,
+            (Counts{.delivered = 376, .lost = 12}));
+  auto legs = rows_of(without(lab, "bh-blue", true), Segment::leg);
+  EXPECT_EQ(legs["ah-red"].counts, (Counts{.delivered = 396, .lost = 4}));
+  EXPECT_EQ(legs["hh-blue"].counts, (Counts{.unknown = 388}));
+}
+
+TEST(Legs, ADeadProbeAtTheHubHoldsUpOnlyLegsAndTransits) {
+  Lab lab = lab_of({by_hub});
+  send_lossy(lab, by_hub);
+  const Judgement judgement = without(lab, "hh-blue", false).judge(Lab::lane(), start + 1);
+  EXPECT_EQ(judgement.settled, main_segments);
+  const SegmentVerdict& transit = judgement.verdicts.at(Lab::direction()).segments.back();
+  EXPECT_EQ(transit.waiting_for, std::vector<std::string>{"hh-blue"});
+  for (const Entry& entry : transit.entries) EXPECT_EQ(entry.path.counts.lost + entry.path.counts.unknown, 0);
+}
+
+TEST(Legs, VerdictsAreTheSameHoweverTheInputComes) {
+  Lab lab = lab_of({by_hub, direct});
+  send_lossy(lab, by_hub);
+  send(lab, by_hub, 1995ms, {.id = 999}, 3);
+  Matcher whole = lab.matcher();
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<batch::Batch> batches = lab.batches();
+    std::map<config::ProbeId, Slot> lags;
+    for (const config::Probe& probe : lab.network->probes) lags[probe.id] = static_cast<Slot>(random() % 8);
+    std::ranges::stable_sort(batches, {},
+                             [&](const batch::Batch& one) { return one.header.slot + lags[one.header.probe]; });
+    Matcher live(lab.network);
+    Second next = 0;
+    for (const batch::Batch& batch : batches) {
+      live.add(batch);
+      if (next > 4 || batch.header.slot < first_slot_of(start + next)) continue;
+      const Verdict verdict = Lab::judge(live, next, Segment::leg);
+      if (!verdict.segments.at(0).settled) continue;
+      EXPECT_EQ(verdict, Lab::judge(whole, next, Segment::leg)) << next;
+      ++next;
+    }
+    EXPECT_EQ(next, 5);
+  }
+}
+
+TEST(Circuits, AStandbyThatIsOffOrRetiredNeitherDelaysNorBlindsAnotherCircuit) {
+  const Way teal{{"ah-teal", 0ms}, {"bh-teal", 20ms}};
+  // The standby's other end is at this path's source, or at no site of the path.
+  for (const Way& standby : {direct, Way{{"bh-green", 0ms}}}) {
+    Lab lab = lab_of({teal, standby}, {"circuit"});
+    send_lossy(lab, teal);
+    for (const bool is_retired : {false, true})
+      EXPECT_EQ(rows_of(without(lab, "bh-green", is_retired), Segment::wan)["ah-teal"].counts,
+                (Counts{.delivered = 396, .lost = 4}));
+  }
+}
+
+TEST(Circuits, ABlindEndHidesOnlyItsOwnCircuitsLoss) {
+  const Way teal{{"ah-teal", 0ms}, {"bh-teal", 20ms}};
+  Lab lab = lab_of({teal, direct}, {"circuit"});
+  send_lossy(lab, teal);
+  for (uint64_t id = 0; id < 40; ++id) send(lab, direct, id * 100ms, {.id = id, .src_port = 7});
+  auto rows = rows_of(without(lab, "bh-green", true), Segment::wan);
+  EXPECT_EQ(rows["ah-teal"].counts, (Counts{.delivered = 396, .lost = 4}));
+  EXPECT_EQ(rows["ah-green"].counts, (Counts{.unknown = 40}));
+}
+
+TEST(Circuits, PacketsThatContradictTheFileAreNotLost) {
+  const Way crossed{{"ah-teal", 0ms}, {"bh-green", 20ms}};
+  Lab lab = lab_of({crossed, direct, {{"bh-teal", 0ms}}}, {"circuit"});
+  for (uint64_t id = 0; id < 100; ++id) send(lab, crossed, id * 10ms, {.id = id});
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 100}));
+}
+
+TEST(Circuits, ASiteMayHaveTheMostProbesAndUseThemAll) {
+  std::vector<std::string> probes;
+  for (size_t index = 0; index < config::most_probes_per_site; ++index) {
+    for (const char site : {'a', 'b'}) probes.push_back(fmt::format("{}h-{:03}", site, index));
+  }
+  Lab lab(probes, 1, {"circuit"});
+  for (uint64_t id = 0; id < 10 * config::most_probes_per_site; ++id) {
+    const size_t circuit = id % config::most_probes_per_site;
+    send(lab, {{probes[2 * circuit], 0ms}, {probes[2 * circuit + 1], 20ms}}, id * 700us,
+         {.id = id, .src_port = static_cast<uint16_t>(circuit)}, id == 5 * config::most_probes_per_site - 1 ? 1 : 2);
+  }
+  Matcher matcher = lab.matcher();
+  const Verdict verdict = Lab::judge(matcher, 0);
+  ASSERT_EQ(verdict.segments.at(0).entries.size(), config::most_probes_per_site);
+  for (const Entry& entry : verdict.segments.at(0).entries) {
+    const uint32_t lost = entry.from == "ah-127" ? 1 : 0;
+    EXPECT_EQ(entry.path.counts, (Counts{.delivered = 10 - lost, .lost = lost}));
+    EXPECT_EQ(entry.circumstances.at(entry.path.circumstances).to, std::vector{"b" + entry.from.substr(1)});
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab

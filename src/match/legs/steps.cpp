@@ -1,0 +1,381 @@
+#include "match/legs/steps.h"
+
+#include "match/fate/patience.h"
+
+namespace sojourn::match {
+namespace {
+
+bool is_at(const Visit& visit, const Place& place) { return bits_of<Place>(*visit.seen) == bits_of(place); }
+
+const Visit* find_at(const Journey& visits, const Place& place) {
+  const auto found = std::ranges::find_if(visits, [&](const Visit& one) { return is_at(one, place); });
+  return found != visits.end() ? &*found : nullptr;
+}
+
+/// A packet as `wan` counted it.
+struct Sender {
+  Visit sent;
+  std::optional<Visit> arrival;
+  Packet ruling;
+};
+using Senders = boost::container::small_vector<Sender, 1>;
+
+class StepFollower {
+ public:
+  StepFollower(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes)
+      : route_(route), window_(window), itinerary_(itinerary), outcomes_(outcomes) {}
+
+  Steps run() {
+    itinerary_.for_each_burst(window_.own_slots, [&](Burst& burst) { follow(burst); });
+    // These need all that the second's journeys show of the taps.
+    for (Followed& followed : steps_.by_role) {
+      followed.shedding = itinerary_.shedding();
+      for (Packet& packet : followed.packets) doubt_a_direct_leg(packet);
+    }
+    for (const Missing& missing : missing_) decide(missing);
+    return std::move(steps_);
+  }
+
+ private:
+  /// A step with no end.
+  struct Missing {
+    Visit from;
+    size_t index = 0;  // Among the packets.
+    std::optional<Packet> ruling;
+  };
+
+  [[nodiscard]] bool is_own(const Visit& visit) const { return window_.own_slots.contains(visit.seen->slot); }
+  [[nodiscard]] std::vector<Packet>& packets_of(const Visit& from) {
+    return steps_.by_role[static_cast<size_t>(from.role)].packets;
+  }
+
+  void follow(Burst& burst) {
+    const auto own = [&](const Visit& visit) { return is_own(visit); };
+    if (std::ranges::none_of(burst.sent, own) && std::ranges::none_of(burst.on_the_way, own)) return;
+    Senders senders = senders_of(burst);
+    if (senders.empty()) return follow_stranger(burst);
+    if (burst.on_the_way.empty() && !burst.may_be_scattered &&
+        (senders.size() > 1 || !senders.front().ruling.left_once)) {
+      for (const Sender& sender : senders) follow_directly(burst, sender);
+    } else if (const Sender* passing = the_one_that_passed(senders, burst)) {
+      for (const Sender& sender : senders) follow(burst, sender, &sender == passing ? burst.on_the_way : Journey());
+    } else {
+      follow_twins(burst, senders);
+    }
+  }
+
+  [[nodiscard]] Senders senders_of(const Burst& burst) {
+    Senders senders;
+    bool is_heard = true;
+    for (std::optional<Second> asked; const Visit& sent : burst.sent) {
+      const Second second = second_of(sent.seen->slot);
+      if (asked && second <= *asked) continue;
+      asked = second;
+      const auto outcome = outcomes_.find(second);
+      if (outcome == outcomes_.end()) {
+        steps_.unheard.insert(second);
+        is_heard = false;
+        continue;
+      }
+      for (const Ruling& ruling : outcome->second.on(*burst.group)) {
+        const Visit* left = find_at(burst.sent, ruling.sent);
+        const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
+        if (left != nullptr)
+          senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
+      }
+    }
+    if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty()) {
+      senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
+    } else if (!is_heard) {
+      senders.assign(1,
+                     {burst.sent.front(), std::nullopt, {.fate = Fate::pending, .is_repeat = burst.sent.size() > 1}});
+    }
+    if (senders.size() == 1) add_copies(burst, senders.front());
+    return senders;
+  }
+
+  static void add_copies(const Burst& burst, Sender& sender) {
+    for (const Visit& copy : burst.sent) {
+      if (copy.seen != sender.sent.seen) sender.sent.add_copy(copy);
+    }
+    for (const Visit& copy : burst.arrived) {
+      if (sender.arrival && copy.seen != sender.arrival->seen) sender.arrival->add_copy(copy);
+    }
+  }
+
+  /// The sender that the sightings on the way belong to, or null if several may have made them. Of copies that went
+  /// over several carriers, it is the one on the carrier by which they came.
+  [[nodiscard]] const Sender* the_one_that_passed(const Senders& senders, const Burst& burst) const {
+    const auto is_several = [&](const Sender& one) {
+      // Further arrivals are a twin's, unless `wan` took them for copies.
+      const bool has_company = one.arrival &&
+                               one.sent.extra_copies + one.arrival->extra_copies > one.ruling.duplicates &&
+                               burst.arrived.size() + burst.sent.size() > 2;
+      const bool is_unplaced = burst.may_be_scattered && !one.arrival;
+      return one.ruling.count > 1 || one.ruling.is_repeat || one.ruling.stands_in || has_company || is_unplaced;
+    };
+    if (std::ranges::any_of(senders, is_several)) return nullptr;
+    if (senders.size() == 1 || burst.on_the_way.empty()) return &senders.front();
+    const Node first = std::ranges::max_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
+    const auto fit = [&](const Sender& one) { return affinity(route_, one.sent.node(), first); };
+    const Sender& best = *std::ranges::max_element(senders, {}, fit);
+    return std::ranges::count(senders, fit(best), fit) == 1 ? &best : nullptr;
+  }
+
+  void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
+    const Packet& ruling = sender.ruling;
+    const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
+    // One that is late in all may have been in time on each step.
+    if (ruling.fate == Fate::lost && !burst.arrived.empty() && is_slow(sender.sent, burst.arrived.front()))
+      arrival = &burst.arrived.front();
+    const Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
+    ruling.fate == Fate::lost&& ruling.later_fragments > 0 ? follow_datagram(burst, journey, ruling)
+                                                           : add_steps(burst, journey, &ruling);
+  }
+
+  /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
+  void follow_datagram(const Burst& burst, const Journey& journey, const Packet& ruling) {
+    const bool has_arrived_torn = !burst.arrived.empty() && !route_.arrivals().contains(journey.back().node());
+    Packet unsure;
+    Journey part;
+    bool is_placed = false;
+    for (const Visit& visit : journey) {
+      // One tap's pieces of a datagram are listed once, however often it passes.
+      const bool turns_round = !part.empty() && part.back().node() == visit.node() && has_arrived_torn;
+      const bool is_torn = !part.empty() && !turns_round && route_.on_the_way.contains(visit.node()) &&
+                           later_fragments(visit) < later_fragments(part.back()) && itinerary_.is_torn(visit);
+      if (turns_round) unsure.give_up(Reason::inconclusive, only(visit.node()));
+      if (is_torn || turns_round) add_steps(burst, std::exchange(part, {}), unsure.blamed != 0 ? &unsure : &ruling);
+      is_placed |= is_torn;
+      part.push_back(visit);
+    }
+    if (has_arrived_torn && is_placed && later_fragments(burst.arrived.front()) >= later_fragments(part.back()))
+      part.push_back(burst.arrived.front());
+    add_steps(burst, part, unsure.blamed != 0 ? &unsure : &ruling);
+  }
+
+  /// Twins that no site on the way saw have one leg, on which they fare as in `wan`.
+  void follow_directly(const Burst& burst, const Sender& sender) {
+    if (!is_own(sender.sent)) return;
+    const Packet& ruling = sender.ruling;
+    Journey journey{sender.sent};
+    if (sender.arrival && ruling.fate == Fate::delivered) journey.push_back(*sender.arrival);
+    add_steps(burst, journey, &ruling);
+    Packet& packet = packets_of(sender.sent).back();
+    packet.count = ruling.count;
+    packet.duplicates = ruling.duplicates;
+    packet.is_repeat = ruling.is_repeat;
+  }
+
+  /// The source's taps did not see it, or took it for a copy.
+  void follow_stranger(const Burst& burst) {
+    if (!burst.sent.empty() && burst.on_the_way.empty()) return;
+    std::optional<Visit> arrival;
+    for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
+    const Journey journey = itinerary_.trace(burst, nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
+    if (!burst.has_twins) return add_steps(burst, journey, nullptr);
+    // It may be a slow packet, or a late copy of one that has been counted.
+    for (const Visit& from : journey) {
+      if (!is_own(from) || !route_.on_the_way.contains(from.node())) continue;
+      packets_of(from)
+          .emplace_back(
+              Packet{.sent = from.seen, .group = burst.group, .count = 1 + from.extra_copies, .is_repeat = true})
+          .give_up(Reason::identical_packets, only(from.node()));
+    }
+  }
+
+  /// Identical packets that were under way together. If they all arrived, each step delivered those that took it.
+  void follow_twins(const Burst& burst, const Senders& senders) {
+    const auto arrived = [](const Sender& one) { return one.ruling.fate == Fate::delivered; };
+    const auto is_sure = [&](const Sender& one) { return !one.ruling.is_repeat || arrived(one); };
+    const bool all_arrived = std::ranges::count_if(senders, arrived) == std::ranges::count_if(senders, is_sure) &&
+                             std::ranges::any_of(senders, arrived);
+    const auto add = [&](const Visit& from, bool is_repeat, uint32_t count) {
+      if (!is_own(from)) return;
+      Packet& packet = packets_of(from).emplace_back(Packet{
+          .sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
+      if (is_repeat || !all_arrived) packet.give_up(Reason::identical_packets, only(from.node()));
+    };
+    for (const Sender& sender : senders) add(sender.sent, !is_sure(sender), sender.ruling.count);
+    const Journey journey =
+        trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, &senders.front().sent,
+                      burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
+    uint32_t frames_sent = 0;
+    for (const Visit& sent : burst.sent) frames_sent += 1 + sent.extra_copies;
+    for (const Visit& from : journey) {
+      if (!route_.on_the_way.contains(from.node())) continue;
+      const bool has_all = 1 + from.extra_copies == frames_sent;
+      ptrdiff_t packets = has_all ? std::ranges::count_if(senders, is_sure) : 1;
+      for (Visit twin : burst.on_the_way) {
+        if (twin.hop_limit != from.hop_limit || !from.nodes.contains(twin.node())) continue;
+        twin.role = from.role;
+        for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame) add(twin, packets-- <= 0, 1);
+        if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0) add(twin, true, more);
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_slow(const Visit& from, const Visit& to) const {
+    return to.at() - from.at() > patience_.longest_timely_delay();
+  }
+
+  void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
+    const bool is_in_order = runs_forwards(journey, window_.slack);
+    for (size_t index = 0; index < journey.size(); ++index) {
+      const Visit& from = journey[index];
+      if (!is_own(from) || route_.arrivals().contains(from.node())) continue;
+      Packet& packet = packets_of(from).emplace_back(
+          Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
+      packet.later_fragments = later_fragments(from);
+      const Visit* to = index + 1 < journey.size() ? &journey[index + 1] : nullptr;
+      if (to != nullptr && to->at() - from.at() <= window_.loss_wait + window_.slack) {
+        arrive(packet, from, *to, is_in_order);
+      } else if (to == nullptr && ruling != nullptr && ruling->fate == Fate::delivered) {
+        packet.seen_later = true;
+      } else if (await(packet, deadline_of(window_, from.at()))) {
+        missing_.push_back(
+            {from, packets_of(from).size() - 1, ruling != nullptr ? std::optional(*ruling) : std::nullopt});
+      }
+    }
+  }
+
+  [[nodiscard]] uint8_t later_fragments(const Visit& visit) const {
+    const bool passes = route_.on_the_way.contains(visit.node());
+    const SlotRange slot{visit.seen->slot, visit.seen->slot + 1};
+    const auto blocks =
+        passes
+            ? route_.through->blocks(passing_stage, slot)
+            : route_.track->blocks(visit.role == Role::goes ? route_.departure_stage() : route_.arrival_stage(), slot);
+    if (std::ranges::none_of(blocks, [](const Block& block) { return block.remarks.most_later_fragments() > 0; }))
+      return 0;
+    const Remark* remark = remark_on(blocks, *visit.group, *visit.seen);
+    return remark != nullptr ? remark->later_fragments : 0;
+  }
+
+  void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order) {
+    const Tap& tap = route_.taps[from.node()];
+    const bool is_next =
+        to.role != from.role && (from.role == Role::goes ? tap.partners : tap.site).contains(to.node());
+    const Time deadline = deadline_of(window_, from.at());
+    if (!await(packet, is_slow(from, to) ? deadline : std::min(std::max(from.at(), to.at()), deadline))) return;
+    packet.seen_later = !is_next || !is_in_order || to.is_guess || from.is_guess;
+    if (packet.seen_later) return;
+    packet.arrival = to.seen;
+    packet.to = only(to.node());
+    packet.probes = to.nodes;
+    packet.duplicates += to.extra_copies;
+    if (is_slow(from, to)) packet.fate = Fate::borderline;
+  }
+
+  /// False if the window ends too soon.
+  bool await(Packet& packet, Time time) {
+    steps_.open_until = std::max(steps_.open_until, time);
+    if (time >= patience_.closed_before()) packet.fate = Fate::pending;
+    return packet.fate != Fate::pending;
+  }
+
+  /// A site whose taps saw neither side of a packet leaves two legs looking like one.
+  void doubt_a_direct_leg(Packet& packet) const {
+    if (packet.arrival == nullptr || (itinerary_.blindness().empty() && itinerary_.leaky() == 0)) return;
+    const Node from = packet.sent->node;
+    const Node to = packet.arrival->node;
+    if (route_.taps[from].site.contains(to)) return;
+    const int fit = affinity(route_, from, to);
+    NodeSet between = 0;
+    for_each_node(route_.taps[from].partners & route_.on_the_way & ~route_.taps[to].site,
+                  [&](Node node) { between |= fit <= 0 || affinity(route_, from, node) >= fit ? only(node) : 0; });
+    if ((between & itinerary_.leaky()) == 0 &&
+        itinerary_.blindness().find(packet.sent->at() - window_.slack, packet.arrival->at() + window_.slack, between) ==
+            nullptr)
+      return;
+    packet.arrival = nullptr;
+    packet.to = 0;
+    packet.seen_later = true;
+    if (packet.fate == Fate::borderline) packet.give_up(Reason::inconclusive, between);
+  }
+
+  void decide(const Missing& missing) {
+    const Visit& from = missing.from;
+    Packet& packet = packets_of(from)[missing.index];
+    const Tap& tap = route_.taps[from.node()];
+    const NodeSet ahead = from.role == Role::goes ? tap.partners : tap.site;
+    const NodeSet next = (from.is_guess ? tap.partners | tap.site : ahead) & (route_.on_the_way | route_.arrivals());
+    // A sighting that was taken for a packet's coming may have been its going, if the site's taps missed the first.
+    const Time since = from.at() - window_.slack - (from.role == Role::comes ? copy_spacing : 0);
+    const Time until = from.at() + window_.loss_wait + window_.slack;
+    const Fate ruled = missing.ruling ? missing.ruling->fate : Fate::unknown;
+    if (ruled == Fate::pending) {
+      packet.fate = Fate::pending;
+    } else if (const Blindness* blind = itinerary_.blindness().find(since, until, next)) {
+      packet.give_up(blind->reason, blind->nodes);
+    } else if (const NodeSet leaky = next & route_.on_the_way & (itinerary_.leaky() | noticed())) {
+      packet.give_up(Reason::tap_missed_packets, leaky);
+    } else if (ruled == Fate::lost) {
+      packet.fate = Fate::lost;
+      packet.lost_fragments = missing.ruling->lost_fragments;
+    } else {
+      decide_without_wan(packet, missing, next, {since, until});
+    }
+    if (packet.fate != Fate::lost) packet.later_fragments = 0;
+  }
+
+  /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
+  /// if its flow gets across there, which shows that nothing hides it.
+  void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
+    if (!ends_blind_) {
+      const Window ends(route_, route_.departure_stage(), route_.arrival_stage(), window_.second, window_.slots.end);
+      ends_blind_ = {Spells(ends.blindness(ends.from, window_.slots)), Spells(ends.blindness(ends.to, window_.slots))};
+    }
+    const auto& [source_blind, destination_blind] = *ends_blind_;
+    const bool is_for_blindness =
+        missing.ruling
+            ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
+            : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack) != nullptr;
+    if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
+      return packet.give_up(blind->reason, blind->nodes);
+    if (is_for_blindness && !missing.from.is_guess && (next & noticed()) == 0 &&
+        itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
+      const bool ends_there = (next & route_.arrivals()) != 0;
+      if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);
+      packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
+      packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
+    } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
+      packet.give_up(missing.ruling->reason, missing.ruling->blamed);
+    } else {
+      packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
+    }
+  }
+
+  /// The probes that other lanes have caught missing packets (docs/leaky-taps.md).
+  NodeSet noticed() {
+    if (noticed_) return *noticed_;
+    const auto is_caught = [&](const batch::Notice& notice) {
+      using enum batch::Notice::Kind;
+      return (notice.kind == misses || notice.kind == lacks_flows) && seconds_of(notice).contains(window_.second);
+    };
+    NodeSet nodes = 0;
+    for_each_node(route_.on_the_way | route_.arrivals(), [&](Node node) {
+      for (const Held& held : route_.taps[node].holdings->batches(window_.slots))
+        nodes |= std::ranges::any_of(held.header->notices, is_caught) ? only(node) : 0;
+    });
+    return noticed_.emplace(nodes);
+  }
+
+  const Route& route_;
+  Window& window_;
+  Itinerary& itinerary_;
+  const WanOutcomes& outcomes_;
+  Patience patience_{window_};
+  Steps steps_;
+  std::vector<Missing> missing_;
+  std::optional<std::array<Spells, 2>> ends_blind_;
+  std::optional<NodeSet> noticed_;
+};
+
+}  // namespace
+
+Steps follow_steps(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes) {
+  return StepFollower(route, window, itinerary, outcomes).run();
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,36 @@
+// What a settled verdict on `wan` found, kept so that the same second's legs and transits can say where it happened.
+#pragma once
+
+#include "match/fate/follow.h"
+#include "match/rows/unsampled.h"
+
+namespace sojourn::match {
+
+/// On a packet that was not plain. It outlives the join.
+struct Ruling {
+  uint64_t group_key = 0;
+  Place sent{};
+  std::optional<Place> arrival;
+  Packet packet;  ///< Its pointers are null.
+};
+
+struct WanOutcome {
+  std::vector<Ruling> rulings;   ///< In order of key.
+  std::vector<Blindness> blind;  ///< Of the source's probes.
+  std::vector<std::pair<Node, Unsampled>> unsampled;
+  bool is_tentative = false;  ///< It holds only for the judgement in hand.
+
+  void keep(std::span<const Packet> packets) {
+    for (Packet packet : packets) {
+      const Sighting* arrival = std::exchange(packet.arrival, nullptr);
+      rulings.push_back({std::exchange(packet.group, nullptr)->key, *std::exchange(packet.sent, nullptr),
+                         arrival != nullptr ? std::optional<Place>(*arrival) : std::nullopt, packet});
+    }
+    std::ranges::stable_sort(rulings, {}, &Ruling::group_key);
+  }
+  [[nodiscard]] std::span<const Ruling> on(const Group& group) const {
+    return std::ranges::equal_range(rulings, group.key, {}, &Ruling::group_key);
+  }
+};
+
+}  // namespace sojourn::match
