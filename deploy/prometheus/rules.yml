@@ -100,7 +100,7 @@ groups:
           (
             clamp_min(
               path:sojourn_weighed_lost:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
-                sum by (src_site, dst_site) (path:sojourn_weighed_lost:increase5m{segment!="end_to_end"}), 0)
+                sum by (src_site, dst_site) (path:sojourn_weighed_lost:increase5m{segment!~"end_to_end|leg|transit"}), 0)
             or path:sojourn_weighed_lost:increase5m
           ) / (path:sojourn_weighed_decided:increase5m > 0)
       # The threshold from the network file, or else 1%.
@@ -162,9 +162,9 @@ groups:
       # Each edge probe of its source may count one outage. At least 8 are allowed for.
       - record: path:sojourn_explained_outage_seconds:increase5m
         expr: >
-          sum by (src_site, dst_site) (path:sojourn_proven_outage_seconds:increase5m{segment!="end_to_end"})
+          sum by (src_site, dst_site) (path:sojourn_proven_outage_seconds:increase5m{segment!~"end_to_end|leg|transit"})
             * on (src_site) group_left () (site:sojourn_probes:count > 8)
-          or 8 * sum by (src_site, dst_site) (path:sojourn_proven_outage_seconds:increase5m{segment!="end_to_end"})
+          or 8 * sum by (src_site, dst_site) (path:sojourn_proven_outage_seconds:increase5m{segment!~"end_to_end|leg|transit"})
       # end_to_end answers only for outages that no other segment shows.
       - record: path:sojourn_own_outage_seconds:increase5m
         expr: >
@@ -178,6 +178,11 @@ groups:
           or (path:sojourn_own_outage_seconds:increase5m >= 5) / path:sojourn_decided_seconds:increase5m
             > path:sojourn_max_loss:ratio
           or max without (kind) (path:sojourn_recounted:bool{kind="loss"})
+      # The wan of a path with legs answers only for loss that no leg or transit shows.
+      - record: path:sojourn_lossy_in_a_step:bool
+        expr: >
+          path:sojourn_lossy:bool{segment="wan",carrier=""}
+            and on (src_site, dst_site) path:sojourn_lossy:bool{segment=~"leg|transit"}
       # A blind tap turns just the lost packets into unknown ones, so those count as lost here.
       - record: path:sojourn_mended:bool
         expr: >
@@ -214,7 +219,7 @@ groups:
       - alert: SojournPathLoss
         expr: >
           (path:sojourn_lossy:bool unless (
-            path:sojourn_held_up:bool
+            (path:sojourn_held_up:bool or path:sojourn_lossy_in_a_step:bool)
               unless on (src_site, dst_site, segment, carrier) ALERTS{alertname="SojournPathLoss"}))
           or (path:sojourn_loss_alert:bool unless path:sojourn_mended:bool unless path:sojourn_deserted:bool)
         for: 1m
@@ -227,7 +232,7 @@ groups:
       # A thin path can be dead and lose no sample. Senders soon back off too far to raise it, but each try keeps it up.
       - alert: SojournPathOutageSuspected
         expr: >
-          (path:sojourn_outage_seconds:increase5m{segment="wan"} / path:sojourn_decided_seconds:increase5m
+          (path:sojourn_outage_seconds:increase5m{segment=~"wan|leg|transit"} / path:sojourn_decided_seconds:increase5m
               > path:sojourn_max_loss:ratio
             or max without (kind) (path:sojourn_recounted:bool{kind="suspected"})
             or (
@@ -279,7 +284,7 @@ groups:
       # end_to_end would repeat the alert of another segment.
       - alert: SojournPathUnknown
         expr: >
-          (path:sojourn_unknown_packets:increase5m{segment!="end_to_end"} >= 100)
+          (path:sojourn_unknown_packets:increase5m{segment!~"end_to_end|leg|transit"} >= 100)
             > path:sojourn_decided_packets:increase5m / 4
           unless on (src_site) label_replace(site:sojourn_probe_alert:bool, "src_site", "$1", "site", "(.*)")
           unless on (dst_site) label_replace(site:sojourn_probe_alert:bool, "dst_site", "$1", "site", "(.*)")
@@ -365,7 +370,9 @@ groups:
       # Only wan names a carrier, so end_to_end speaks only where wan does not.
       - alert: SojournWatchLoss
         expr: >
-          watch:sojourn_lossy:bool{segment="wan"} or on (watch, src_site, dst_site) watch:sojourn_lossy:bool
+          watch:sojourn_lossy:bool{segment=~"leg|transit"}
+          or on (watch, src_site, dst_site) watch:sojourn_lossy:bool{segment="wan"}
+          or on (watch, src_site, dst_site) watch:sojourn_lossy:bool
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -374,7 +381,9 @@ groups:
             from {{ $labels.src_site }} to {{ $labels.dst_site }}{{ with $labels.carrier }} on {{ . }}{{ end }}
       - alert: SojournWatchDelay
         expr: >
-          watch:sojourn_late:bool{segment="wan"} or on (watch, src_site, dst_site) watch:sojourn_late:bool
+          watch:sojourn_late:bool{segment=~"leg|transit"}
+          or on (watch, src_site, dst_site) watch:sojourn_late:bool{segment="wan"}
+          or on (watch, src_site, dst_site) watch:sojourn_late:bool
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -643,3 +643,19 @@ tests:
             exp_annotations: {summary: "c1 is at its memory budget, so some rows come later"}
       - {eval_time: 18m, alertname: SojournProbeOverBudget, exp_alerts: []}
       - {eval_time: 23m, alertname: SojournCollectorOverloaded, exp_alerts: []}
+
+  - name: loss on a leg is its carrier's, and raises no alert for the whole wan
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+50x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+950x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0+1000x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue"}', values: 0+50x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue"}', values: 0+950x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue}
+            exp_annotations: {summary: "Loss from a to b in the leg segment, on Blue"}

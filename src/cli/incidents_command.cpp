@@ -72,7 +72,7 @@ void add_incidents_command(CLI::App& app) {
            {"dst_site", "Only those that hit packets to this site"},
            {"site", "Either of those"},
            {"carrier", "Only those on this carrier alone"},
-           {"segment", "egress, wan, ingress or end_to_end"},
+           {"segment", "egress, wan, ingress, end_to_end, leg or transit"},
            {"kind", "outage, loss, delay, moved, blind_tap or bad_clock"},
            {"flows", "How many of each one's worst flows to name [default: 5]"}}) {
     pass_on(command, options->parameters, name, help);

@@ -195,7 +195,7 @@ void add_window_options(CLI::App& command, ApiParameters& parameters) {
 void add_path_filters(CLI::App& command, ApiParameters& parameters) {
   pass_on(command, parameters, "src_site", "Only packets from this site");
   pass_on(command, parameters, "dst_site", "Only packets to this site");
-  pass_on(command, parameters, "segment", "egress, wan, ingress or end_to_end");
+  pass_on(command, parameters, "segment", "egress, wan, ingress, end_to_end, leg or transit");
   pass_on(command, parameters, "from", "Only packets that entered the segment at this probe");
 }
 

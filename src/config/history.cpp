@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "config/routes.h"
+
 namespace sojourn::config {
 namespace {
 
@@ -68,10 +70,12 @@ std::vector<std::string> all_names(const History& history, const std::optional<s
 }
 
 bool has_path(const Network& network, SiteId src_site, SiteId dst_site, std::string_view carrier) {
-  const Site* src = network.site(src_site);
+  if (network.site(src_site) == nullptr || network.site(dst_site) == nullptr) return false;
   const auto is_on_it = [&](ProbeId probe) { return network.probe(probe)->carrier == carrier; };
-  return src != nullptr && network.site(dst_site) != nullptr &&
-         (carrier.empty() || std::ranges::any_of(src->probes, is_on_it));
+  const auto uses_it = [&](SiteId site) { return std::ranges::any_of(network.site(site)->probes, is_on_it); };
+  return carrier.empty() || uses_it(src_site) ||
+         (src_site != dst_site &&
+          std::ranges::any_of(sites_on_the_way(network, Lane::between(src_site, dst_site)), uses_it));
 }
 
 const Network& newest_with(const History& history, SiteId src_site, SiteId dst_site, std::string_view carrier) {

@@ -152,8 +152,9 @@ std::vector<Rate> rates_for(const Query& query, const config::History& history) 
 }
 
 Segments segments_of(const Query& query) {
-  return query.segment ? only(*query.segment) | (query.with_egress || query.notes_unseen ? only(Segment::egress) : 0)
-                       : every_segment;
+  if (!query.segment) return every_segment;
+  return (query.with_legs ? unfiled(only(*query.segment)) : only(*query.segment)) |
+         (query.with_egress || query.notes_unseen ? only(Segment::egress) : 0);
 }
 
 bool wants_path(const Query& query, SitePair path) {

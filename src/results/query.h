@@ -99,6 +99,7 @@ struct Query {
   /// A rolled-up row is split where its `from` changed carrier. The parts have one key, so `limit` must not bind.
   bool by_carrier = false;
   bool with_egress = false;  ///< Beside the rows of `wan`, those that unseen_by_wan() needs.
+  bool with_legs = false;    ///< Beside the rows of `wan`, those of its legs and transits.
   /// For rolled-up paths: only the rows that have episodes, with those. `state` then chooses seconds, and not rows.
   bool episodes = false;
   bool pools = false;  ///< For rolled-up flows: one row for all those of each direction, segment and `from`.

@@ -15,6 +15,9 @@ using match::Segment;
 
 constexpr bool is_inside_a_site(Segment segment) { return segment == Segment::egress || segment == Segment::ingress; }
 
+/// `wan`, or one of its parts.
+constexpr bool is_in_the_wan(Segment segment) { return segment == Segment::wan || match::is_part_of_wan(segment); }
+
 enum class State : uint8_t { provisional, final };
 enum class RowKind : uint8_t { path, flow };
 

@@ -172,7 +172,8 @@ class Job : public std::enable_shared_from_this<Job> {
                                .segment = request_.query.segment,
                                .limit = results::no_limit,
                                .directions = directions_of(paths),
-                               .by_carrier = true};
+                               .by_carrier = true,
+                               .with_legs = true};
     auto note = [self = shared_from_this(), paths = std::move(paths), reach](const results::Answer& answer) mutable {
       for (const results::Row& row : answer.rows) {
         if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0 && !row.other_carriers.empty())

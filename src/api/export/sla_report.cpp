@@ -9,6 +9,7 @@
 #include "api/export/report_line.h"
 #include "base/range_set.h"
 #include "config/history.h"
+#include "config/routes.h"
 #include "match/carriers.h"
 #include "packet/unmeasured.h"
 
@@ -25,6 +26,7 @@ struct LineKey {
   std::string carrier;
   Names other_carriers;
   std::string watch;
+  config::SiteId hub = 0;  ///< Where the leg begins, if that is on the way.
 
   auto operator<=>(const LineKey&) const = default;
 };
@@ -129,22 +131,38 @@ class Reporter {
   }
 
  private:
+  /// A path with legs has a line for all of `wan`, which is no carrier's, and one for each carrier's leg.
+  [[nodiscard]] bool has_a_line(const results::Row& row) const {
+    return row.segment == query_.segment ||
+           (query_.segment == results::Segment::wan && row.segment == results::Segment::leg && !row.carrier.empty());
+  }
+
+  [[nodiscard]] config::SiteId hub_of(const results::Row& row) const {
+    for (const config::Version& version : match::is_part_of_wan(row.segment) ? versions_ : versions_.first(0)) {
+      if (const config::Probe* from = version.network->probe(id_of(row.from)))
+        return from->site == id_of(row.src_site) ? 0 : from->site;
+    }
+    return 0;
+  }
+
   void add_rows(const results::Answer& answer, const std::string& watch) {
     unseen_[watch] = results::unseen_by_wan(answer.rows);
     std::map<std::array<std::string, 4>, const results::Row*> counted;
     if (std::ranges::any_of(answer.rows, &results::Row::is_in_doubt)) {
       for (const results::Row& row : answer.rows) {
-        if (row.segment == query_.segment && !row.is_in_doubt) counted[crossing_key(row)] = &row;
+        if (has_a_line(row) && !row.is_in_doubt) counted[crossing_key(row)] = &row;
       }
     }
     for (const results::Row& row : answer.rows) {
-      if (row.segment != query_.segment && row.state == results::State::provisional)
+      if (row.segment != query_.segment && row.segment == results::Segment::egress &&
+          row.state == results::State::provisional)
         open_egress_[{row.src_site, row.dst_site}].push_back(&row);
-      if (row.segment != query_.segment || query_.from.value_or(row.from) != row.from) continue;
+      if (!has_a_line(row) || query_.from.value_or(row.from) != row.from) continue;
       // Doubtful time goes on the line of the rest, whichever carriers it crossed.
       const auto rest = row.is_in_doubt ? counted.find(crossing_key(row)) : counted.end();
       LineKey key = key_of(rest != counted.end() ? *rest->second : row);
       key.watch = watch;
+      key.hub = hub_of(row);
       const auto has_thresholds = [&](const std::string& carrier) { return sla_of(key, carrier) != nullptr; };
       if (watch.empty() || has_thresholds(key.carrier) || std::ranges::any_of(key.other_carriers, has_thresholds))
         groups_[key].push_back(&row);
@@ -254,6 +272,9 @@ class Reporter {
     const config::Site* source = then.site(id_of(src_site));
     for (const config::ProbeId id : source != nullptr ? source->probes : std::vector<config::ProbeId>()) {
       auto [own, others] = match::carriers_of(then, query_.segment.value(), then.probe(id)->name, dst_site, {});
+      if (query_.segment == results::Segment::wan &&
+          config::has_legs(then, config::Lane::between(source->id, id_of(dst_site))))
+        own = then.probe(id)->carrier;
       if (!own.empty()) keys.insert({src_site, dst_site, std::move(own), std::move(others), watch});
     }
     if (keys.empty()) keys.insert({src_site, dst_site, "", {}, watch});
@@ -321,7 +342,8 @@ class Reporter {
     // A circuit of one carrier is gone once either end has left that carrier.
     const auto has_the_circuit = [&](const config::Version& version) {
       const config::Network& network = *version.network;
-      return config::has_path(network, src, dst, key.carrier) &&
+      if (!config::has_path(network, src, dst, key.carrier)) return false;
+      return config::has_legs(network, config::Lane::between(src, dst)) ||
              std::ranges::any_of(network.site(src)->probes, [&](config::ProbeId id) {
                const auto [own, others] =
                    match::carriers_of(network, results::Segment::wan, network.probe(id)->name, key.dst_site, {});
@@ -360,7 +382,8 @@ class Reporter {
   [[nodiscard]] Rows path_of(const LineKey& watch) const {
     Rows path;
     for (const auto& [key, rows] : lines_of({watch.src_site, watch.dst_site})) {
-      if (key.watch.empty() && key.carrier == watch.carrier) path.insert(path.end(), rows.begin(), rows.end());
+      if (key.watch.empty() && key.carrier == watch.carrier && key.hub == watch.hub)
+        path.insert(path.end(), rows.begin(), rows.end());
     }
     return path;
   }
@@ -407,7 +430,7 @@ class Reporter {
     if (sla != nullptr) line.thresholds = *sla;
 
     const auto& all_unseen = unseen_.at(key.watch);
-    const auto unseen = all_unseen.find({key.src_site, key.dst_site});
+    const auto unseen = key.hub != 0 ? all_unseen.end() : all_unseen.find({key.src_site, key.dst_site});
     // Rows of flows count neither blind seconds nor outages, but their paths' do, for each watch too.
     Rows path = key.watch.empty() ? rows : path_of(key);
     for (const results::Row* row : key.watch.empty() ? Rows() : path) {
@@ -543,6 +566,7 @@ results::Query rows_for(const ReportRequest& request) {
   query.step = 0;
   query.limit = results::no_limit;
   query.by_carrier = true;
+  query.with_legs = true;
   query.with_egress = query.segment == results::Segment::wan;
   query.exclusions = exclusions_of(request);
   // What one probe could not see shows only against all of them.

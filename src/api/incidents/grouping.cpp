@@ -3,12 +3,14 @@
 // path shows them best.
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <map>
 #include <set>
 
 #include "api/incidents/incident.h"
 #include "api/incidents/spates.h"
 #include "config/history.h"
+#include "config/routes.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::api {
@@ -30,6 +32,10 @@ constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
 /// One cause's shares lost on two paths differ by no more.
 constexpr double widest_ratio = 3;
+
+const config::Network& network_at(Second time, const config::History& history) {
+  return *config::versions_during(history, time, time + 1).front().network;
+}
 
 bool is_vague(const Episode& episode) { return episode.trouble == Trouble::loss && episode.lost <= most_vague_losses; }
 
@@ -155,7 +161,7 @@ void drop_a_third_sites(const Item& seed, Items& items) {
 /// Keeps those that share the seed's likelier site, and returns it. Empty if the trouble is the whole carrier's.
 std::string narrow_to_a_site(const Item& seed, Items& items) {
   const Row& row = *seed.row;
-  if (row.segment == Segment::egress || row.segment == Segment::ingress) {
+  if (results::is_inside_a_site(row.segment) || row.segment == Segment::transit) {
     const auto site = row.segment == Segment::egress ? &Row::src_site : &Row::dst_site;
     std::erase_if(items, [&](const Item* item) { return item->row->*site != row.*site; });
     return row.*site;
@@ -178,9 +184,10 @@ void add_paths(Incident& incident, Items items) {
     incident.lost += item->episode->lost;
     incident.lost_before |= item->episode->lost_before;
     incident.lost_after |= item->episode->lost_after;
-    const Row& row = *item->row;
+    const Row& row = item->path();
     const auto [place, is_new] = places.try_emplace({row.src_site, row.dst_site, row.from}, incident.paths.size());
     if (is_new) incident.paths.push_back({row.src_site, row.dst_site, row.from});
+    if (is_new && item->on_path != nullptr) incident.paths.back().step = {item->row->src_site, item->row->dst_site};
     const Episode& own = *item->episode;
     const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
     const Second end = is_outage && own.quiet_until >= incident.end ? std::max(own.end, incident.end) : own.end;
@@ -206,7 +213,8 @@ void set_times_of_an_outage(Incident& incident, const Items& items) {
 
 Incident incident_of(const Item& seed, Items items) {
   const Episode& episode = *seed.episode;
-  Incident incident{.kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.row->segment};
+  Incident incident{
+      .kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.path().segment};
   incident.suspected = episode.suspected && !seed.is_faint();
   incident.site = narrow_to_a_site(seed, items);
   incident.other_carriers = seed.row->other_carriers;
@@ -370,17 +378,38 @@ void add_segments_incidents(Items items, std::vector<Incident>& incidents) {
   add_spate_incidents(std::move(faint), incidents);
 }
 
+/// Whether it is of `wan`, on a path that then had legs.
+bool has_legs(const Item& item, const config::History& history) {
+  const Row& row = item.path();
+  if (row.segment != Segment::wan || !row.carrier.empty()) return false;
+  const config::Network& network = network_at(item.episode->start, history);
+  return config::has_legs(network, config::Lane::between(config::id_of(row.src_site), config::id_of(row.dst_site)));
+}
+
+/// `wan` repeats what its legs and transits show, and answers only for the rest, as while a hub's tap is blind.
+bool shows_in_a_step(const Item& item, const Items& steps) {
+  Items alike;
+  std::ranges::copy_if(steps, std::back_inserter(alike), [&](const Item* step) {
+    return step->is_delay() == item.is_delay() && overlap(*step->episode, *item.episode);
+  });
+  return item.is_delay() || item.is_faint() ? !alike.empty() : is_explained(item, {}, alike);
+}
+
 /// `items` are all of whole paths, or all of one watch, in order of their start.
-std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row> rows) {
+std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row> rows,
+                                         const config::History& history) {
   Items in_parts;
+  Items with_legs;  // Of `wan`.
+  std::map<std::array<std::string_view, 2>, Items> in_steps;
   Items end_to_end;
   std::map<std::array<std::string_view, 2>, Items> lossy;
   std::map<std::array<std::string_view, 2>, Items> at_edges;
   for (Item* item : items) {
     const bool is_end_to_end = item->row->segment == Segment::end_to_end;
-    (is_end_to_end ? end_to_end : in_parts).push_back(item);
-    if (!item->is_delay())
-      (is_end_to_end ? at_edges : lossy)[{item->row->src_site, item->row->dst_site}].push_back(item);
+    (is_end_to_end ? end_to_end : has_legs(*item, history) ? with_legs : in_parts).push_back(item);
+    const std::array<std::string_view, 2> path{item->path().src_site, item->path().dst_site};
+    if (item->on_path != nullptr) in_steps[path].push_back(item);
+    if (!item->is_delay()) (is_end_to_end ? at_edges : lossy)[path].push_back(item);
   }
   std::map<std::array<std::string_view, 2>, uint64_t> tunnelled;  // By edge probe and far site.
   for (const Row& row : rows) {
@@ -388,6 +417,10 @@ std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row
   }
   std::vector<Incident> incidents;
   add_segments_incidents(in_parts, incidents);
+  std::erase_if(with_legs, [&](Item* item) {
+    return item->taken = shows_in_a_step(*item, in_steps[{item->row->src_site, item->row->dst_site}]);
+  });
+  add_segments_incidents(std::move(with_legs), incidents);
   const auto is_repeated = [&](const Item& item) {
     const Row& row = *item.row;
     const Items& parts = lossy[{row.src_site, row.dst_site}];
@@ -422,7 +455,23 @@ std::string name_of_watch(uint32_t id, const config::History& history) {
 using Probes = std::vector<std::string>;
 
 const config::Probe* probe_at(Second time, const std::string& name, const config::History& history) {
-  return config::versions_during(history, time, time + 1).front().network->probe(config::id_of(name));
+  return network_at(time, history).probe(config::id_of(name));
+}
+
+/// A leg is grouped like the `wan` between its own two sites, whose own traffic shares its fate.
+Row as_a_path_of_its_own(Row step, const config::History& history) {
+  const config::Network& network = network_at(step.episodes.front().start, history);
+  const auto site_of = [&](const std::string& name, const std::string& otherwise) {
+    const config::Probe* probe = network.probe(config::id_of(name));
+    return probe != nullptr ? network.site(probe->site)->name : otherwise;
+  };
+  step.src_site = site_of(step.from, step.src_site);
+  std::set<std::string> next_sites;
+  for (const std::string& probe : step.to) next_sites.insert(site_of(probe, step.dst_site));
+  if (step.segment == Segment::transit) next_sites = {step.src_site};
+  if (next_sites.size() == 1) step.dst_site = *next_sites.begin();
+  if (step.segment == Segment::leg) step.segment = Segment::wan;
+  return step;
 }
 
 /// A bad clock degrades every path that it is on, so it is the one with the most. Without a source there is no fault.
@@ -465,8 +514,7 @@ void add_probe_incidents(const Probes& probes, const Items& items, const config:
     const Item& longest = **std::ranges::min_element(own, is_stronger);
     if (incident.kind == Trouble::blind_tap) incident.reason = longest.episode->cause.reason;
     if (const config::Probe* probe = probes.size() == 1 ? probe_at(incident.start, probes[0], history) : nullptr)
-      incident.site =
-          config::id_of(longest.row->src_site) == probe->site ? longest.row->src_site : longest.row->dst_site;
+      incident.site = network_at(incident.start, history).site(probe->site)->name;
     add_paths(incident, own);
     incidents.push_back(std::move(incident));
   }
@@ -503,8 +551,14 @@ bool is_a_blind_partners_fault(const Item& item, const Items& blind) {
 
 std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
   std::vector<Item> all;
+  std::deque<Row> steps;
   for (const Row& row : rows) {
-    for (const Episode& episode : row.episodes) all.push_back({&row, &episode});
+    const bool is_a_step = match::is_part_of_wan(row.segment) && !row.episodes.empty();
+    const Row* own = is_a_step ? &steps.emplace_back(as_a_path_of_its_own(row, history)) : nullptr;
+    for (const Episode& episode : row.episodes) {
+      const bool is_the_steps = is_a_step && episode.trouble <= Trouble::delay;
+      all.push_back(is_the_steps ? Item{own, &episode, false, &row} : Item{&row, &episode});
+    }
   }
   std::ranges::stable_sort(all, {}, [](const Item& item) { return item.episode->start; });
   const auto those = [&](const auto& wanted) {
@@ -519,7 +573,7 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
     by_watch[item->episode->watch].push_back(item);
   std::vector<Incident> incidents;
   for (const auto& [watch, items] : by_watch) {
-    for (Incident& incident : incidents_on_paths(items, rows))
+    for (Incident& incident : incidents_on_paths(items, rows, history))
       incidents.emplace_back(std::move(incident)).watch = watch == 0 ? "" : name_of_watch(watch, history);
   }
   std::map<Probes, Items> blind;

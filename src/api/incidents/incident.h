@@ -18,6 +18,11 @@ struct PathHit {
   std::string from;
 
   RangeSet troubled;  ///< Its own seconds, which need not be the incident's.
+  /// The sites between which the trouble lay, if that is only a part of the path.
+  std::optional<std::pair<std::string, std::string>> step;
+
+  [[nodiscard]] const std::string& near_site() const { return step ? step->first : src_site; }
+  [[nodiscard]] const std::string& far_site() const { return step ? step->second : dst_site; }
 };
 
 struct Incident {

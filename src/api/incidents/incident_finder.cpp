@@ -40,9 +40,11 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
   const auto is_troubled = [&](const PathHit& path) {
     return path.troubled.overlaps(SlotRange{query.start, query.end});
   };
+  const bool is_in_the_segment = !query.segment || query.segment == incident.segment ||
+                                 (incident.segment && query.segment == results::filed_under(*incident.segment));
   return ((incident.start < query.end && incident.end > query.start) ||
           std::ranges::any_of(incident.paths, is_troubled)) &&
-         query.kind.value_or(incident.kind) == incident.kind && (!query.segment || query.segment == incident.segment) &&
+         query.kind.value_or(incident.kind) == incident.kind && is_in_the_segment &&
          (!query.carrier || query.carrier == incident.carrier ||
           (query.or_shared && std::ranges::count(incident.other_carriers, query.carrier) > 0)) &&
          (std::ranges::any_of(incident.paths, is_hit) || std::ranges::any_of(incident.end_to_end_paths, is_hit));
@@ -183,6 +185,7 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
                              .state = results::State::final,
                              .limit = results::no_limit,
                              .by_carrier = true,
+                             .with_legs = true,
                              .episodes = true};
   cluster_.query_all_pages(
       query, std::nullopt, cluster_.deadline(),

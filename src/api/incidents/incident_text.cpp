@@ -14,9 +14,9 @@ std::string_view name_of(Trouble kind) { return trouble_names.at(static_cast<siz
 
 /// As seen from its site. Empty if it has none.
 std::string direction_of(const Incident& incident) {
-  if (incident.site.empty()) return "";
+  if (incident.site.empty() || incident.segment == results::Segment::transit) return "";
   const auto any_has = [&](auto end) { return std::ranges::count(incident.paths, incident.site, end) > 0; };
-  return !any_has(&PathHit::dst_site) ? "outbound" : !any_has(&PathHit::src_site) ? "inbound" : "both";
+  return !any_has(&PathHit::far_site) ? "outbound" : !any_has(&PathHit::near_site) ? "inbound" : "both";
 }
 
 std::string carriers_of(const Incident& incident) {
@@ -26,6 +26,7 @@ std::string carriers_of(const Incident& incident) {
 std::string place_of(const Incident& incident) {
   const PathHit& worst = incident.paths.front();
   if (incident.segment == results::Segment::egress) return "on the way out of " + incident.site;
+  if (incident.segment == results::Segment::transit) return "on the way through " + incident.site;
   if (incident.segment == results::Segment::ingress) return "on the way into " + incident.site;
   if (const std::string direction = direction_of(incident); !direction.empty()) {
     const char* const way = direction == "both" ? "to and from" : direction == "inbound" ? "to" : "from";
@@ -33,12 +34,12 @@ std::string place_of(const Incident& incident) {
   }
   const auto all_are = [&](bool or_back) {
     return std::ranges::all_of(incident.paths, [&](const PathHit& path) {
-      return (path.src_site == worst.src_site && path.dst_site == worst.dst_site) ||
-             (or_back && path.src_site == worst.dst_site && path.dst_site == worst.src_site);
+      return (path.near_site() == worst.near_site() && path.far_site() == worst.far_site()) ||
+             (or_back && path.near_site() == worst.far_site() && path.far_site() == worst.near_site());
     });
   };
-  if (all_are(false)) return fmt::format("from {} to {}", worst.src_site, worst.dst_site);
-  if (all_are(true)) return fmt::format("both ways between {} and {}", worst.src_site, worst.dst_site);
+  if (all_are(false)) return fmt::format("from {} to {}", worst.near_site(), worst.far_site());
+  if (all_are(true)) return fmt::format("both ways between {} and {}", worst.near_site(), worst.far_site());
   return fmt::format("on {} paths", incident.paths.size());
 }
 

@@ -12,7 +12,10 @@ struct Item {
   const results::Row* row = nullptr;
   const results::Episode* episode = nullptr;
   bool taken = false;
+  /// For a leg or a transit, `row` is a copy that has the step's own two sites, and this has the path's.
+  const results::Row* on_path = nullptr;
 
+  [[nodiscard]] const results::Row& path() const { return on_path != nullptr ? *on_path : *row; }
   [[nodiscard]] bool touches(const std::string& site) const { return row->src_site == site || row->dst_site == site; }
   /// All that its path crosses, in order of name.
   [[nodiscard]] std::vector<std::string_view> carriers() const;

@@ -167,7 +167,7 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   // The rules give a path's `end_to_end` the highest of its other segments'.
   if (sla != nullptr && sla->max_loss_percent && (!path.watch.empty() || path.segment != results::Segment::end_to_end))
     add("max_loss_ratio", "Its max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
-  if (path.watch.empty() && path.segment != results::Segment::wan) return;
+  if (path.watch.empty() && !results::is_in_the_wan(path.segment)) return;
   if (path.watch.empty())
     add("vanished_packets_total", "Packets that did not come out, in down seconds with no sample.", totals.vanished);
   add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);

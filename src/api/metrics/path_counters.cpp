@@ -89,7 +89,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   const config::Sla* sla = network.sla(src, dst, carrier);
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);
-  if (segment == match::Segment::wan) {
+  if (results::is_in_the_wan(segment)) {
     add_delays(added, entry, entry.path, sla);
     added.vanished = entry.vanished;
   }
@@ -117,7 +117,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   const auto [found, is_new] = series_.try_emplace(key);
   if (is_new) found->second.series = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};
   found->second.series.totals += added;
-  if (segment == match::Segment::wan) found->second.delays.add(verdict.time, entry, entry.path);
+  if (results::is_in_the_wan(segment)) found->second.delays.add(verdict.time, entry, entry.path);
 }
 
 std::vector<Series> PathCounters::series(Second newest_final) const {

@@ -155,7 +155,7 @@ std::vector<results::Query> doubts_in(std::span<const Row> sums, const std::set<
   std::map<std::pair<results::SitePair, Segment>, bool> is_likely;
   for (const Row& row : sums) {
     if (!row.delay || !row.variation) continue;
-    if (row.segment != Segment::wan && (watch.empty() || row.segment != Segment::end_to_end)) continue;
+    if (!results::is_in_the_wan(row.segment) && (watch.empty() || row.segment != Segment::end_to_end)) continue;
     const auto consider = [&](std::string_view kind, const auto& figures, std::optional<Nanos> limit) {
       if (!limit || figures.max <= in_micros(*limit) || found.contains(series_of(row, watch, kind))) return;
       const bool is_high = figures.p99 + figures.percentile_error.value_or(0) > in_micros(*limit);
@@ -262,7 +262,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
                                 std::span<const Row> seconds) {
   std::map<Breach, Sum> sums;
   for (const Row& row : rows) {
-    if (!watch.empty() && row.segment != Segment::wan && row.segment != Segment::end_to_end) continue;
+    if (!watch.empty() && !results::is_in_the_wan(row.segment) && row.segment != Segment::end_to_end) continue;
     sums.try_emplace(series_of(row, watch), Sum{sla_for(row, network, watch)}).first->second.add(row);
   }
   for (const Row& second : seconds) {
@@ -277,7 +277,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
   };
   std::map<std::pair<std::string_view, std::string_view>, Parts> parts;
   for (const auto& [series, sum] : sums) {
-    if (series.segment == Segment::end_to_end) continue;
+    if (series.segment == Segment::end_to_end || match::is_part_of_wan(series.segment)) continue;
     Parts& own = parts[{series.src_site, series.dst_site}];
     own = {own.lost + (watch.empty() ? sum.packets.lost : 0), own.unavailable + sum.unavailable,
            std::max(own.max_loss_percent, sum.sla.max_loss_percent)};
@@ -302,7 +302,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
                (unavailable >= least_unavailable && static_cast<double>(unavailable) > max_loss * window),
            "loss");
     add_if(sum.suspected >= least_unavailable && static_cast<double>(sum.suspected) > max_loss * window, "suspected");
-    if ((watch.empty() && series.segment != Segment::wan) || sum.timed_packets == 0) continue;
+    if ((watch.empty() && !results::is_in_the_wan(series.segment)) || sum.timed_packets == 0) continue;
     const auto is_too_many = [&, &sum = sum](uint64_t hundredths) {
       const double percent = static_cast<double>(hundredths) / static_cast<double>(sum.timed_packets);
       return percent >= 1 && ((watch.empty() && sum.timed >= least_timed_on_a_path) ||
@@ -344,6 +344,7 @@ std::vector<Breach> Recount::breaches(const Overview& overview) {
 void Recount::read_all(const config::NetworkPtr& network, const results::Query& paths) {
   results::Query outages = paths;
   outages.segment = Segment::wan;
+  outages.with_legs = true;
   outages.episodes = true;
   std::vector<Reading> readings{{"", outages}, {"", paths}};
   std::set<std::string> watches;

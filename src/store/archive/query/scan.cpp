@@ -87,8 +87,9 @@ bool wants_flow(const Query& query, const FlowKey& flow) {
 }
 
 bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
-  const bool is_asked =
-      query.segment.value_or(segment) == segment || (query.with_egress && segment == match::Segment::egress);
+  const bool is_asked = query.segment.value_or(segment) == segment ||
+                        (query.with_egress && segment == match::Segment::egress) ||
+                        (query.with_legs && query.segment == results::filed_under(segment));
   return is_asked && (!query.from || *query.from == from);
 }
 
