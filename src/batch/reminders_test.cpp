@@ -45,6 +45,18 @@ TEST(OutsideEnds, TheRestAreToldFromThoseThatHeardNothing) {
   }
 }
 
+TEST(OutsideEnds, TwoTruthsAnswersToAnUnnamedEndLookLikeABrowsersFramesToAnother) {
+  const auto traffic_with = [](uint32_t end) {
+    OutsideEnds ends;
+    for (uint32_t n = 1; n <= 2000; ++n) ends.note(std::array{packet::OutsideFrame{1ms, end_of(n)}});
+    ends.note(std::vector(10, packet::OutsideFrame{2ms, end}));
+    return header_of(ends, 250ms, 4000).outside;
+  };
+  constexpr uint32_t asker = 0xf000'0000;
+  EXPECT_EQ(traffic_with(asker), traffic_with(asker + 1));
+  EXPECT_TRUE(traffic_with(asker + 1).may_hold(asker));
+}
+
 TEST(OutsideEnds, BrowsingCrowdsOutNoServerAndKeepsToItsShare) {
   constexpr size_t most_bytes = 4000;
   OutsideEnds ends;

@@ -133,7 +133,7 @@ class Follower {
            std::ranges::any_of(blocks, [&](const Block& block) { return std::ranges::any_of(block.groups, grew); });
   }
 
-  /// The far hand-offs of a copy that seems lost, if an edge got it when it was due, and more frames than they all saw.
+  /// The far hand-offs, if an edge got a frame when a copy that seems lost was due, and more frames than they all saw.
   NodeSet passed_unseen_at(const Share& share, const Sighting& sent) {
     if (window_.to != destination_handoffs || !window_.require(destination_edges)) return 0;
     size_t entered = 0;
@@ -142,14 +142,17 @@ class Follower {
     ByNode<size_t> frames;
     for (const Sighting& seen : arrivals) frames[seen.node] += 1 + seen.copies;
     const Time room = in_micros(batch::fold_window) + window_.slack + window_.axis_error(destination_edges).largest;
+    // The loss rules see to its own hand-off's blindness, and another's accounts for the frame.
+    const Spells blind(window_.blindness(window_.to, window_.slots));
     const auto may_be_it = [&](const Sighting& seen) {
+      if (blind.find(seen.at() - room, seen.at() + room) != nullptr) return false;
       if (frames[seen.node] <= entered || doubles_other_lanes(window_, seen.node) ||
           copy_lag_of(window_, seen.node) > 0)
         return false;
       const Custom& custom = survey_.segment().neighbours().custom_between(share.probes);
       return custom.empty() || custom.oddness(seen.at() - sent.at()) <= room;
     };
-    return std::ranges::any_of(arrivals, may_be_it) ? share.probes & window_.route.stages[window_.to] : 0;
+    return std::ranges::any_of(arrivals, may_be_it) ? window_.route.stages[window_.to] : 0;
   }
 
   void follow_each_carriers_copy(std::span<const Block> blocks) {

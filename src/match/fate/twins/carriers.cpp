@@ -82,7 +82,7 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
     const auto far = group.within(stretch.to, stretch.slots);
     if (far.empty() || far.size() + far.front().copies + (far.size() > 1 ? far[1].copies : 0) != 2 ||
         far.front().node != far.back().node || sent.empty() || sent[0].copies > 0 ||
-        !window.witness_slots().contains(sent[0].slot))
+        !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
       return;
     // Under loose clocks, the other hand-off may place its copy beyond the window.
     if (far.back().at() + stretch.slack >= window.end()) return;
@@ -217,20 +217,6 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
   });
 }
 
-/// With no far tap to help: whether what comes in by two of the near site's carriers always does so at the same
-/// instant.
-bool Carriers::arrive_as_one(SlotRange seen_in) const {
-  const Stage stage = opposite(window_.from);
-  const Time doubt = 2 * window_.axis_error(window_.from).largest + steady_lag;
-  std::array<size_t, 2> votes{};
-  for_each_sample(window_.route.reverse->blocks(stage, seen_in), most_votes, [&](const Group& group, const Block&) {
-    const auto seen = group.within(stage, seen_in);
-    if (lone_sighting(seen, window_.loss_wait) != nullptr && size_of(carriers_of(seen)) > 1)
-      ++votes[std::abs(lag_of(seen)) <= doubt ? 1 : 0];
-  });
-  return doubt <= in_micros(batch::fold_window) && votes[0] == 0 && votes[1] >= 2 * convincing_votes;
-}
-
 Carriers::Taps Carriers::survey() {
   blind_ = window_.blindness(window_.from, window_.slots);
   const Taps taps = weigh({window_.witness_slots().begin, window_.own_slots.end});
@@ -252,8 +238,7 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)
     votes.astray += votes.unseen;
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
-  if (votes.astray * convincing_votes > votes.all || (votes.apart == 0 && arrive_as_one(sent_in)))
-    return Taps::overlapping;
+  if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
   if (votes.alike > convincing_votes * votes.apart / 2) {
     if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
     // Two carriers may have the same delay, and a few packets may meet the same jitter on both.

@@ -49,7 +49,6 @@ class Carriers {
   [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
-  [[nodiscard]] bool arrive_as_one(SlotRange seen_in) const;
   bool split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares);
   bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, SlotRange sent_in, Votes& votes) const;

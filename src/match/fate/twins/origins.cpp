@@ -209,7 +209,7 @@ std::vector<Passage> Origins::departures(const Group& group, const Sighting& kin
 
 std::vector<std::optional<size_t>> Origins::first_copies(const Group& group, const Sighting& kind,
                                                          std::span<const Passage> passages) {
-  const std::vector<Passage> left = departures(group, kind);
+  std::vector<Passage> left = departures(group, kind);
   // For each that left, its first passage, and the probes that have one.
   std::vector<std::pair<size_t, NodeSet>> traced(left.size());
   std::vector<std::optional<size_t>> firsts(passages.size());
@@ -219,6 +219,9 @@ std::vector<std::optional<size_t>> Origins::first_copies(const Group& group, con
     if (delays.empty()) continue;
     const std::span senders(std::ranges::lower_bound(left, passage.at - delays.hull().most, {}, &Passage::at),
                             std::ranges::upper_bound(left, passage.at - delays.hull().least, {}, &Passage::at));
+    // It may be the first copy of any of them, so no later one surely is.
+    for (Passage& sender : senders.first(std::min(senders.size(), most_stragglers)))
+      sender.unclear |= senders.size() > 1;
     if (senders.size() != 1 || senders[0].unclear || senders[0].blur + passage.blur > 0 ||
         checks_differ(*senders[0].sighting, *passage.sighting))
       continue;
@@ -316,6 +319,14 @@ bool Origins::copies_may_pass_for_twins(const Group& group, std::span<const Pass
   });
   if (delays.packets > 1) return shortest_gap(senders) <= delays.width();
   return shortest_gap(senders) <= usual_longest_delay && passed_several_at_once(group, destination_handoffs);
+}
+
+bool Origins::may_be_one_twins_copies(const Group& group, std::span<const Passage> senders) {
+  return at_source(window_.from) && window_.to == destination_edges && senders.size() == 2 &&
+         shortest_gap(senders) <= usual_longest_delay &&
+         survey_.segment().neighbours().spread_between(Neighbours::all_nodes).packets < Spread::fewest &&
+         passed_several_at_once(group, source_handoffs) && window_.require(destination_handoffs) &&
+         size_of(probes_of(group.within(destination_handoffs, window_.slots))) > 1;
 }
 
 bool Origins::passed_several_at_once(const Group& group, Stage handoffs) {

@@ -35,6 +35,8 @@ class Origins {
   /// For a segment that ends where the carriers have met again: whether one sender's copy over a slower carrier may
   /// pass there for a later sender.
   [[nodiscard]] bool copies_may_pass_for_twins(const Group& group, std::span<const Passage> senders);
+  /// The same for a pair's two arrivals, where no neighbours show which delays are usual.
+  [[nodiscard]] bool may_be_one_twins_copies(const Group& group, std::span<const Passage> senders);
   /// Whether the stage's probes each get a copy of their own, and twins left too close together to tell whose.
   [[nodiscard]] bool twins_mingle(const Group& group, Stage stage);
   /// Replaces `passages` with the packets of one kind that passed a stage.

@@ -248,6 +248,7 @@ Copying find_senders(Window& window, Survey& survey, Origins& origins, const Gro
       size_of(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);
   if (!is_single(nodes_of(earlier)) && may_be_images) doubt_mirror_images(senders);
   trust_a_rhythm(senders);
+  if (arrivals.size() == 2 && origins.may_be_one_twins_copies(group, senders)) arrivals[1].unclear = true;
   return {echo, mingle_with_their_copies(arrivals) || origins.copies_may_pass_for_twins(group, senders)};
 }
 

@@ -107,7 +107,9 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
                     is_seen_more_often(group, senders.size(), to_));
 
   const bool is_endless = rules.senders_known_from != INT64_MIN;
-  const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders);
+  // A queue may bring two packets of a run as close together as a tap's copies are.
+  const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders) ||
+                         (arrivals.size() > senders.size() && shortest_gap(senders) <= copy_spacing);
   std::optional<Doubt> doubt;
   if (!is_endless && (gross || has_spare)) doubt = unseen_twin(group, senders, arrivals, has_spare);
   const bool unseen = is_endless || doubt;
