@@ -24,6 +24,14 @@ Time lag_of(std::span<const Sighting> sightings) {
   return high.at() - low.at();
 }
 
+/// Whether a probe has more frames side by side than its tap makes of one packet.
+bool has_a_run(const Window& window, std::span<const Sighting> sightings) {
+  return std::ranges::any_of(sightings, [&](const Sighting& seen) {
+    if (seen.copies > 1) return !copies_every_frame(window, only(seen.node), convincing_votes);
+    return seen.copies > 0 && !doubles_other_lanes(window, seen.node);
+  });
+}
+
 /// Copies that arrived by a carrier whose near tap has no record of them.
 std::vector<Blindness> missed_departures(const Window& window, const Stretch& stretch) {
   const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
@@ -39,6 +47,7 @@ std::vector<Blindness> missed_departures(const Window& window, const Stretch& st
     if (far.size() != 2 || far[0].node == far[1].node || sent.empty() ||
         !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
       return;
+    if (has_a_run(window, sent)) return;
     const auto is_elsewhere = [&](const Sighting& seen) { return seen.node != sent[0].node; };
     if (std::ranges::any_of(sent, is_elsewhere)) ++whole[group.flow];
     if (sent.size() > 1) return;
@@ -186,10 +195,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     const bool entry_saw_all = saw_all(entry_blind, sent->at());
     const bool exit_saw_all = saw_all(exit_blind, arrival->at()) && arrival->at() + way.slack < window_.end();
     // A run that is sprayed over two carriers proves nothing about them.
-    const auto is_a_run = [&](const Sighting& seen) {
-      return seen.copies > 0 && !doubles_other_lanes(window_, seen.node);
-    };
-    if (left == 0 || came == 0 || std::ranges::any_of(near, is_a_run) || std::ranges::any_of(far, is_a_run)) return;
+    if (left == 0 || came == 0 || has_a_run(window_, near) || has_a_run(window_, far)) return;
     ++votes.all;
     votes.working |= came;
     if (entry_saw_all) votes.pass(forward ? 0 : 1, left);

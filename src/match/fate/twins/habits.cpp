@@ -104,22 +104,6 @@ void for_each_voter(const Window& window, Stage stage, Visit&& visit) {
   for_each_sample(track.blocks(stage, slots_to_sample(window, track, stage, most_votes)), most_votes, visit);
 }
 
-/// Whether nearly all of these probes' records have copies, on all their lanes. A slot's edge may split one off.
-bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest) {
-  uint64_t records = 0;
-  uint64_t copied = 0;
-  uint64_t overrun = 0;
-  for_each_node(nodes, [&](Node node) {
-    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-      records += held.header->records;
-      copied += held.header->doubled_records;
-      if (std::ranges::count(held.header->unhealthy, Reason::capture_drops, &batch::Unhealthy::reason) > 0)
-        overrun += held.header->records - held.header->doubled_records;
-    }
-  });
-  return copied >= fewest && copied_share * (records - copied - overrun) <= records;
-}
-
 /// Whether one probe of a stage saw the group's bytes more often than its doubling explains.
 bool saw_several(const Window& window, const Group& group, Stage stage) {
   ByNode<uint32_t> frames;
@@ -330,6 +314,21 @@ Crowd without_trails(std::span<const Sighting> sightings, const Habits& habits) 
     if (frames[sighting.node] > trail.frames || std::ranges::none_of(kept, is_its_packet)) kept.push_back(sighting);
   }
   return kept;
+}
+
+bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest) {
+  uint64_t records = 0;
+  uint64_t copied = 0;
+  uint64_t overrun = 0;
+  for_each_node(nodes, [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      records += held.header->records;
+      copied += held.header->doubled_records;
+      if (std::ranges::count(held.header->unhealthy, Reason::capture_drops, &batch::Unhealthy::reason) > 0)
+        overrun += held.header->records - held.header->doubled_records;
+    }
+  });
+  return copied >= fewest && copied_share * (records - copied - overrun) <= records;
 }
 
 bool doubles_other_lanes(const Window& window, Node node) {

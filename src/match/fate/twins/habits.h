@@ -57,6 +57,9 @@ struct Habits {
 /// By the counts in the probe's headers.
 [[nodiscard]] bool doubles_other_lanes(const Window& window, Node node);
 
+/// Whether nearly all of these probes' records have copies, on all their lanes. A slot's edge may split one off.
+[[nodiscard]] bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest);
+
 /// Earlier stages are required if the probes seem to mirror each other, on thin or mixed evidence.
 [[nodiscard]] Habits habits_of(Window& window, Stage stage);
 
