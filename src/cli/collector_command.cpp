@@ -6,6 +6,7 @@
 #include "cli/named_cluster.h"
 #include "cluster/charter/zones.h"
 #include "cluster/collector.h"
+#include "cluster/schedule/scheduler.h"
 #include "etcd/etcd_registry.h"
 #include "etcd/gateway.h"
 #include "etcd/member_watch.h"
@@ -74,7 +75,7 @@ io::SideLoops add_side_loops(io::EventLoop& loop, const config::Network& network
 
 void run(Options& options) {
   cluster::CollectorSettings settings = settings_of(options);
-  const auto gauge = or_throw(io::open_memory_gauge());
+  const auto gauge = or_throw(io::open_memory_gauge(cluster::memory_ceiling(cluster::Work::queries, settings.memory)));
   api::Settings& api = options.api;
   api.memory = settings.memory;
   api.gauge = settings.gauge = gauge.get();

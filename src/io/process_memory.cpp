@@ -1,9 +1,11 @@
 #include "io/process_memory.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <charconv>
 
 // Null in a program without jemalloc, as under a sanitizer.
@@ -15,7 +17,7 @@ namespace {
 
 class ProcessMemory final : public MemoryGauge {
  public:
-  explicit ProcessMemory(int statm) : statm_(statm) {}
+  ProcessMemory(int statm, size_t tight_bytes) : statm_(statm), tight_bytes_(tight_bytes) {}
   ProcessMemory(ProcessMemory&&) = delete;
   ~ProcessMemory() override { close(statm_); }
 
@@ -25,27 +27,36 @@ class ProcessMemory final : public MemoryGauge {
     const std::string_view resident = counts.substr(counts.find(' ') + 1);
     size_t pages = 0;
     std::from_chars(resident.begin(), resident.end(), pages);
-    return pages * getpagesize();
+    const size_t bytes = pages * getpagesize();
+    if (bytes < tight_bytes_ / 8 * 7) set_tight(false);
+    return bytes;
   }
 
   void give_back() override {
     // That number stands for all arenas.
     mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+    if (resident_bytes() > tight_bytes_) set_tight(true);
   }
 
  private:
+  void set_tight(bool tight) const {
+    if (is_tight_.exchange(tight) != tight) prctl(PR_SET_THP_DISABLE, tight ? 1UL : 0UL, 0UL, 0UL, 0UL);
+  }
+
   int statm_;  // Kept open, since descriptors may run short just when memory does.
+  size_t tight_bytes_;
+  mutable std::atomic<bool> is_tight_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<MemoryGauge>> open_memory_gauge() {
+Result<std::unique_ptr<MemoryGauge>> open_memory_gauge(size_t tight_bytes) {
   if (mallctl == nullptr) return nullptr;
   const int statm = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   if (statm < 0)
     return fail("cannot read /proc/self/statm to keep to the memory budget: {}",
                 std::generic_category().message(errno));
-  return std::make_unique<ProcessMemory>(statm);
+  return std::make_unique<ProcessMemory>(statm, tight_bytes);
 }
 
 }  // namespace sojourn::io

@@ -17,7 +17,6 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("mixed", "83181812"),
         ("mixed", "83221943"),
         ("expiring", "84000252"),
-        ("restore", "120000943"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

@@ -147,6 +147,42 @@ TEST(Keeping, DisksThatAnOutageOfEtcdFilledTakeEverySpoolInTurn) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 200s), "");
 }
 
+TEST(Keeping, SitesThatReturnToFillingDisksDelayNoOtherPath) {
+  Rig rig(8, 3, 4);
+  rig.all_go_live();
+  const Second begin = rig.now() + 1;
+  const auto cut_off = [&](bool cut) {
+    for (auto& [name, probe] : rig.probes) probe.cut = cut && probe.site >= 2;
+  };
+  rig.world.run_for(5s);
+  cut_off(true);
+  rig.world.run_for(120s);
+  for (auto& [name, server] : rig.servers) {
+    const CollectorView view = server.collector->self();
+    server.disk->set_capacity(view.result_bytes + view.input_bytes * 3 / 2);
+  }
+  rig.world.run_for(1s);
+  Result<> saved;
+  Collector& collector = *rig.servers["c1"].collector;
+  rig.servers["c1"].host->post([&] {
+    const Rig::Probe& behind = rig.probes["s2-h"];
+    collector.hear(config::id_of("s2-h"), behind.incarnation,
+                   {.oldest_unacknowledged = behind.unacknowledged.begin()->first.first, .pin = behind.pin});
+    collector.save(behind.unacknowledged.rbegin()->second.first, [&](Result<> outcome) { saved = std::move(outcome); });
+  });
+  rig.world.run_for(100ms);
+  ASSERT_FALSE(saved) << "the live batch of a probe that is behind";
+  EXPECT_EQ(saved.error().message, "the disks are nearly full, so older input goes first");
+  cut_off(false);
+  for (int second = 0; second < 30; ++second) {
+    rig.world.run_for(1s);
+    const Second due = rig.now() - 10;
+    const results::Answer answer = rig.ask("c1", {.start = due, .end = due + 1, .src_site = "s0", .dst_site = "s1"});
+    ASSERT_EQ(std::ranges::count(answer.rows, results::State::final, &results::Row::state), 4) << second;
+  }
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 120s), "");
+}
+
 TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAcknowledged) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Rig rig(seed, 1, 2);

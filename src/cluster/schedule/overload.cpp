@@ -18,6 +18,7 @@ constexpr size_t lasting_spell_again = 12;
 constexpr size_t spell_without_memory = 4;
 /// A step reaches the matcher this long after the lag that it meets.
 constexpr Second step_travels = 3;
+constexpr Second lag_that_may_be_shed = 6;
 constexpr Second far_lag = 2;
 constexpr Nanos far_save_time = 1500ms;
 /// In those units, how much readings differ by chance.
@@ -73,6 +74,9 @@ bool stays_behind(std::span<const Overload::Reading> readings, size_t spell, aut
 
 void Overload::note(const Reading& reading) {
   since_upheaval_ = std::min(since_upheaval_ + 1, upheaval_spacing);
+  // It has caught up by its own work, and not by giving seconds up.
+  if (!recent_.empty() && is_calm(reading) && !is_calm(recent_.back()) && recent_.back().lag < lag_that_may_be_shed)
+    recent_.clear();
   unheeded_ = std::max<Second>(unheeded_ - 1, 0);
   if (unheeded_ == 0) recent_.push_back(reading);
   if (recent_.size() > lasting_spell) recent_.erase(recent_.begin());
