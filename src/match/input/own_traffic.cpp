@@ -7,7 +7,7 @@ batch::OwnTrafficMark DisputedOwnTraffic::mark() const {
   batch::OwnTrafficMark in_any = 0;
   batch::OwnTrafficMark in_all = UINT64_MAX;
   for (const auto& end : ends_) {
-    for_each_node(route_.stages[end.first], [&](Node node) {
+    for_each_node(end.first, [&](Node node) {
       for (const Held& held : route_.taps[node].holdings->batches(end.second)) {
         in_any |= held.header->own_traffic;
         in_all &= held.header->own_traffic;

@@ -9,10 +9,14 @@ namespace sojourn::match {
 
 class DisputedOwnTraffic {
  public:
-  /// Compares two stages of either track, each in slots that the verdict requires. It reads them only once asked.
+  /// Compares two sets of probes, each in slots that the verdict requires. It reads them only once asked.
+  DisputedOwnTraffic(const Route& route, NodeSet near, SlotRange sent_in, NodeSet far, SlotRange seen_in)
+      : route_(route), ends_{{{near, sent_in}, {far, seen_in}}} {}
+  /// Compares two stages of either track.
   DisputedOwnTraffic(const Window& window, const Track& track, Stage from, SlotRange sent_in, Stage to,
                      SlotRange seen_in)
-      : route_(window.route), ends_{{{window.stage_of(track, from), sent_in}, {window.stage_of(track, to), seen_in}}} {}
+      : DisputedOwnTraffic(window.route, window.route.stages[window.stage_of(track, from)], sent_in,
+                           window.route.stages[window.stage_of(track, to)], seen_in) {}
   /// Compares the segment's two.
   explicit DisputedOwnTraffic(const Window& window)
       : DisputedOwnTraffic(window, *window.route.track, window.from, window.slots, window.to, window.slots) {}
@@ -26,7 +30,7 @@ class DisputedOwnTraffic {
   [[nodiscard]] batch::OwnTrafficMark mark() const;
 
   const Route& route_;
-  std::array<std::pair<Stage, SlotRange>, 2> ends_;
+  std::array<std::pair<NodeSet, SlotRange>, 2> ends_;
   mutable std::optional<batch::OwnTrafficMark> mark_;
 };
 
