@@ -12,6 +12,6 @@ Seed 53 failed `progress` before it, and is only late now.
 
 **Failed attempts.** Relief after 1 s of calm left 6 of 100 late. Taking any shard of a late peer left 4, with more slow groups. In the seeds that stay late, two or all three collectors have no time to spare.
 
-The case on real processes has not been run since.
+The case on real processes has not been run since. Probes now [thin their sampling](one-scheduler.md). With 14 sites on one core for a minute, the backlog was final 14 s after the end.
 
 **Test.** `test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib`, only with `REHEARSE=1`.
