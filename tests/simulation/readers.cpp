@@ -8,6 +8,18 @@ namespace {
 constexpr uint32_t no_limit = 1'000'000;
 constexpr Nanos follower_patience = 2s;
 
+/// A collector that is short of memory cuts its pages. Together they must pass every check of a whole answer.
+void read_all_pages(cluster::Collector& collector, results::Query query,
+                    const std::function<void(results::Answer)>& done, results::Answer all) {
+  if (all.next.empty()) return done(std::move(all));
+  query.cursor = all.next;
+  collector.query(query, [&collector, query, done, all = std::move(all)](results::Answer page) mutable {
+    all.next = page.next;
+    results::append_page(all, std::move(page));
+    read_all_pages(collector, query, done, std::move(all));
+  });
+}
+
 }  // namespace
 
 Readers::Readers(Stage& stage, Collectors& collectors, History& history)
@@ -31,8 +43,11 @@ void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
     if (query.step > 1 && query.kind == results::RowKind::path) history_.observe_roll_up(machine.name(), answer);
     done(std::move(answer));
   };
-  machine.host()->post([collector = machine.collector(), query = std::move(query), on_answer = std::move(on_answer)] {
-    collector->query(query, on_answer);
+  machine.host()->post([collector = machine.collector(), query = std::move(query), on_answer = std::move(on_answer),
+                        may_be_cut = stage_.squeeze == Squeeze::memory] {
+    if (!may_be_cut) return collector->query(query, on_answer);
+    collector->query(query,
+                     [=](results::Answer first) { read_all_pages(*collector, query, on_answer, std::move(first)); });
   });
 }
 
