@@ -194,7 +194,7 @@ void Routes::with_window(Window window, results::Query query, std::function<void
 Result<> Routes::rows(const Call& call, results::RowKind kind) {
   Parameters& parameters = call.parameters;
   results::Query query = read_filters(parameters, kind, *call.network);
-  read_grouping(parameters, query);
+  if (kind == results::RowKind::path) read_grouping(parameters, query);
   Window window = read_window(parameters, usual_rows_window);
   // With no window at all, a reader expects the seconds that are still provisional too.
   const bool open_ended = window.last && !parameters.text("last");

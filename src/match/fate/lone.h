@@ -50,8 +50,11 @@ inline SlotRange slots_to_sample(const Window& window, const Track& track, Stage
 }
 
 /// Visits (group, block) for about `most` of the blocks' records. A quiet probe gets as many turns as a busy one.
+/// It passes over packets that some of the blocks would have shed, whose copies and twins may have no records.
 template <typename Visit>
 void for_each_sample(std::span<const Block> blocks, size_t most, Visit&& visit) {
+  if (blocks.empty() || !blocks.front().joined) return;
+  const Shedding shedding(*blocks.front().track, {blocks.front().stage}, {blocks.front().slot, blocks.back().slot + 1});
   const size_t turns = records_in(blocks) <= most ? most : (most - 1) / blocks.size() + 1;
   const auto for_each_pick = [&](const auto& use) {
     for (const Block& block : blocks) {
@@ -62,7 +65,11 @@ void for_each_sample(std::span<const Block> blocks, size_t most, Visit&& visit) 
     }
   };
   for_each_pick([&](const Group* group, const Block&) { group->prefetch(); });
-  for_each_pick([&](const Group* group, const Block& block) { visit(*group, block); });
+  for_each_pick([&](const Group* group, const Block& block) {
+    if (shedding.keeps_all() ||
+        shedding.keeps(*group, group->within(block.stage, {block.slot, block.slot + 1}).front()))
+      visit(*group, block);
+  });
 }
 
 /// Visits (group, sent, arrival) for the lone packets among a sample of those that left in `sent_in`, if the far stage
