@@ -28,6 +28,8 @@ A hub that bridges leaves it alone. Carriers and circuits decide then, and time 
 | Identical packets were told apart by the gaps between them alone | A slow twin counted as a duplicate | `wan`'s pairing is checked against each burst, and stands as it is where no hub saw the packets |
 | A datagram that entered torn was torn at the hub too | False loss on the first leg | A step loses it only if it has fewer fragments afterwards |
 | A mirror's copy with a lower hop limit read as a second passage | Packets counted twice, and good clocks degraded | One visit lasts until another site's first sighting |
+| The window closed before a slow packet's arrival | Thin paths lacked rows; on busy ones other packets kept it open | It reaches as far as that of `wan` |
+| Copies over two carriers were traced as one journey | False loss on the first leg | They are treated as identical packets |
 
 ## Circuits
 

@@ -5,6 +5,7 @@
 
 #include "analyze/panel.h"
 #include "clock/blame.h"
+#include "match/carriers.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -118,6 +119,9 @@ class Sweep {
           listener_.on_warning(
               fmt::format("delay from {} to {} is degraded: {}", verdict.src_site, verdict.dst_site, blame));
         }
+        for (const std::string& sentence : match::contradicted_circuits(verdict, network_)) {
+          if (contradictions_.insert(sentence).second) listener_.on_warning(sentence);
+        }
         listener_.on_verdict(std::move(verdict));
       }
     }
@@ -150,6 +154,7 @@ class Sweep {
   std::map<Second, std::set<config::Lane>> unscouted_;
   std::set<std::pair<config::Lane, size_t>> degraded_;
   std::set<std::tuple<std::string, std::string, std::string, match::Segment>> timed_;
+  std::set<std::string> contradictions_;
   Nanos axis_error_{};
   uint64_t frames_ = 0;
 };

@@ -119,6 +119,30 @@ CarrierNames carriers_of(const config::Network& network, Segment segment, std::s
   return carriers;
 }
 
+std::vector<std::string> contradicted_circuits(const Verdict& verdict, const config::Network& network) {
+  std::vector<std::string> sentences;
+  const auto lane = config::Lane::between(config::id_of(verdict.src_site), config::id_of(verdict.dst_site));
+  const auto segment = std::ranges::find(
+      verdict.segments, config::has_legs(network, lane) ? Segment::leg : Segment::wan, &SegmentVerdict::segment);
+  if (segment == verdict.segments.end()) return sentences;
+  for (const Entry& entry : segment->entries) {
+    const config::Probe* near = network.probe(config::id_of(entry.from));
+    if (near == nullptr || near->circuit.empty() || entry.circumstances.empty()) continue;
+    const std::vector<std::string>& to = entry.circumstances.at(entry.path.circumstances).to;
+    // Taps that see each other's frames, and copies sent over two circuits, contradict nothing.
+    if (to.size() > 1 && entry.path.counts.duplicates > 0) continue;
+    for (const std::string& name : to) {
+      const config::Probe* far = network.probe(config::id_of(name));
+      if (far == nullptr || config::may_exchange(*near, *far)) continue;
+      sentences.push_back(
+          fmt::format("packets that leave by {} arrive by {}, though their circuits are \"{}\" and \"{}\"; correct "
+                      "circuit or via in the network file",
+                      near->name, far->name, near->circuit, far->circuit));
+    }
+  }
+  return sentences;
+}
+
 void name_carriers(Verdict& verdict, const config::Network& network, const OnTheWay& on_the_way) {
   for (SegmentVerdict& segment : verdict.segments) {
     for (Entry& entry : segment.entries) {

@@ -118,7 +118,8 @@ class SegmentJudge {
 
  private:
   void keep_outcome() {
-    WanOutcome& outcome = (*route_.outcomes)[second_] = {.blind = blind_, .is_tentative = route_.unreviewed != 0};
+    WanOutcome& outcome = (*route_.outcomes)[second_] = {
+        .horizon = window_->slots.end, .blind = blind_, .is_tentative = route_.unreviewed != 0};
     outcome.keep(followed_.packets);
     for_each_node(route_.departures(), [&](Node node) { outcome.unsampled.emplace_back(node, unsampled_[node]); });
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/blame.h"
+#include "match/carriers.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -332,6 +333,10 @@ void Worker::take_in(Finding finding, uint64_t job) {
     const std::string blame = std::exchange(finding.clock_blame[direction], {});
     for (const std::string_view fault : faults_in(blame))
       blame_[{question.lane_index, direction}][kind_of_fault(fault)] = {std::string(fault), now};
+    if (const VerdictPtr& verdict = finding.verdicts[direction]) {
+      for (std::string& sentence : match::contradicted_circuits(*verdict, *context_.agreement.atlas()->newest()))
+        contradictions_[std::move(sentence)] = now;
+    }
   }
   tray_.add(finding, job);
   if (question.needs_rows) board_.post(std::move(finding), job);
@@ -479,6 +484,12 @@ void Worker::describe(Digest& digest) const {
                       : !committing()                      ? "results cannot be put on two disks"
                                                            : "the backlog is being matched";
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
+  }
+  for (const auto& [sentence, found_at] : contradictions_) {
+    const std::string problem = "finds that " + sentence;
+    if (context_.loop.steady_now() - found_at <= blame_lasts && digest.problems.size() < most_listed &&
+        std::ranges::count(digest.problems, problem) == 0)
+      digest.problems.push_back(problem);
   }
   std::set<std::string_view> kinds;
   for (const auto& [path, faults] : blame_) {

@@ -173,6 +173,7 @@ class Worker {
   Nanos trimmed_at_{};
   // By lane index and direction, then by kind of fault: segments settle apart, and each has its own clocks.
   std::map<std::pair<uint32_t, int>, std::map<std::string, std::pair<std::string, Nanos>>> blame_;
+  std::map<std::string, Nanos> contradictions_;  // Of the circuits, with when each was last found.
 };
 
 }  // namespace sojourn::cluster

@@ -32,6 +32,8 @@ struct Blindness {
   [[nodiscard]] bool touches(Time from, Time to) const { return begin <= to && from < end; }
 };
 
+struct Packet;
+
 class Window {
  public:
   /// Reads up to `horizon`, and back far enough to hold the sender of any arrival in the second.
@@ -89,6 +91,8 @@ class Window {
   std::array<Time, 2> memory_required{};  ///< Of the route's track, and of the reverse.
   bool must_join_deep = false;
   Time memory = late_memory;  ///< How far back the loss rules look for a stranger's sender.
+  /// For a leg or a transit, whose arrivals are not the far stage's: packets that began it after the second.
+  const std::vector<Packet>* pursuers = nullptr;
   bool strangers_may_be_late = false;
 
  private:

@@ -93,7 +93,14 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
   for (Visit& visit : burst.on_the_way) {
     const Slot slot = visit.seen->slot;
     const Remark* remark = remark_on(route_.through->blocks(passing_stage, {slot, slot + 1}), *passing, *visit.seen);
-    visit.hop_limit = remark != nullptr ? remark->hop_limit : 0;
+    if (remark == nullptr) continue;
+    visit.hop_limit = remark->hop_limit;
+    if (remark->later_fragments == 0) continue;
+    // A tap counts a datagram's fragments once, however often it passes.
+    for (Visit& other : burst.on_the_way) {
+      if (other.node() == visit.node())
+        other.later_fragments = std::max(other.later_fragments, remark->later_fragments);
+    }
   }
   return burst;
 }

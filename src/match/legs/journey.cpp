@@ -66,10 +66,7 @@ class Tracer {
     Journey going = take([&](const Visit& one) { return site.contains(one.node()) && one.hop_limit >= lowest; });
     const auto same_probe = std::stable_partition(going.begin(), going.end(),
                                                   [&](const Visit& one) { return one.node() != coming.node(); });
-    if (same_probe != going.begin() && !is_multicast()) {
-      alike.insert(alike.end(), same_probe, going.end());
-      going.erase(same_probe, going.end());
-    }
+    if (same_probe != going.begin() && !is_multicast()) going.erase(same_probe, going.end());
     const Visit* next = left_.empty() ? arrival_ : &left_.front();
     if (going.empty() && !customs_.is_routed(coming.node())) going = take_bridged(coming, alike, next != nullptr);
     for (const Visit& copy : alike) coming.add_copy(copy);
@@ -78,8 +75,11 @@ class Tracer {
     journey_.push_back(coming);
     Visit& leaving = journey_.emplace_back(going.front());
     leaving.role = Role::goes;
-    for (const Visit& copy : std::span(going.data(), going.size()).subspan(1)) leaving.add_copy(copy);
+    for (const Visit& copy : std::span(going.data(), going.size()).subspan(1)) {
+      if (copy.hop_limit == leaving.hop_limit) leaving.add_copy(copy);
+    }
     leaving.is_guess = leaving.node() == coming.node() && going.back().hop_limit != leaving.hop_limit;
+    if (leaving.is_guess) leaving.extra_copies = 0;
   }
 
   /// A site that bridges leaves the hop limit alone. A second sighting at the same probe is then a copy, unless the
@@ -123,7 +123,9 @@ class Tracer {
     }
     const bool may_be_missed = next != nullptr || (customs_.blind() & route_.taps[visit.node()].site) != 0;
     visit.is_guess = !role && may_be_missed;
-    visit.role = (visit.is_guess ? customs_.role_of(visit.node()) : role).value_or(Role::comes);
+    if (visit.is_guess) role = customs_.usual_role_of(visit);
+    visit.has_either_role = visit.is_guess && !role;
+    visit.role = role.value_or(Role::comes);
     return visit;
   }
 
@@ -169,6 +171,9 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
     if (next.hop_limit < visit.hop_limit) routed_ |= visit.nodes;
     for (const auto& [one, other] : {std::pair(&visit, &next), std::pair(&next, &visit)}) {
       roles_.try_emplace(key_of(flow, one->node(), one->hop_limit), one->role);
+      std::optional<Role>& usual =
+          usual_roles_.try_emplace(key_of(0, one->node(), one->hop_limit), one->role).first->second;
+      if (usual != one->role) usual.reset();
       by_role_[static_cast<size_t>(one->role)] |= one->nodes;
       mates_[one->node()] |= other->nodes;
     }
@@ -178,6 +183,11 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
 std::optional<Role> Customs::role_of(FlowId flow, const Visit& visit) const {
   const auto known = roles_.find(key_of(flow, visit.node(), visit.hop_limit));
   return known != roles_.end() ? std::optional(known->second) : std::nullopt;
+}
+
+std::optional<Role> Customs::usual_role_of(const Visit& visit) const {
+  const auto known = usual_roles_.find(key_of(0, visit.node(), visit.hop_limit));
+  return known != usual_roles_.end() ? known->second : role_of(visit.node());
 }
 
 std::optional<Role> Customs::role_of(Node node) const {

@@ -12,15 +12,20 @@ namespace sojourn::match {
 
 enum class Role : uint8_t { comes, goes };
 
+/// That of the visits with which a segment's steps begin.
+constexpr Role role_in(Segment segment) { return segment == Segment::leg ? Role::goes : Role::comes; }
+
 /// One passing of a site's hand-offs.
 struct Visit {
   const Sighting* seen = nullptr;  ///< The first of its copies.
   const Group* group = nullptr;
   uint32_t extra_copies = 0;
-  uint8_t hop_limit = 0;  ///< Known only on the way.
+  uint8_t hop_limit = 0;        ///< Known only on the way.
+  uint8_t later_fragments = 0;  ///< Likewise.
   Role role = Role::comes;
-  bool is_guess = false;  ///< Nothing shows its role, or which of its sightings is the first in that role.
-  NodeSet nodes = 0;      ///< All that saw a copy.
+  bool is_guess = false;         ///< Nothing shows its role, or which of its sightings is the first in that role.
+  bool has_either_role = false;  ///< Not even its probe's habit gives a guess.
+  NodeSet nodes = 0;             ///< All that saw a copy.
 
   [[nodiscard]] Node node() const { return seen->node; }
   [[nodiscard]] Time at() const { return seen->at(); }
@@ -50,6 +55,8 @@ class Customs {
   void learn(const Route& route, FlowId flow, const Journey& journey);
 
   [[nodiscard]] std::optional<Role> role_of(FlowId flow, const Visit& visit) const;
+  /// That of all flows with its hop limit at its probe, or else the next.
+  [[nodiscard]] std::optional<Role> usual_role_of(const Visit& visit) const;
   /// Unset if the probe has had both roles, or neither.
   [[nodiscard]] std::optional<Role> role_of(Node node) const;
   /// Whether a packet of the flow went on from such a visit.
@@ -63,8 +70,9 @@ class Customs {
 
  private:
   NodeSet blind_;
-  boost::unordered_flat_map<uint64_t, Role> roles_;   // By flow, node and hop limit.
-  boost::unordered_flat_map<uint64_t, bool> onward_;  // By flow, node and role.
+  boost::unordered_flat_map<uint64_t, Role> roles_;                       // By flow, node and hop limit.
+  boost::unordered_flat_map<uint64_t, bool> onward_;                      // By flow, node and role.
+  boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   NodeSet routed_ = 0;

@@ -32,7 +32,10 @@ class LegJudge {
 
   std::array<SegmentJudgement, 2> run(FlowIndex& flows) {
     hear_wan(second_);
-    for (Slot horizon = progress_.horizon.value_or(first_horizon(second_)); open_window(horizon);) {
+    const auto wan = whole_route_.outcomes->find(second_);
+    const Slot first =
+        std::max(first_horizon(second_), wan != whole_route_.outcomes->end() ? wan->second.horizon : earliest_slot);
+    for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
       itinerary_.emplace(route_, second_, window_->slots, window_->slack);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
       const Slot closing =
@@ -105,7 +108,7 @@ class LegJudge {
   [[nodiscard]] std::vector<Blindness> blindness_at_entry(Segment segment, const WanOutcome& wan) const {
     std::vector<Blindness> blind = segment == Segment::leg ? wan.blind : std::vector<Blindness>();
     if (wan.blind.empty() && !has_traffic(*window_)) return blind;
-    const Role role = segment == Segment::leg ? Role::goes : Role::comes;
+    const Role role = role_in(segment);
     for (const Blindness& span : itinerary_->blindness().all()) {
       if (span.touches(time_of(window_->own_slots.begin), time_of(window_->own_slots.end) - 1) &&
           itinerary_->customs().role_of(first_of(span.nodes)).value_or(role) == role)
@@ -123,7 +126,9 @@ class LegJudge {
     });
     if (!itinerary_ || (!provisional_ && !is_settled())) return judgement;
 
-    Followed& followed = steps_.of(segment);
+    const auto role = static_cast<size_t>(role_in(segment));
+    Followed& followed = steps_.by_role[role];
+    window.pursuers = &steps_.pursuers[role];
     const Timing timing(window, followed, memo_,
                         followed.packets.empty() ? std::span<const PlainPacket>() : witnesses());
     const auto outcome = route_.outcomes->find(second_);

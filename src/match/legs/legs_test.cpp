@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "match/carriers.h"
 #include "match/lab_test.h"
 
 namespace sojourn::match::lab {
@@ -128,6 +129,28 @@ TEST(Legs, APacketThatIsLateOnOneLegGoesOnOverTheNext) {
   EXPECT_EQ(legs["hh-blue"].counts, (Counts{.delivered = 700}));
 }
 
+TEST(Legs, APacketOfTheNextSecondOvertakesOnOneLegOnly) {
+  Lab lab = lab_of({by_hub});
+  Way slow = by_hub;
+  slow.back().second = 60ms;
+  send(lab, slow, 985ms, {.id = 1});
+  send(lab, by_hub, 1001ms, {.id = 2});
+  Matcher matcher = lab.matcher();
+  const std::vector<Entry> legs = Lab::judge(matcher, 0, Segment::leg).segments.at(0).entries;
+  ASSERT_EQ(legs.size(), 2);
+  for (const Entry& leg : legs) EXPECT_EQ(leg.path.counts.reordered, leg.from == "hh-blue" ? 1 : 0);
+}
+
+TEST(Legs, ALonePacketOnASlowPathIsWaitedFor) {
+  Lab lab = lab_of({by_hub});
+  Way slow = by_hub;
+  slow[1].second = 600ms;
+  send(lab, slow, 900ms, {});
+  auto legs = rows_of(lab.matcher(), Segment::leg);
+  EXPECT_EQ(legs["ah-red"].delays_us, std::vector{600'000});
+  EXPECT_EQ(legs["hh-blue"].delays_us, std::vector{15'000});
+}
+
 TEST(Legs, HeartbeatsWithTheSameBytesAreEachFollowed) {
   Lab lab = lab_of({by_hub});
   for (uint64_t id = 1; id < 700; ++id) send(lab, by_hub, id * 10ms, {.id = id});
@@ -235,6 +258,10 @@ TEST(Circuits, PacketsThatContradictTheFileAreNotLost) {
   Lab lab = lab_of({crossed, direct, {{"bh-teal", 0ms}}}, {"circuit"});
   for (uint64_t id = 0; id < 100; ++id) send(lab, crossed, id * 10ms, {.id = id});
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 100}));
+  Matcher matcher = lab.matcher();
+  const std::vector<std::string> named = contradicted_circuits(Lab::judge(matcher, 0), *lab.network);
+  ASSERT_EQ(named.size(), 1);
+  EXPECT_TRUE(named[0].starts_with("packets that leave by ah-teal arrive by bh-green"));
 }
 
 TEST(Circuits, ASiteMayHaveTheMostProbesAndUseThemAll) {

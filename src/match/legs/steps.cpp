@@ -33,6 +33,7 @@ class StepFollower {
       for (Packet& packet : followed.packets) doubt_a_direct_leg(packet);
     }
     for (const Missing& missing : missing_) decide(missing);
+    find_pursuers();
     return std::move(steps_);
   }
 
@@ -47,6 +48,36 @@ class StepFollower {
   [[nodiscard]] bool is_own(const Visit& visit) const { return window_.own_slots.contains(visit.seen->slot); }
   [[nodiscard]] std::vector<Packet>& packets_of(const Visit& from) {
     return steps_.by_role[static_cast<size_t>(from.role)].packets;
+  }
+
+  /// What overtakes a step begins no more than the spread of its delays later.
+  void find_pursuers() {
+    Time spread = 0;
+    for (const Followed& followed : steps_.by_role) {
+      ByNode<std::optional<DelayRange>> delays;
+      for (const Packet& packet : followed.packets) {
+        if (packet.arrival == nullptr) continue;
+        const Time delay = delay_of(packet);
+        std::optional<DelayRange>& range = delays[packet.sent->node];
+        range =
+            range ? DelayRange{std::min(range->least, delay), std::max(range->most, delay)} : DelayRange{delay, delay};
+        spread = std::max(spread, range->most - range->least);
+      }
+    }
+    const Time last = time_of(window_.own_slots.end) + spread + window_.slack + copy_spacing;
+    const SlotRange after{window_.own_slots.end, std::min(slot_holding(last) + 1, window_.slots.end)};
+    itinerary_.for_each_burst(after, [&](Burst& burst) {
+      if (burst.has_twins || burst.sent.size() != 1) return;
+      const Journey journey =
+          trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, burst.sent.data(),
+                        burst.on_the_way, burst.arrived.empty() ? nullptr : burst.arrived.data());
+      for (size_t index = 0; index + 1 < journey.size(); ++index) {
+        const Visit& from = journey[index];
+        const Visit& to = journey[index + 1];
+        if (after.contains(from.seen->slot) && from.role != to.role && !from.is_guess && !to.is_guess)
+          steps_.pursuers[static_cast<size_t>(from.role)].push_back({from.seen, to.seen, burst.group});
+      }
+    });
   }
 
   void follow(Burst& burst) {
@@ -77,6 +108,8 @@ class StepFollower {
         is_heard = false;
         continue;
       }
+      steps_.open_until =
+          std::max(steps_.open_until, time_of(outcome->second.horizon) - window_.slack - copy_spacing - 1);
       for (const Ruling& ruling : outcome->second.on(*burst.group)) {
         const Visit* left = find_at(burst.sent, ruling.sent);
         const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
@@ -115,11 +148,31 @@ class StepFollower {
       return one.ruling.count > 1 || one.ruling.is_repeat || one.ruling.stands_in || has_company || is_unplaced;
     };
     if (std::ranges::any_of(senders, is_several)) return nullptr;
-    if (senders.size() == 1 || burst.on_the_way.empty()) return &senders.front();
+    if (burst.on_the_way.empty()) return &senders.front();
+    if (senders.size() == 1) return may_have_gone_two_ways(burst) ? nullptr : &senders.front();
+    if (has_copies_apart(burst.on_the_way, -1)) return nullptr;
     const Node first = std::ranges::max_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
     const auto fit = [&](const Sender& one) { return affinity(route_, one.sent.node(), first); };
     const Sender& best = *std::ranges::max_element(senders, {}, fit);
     return std::ranges::count(senders, fit(best), fit) == 1 ? &best : nullptr;
+  }
+
+  /// Whether one site saw the bytes twice with the same hop limit, more than `gap` apart.
+  [[nodiscard]] bool has_copies_apart(const Journey& visits, Time gap) const {
+    return std::ranges::any_of(visits, [&](const Visit& one) {
+      return std::ranges::any_of(visits, [&](const Visit& other) {
+        return &other > &one && other.hop_limit == one.hop_limit && other.at() - one.at() > gap &&
+               route_.taps[one.node()].site.contains(other.node());
+      });
+    });
+  }
+
+  /// Taps that see each other's frames do so at once.
+  [[nodiscard]] bool may_have_gone_two_ways(const Burst& burst) const {
+    const auto is_elsewhere = [&](const Visit& one) { return one.node() != burst.sent.front().node(); };
+    const Time gap = in_micros(batch::fold_window);
+    return std::ranges::any_of(burst.sent, is_elsewhere) &&
+           (has_copies_apart(burst.on_the_way, gap) || has_copies_apart(burst.arrived, gap));
   }
 
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
@@ -188,8 +241,10 @@ class StepFollower {
   void follow_twins(const Burst& burst, const Senders& senders) {
     const auto arrived = [](const Sender& one) { return one.ruling.fate == Fate::delivered; };
     const auto is_sure = [&](const Sender& one) { return !one.ruling.is_repeat || arrived(one); };
+    // Of copies that went two ways, one may have been lost on a step though the packet arrived.
     const bool all_arrived = std::ranges::count_if(senders, arrived) == std::ranges::count_if(senders, is_sure) &&
-                             std::ranges::any_of(senders, arrived);
+                             std::ranges::any_of(senders, arrived) &&
+                             (senders.size() >= burst.sent.size() || !may_have_gone_two_ways(burst));
     const auto add = [&](const Visit& from, bool is_repeat, uint32_t count) {
       if (!is_own(from)) return;
       Packet& packet = packets_of(from).emplace_back(Packet{
@@ -202,13 +257,22 @@ class StepFollower {
                       burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
     uint32_t frames_sent = 0;
     for (const Visit& sent : burst.sent) frames_sent += 1 + sent.extra_copies;
-    for (const Visit& from : journey) {
-      if (!route_.on_the_way.contains(from.node())) continue;
-      const bool has_all = 1 + from.extra_copies == frames_sent;
-      ptrdiff_t packets = has_all ? std::ranges::count_if(senders, is_sure) : 1;
-      for (Visit twin : burst.on_the_way) {
-        if (twin.hop_limit != from.hop_limit || !from.nodes.contains(twin.node())) continue;
-        twin.role = from.role;
+    // The frames at each side of each site, by the place of its visit in the journey.
+    std::map<const Visit*, Journey> sides;
+    for (const Visit& twin : burst.on_the_way) {
+      const auto likeness = [&](const Visit& visit) {
+        return std::tuple(route_.taps[visit.node()].site.contains(twin.node()),
+                          -std::abs(visit.hop_limit - twin.hop_limit), visit.nodes.contains(twin.node()));
+      };
+      const Visit& side = *std::ranges::max_element(journey, {}, likeness);
+      sides[&side].emplace_back(twin).role = side.role;
+    }
+    for (const auto& [side, twins] : sides) {
+      uint32_t frames = 0;
+      for (const Visit& twin : twins) frames += 1 + twin.extra_copies;
+      ptrdiff_t packets = side->is_guess ? 0 : 1;
+      if (all_arrived && frames == frames_sent) packets = std::ranges::count_if(senders, is_sure);
+      for (const Visit& twin : twins) {
         for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame) add(twin, packets-- <= 0, 1);
         if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0) add(twin, true, more);
       }
@@ -224,6 +288,10 @@ class StepFollower {
     for (size_t index = 0; index < journey.size(); ++index) {
       const Visit& from = journey[index];
       if (!is_own(from) || route_.arrivals().contains(from.node())) continue;
+      if (from.has_either_role) {
+        add_to_both_segments(burst, from);
+        continue;
+      }
       Packet& packet = packets_of(from).emplace_back(
           Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
       packet.later_fragments = later_fragments(from);
@@ -239,13 +307,20 @@ class StepFollower {
     }
   }
 
+  /// It began a leg or a transit, so it is among the `repeats` of each.
+  void add_to_both_segments(const Burst& burst, const Visit& from) {
+    const NodeSet site = route_.taps[from.node()].site & route_.on_the_way;
+    const Blindness* blind = itinerary_.blindness().find(window_.begin(), window_.end(), site);
+    Packet packet{.sent = from.seen, .group = burst.group, .is_repeat = true};
+    blind != nullptr ? packet.give_up(blind->reason, blind->nodes) : packet.give_up(Reason::tap_missed_packets, site);
+    for (Followed& followed : steps_.by_role) followed.packets.push_back(packet);
+  }
+
   [[nodiscard]] uint8_t later_fragments(const Visit& visit) const {
-    const bool passes = route_.on_the_way.contains(visit.node());
-    const SlotRange slot{visit.seen->slot, visit.seen->slot + 1};
+    if (route_.on_the_way.contains(visit.node())) return visit.later_fragments;
     const auto blocks =
-        passes
-            ? route_.through->blocks(passing_stage, slot)
-            : route_.track->blocks(visit.role == Role::goes ? route_.departure_stage() : route_.arrival_stage(), slot);
+        route_.track->blocks(visit.role == Role::goes ? route_.departure_stage() : route_.arrival_stage(),
+                             {visit.seen->slot, visit.seen->slot + 1});
     if (std::ranges::none_of(blocks, [](const Block& block) { return block.remarks.most_later_fragments() > 0; }))
       return 0;
     const Remark* remark = remark_on(blocks, *visit.group, *visit.seen);

@@ -12,14 +12,11 @@
 namespace sojourn::match {
 
 struct Steps {
-  std::array<Followed, 2> by_role;  ///< By the role of the visit that they begin with.
+  std::array<Followed, 2> by_role;              ///< By the role of the visit that they begin with.
+  std::array<std::vector<Packet>, 2> pursuers;  ///< Likewise: later steps that may have overtaken those.
   /// The window must be closed up to here for none of them to be pending.
   Time open_until = INT64_MIN;
   std::set<Second> unheard;  ///< Some packets left in these seconds, of which `wan` has no outcome yet.
-
-  [[nodiscard]] Followed& of(Segment segment) {
-    return by_role[static_cast<size_t>(segment == Segment::leg ? Role::goes : Role::comes)];
-  }
 };
 
 /// Leaves packets delivered, borderline, lost, unknown or pending. `window` is on all the route's hand-offs.

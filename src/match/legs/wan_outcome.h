@@ -15,6 +15,7 @@ struct Ruling {
 };
 
 struct WanOutcome {
+  Slot horizon = earliest_slot;  ///< The plain packets arrived before this.
   std::vector<Ruling> rulings;   ///< In order of key.
   std::vector<Blindness> blind;  ///< Of the source's probes.
   std::vector<std::pair<Node, Unsampled>> unsampled;

@@ -64,6 +64,12 @@ class Race {
 
 /// Adds the lone packets that left after the second, and arrived before `last_arrival`.
 void add_pursuers(const Window& window, Node from, Time last_arrival, std::vector<Trip>& trips) {
+  if (window.pursuers != nullptr) {
+    for (const Packet& packet : *window.pursuers) {
+      if (packet.sent->node == from) trips.push_back({turn_of(*packet.sent), *packet.arrival, {packet.group->flow, 0}});
+    }
+    return;
+  }
   const SlotRange after{window.own_slots.end,
                         std::min(window.slots.end, slot_holding(last_arrival + window.slack) + 1)};
   for (const Block& block : window.route.track->blocks(window.from, after)) {

@@ -235,13 +235,15 @@ bool may_be_uncounted(const Window& window, Node entry) {
          });
 }
 
-/// Whether a flow that passed `entry` in the `busy` slots went by another carrier in the `silent` ones.
+/// Whether a flow that passed `entry` in the `busy` slots went by another carrier or circuit in the `silent` ones.
 bool changes_carrier(const Window& window, Node entry, SlotRange busy, SlotRange silent) {
   const Route& route = window.route;
   if (window.segment != Segment::wan) return false;
   NodeSet others = 0;
   for_each_node(route.stages[window.from] & ~only(entry), [&](Node node) {
-    others |= route.taps[node].probe->carrier != route.taps[entry].probe->carrier ? only(node) : 0;
+    const config::Probe& own = *route.taps[entry].probe;
+    const config::Probe& other = *route.taps[node].probe;
+    others |= other.carrier != own.carrier || other.circuit != own.circuit ? only(node) : 0;
   });
   if (others == 0 || (carrying(window, busy) & ~carrying(window, silent) & only(entry)) == 0) return false;
   const std::vector<uint16_t> elsewhere = flows_at(window, others, silent);
