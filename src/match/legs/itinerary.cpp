@@ -135,6 +135,7 @@ void Itinerary::survey() {
 
 Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
   Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
+  if (is_disputed(burst.group->flow)) return journey;
   customs_.learn(route_, burst.group->flow, journey);
   note_gaps(journey);
   return journey;

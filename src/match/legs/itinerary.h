@@ -6,6 +6,7 @@
 
 #include "match/fate/fragments.h"
 #include "match/fate/spells.h"
+#include "match/input/own_traffic.h"
 #include "match/legs/journey.h"
 
 namespace sojourn::match {
@@ -33,6 +34,8 @@ class Itinerary {
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
   /// Whether a site on the way saw the first fragment of a datagram, and not all the others.
   [[nodiscard]] bool is_torn(const Visit& visit);
+  /// Whether some of the path's probes may have left the flow out as a collector's, and others not.
+  [[nodiscard]] bool is_disputed(FlowId flow) const { return own_traffic_.has(route_.track->flow(flow)); }
 
   [[nodiscard]] const Customs& customs() const { return customs_; }
   [[nodiscard]] const Shedding& shedding() const { return shedding_; }
@@ -55,6 +58,7 @@ class Itinerary {
   Window way_window_;
   SlotRange slots_;
   Time slack_;
+  DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
   Spells blind_;
   Customs customs_;

@@ -34,6 +34,9 @@ class StepFollower {
     }
     for (const Missing& missing : missing_) decide(missing);
     find_pursuers();
+    for (Followed& followed : steps_.by_role) {
+      for (Packet& packet : followed.packets) doubt_own_traffic(packet);
+    }
     return std::move(steps_);
   }
 
@@ -367,6 +370,13 @@ class StepFollower {
     packet.to = 0;
     packet.seen_later = true;
     if (packet.fate == Fate::borderline) packet.give_up(Reason::inconclusive, between);
+  }
+
+  /// With some of its sightings left out, neither a packet's loss nor its delay can be put on one step.
+  void doubt_own_traffic(Packet& packet) const {
+    if (packet.fate == Fate::pending || !itinerary_.is_disputed(packet.group->flow)) return;
+    packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = packet.is_repeat};
+    packet.give_up(Reason::settings_differ, only(packet.sent->node));
   }
 
   void decide(const Missing& missing) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "match/input/own_traffic.h"
 #include "match/rows/tally.h"
 
 namespace sojourn::match {
@@ -107,7 +108,8 @@ class Search {
       if (missing_.empty() && !(is_counted_ && is_quiet_)) break;
       const SlotRange slot{next, next + 1};
       if (!window_.require(route.stages[window_.from] | route.stages[window_.to], slot)) return {};
-      is_counted_ &= counted_all(window_, exits_, slot);
+      is_counted_ &= counted_all(window_, exits_, slot) &&
+                     !DisputedOwnTraffic(route, route.stages[window_.from], window_.own_slots, exits_, slot).any();
       for (const Block& arrivals : route.track->blocks(window_.to, slot)) read(arrivals);
     }
     return conclusion();
