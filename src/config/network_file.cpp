@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "config/crowded_lane.h"
 #include "config/network.h"
 #include "config/routes.h"
 #include "config/section.h"
@@ -268,6 +269,16 @@ class NetworkReader {
       if (site.via.size() > most_via_sites)
         section.refuse("via", "via may list at most {} sites; keep those that its traffic passes", most_via_sites);
       std::ranges::sort(site.via);
+    }
+    const std::optional<Lane> crowded = find_crowded_lane(network_);
+    if (!crowded) return;
+    for (const Section& section : site_tables()) {
+      const SiteId site = *sites_.refer(section, "name");
+      if (site_with(site).via.empty() || (site != crowded->low && site != crowded->high)) continue;
+      section.refuse("via",
+                     "traffic between \"{}\" and \"{}\" could pass over {} probes; give each hand-off on its way a "
+                     "circuit, or list fewer sites",
+                     site_with(crowded->low).name, site_with(crowded->high).name, most_probes_per_route);
     }
   }
 
