@@ -179,7 +179,7 @@ def routing(chance: Random, has_handoffs: bool, may_leave: bool) -> str:
             turn_round=pick([False, False, True]),
             flow_share=pick([1, 1, 0.5]),
             one_way=pick([False, False, True]),
-            **pick([{}, window(chance)]),
+            **sometimes(chance),
         )
         harm: list[Keys] = [{"loss_share": 0.05}, {"loss_share": 1, **window(chance)}, {"delay_ms": 30}]
         hop, leg = pick([("wan", 1), ("wan", 2), ("transit", 1)])

@@ -108,6 +108,21 @@ def test_a_carrier_loses_its_copy_where_both_bring_the_group(tmp_path):
     assert fates(rows, "b", carrier="Green") == {"delivered": 360, "lost": 40}
 
 
+def test_a_hub_that_receives_a_group_and_passes_it_on_has_its_rows_and_its_legs(tmp_path):
+    """C is behind the hub b. Red, before it, drops one packet in ten, and Green another."""
+    world = Feed(b="e1 h1 h2", c="e1 h2")
+    world.keys = {name: f'{keys}\ncircuit = "{name[-1]}"' for name, keys in world.keys.items()} | {"c": 'via = ["b"]'}
+
+    def way_of(tick):
+        hub = {} if tick % 10 == 0 else way("b") | {"b-h2": 5}
+        return way() | hub | ({"c-h2": 8, "c-e1": 9} if tick % 10 > 1 else {})
+
+    rows = analyze(world.run(way_of), tmp_path)
+    assert fates(rows, "b") == fates(rows, "c", "leg", carrier="Red") == {"delivered": 360, "lost": 40}
+    assert fates(rows, "b", "ingress") == fates(rows, "c", "transit") == {"delivered": 360}
+    assert fates(rows, "c", "leg", carrier="Green") == {"delivered": 320, "lost": 40}
+
+
 def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):
     world = Feed("h1", a="h1 h2")
     world.keys = {name: f'circuit = "{"c" if name in ("a-h2", "c-h1") else "b"}"' for name in world.taps}
