@@ -24,5 +24,10 @@ TEST(Squeeze, ShardsWithNoMemoryGiveTheSameRowsInTime) {
   EXPECT_GT(runs_with_turns, 0);
 }
 
+TEST(Squeeze, ShardsWithNoMemoryJudgeTheLastSecondsOfTheirInput) {
+  spdlog::set_level(spdlog::level::off);
+  EXPECT_EQ(describe(7730004018, simulate(7730004018, {.squeeze = Squeeze::memory})), "");
+}
+
 }  // namespace
 }  // namespace sojourn::simulation

@@ -137,7 +137,9 @@ void Worker::carry_on() {
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
   if (!is_in_turn() || live_.busy) return;
   const bool presses = can_judge_pressing() && context_.scheduler.has_thread_for(Work::backlog);
-  if (!can_judge() || (agenda_->lag() <= 0 && !presses)) end_turn();
+  // When input stops, its last seconds never become overdue. So each turn has at least one job.
+  const bool owes_a_job = live_.started_at < *next_turn_ && agenda_->next_live();
+  if (!can_judge() || (agenda_->lag() <= 0 && !presses && !owes_a_job)) end_turn();
 }
 
 void Worker::set_taking_turns(bool takes_turns) {
@@ -148,7 +150,7 @@ void Worker::set_taking_turns(bool takes_turns) {
 
 std::optional<Nanos> Worker::turn_due() const {
   const bool is_due = next_turn_ && !live_.judge && context_.loop.steady_now() >= *next_turn_ && can_judge() &&
-                      (agenda_->lag() > 0 || agenda_->has_pressing());
+                      (agenda_->next_live() || agenda_->has_pressing());
   return is_due ? next_turn_ : std::nullopt;
 }
 
