@@ -38,28 +38,6 @@ Spells recent_blindness(const Window& window, const Stretch& stretch) {
   return Spells(std::move(spans));
 }
 
-/// Whether the strangers are few beside the slow arrivals that have a sender, and as slow a one could have left blind.
-bool are_slow(std::span<const Loose* const> strangers, const Spells& blind, const Window& window,
-              const Stretch& stretch) {
-  const SlotRange slots = window.deep_slots(window.memory);
-  const Time slow = window.loss_wait / 2 + stretch.slack;
-  size_t count = 0;
-  Time slowest = 0;
-  stretch.track.groups().for_each_irregular(window.slots, {slow / slot_time - 1}, [&](const Group& group) {
-    const Sighting* sent = lone_sighting(group.within(stretch.from, slots), copy_spacing);
-    const Sighting* arrival = lone_sighting(group.within(stretch.to, window.slots), copy_spacing);
-    // What comes during a blind spell may be a twin.
-    if (sent == nullptr || arrival == nullptr || arrival->at() - sent->at() <= slow ||
-        blind.find(arrival->at() - usual_longest_delay, arrival->at()) != nullptr)
-      return;
-    ++count;
-    slowest = std::max(slowest, arrival->at() - sent->at());
-  });
-  return 2 * strangers.size() <= count && std::ranges::all_of(strangers, [&](const Loose* one) {
-           return blind.find(one->at - slowest * 3 / 2, one->at) != nullptr;
-         });
-}
-
 /// The probes of a stage that cannot be told from `named`. Only a flow that keeps to one probe says which missed it.
 NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) {
   size_t kept_to_one = 0;
@@ -388,8 +366,8 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const auto could_hide = static_cast<double>(missed.size() * like_numbers * (few ? 1 : 2 * like_numbers));
   if (could_hide < std::min(share_missing, share_that_matters) * static_cast<double>(passed))
     missed = in_bursts(signs.all());
+  if (missed.empty()) return {};
   const Spells blind = recent_blindness(window, stretch);
-  if (missed.empty() || (!blind.empty() && are_slow(missed, blind, window, stretch))) return {};
   // Slow packets go missing as they leave, in like numbers.
   const bool may_be_slow = !blind.empty() && missed.size() <= more_than_strays + 2 * ledger.missing().size();
 

@@ -9,7 +9,6 @@ namespace sojourn::match {
 namespace {
 
 constexpr size_t stragglers_one_in = 8;
-constexpr Time least_calm = 1'000'000;
 
 }  // namespace
 
@@ -102,43 +101,7 @@ void Signs::add(const Loose& stranger) {
   }
 }
 
-bool Signs::are_seen_to_end() const {
-  if (std::cmp_less(std::ranges::count(signs_, true, &Sign::is_of_flow), steady_matches)) return false;
-  const auto& [last, kin, is_of_flow] = signs_.back();
-  // Whoever sends into a tunnel by another way may just have stopped.
-  if (last->account->flow.proto == packet::protocol::esp || last->is_elsewhere) return false;
-  // So few misses give only a rough idea of their rate.
-  const Time gap = 2 * (last->at - signs_.front().stranger->at) / std::ssize(signs_);
-  if (kin->last_seen <= last->at + std::max(least_calm, gaps_that_end_a_spell * gap)) return false;
-  size_t matched_since = 0;
-  for (const Account& account : ledger_.accounts())
-    matched_since += account.host() == last->account->host() ? account.trail.matched_within(last->at, INT64_MAX) : 0;
-  return matched_since >= kin->strangers;
-}
-
-/// Whether a run of them takes the place of all matches, at about their rate. Other traffic would come beside those.
-bool Signs::fill_a_hole() const {
-  const Trails all(ledger_, all_together);
-  const std::vector<Time>& matched = all.at(0).matched;
-  const auto left = [&](const Sign& sign) { return sign.stranger->at - ledger_.median_delay(); };
-  for (auto first = signs_.begin(); first != signs_.end();) {
-    const auto next = std::ranges::upper_bound(matched, left(*first));
-    if (next == matched.end()) return false;
-    const auto end = std::ranges::lower_bound(first, signs_.end(), *next, {}, left);
-    const size_t run = end - std::exchange(first, end);
-    if (next == matched.begin() || run <= more_than_strays) continue;
-    const Time hole = *next - next[-1];
-    const size_t beside = all.at(0).matched_within(next[-1] - hole, *next + hole) / 2;
-    // Where other traffic outnumbers the matches, it makes such runs by chance.
-    const auto around = std::ranges::lower_bound(signs_, *next + hole, {}, left) -
-                        std::ranges::lower_bound(signs_, next[-1] - hole, {}, left);
-    if (2 * run >= beside && run <= 2 * beside && 4 * static_cast<size_t>(around) <= 5 * run) return true;
-  }
-  return false;
-}
-
 bool Signs::are_proof() const {
-  if (are_seen_to_end() || fill_a_hole()) return true;
   boost::unordered_flat_set<uint64_t> subnets;
   for (const auto& [stranger, kin, is_of_flow] : signs_) {
     const Account& account = *stranger->account;

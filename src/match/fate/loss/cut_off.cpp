@@ -46,9 +46,6 @@ class Inquiry {
     // Packets that expire make a subnet look singled out.
     if (silence.asked_alone >= least_run && !signs().questions_to(host).may_expire)
       return about_singled_out(host, silence, unmatched, to_the_end);
-    // A near stage that goes blind counts neither the questions nor the answers.
-    if (to_the_end && usual().has_stopped(host) && is_near_blind({window_.own_slots.begin, window_.slots.end}))
-      return Reason::inconclusive;
     return silence.asked >= least_answers ? about_outage(host, silence) : std::nullopt;
   }
 
@@ -88,8 +85,7 @@ class Inquiry {
     const SlotRange silent = to_the_end ? counts->silence_of(host, unmatched, true).slots : silence.slots;
     if (const auto reason = proof(*counts, silent)) return reason;
     return inconclusive_if(
-        counts->strangers(from_subnet(host), silent, false) > 0 ||
-        signs().answered_at_first(host, silent, window_.deep_slots(), false) || counts->hears_a_gateway(host, silent) ||
+        counts->strangers(from_subnet(host), silent, false) > 0 || counts->hears_a_gateway(host, silent) ||
         counts->hears_nobody(host, silent) || is_near_blind(silent) ||
         may_answer_in_disguise(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked));
   }
@@ -107,16 +103,12 @@ class Inquiry {
     const bool is_fresh = silent.begin >= window_.own_slots.begin;
     const SlotRange answering{silent.begin + (is_fresh ? 0 : usual().trip()), silent.end};
     const Questions& questions = signs().questions_to(host);
-    if (2 * signs().askers_hearing_outside(host, answering, is_fresh ? 0 : silence.asked) > questions.askers.size() ||
-        signs().askers_hear_strangers(host, silent))
+    if (2 * signs().askers_hearing_outside(host, answering, is_fresh ? 0 : silence.asked) > questions.askers.size())
       return Reason::inconclusive;
-    if (!is_fresh) return std::nullopt;
-    if (std::cmp_greater_equal(questions.overtaken, least_answers) && !questions.may_expire &&
+    return inconclusive_if(
+        is_fresh && std::cmp_greater_equal(questions.overtaken, least_answers) && !questions.may_expire &&
         may_answer_in_disguise(host, answering, silent,
-                               static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in))
-      return Reason::inconclusive;
-    for (Stage stage = window_.from + 1; stage < window_.to; ++stage) window_.require(stage);
-    return inconclusive_if(signs().answered_at_first(host, silent, window_.slots, true));
+                               static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in));
   }
 
   [[nodiscard]] bool may_answer_in_disguise(const Address& host, SlotRange answering, SlotRange silent, int64_t asked) {

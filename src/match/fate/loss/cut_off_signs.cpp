@@ -27,7 +27,7 @@ bool are_enough(uint64_t frames, int64_t one_in, int64_t asked) {
 }  // namespace
 
 AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
-    : window_(window), back_(back), trip_(trip) {
+    : window_(window), back_(back) {
   const Track& track = *window.route.track;
   const SlotRange around{std::max(window.own_slots.begin - trip, window.slots.begin), window.own_slots.end + trip};
   boost::unordered_flat_map<packet::Place, Sent> subnets;
@@ -65,39 +65,6 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       return at > since && next != matched.begin() && next != matched.end() && *next - next[-1] <= just_before;
     });
   }
-}
-
-bool AnswerSigns::answered_at_first(const Address& host, SlotRange silent, SlotRange read, bool only_askers) const {
-  const Track& track = *window_.route.reverse;
-  const SlotRange first{std::max(silent.begin - 1, read.begin + trip_), std::min(silent.begin + trip_, read.end)};
-  const auto is_answer = [&](const Group* group) {
-    const FlowKey& flow = track.flow(group->flow);
-    return to_subnet(flow.src) == to_subnet(host) && group->within(opposite(window_.to), read).empty() &&
-           (!only_askers || questions_to(host).askers.contains(end_of(flow, packet::Side::destination)));
-  };
-  for (Stage stage = window_.from; stage < window_.to; ++stage) {
-    for (const Block& block : track.blocks(opposite(stage), first)) {
-      if (std::ranges::any_of(block.groups, is_answer)) return true;
-    }
-  }
-  return false;
-}
-
-bool AnswerSigns::askers_hear_strangers(const Address& host, SlotRange silent) const {
-  const std::span<const Loose> strangers = strangers_in(silent);
-  if (strangers.empty()) return false;
-  // A silence's first slot may still have a trickle.
-  const Time last_old_answer =
-      time_of(silent.begin) + slot_time / 2 + std::min(back_().delays().most, usual_longest_delay) + window_.slack;
-  return std::ranges::any_of(strangers, [&](const Loose& one) {
-    const FlowKey& flow = one.account->flow;
-    // Where the way back translates between the stages, the answers to earlier packets are strangers too. And all of a
-    // host's pings have one end.
-    const bool is_new = !one.account->trail.matched.empty() || one.at >= last_old_answer;
-    const bool is_telling = to_subnet(flow.src) == to_subnet(host) || (is_new && !packet::is_icmp(flow));
-    return one.hidden_by == nullptr && is_telling &&
-           questions_to(host).askers.contains(end_of(flow, packet::Side::destination));
-  });
 }
 
 bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {

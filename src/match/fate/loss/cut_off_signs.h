@@ -25,11 +25,6 @@ class AnswerSigns {
 
   [[nodiscard]] const Questions& questions_to(const Address& host) const { return questions_.at(to_subnet(host)); }
 
-  /// As a silence begins, counts cannot tell new answers from the last old ones. Samples can, even of answers that get
-  /// only part of the way. The stages in between must be held in the slots `read`.
-  [[nodiscard]] bool answered_at_first(const Address& host, SlotRange silent, SlotRange read, bool only_askers) const;
-  /// Whether a stranger goes to one of the subnet's askers, and cannot be the answer to a packet before its silence.
-  [[nodiscard]] bool askers_hear_strangers(const Address& host, SlotRange silent) const;
   /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number.
   [[nodiscard]] bool are_strangers_enough(SlotRange silent, int64_t asked) const;
 
@@ -43,7 +38,6 @@ class AnswerSigns {
 
   Window& window_;
   const std::function<Ledger&()>& back_;
-  Slot trip_;
   boost::unordered_flat_map<uint32_t, packet::Place> served_;  // For an asker, a subnet that its packets reach.
   boost::unordered_flat_map<packet::Place, Questions> questions_;
 };

@@ -85,13 +85,6 @@ bool Whereabouts::is_overtaken(const Address& host) const {
   return false;
 }
 
-bool Whereabouts::has_stopped(const Address& host) const {
-  const Series& arrived = arrived_[to_subnet(host)];
-  const SlotRange last{slots_.end - slots_per_second, slots_.end};
-  return arrived.sum(last) * trickle < arrived.peak() && arrived.sum(slots_) >= least_run &&
-         arrived_.all().sum(last) - arrived.sum(last) >= least_answers;
-}
-
 int64_t Whereabouts::strangers(packet::Place source, SlotRange slots, bool sure) const {
   int64_t most = 0;
   for (const Volumes& stage : heard_) {

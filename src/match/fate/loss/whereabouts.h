@@ -40,8 +40,6 @@ class Whereabouts {
   }
   /// Whether other packets arrived just after one to the subnet left.
   [[nodiscard]] bool is_overtaken(const Address& host) const;
-  /// Whether the subnet got packets as the window began and gets none as it ends, while others still do.
-  [[nodiscard]] bool has_stopped(const Address& host) const;
   [[nodiscard]] bool is_most_of_the_traffic(const Silence& silence) const {
     return sent_.all().sum(silence.slots) < 2 * silence.asked;
   }
