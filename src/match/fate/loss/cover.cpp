@@ -78,7 +78,9 @@ class Weighing {
     const bool takes_any = kind_ <= Kind::strangers && cover_.blur == 0 &&
                            spare >= 2 * noise_in(cover_.total()) + more_than_strays * cover_.grain() &&
                            std::abs(spare - others.packets) <= 2 * noise_in(spare) + spare / like_numbers;
-    if (!takes_any && (open.count == 0 || !could_hold(cover_.total(), open))) return {};
+    // Repeats are in no sum, and may be all that the lane's tunnel took.
+    const bool is_enough = open.count == 0 ? kind_ == Kind::lane_tunnel : could_hold(cover_.total(), open);
+    if (!takes_any && !is_enough) return {};
 
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
     const size_t exposed = exposed_matches();

@@ -221,6 +221,7 @@ void Ledger::enter_records() {
         // The first arrivals are those of earlier twins.
         const Time due = std::max(sent.at() - lead_, seen.front().at() + sent.at() - twins.front().at() - copy_spacing);
         const auto own = std::ranges::lower_bound(seen, due, {}, &Sighting::at);
+        if (own == seen.end()) missing_repeats_.push_back({.at = sent.at(), .account = &open(group.flow)});
         if (own == seen.end() || may_be_a_twins(sent.at(), sent_again, own->at())) return;
       } else if (!seen.empty() && may_be_a_twins(sent.at(), sent_again, seen.front().at())) {
         return;
@@ -332,6 +333,7 @@ void Ledger::close() {
   // Packets of later seconds that are still on their way are not missing.
   missing_until_ = std::max(window_.end() - (timed ? delays_.most : 0) - window_.slack, time_of(window_.own_slots.end));
   put_in_order(missing_);
+  put_in_order(missing_repeats_);
   overdue_ = between(missing_, INT64_MIN, missing_until_ - 1).size();
   for (const Loose& packet : missing()) ++by_name_.at(packet.account->name)->trail.missing;
   for (Account& account : accounts_) std::ranges::sort(account.trail.matched);

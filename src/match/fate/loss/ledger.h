@@ -121,6 +121,8 @@ class Ledger {
   [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
   /// The missing packets, and then those that may be on their way.
   [[nodiscard]] std::span<const Loose> unarrived() const { return missing_; }
+  /// In neither list: they have not arrived, but an earlier twin has.
+  [[nodiscard]] std::span<const Loose> missing_repeats() const { return missing_repeats_; }
   /// Of the packets that matched within the loss wait, or all that is possible if none did.
   [[nodiscard]] DelayRange delays() const { return delays_; }
   [[nodiscard]] bool has_witnesses() const { return quiet_; }
@@ -169,6 +171,7 @@ class Ledger {
   Time median_delay_ = 0;
   Time missing_until_ = 0;
   std::vector<Loose> missing_;
+  std::vector<Loose> missing_repeats_;
   size_t overdue_ = 0;
   std::vector<Loose> strangers_;
   DelayRange delays_;

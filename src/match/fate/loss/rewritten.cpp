@@ -29,11 +29,19 @@ SlotRange slots_due(const Window& window, DelayRange wait, Time sent) {
   return {std::max(slot_holding(sent + wait.least) - 1, window.slots.begin), slot_holding(sent + wait.most) + 2};
 }
 
-/// The packets of each flow that arrived unchanged, and have no twin.
-using Controls = boost::unordered_flat_map<FlowId, std::vector<const Group*>>;
+using GroupsByFlow = boost::unordered_flat_map<FlowId, std::vector<const Group*>>;
 
-Controls controls_of(const Window& window) {
-  Controls controls;
+GroupsByFlow missing_by_flow(const Window& window, std::span<const Packet> packets) {
+  GroupsByFlow missing;
+  for (const Packet& packet : packets) {
+    if (may_be_disguised(window, packet)) missing[packet.group->flow].push_back(packet.group);
+  }
+  return missing;
+}
+
+/// The packets of each flow that arrived unchanged, and have no twin.
+GroupsByFlow controls_of(const Window& window) {
+  GroupsByFlow controls;
   for (const Block& block : window.route.track->blocks(window.from, window.witness_slots())) {
     for_each_group(block.groups, [&](const Group& group) {
       if (group.within(window.to, window.slots).empty() || group.within(window.from, window.slots).size() > 1) return;
@@ -70,7 +78,8 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
       std::ranges::any_of(track.blocks(window.from, window.slots), &Block::has_large_datagram) &&
       std::ranges::none_of(track.blocks(window.to, window.slots), &Block::has_large_datagram);
   // If two of a flow's delivered packets have traces too, somebody else sends the same data, as test streams do.
-  std::optional<Controls> controls;
+  std::optional<GroupsByFlow> controls;
+  GroupsByFlow missing;
   boost::unordered_flat_map<FlowId, bool> lookalikes;
   const auto is_traced = [&](const Group* group) {
     const Sighting& sent = group->within(window.from, window.slots).front();
@@ -79,8 +88,15 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   const auto has_lookalikes = [&](FlowId flow) {
     if (!controls) controls = controls_of(window);
     const auto [known, is_new] = lookalikes.try_emplace(flow);
-    if (is_new) known->second = std::ranges::count_if((*controls)[flow], is_traced) > 1;
-    return known->second;
+    if (!is_new) return known->second;
+    const size_t alike = std::ranges::count_if((*controls)[flow], is_traced);
+    if (alike < 2) return false;
+    // Far more of its missing packets have traces if it has taken a NAT too.
+    if (missing.empty()) missing = missing_by_flow(window, packets);
+    const size_t traced = std::ranges::count_if(missing[flow], is_traced);
+    const double expected =
+        static_cast<double>(alike * missing[flow].size()) / static_cast<double>((*controls)[flow].size());
+    return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
   };
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;

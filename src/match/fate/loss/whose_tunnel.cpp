@@ -21,8 +21,9 @@ Series room_for_frames(const Ledger& ledger) {
   Series room(ledger.slots());
   for (Slot slot = ledger.slots().begin; slot < ledger.slots().end; ++slot) {
     double packets = 0;
-    for (const Loose& one : between(ledger.unarrived(), time_of(slot), time_of(slot + 1) - 1))
-      packets += ledger.weight_of(one);
+    for (const std::span<const Loose> some : {ledger.unarrived(), ledger.missing_repeats()}) {
+      for (const Loose& one : between(some, time_of(slot), time_of(slot + 1) - 1)) packets += ledger.weight_of(one);
+    }
     room.add(slot, std::llround(allowance * ledger.frames_for_each() * packets));
   }
   return room;
