@@ -30,6 +30,11 @@ struct Kin {
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
   [[nodiscard]] bool is_native() const { return strangers.size() > 2 * suspects.size() + long_run; }
 
+  /// Strangers that only follow the missing packets may come from a sender that has moved.
+  [[nodiscard]] bool go_missing_meanwhile() const {
+    return !suspects.empty() && strangers[strangers.size() / 2]->at <= suspects.back().at + one_second;
+  }
+
   [[nodiscard]] bool shows_whole_flows_edited() const {
     const size_t count = strangers.size() - crossing_strangers;
     const size_t most = matched == 0 ? like_numbers * count + long_run : 2 * count;
@@ -101,7 +106,7 @@ void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const
           (!lists_all || (key == by_flow && ledger.has_witnesses())) && kin.shows_some_packets_edited(odds);
       const bool takes_whole = (key == by_flow || key == by_server) && kin.shows_whole_flows_edited();
       const bool is_proved =
-          kin.matched == 0 &&
+          kin.matched == 0 && kin.go_missing_meanwhile() &&
           std::cmp_greater_equal(std::ranges::count(kin.strangers, nullptr, &Loose::hidden_by), more_than_strays);
       for (const Suspect& one : kin.suspects) {
         const size_t matched = one.account->trail.matched.size();
