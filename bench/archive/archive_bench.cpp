@@ -186,7 +186,7 @@ class Bench {
     Query watch = report;
     watch.kind = RowKind::flow;
     watch.pools = true;
-    watch.flows = {{.dst_port = sample_.flow.dst_port}};
+    watch.flows = {{.dst_port = config::PortRange{sample_.flow.dst_port, sample_.flow.dst_port}}};
     time_query(fmt::format("survey {} h: port watch", hours), watch,
                [](const Answer& answer) { return total_sent(answer) > 0; });
   }
@@ -223,7 +223,8 @@ class Bench {
                .dst_site = sample_.dst_site,
                .segment = results::Segment::wan};
     flow.flows = {{Prefix{sample_.flow.src, 128}, Prefix{sample_.flow.dst, 128}, sample_.flow.proto,
-                   sample_.flow.src_port, sample_.flow.dst_port}};
+                   config::PortRange{sample_.flow.src_port, sample_.flow.src_port},
+                   config::PortRange{sample_.flow.dst_port, sample_.flow.dst_port}}};
     uint64_t sent = 0;
     time_query("one flow, by minute", flow, [&](const Answer& answer) { return (sent = total_sent(answer)) > 0; });
     flow.step = 1;
