@@ -48,6 +48,16 @@ int wait_for_status(pid_t pid) {
   return status;
 }
 
+/// A child with no handle could never be stopped, so it is ended at once.
+int handle_of(pid_t pid) {
+  const auto handle = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
+  if (handle >= 0) return handle;
+  const int cause = errno;
+  kill(pid, SIGKILL);
+  wait_for_status(pid);
+  throw std::system_error(cause, std::generic_category(), "cannot keep track of a new process");
+}
+
 }  // namespace
 
 Error exec(const std::vector<std::string>& command) {
@@ -59,7 +69,7 @@ std::filesystem::path restart_request_in(const std::filesystem::path& data_dir) 
 
 Child::Child(const std::vector<std::string>& command, const std::filesystem::path& log, int input)
     : pid_(spawn(command, log, input)),
-      handle_(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0))),
+      handle_(handle_of(pid_)),
       reaped_(std::async(std::launch::async, wait_for_status, pid_)) {}
 
 Child::~Child() {
