@@ -36,3 +36,17 @@ A flag was not enough: one edge may see the leave and another the join, and only
 
 Merging seemed to leave the matcher with nothing to learn. But `wan` counts a copy on each named carrier, and a source replicates for all its receivers.
 A receiver that joined over Red was owed the copy that Green took to somebody else: `tests/system/test_multicast.py` gave 584 lost, where the truth was 184. The same ages of signs say which of its hand-offs take the group.
+
+## Measured
+
+On kernel traffic in network namespaces, at 1 in 1, with a group of 500 packets a second through a hub. The truth is nftables' counter, and each case ran once.
+
+| Case | Dropped | `wan` lost | `wan` unknown |
+|---|---|---|---|
+| 2% loss | 84 | 84 | 0 |
+| Cut off for 8 s | 4,023 | 4,023 | 0 |
+| The same, after the host's kernel left the group | 4,032 | 0 | 4,032, as `left_group` |
+
+Of the first 500 mixes with `--routes 1`, 181 have multicast. At first a receiver that was cut off often read `inconclusive`, since the rule for a moved subnet took a group that never answers for one.
+Groups are now left out of that rule. 15 mixes still fail, none with false loss. In 8 of them a standing VPN at the receiver might hold the group, and they pass without it.
+That stays unknown on purpose: multicast is often tunnelled while unicast goes in the clear, and it would then all read as lost.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "batch/roster.h"
+#include "config/routes.h"
 #include "emulator/check/checker.h"
 #include "match/matcher.h"
 
@@ -88,9 +89,13 @@ class Reference {
 
   /// Those that are right. None if the receipts leave it open.
   std::vector<Groups> rows(config::Lane lane, Second second) {
-    if ((doubtful_[lane.low] | doubtful_[lane.high]).overlaps(match::reach(*network_, second, axis_error_))) return {};
-    std::vector<config::ProbeId> probes = network_->site(lane.low)->probes;
-    std::ranges::copy(network_->site(lane.high)->probes, std::back_inserter(probes));
+    std::vector<config::SiteId> sites{lane.low, lane.high};
+    std::ranges::copy(config::sites_on_the_way(*network_, lane), std::back_inserter(sites));
+    std::vector<config::ProbeId> probes;
+    for (const config::SiteId site : sites) {
+      if (doubtful_[site].overlaps(match::reach(*network_, second, axis_error_))) return {};
+      std::ranges::copy(network_->site(site)->probes, std::back_inserter(probes));
+    }
     std::vector<Groups> choices;
     add_choices(lane, second, probes, choices);
     return choices;
