@@ -126,7 +126,9 @@ void AutoRates::count(std::span<const packet::Sample> samples) {
     const bool goes_on = last != nullptr && last->flow == sample.flow && last->peer == sample.peer &&
                          last->direction == sample.direction;
     flow_of_.push_back(goes_on ? flow_of_.back() : open_flow(sample));
-    ++flows_[flow_of_.back()].packets;
+    Flow& flow = flows_[flow_of_.back()];
+    flow.packets += std::countl_zero(sample.digest) >= sample.one_in_log2 ? 1U << sample.one_in_log2 : 1;
+    flow.gate_bits = std::max(flow.gate_bits, sample.one_in_log2);
     last = &sample;
   }
 }
@@ -180,7 +182,7 @@ int AutoRates::shed_bits(const Flow& flow, const Allowances& allowed) const {
   int bits = std::min(halvings(flow.pace, allowed.flow), halvings(lane.pace, allowed.lane));
   if (flow.watch_bits)
     bits = std::min(bits, std::max<int>(*flow.watch_bits, halvings(flow.pace, allowed.watched_flow)));
-  return std::max(bits, default_bits(lane, flow.watch_bits.has_value(), allowed));
+  return std::max({bits, int{flow.gate_bits}, default_bits(lane, flow.watch_bits.has_value(), allowed)});
 }
 
 double AutoRates::cost(const Allowances& allowed, bool watched_only) const {
@@ -237,7 +239,7 @@ void AutoRates::thin(std::span<const packet::Sample> samples) {
   for (size_t index = 0; const packet::Sample& sample : samples) {
     Flow& flow = flows_[flow_of_[index++]];
     if (std::countl_zero(sample.digest) >= flow.shed_bits) {
-      choice_.kept.push_back(sample);
+      choice_.kept.emplace_back(sample).one_in_log2 = 0;
       choice_.is_watched.push_back(flow.watch_bits.has_value());
     } else {
       flow.lost_some = true;

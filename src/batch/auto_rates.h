@@ -44,7 +44,7 @@ class AutoRates {
     std::map<Way, Rates> rates;                    ///< Of the directions in which any were left out.
   };
 
-  /// `samples` are all of a slot's packets. The choice is valid until the next call.
+  /// `samples` are all of a slot's packets, but for what TorrentGate took. The choice is valid until the next call.
   [[nodiscard]] const Choice& choose(std::span<const packet::Sample> samples,
                                      std::span<const packet::FragmentFrame> fragments,
                                      const config::NetworkPtr& network, size_t budget_bytes, Thinning thinning);
@@ -83,6 +83,7 @@ class AutoRates {
     Level pace = 0;
     std::optional<uint8_t> watch_bits;  ///< If it is watched: how far its watch lets it be thinned.
     bool is_new = false;
+    uint8_t gate_bits = 0;  ///< The most that TorrentGate gave it.
     uint8_t shed_bits = 0;
     bool lost_some = false;
   };

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "batch/slicer.h"
+#include "batch/torrent_gate.h"
 #include "batch/wire.h"
 
 namespace sojourn::batch {
@@ -57,7 +58,15 @@ class AutoRatesTest : public testing::Test {
     for (int slot = 0; slot < slots; ++slot) {
       const std::vector<packet::Sample> samples = next_samples();
       Batch batch{.header = {.clock = {.start = 1000s}}};
-      slicer.fill(batch, samples, budget);
+      std::vector<packet::Sample> held;
+      for (std::span rest(samples); !rest.empty();) {
+        const size_t count = std::min<size_t>(rest.size(), 5000);
+        std::ranges::copy(rest.first(count), std::back_inserter(held));
+        gate_.thin(held, held.size() - count, budget);
+        rest = rest.subspan(count);
+      }
+      most_held = std::max(most_held, held.size());
+      slicer.fill(batch, held, budget);
       bytes += or_throw(wire_.encode(batch)).size();
       slices.clear();
       std::set<uint32_t> kept;
@@ -80,6 +89,7 @@ class AutoRatesTest : public testing::Test {
   }
 
   Slicer slicer;
+  size_t most_held = 0;
   std::vector<Source> sources;
   std::map<Peer, Slice> slices;  ///< Of the last slot.
 
@@ -99,6 +109,7 @@ class AutoRatesTest : public testing::Test {
 
   FlowKey watched_ = flow_numbered(watched_flow);
   std::mt19937_64 random_{1};
+  TorrentGate gate_;
   WireEncoder wire_;
 };
 
@@ -119,6 +130,15 @@ TEST_F(AutoRatesTest, ThinsAFlowThatSurgesAtOnceAndNotTheSlowOnesBesideIt) {
   EXPECT_LT(bytes, 0.7 * budget);
   EXPECT_GE(bits_of(sources.front()), 5);
   for (const Source& slow : std::span(sources).subspan(1)) EXPECT_EQ(bits_of(slow), 0);
+}
+
+TEST_F(AutoRatesTest, ATorrentIsThinnedBeforeItIsSealed) {
+  sources = {{1, 2'000'000}};
+  add_slow_flows(10, 500, 1);
+  EXPECT_LT(run(1), budget);
+  EXPECT_LT(most_held, 320'000);
+  EXPECT_GT(slices.at(1).records.size(), 500);
+  EXPECT_EQ(bits_of(sources.back()), 0);
 }
 
 TEST_F(AutoRatesTest, AScanThinsItsOwnDirectionButNotAWatchThere) {

@@ -6,7 +6,7 @@
 namespace sojourn::packet {
 
 FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>& collectors, const SiteTable& sites)
-    : base_log2_(std::countr_zero(network.one_in)) {
+    : base_log2_(std::countr_zero(network.one_in)), is_auto_(network.is_auto) {
   for (const Endpoint& collector : collectors) {
     // A collector outside every site is on no lane.
     const auto host = parse_prefix(collector.host);
@@ -57,6 +57,7 @@ void FlowRates::describe(ByteWriter& out) const {
   std::vector<Rule> watches = rules_;
   std::erase_if(watches, [](const Rule& rule) { return !rule.one_in_log2; });
   put(out, watches);
+  if (is_auto_) put(out, favoured_.size());
   for (const config::FlowFilter& flows : favoured_) put(out, flows);
 }
 

@@ -48,6 +48,7 @@ class FlowRates {
   std::vector<Rule> rules_;  ///< The first that matches applies.
   /// The watches under automatic rates. They select nothing, but a slice may state another rate for their flows.
   std::set<config::FlowFilter> favoured_;
+  bool is_auto_;
   bool has_rules_ = false;
   // Each rule names one of its conditions here: the likeliest to rule a packet out.
   std::bitset<65536> named_ports_;

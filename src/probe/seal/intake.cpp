@@ -125,6 +125,8 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
     });
     held.erase(too_late.begin(), too_late.end());
   }
+  if (samplers_.network().is_auto && samplers_.next_real_change() == Nanos::max())
+    torrents_.thin(held, known, samplers_.wire_budget_bytes());
   interfaces_.add(frames, sampled_.hollow_frames, shift);
   keep_ticks(ticks, shift);
   for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "batch/slicer.h"
+#include "batch/torrent_gate.h"
 #include "probe/seal/capture_clock.h"
 #include "probe/seal/foreigners.h"
 #include "probe/seal/group_memory.h"
@@ -87,6 +88,7 @@ class Intake {
   Foreigners foreigners_;
   GroupMemory groups_;
   PassersBy passers_by_;
+  batch::TorrentGate torrents_;
   StampQueue<packet::Sample> samples_;
   StampQueue<Tick> ticks_;
   StampQueue<Tick> unjudged_ticks_;

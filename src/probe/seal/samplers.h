@@ -47,6 +47,7 @@ class Samplers {
   [[nodiscard]] Nanos next_real_change() const;
   [[nodiscard]] const packet::SamplerSettings& settings() const { return regimes_.front().settings; }
   [[nodiscard]] const config::Network& network() const { return *regimes_.front().settings.network; }
+  [[nodiscard]] size_t wire_budget_bytes() const { return regimes_.front().wire_budget_bytes; }
   [[nodiscard]] packet::Feeds feeds() const { return regimes_.front().sampler.feeds(); }
   [[nodiscard]] packet::FrameCounts counts() const;
 

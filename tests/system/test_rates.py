@@ -1,0 +1,51 @@
+"""Automatic rates, and what rows say of all the traffic beside their samples."""
+
+from collections import Counter
+
+from players import analyze
+from taps import MS, S, T0, US, World
+
+SLOW_PORTS = range(20_000, 20_100)
+
+
+class UnevenLinks(World):
+    """The receiving site has room for far fewer records than the sender."""
+
+    def network(self):
+        text = super().network()
+        for site, mbps in {"a": 400, "b": 30}.items():
+            text = text.replace(f'name = "{site}"\n', f'name = "{site}"\nlink_mbps = {mbps}\n')
+        return text
+
+
+def test_slow_flows_keep_exact_loss_while_a_surge_is_thinned_differently_at_each_end(tmp_path):
+    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+    dropped = Counter()
+    for n in range(1600):
+        port = SLOW_PORTS[n % 100]
+        dropped[port] += n % 37 == 0
+        world.send(T0 + n * 5 * MS, "a", "b", world.packet("a", "b", src_port=port), reach=1 if n % 37 == 0 else 2)
+    for n in range(60_000):
+        world.send(T0 + 2400 * MS + n * 50 * US, "a", "b", world.packet("a", "b", src_port=5))
+    world.chatter(T0 - S, T0 + 12 * S)
+    rows = [row for row in analyze(world, tmp_path) if row["segment"] == "wan" and row["sent"]]
+
+    slow = [row for row in rows if row["flow"] and row["flow"]["src_port"] != 5]
+    assert {(row["one_in"], row["sent"], row["unknown"]) for row in slow} == {(1, 2, 0)} and len(slow) == 800
+    assert Counter(row["flow"]["src_port"] for row in slow for _ in range(row["lost"])) == dropped
+
+    fast = [row for row in rows if row["flow"] and row["flow"]["src_port"] == 5]
+    assert len(fast) == 4 and all(row["one_in"] >= 8 and row["delivered"] == row["sent"] for row in fast)
+    paths = [row for row in rows if not row["flow"]]
+    assert sum(row["packets"] for row in paths) == 61_600
+    assert 50_000 < sum(row["sent"] * row["one_in"] for row in paths) < 73_000
+
+
+def test_a_path_counts_every_packet_and_byte_whatever_its_rate(tmp_path):
+    world = World({"a": "e1 h1", "b": "h1"}, one_in=16)
+    for n in range(3000):
+        packet = world.packet("a", "b", v6=n % 2 == 0, src_port=5, payload=b"%-100d" % n)
+        world.send(T0 + n * MS + 100 * US, "a", "b", packet)
+    world.chatter(T0 - S, T0 + 7 * S)
+    paths = [row for row in analyze(world, tmp_path) if not row["flow"] and row["sent"]]
+    assert [(row["packets"], row["bytes"]) for row in paths] == 9 * [(1000, 500 * 128 + 500 * 148)]
