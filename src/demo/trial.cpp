@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "analyze/analysis.h"
+#include "demo/load.h"
 #include "demo/parallel.h"
 #include "emulator/chance.h"
 #include "emulator/check/checker.h"
@@ -81,11 +82,12 @@ void report(const Line& line, const TrialTable& table, Sums& sums) {
   const emulator::Dues& dues = total.dues;
   fmt::print(
       "{:<24} {:>4} {:>10} {:>6} {:>8.3f}% {:>8.3f}% {:>6.1f}% {:>9.2f}% {:>7.2f}% {:>5} {:>6.1f}% {:>7.1f}%{}{}\n{}{}",
-      scenario.name, scenario.one_in, total.packets, total.wrong(), 100 * total.decided_share(),
-      100 * total.distinct_decided_share(), 100 * scenario.least_decided_share, percent(total.lost, total.truly_lost),
-      percent(dues.losses - dues.hidden_losses, dues.losses), total.short_paths, percent(total.timed, total.delivered),
-      percent(total.degraded_path_rows, total.path_rows), decided_enough ? "" : "  TOO FEW DECIDED",
-      total.wrong() == 0 ? "" : "  WRONG: " + total.fault_list(), fmt::join(wrongs, ""), fmt::join(shortfalls, ""));
+      scenario.name, scenario.is_auto ? "auto" : fmt::to_string(scenario.one_in), total.packets, total.wrong(),
+      100 * total.decided_share(), 100 * total.distinct_decided_share(), 100 * scenario.least_decided_share,
+      percent(total.lost, total.truly_lost), percent(dues.losses - dues.hidden_losses, dues.losses), total.short_paths,
+      percent(total.timed, total.delivered), percent(total.degraded_path_rows, total.path_rows),
+      decided_enough ? "" : "  TOO FEW DECIDED", total.wrong() == 0 ? "" : "  WRONG: " + total.fault_list(),
+      fmt::join(wrongs, ""), fmt::join(shortfalls, ""));
   std::fflush(stdout);
 }
 
@@ -135,7 +137,7 @@ Result<> run_trials(const TrialTable& table) {
   for (const Scenario& scenario : table.scenarios) {
     for (const uint32_t one_in : table.sampling) {
       lines.push_back({scenario, std::vector<Result<Score>>(table.seeds), table.seeds});
-      if (one_in > 0) lines.back().scenario.one_in = one_in;
+      if (one_in > 0) set_rate(lines.back().scenario, one_in);
     }
   }
   std::mutex mutex;
@@ -154,6 +156,10 @@ Result<> run_trials(const TrialTable& table) {
   fmt::print("of what was owed: {:.3f}% of {} losses found, {:.4f}% of {} packets decided\n",
              percent(dues.losses - dues.hidden_losses, dues.losses), dues.losses,
              percent(dues.packets - dues.undecided, dues.packets), dues.packets);
+  if (sums.score.flow_seconds > 0) {
+    fmt::print("{:.1f}% of flows' {} active seconds have a timed packet\n",
+               percent(sums.score.timed_flow_seconds, sums.score.flow_seconds), sums.score.flow_seconds);
+  }
   if (sums.failed_lines > 0) return fail("{} of {} lines failed", sums.failed_lines, lines.size());
   return {};
 }

@@ -109,11 +109,13 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
   if (passage.first != second_) return;
   if (total_flows_) totals.flows[passage.flow].truth.count(passage, !passage.may_be_absent);
   if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
+  totals.evenness.count(passage);
   if (passage.expired) return;
   if (passage.measurable && passage.is_beside_strays) ++totals.losses_beside_strays;
-  if (with_flows && !passage.identical) ++score_.distinct;
+  const bool is_sample = !emulation_.scenario().is_auto;
+  if (is_sample && with_flows && !passage.identical) ++score_.distinct;
   if (passage.watch_only) return;
-  ++score_.packets;
+  if (is_sample) ++score_.packets;
   if (!passage.delivered) ++score_.truly_lost;
 }
 
@@ -137,6 +139,7 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
     return;
   }
   totals.path.claim.add(row);
+  totals.evenness.add(row);
   ++score_.path_rows;
   score_.delivered += row.delivered;
   score_.lost += row.lost;
@@ -155,11 +158,12 @@ void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts 
   }
 }
 
-/// With no watch, a path row is the sum of its flow rows.
+/// If all flows have one rate, a path row is the sum of its flow rows.
 void RouteChecker::judge_agreement(const Cells& cells) {
   const bool watched = emulation_.scenario().traffic.watched_share > 0 ||
                        std::ranges::any_of(emulation_.scenario().stream, &StreamRule::watch_one_in);
   if (cells.path.row == nullptr || second_ < flows_from_ || watched) return;
+  if (emulation_.scenario().is_auto && cells.path.row->one_in > 1) return;
   const auto counts_of = [](const Row& row) {
     return std::valarray<uint64_t>{row.delivered,  row.lost,           row.unknown,
                                    row.duplicates, row.extras.repeats, row.delay ? row.delay->count : 0};
@@ -177,27 +181,31 @@ void RouteChecker::judge_agreement(const Cells& cells) {
           json_of(*cells.path.row)));
 }
 
-/// A row may leave packets out if it sampled less, or if its probe truly withheld records and the row says so. No row
+/// Whatever its rate, a row may leave packets out if its probe truly withheld records and the row says so. No row
 /// at all is right only where nothing that reached the collectors shows that the path was in use.
-bool RouteChecker::may_fall_short(const Cell& path, size_t from) const {
+bool RouteChecker::may_be_withheld(const Cell& path, size_t from) const {
   const Troubles& troubles = truth_.troubles();
   if (path.row == nullptr)
     return troubles.is_thinned(second_) || (troubles.may_withhold(from, second_) && !path.truth.is_witnessed());
   const Row& row = *path.row;
   const bool owns_up = std::ranges::count(row.unknown_because, row.from, &match::Cause::probe) > 0;
-  return row.one_in > emulation_.scenario().one_in || (owns_up && troubles.may_withhold(from, second_));
+  return owns_up && troubles.may_withhold(from, second_);
 }
 
 void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals) {
-  const bool may_fall_short = this->may_fall_short(cells.path, from);
-  const bool shed = truth_.troubles().is_thinned(second_) ||
-                    (cells.path.row != nullptr && cells.path.row->one_in > emulation_.scenario().one_in);
+  const bool is_auto = emulation_.scenario().is_auto;
+  const bool is_sparser = cells.path.row != nullptr && cells.path.row->one_in > emulation_.scenario().one_in;
+  const bool may_be_withheld = this->may_be_withheld(cells.path, from);
+  const bool may_fall_short = may_be_withheld || is_sparser;
+  const bool shed = truth_.troubles().is_thinned(second_) || is_sparser;
+  totals.may_be_withheld = totals.may_be_withheld || may_be_withheld;
   totals.shed = totals.shed || shed;
   totals.may_fall_short = totals.may_fall_short || may_fall_short;
   const auto judge_cell = [&](Cell& cell, const FlowKey* flow) {
     Claim claim;
     if (cell.row != nullptr) claim.add(*cell.row);
-    std::optional<Fault> fault = cell.truth.judge_counts(claim, may_fall_short);
+    const bool is_whole = is_auto && cell.row != nullptr && cell.row->one_in == 1;
+    std::optional<Fault> fault = cell.truth.judge_counts(claim, is_whole ? may_be_withheld : may_fall_short);
     if (!fault && cell.row != nullptr) fault = cell.truth.judge_delays(*cell.row);
     if (fault) {
       const std::string row = cell.row != nullptr ? json_of(*cell.row)
@@ -205,9 +213,15 @@ void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Tot
                                                                 emulation_.taps()[from].name, second_);
       score_.report(*fault, fmt::format("{} s in, {}: {}", second_ - emulation_.start(), cell.truth.describe(), row));
     }
+    // What automatic rates passed over is no sample, and so is not undecided.
+    const uint64_t passed_over = is_auto && is_sparser && !is_whole ? cell.truth.left_out(claim) : 0;
+    if (is_auto) (flow == nullptr ? score_.packets : score_.distinct) += claim.sent();
     if (flow == nullptr) return;
-    score_.distinct_undecided += cell.truth.distinct_undecided(claim);
-    if (!shed) totals.dues += cell.truth.dues(claim);
+    score_.distinct_undecided += cell.truth.distinct_undecided(claim, passed_over);
+    if (!shed || is_auto) totals.dues += !shed || is_whole ? cell.truth.dues(claim) : cell.truth.dues_of_sample(claim);
+    if (!is_auto || ends.segment != Segment::wan || !cell.truth.has_sure_delivery()) return;
+    ++score_.flow_seconds;
+    score_.timed_flow_seconds += cell.row != nullptr && cell.row->delay ? 1 : 0;
   };
   judge_cell(cells.path, nullptr);
   for (auto& [flow, cell] : cells.flows) judge_cell(cell, &flow);
@@ -228,6 +242,8 @@ Score RouteChecker::finish() {
       }
     };
     judge_total(totals.path, nullptr);
+    if (emulation_.scenario().is_auto && !totals.may_be_withheld && !totals.evenness.flaw().empty())
+      score_.report(Fault::uneven_sample, name_row(ends.segment, nullptr) + ": " + totals.evenness.flaw());
     Dues dues;
     for (const auto& [flow, total] : totals.flows) {
       judge_total(total, &flow);

@@ -40,6 +40,8 @@ class RouteChecker {
     bool may_fall_short = false;
     uint64_t losses_beside_strays = 0;
     bool shed = false;
+    bool may_be_withheld = false;
+    Evenness evenness;
   };
 
   void check_next(std::span<const results::Row> rows);
@@ -48,7 +50,7 @@ class RouteChecker {
   void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts);
   void judge_agreement(const Cells& cells);
-  [[nodiscard]] bool may_fall_short(const Cell& path, size_t from) const;
+  [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;
   [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
   [[nodiscard]] std::string name_row(Segment segment, const FlowKey* flow) const;
 

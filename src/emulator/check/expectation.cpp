@@ -1,6 +1,7 @@
 #include "emulator/check/expectation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace sojourn::emulator {
@@ -110,9 +111,10 @@ std::optional<Fault> Expectation::judge_delays(const results::Row& row) {
   return inside ? std::nullopt : std::optional(Fault::variation_outside_bound);
 }
 
-uint64_t Expectation::distinct_undecided(const Claim& claim) const {
-  const uint64_t left_out = excess(sure_delivered_ + sure_lost_, claim.sent());
-  return excess(claim.undecided + left_out, identical_ + expired_);
+uint64_t Expectation::left_out(const Claim& claim) const { return excess(sure_delivered_ + sure_lost_, claim.sent()); }
+
+uint64_t Expectation::distinct_undecided(const Claim& claim, uint64_t passed_over) const {
+  return excess(claim.undecided + left_out(claim) - passed_over, identical_ + expired_);
 }
 
 Dues Expectation::dues(const Claim& claim) const {
@@ -123,6 +125,38 @@ Dues Expectation::dues(const Claim& claim) const {
           .copies = near_copies_ - moot_copies_,
           .doubted_copies =
               excess(claim.sent() + claim.repeats, possible_delivered_ + possible_lost_ + expired_ + moot_copies_)};
+}
+
+Dues Expectation::dues_of_sample(const Claim& claim) const {
+  const uint64_t owed = excess(claim.sent(), possible_delivered_ + possible_lost_ + expired_ - measurable_);
+  return {.packets = owed, .undecided = excess(owed, claim.delivered + claim.lost)};
+}
+
+void Evenness::count(const Passage& passage) {
+  ++packets_;
+  lost_ += !passage.delivered || passage.seems_lost ? 1 : 0;
+  bunched_ += passage.same_hash ? 1 : 0;
+  optional_ += passage.identical || passage.same_hash || passage.may_be_absent || passage.expired ? 1 : 0;
+}
+
+void Evenness::add(const results::Row& row) {
+  const double weight = row.one_in;
+  heaviest_ = std::max(heaviest_, weight);
+  for (const auto& [sum, samples] : {std::pair(&sent_rows_, row.sent()), std::pair(&lost_rows_, row.lost)}) {
+    sum->estimate += static_cast<double>(samples) * weight;
+    sum->variance += static_cast<double>(samples) * weight * (weight - 1);
+  }
+}
+
+std::string Evenness::flaw() const {
+  constexpr double deviations = 7;
+  const auto chance = [&](const Sum& sum) { return deviations * std::sqrt(sum.variance) + 3 * deviations * heaviest_; };
+  if (sent_rows_.estimate + chance(sent_rows_) < packets_ - optional_ ||
+      sent_rows_.estimate - chance(sent_rows_) > packets_ + bunched_ * (heaviest_ - 1))
+    return fmt::format("{} packets were sent, and its rows stand for {}", packets_, sent_rows_.estimate);
+  if (lost_rows_.estimate - chance(lost_rows_) > lost_ + std::min(lost_, bunched_) * (heaviest_ - 1))
+    return fmt::format("{} packets were lost, and its rows stand for {}", lost_, lost_rows_.estimate);
+  return "";
 }
 
 std::string Expectation::describe() const {

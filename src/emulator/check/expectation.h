@@ -30,10 +30,15 @@ class Expectation {
   [[nodiscard]] std::optional<Fault> judge_counts(const Claim& claim, bool may_fall_short) const;
   [[nodiscard]] std::optional<Fault> judge_delays(const results::Row& row);
 
-  /// Packets with no twin that the claim leaves undecided or leaves out. Twins are taken to be those first.
-  [[nodiscard]] uint64_t distinct_undecided(const Claim& claim) const;
+  /// Packets with no twin that the claim leaves undecided or leaves out, beyond `passed_over`. Twins are taken to be
+  /// those first.
+  [[nodiscard]] uint64_t distinct_undecided(const Claim& claim, uint64_t passed_over) const;
+  [[nodiscard]] uint64_t left_out(const Claim& claim) const;
   /// Packets that are owed no fate are taken to be the undecided ones first.
   [[nodiscard]] Dues dues(const Claim& claim) const;
+  /// For a row that holds only some of the packets, and does not say which.
+  [[nodiscard]] Dues dues_of_sample(const Claim& claim) const;
+  [[nodiscard]] bool has_sure_delivery() const { return sure_delivered_ > 0; }
   /// Whether any probe that was not absent saw one of the packets.
   [[nodiscard]] bool is_witnessed() const { return witnessed_; }
   [[nodiscard]] std::string describe() const;
@@ -53,6 +58,29 @@ class Expectation {
   uint64_t moot_copies_ = 0;
   bool witnessed_ = false;
   boost::container::small_vector<double, 2> delays_us_;
+};
+
+/// Tells whether a path's rows, each weighed by its rate, estimate its true counts as an even sample would.
+class Evenness {
+ public:
+  void count(const Passage& passage);
+  void add(const results::Row& row);
+  /// Empty if they do.
+  [[nodiscard]] std::string flaw() const;
+
+ private:
+  struct Sum {
+    double estimate = 0;
+    double variance = 0;
+  };
+
+  double packets_ = 0;
+  double lost_ = 0;
+  double bunched_ = 0;   // Packets that share their hash with others, and are kept all together or not at all.
+  double optional_ = 0;  // Those, and the others that `sent` may rightly lack.
+  double heaviest_ = 1;
+  Sum sent_rows_;
+  Sum lost_rows_;
 };
 
 }  // namespace sojourn::emulator

@@ -47,9 +47,10 @@ void Score::report(Fault fault, const std::string& detail) {
 }
 
 Score& Score::operator+=(const Score& other) {
-  for (auto count : {&Score::path_rows, &Score::flow_rows, &Score::degraded_path_rows, &Score::packets,
-                     &Score::delivered, &Score::lost, &Score::timed, &Score::truly_lost, &Score::distinct,
-                     &Score::distinct_undecided, &Score::paths, &Score::short_paths}) {
+  for (auto count :
+       {&Score::path_rows, &Score::flow_rows, &Score::degraded_path_rows, &Score::packets, &Score::delivered,
+        &Score::lost, &Score::timed, &Score::truly_lost, &Score::distinct, &Score::distinct_undecided,
+        &Score::flow_seconds, &Score::timed_flow_seconds, &Score::paths, &Score::short_paths}) {
     this->*count += other.*count;
   }
   for (const auto& [fault, count] : other.faults) faults[fault] += count;
@@ -96,6 +97,9 @@ std::string Score::summary() const {
                       100 * distinct_decided_share());
   text += fmt::format("with healthy taps: {} of {} losses found; {} of {} paths short of their goals\n",
                       dues.losses - dues.hidden_losses, dues.losses, short_paths, paths);
+  if (flow_seconds > 0)
+    text += fmt::format("flows' active seconds with a timed packet: {:.1f}%\n",
+                        100 * share(timed_flow_seconds, flow_seconds));
   if (dues.copies > 0) text += fmt::format("copies: {} of {} left as repeats\n", dues.doubted_copies, dues.copies);
   return text + fmt::format("wrong answers: {}\n", fault_list());
 }

@@ -26,6 +26,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Fault, uint8_t,
     unknown_without_cause,
     false_cause,
     rows_disagree,
+    uneven_sample,
     not_final,
     final_changed,
     loss_taken_back)
@@ -46,7 +47,7 @@ struct Dues {
   [[nodiscard]] std::string shortfall() const;
 };
 
-/// A packet counts once for each segment that it enters.
+/// A packet counts once for each segment that it enters. With automatic rates, `packets` and `distinct` count samples.
 struct Score {
   uint64_t path_rows = 0;
   uint64_t flow_rows = 0;
@@ -60,6 +61,10 @@ struct Score {
   /// From flow rows: packets with no identical twin, and those of them that ended neither delivered nor lost.
   uint64_t distinct = 0;
   uint64_t distinct_undecided = 0;
+  /// In `wan`, with automatic rates: the seconds in which a flow surely had a packet delivered, and those of them whose
+  /// row has a delay.
+  uint64_t flow_seconds = 0;
+  uint64_t timed_flow_seconds = 0;
 
   /// A path is one segment of one direction.
   Dues dues;

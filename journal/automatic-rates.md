@@ -1,0 +1,55 @@
+# Automatic rates
+
+**Problem.** In a trial on real traffic, by a model, 17% of flows had a figure in a given second while the probe used 0.7% of its budget.
+One rate for the whole network must suit its busiest probe and its fastest flow.
+
+## What a rate is made of
+
+| Option | Outcome |
+|---|---|
+| Each record states the zero bits of its selection hash | Not built. It costs about 2 bits a record and a field in every sighting, and traces and hop samples would not nest with it. |
+| Select everything, and halve a flow by its digest's leading zeros, as shedding did for a slice | Built. A record's level is free, since it carries its digest, and every rule already asked one question, `Shedding::keeps`. |
+
+So shedding is now the case in which all of a slice's flows have the default rate. The one-bit watch mark stays for fixed rates: a verdict cannot work out a
+record's selection hash, and a path's row must know which records the base rate chose. Automatic rates never set it.
+
+The price is that thinning sees only a packet's core, and that the probe makes a digest for every packet.
+
+## How a slice states it
+
+A far probe must state a flow's rate even when it kept none of that flow, so a rate cannot ride on the flow's run. An empty run would store a key of 14 or 38 bytes.
+A list of hash prefixes takes about 13 bits a flow, and a collision only thins another flow. A flow of which nothing was left out is not listed.
+
+Stating a rate once a second would cut that cost by four. It was not built, since a lost batch would then turn thinning into loss.
+
+## Sharing the budget
+
+`sojourn scenarios FILE --one-in auto`, on two sites with two hand-offs each, for 16 s. Each probe has the reference load's 400,000 packets/s, 12,500 flows and 5 Mb/s.
+One seed each. The share counts every flow's active seconds, from the first second on.
+
+| Way | Flows' seconds with a timed packet | Samples in path rows |
+|---|---|---|
+| By lane: each direction gets the same number of samples | 40.7% | 1,385,272 |
+| By flow, with a quarter for the lanes' even samples (chosen) | 67.0% | 340,930 |
+| By flow, with an eighth | 69.3% | 165,410 |
+| The chosen one, with paces averaged over 4 s and not 12 | 65.8% | 340,788 |
+| The chosen one, with allowances that settle in 64 slots and not 8 | 64.7% | not noted |
+| The chosen one, with twice the budget | 93.2% | 691,552 |
+
+Sharing by lane is the same code with `even_part = 1`, so it has no commit of its own. With no part for lanes, a path's row would fall to the rate of its fastest flow, which leaves it a few samples.
+
+**The goal of 90% at the reference load is missed.** The budget, less the room for a backlog, holds about 30,500 records a second, or 2.4 for each flow. Random sampling needs 2.3 for 90%.
+But by the cost model the lists take about a quarter and the even samples a fifth, and then the sparser end's rate wins.
+The next gains would be to put the rate of a flow that has records into its run, and to choose each flow's smallest digest of a second in place of a threshold.
+
+## What went wrong
+
+| Found by | Fault | Change, and what it gained alone |
+|---|---|---|
+| A mix with trailing copies | A packet was kept in one slot and its copy shed in the next, so it voted against the tap's habit: 30 rows with false loss | Surveys pass over what some of their blocks would shed: none |
+| Two mixes with a copy on each carrier | One hand-off's sparser rate passed for a leak: 236 rows with an untrue cause | That rule asks `keeps` too: none |
+| A sixteenth of the reference load | Peaks of traffic that fits on average were thinned, and path rows had 90.5% of the packets | Up to 3 s of the budget may be borrowed |
+| One flow of 10 million packets a second | Each probe held about 500 MB of samples | `TorrentGate` |
+| Reading the rates of a first run | For 3 s after a start all flows were new, and were thinned like a scan | No flow counts as new in the first second |
+
+A steadier allowance was expected to waste less, since two ends compare at the lowest rate of several seconds. It lost 2.3 points: following the load's swing matters more.
