@@ -48,8 +48,8 @@ The next gains would be to put the rate of a flow that has records into its run,
 |---|---|---|
 | A mix with trailing copies | A packet was kept in one slot and its copy shed in the next, so it voted against the tap's habit: 30 rows with false loss | Surveys pass over what some of their blocks would shed: none |
 | Two mixes with a copy on each carrier | One hand-off's sparser rate passed for a leak: 236 rows with an untrue cause | That rule asks `keeps` too: none |
-| A sixteenth of the reference load | Peaks of traffic that fits on average were thinned, and path rows had 90.5% of the packets | Up to 3 s of the budget may be borrowed |
-| One flow of 10 million packets a second | Each probe held about 500 MB of samples | `TorrentGate` |
+| A sixteenth of the reference load | Peaks of traffic that fits on average were thinned, and path rows had 90.5% of the packets | Up to 3 s of the budget may be borrowed: all but 2 of 2,426,198 |
+| One flow of 10 million packets a second | Each probe held about 500 MB of samples | `TorrentGate` thins it as it comes. For half a second of it, `analyze` then peaks at 198 MB for both probes. |
 | Reading the rates of a first run | For 3 s after a start all flows were new, and were thinned like a scan | No flow counts as new in the first second |
 
 A steadier allowance was expected to waste less, since two ends compare at the lowest rate of several seconds. It lost 2.3 points: following the load's swing matters more.

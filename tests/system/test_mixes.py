@@ -58,6 +58,13 @@ def test_a_failover_gives_no_wrong_row(tmp_path, rewrite, times):
     assert "4 runs: 0 with a wrong row" in table, table
 
 
+def test_automatic_rates_on_thin_links_give_no_wrong_row(tmp_path):
+    mixes = write_mixes(tmp_path)[:COMPARED]
+    options = ["--seeds", 1, "--one-in", "auto", "--link-mbps", 100]
+    table = sojourn("scenarios", *mixes, *options, check=False, timeout=600).stdout
+    assert f"{COMPARED} runs: 0 with a wrong row" in table, table
+
+
 def rows_of(mix: Path) -> str:
     with TemporaryDirectory(dir=mix.parent) as name:
         folder = Path(name)
