@@ -30,6 +30,11 @@ A hub that bridges leaves it alone. Carriers and circuits decide then, and time 
 | A mirror's copy with a lower hop limit read as a second passage | Packets counted twice, and good clocks degraded | One visit lasts until another site's first sighting |
 | The window closed before a slow packet's arrival | Thin paths lacked rows; on busy ones other packets kept it open | It reaches as far as that of `wan` |
 | Copies over two carriers were traced as one journey | False loss on the first leg | They are treated as identical packets |
+| A probe was taken to be routed or bridged for all flows | On the rig, whose hub bridges multicast, an outage of Blue gave 2,000 false losses inside the hub | An equal hop limit is a copy only at probes that are seen to overlap |
+| A hub that receives a group was taken to forward it | Invented transits in 9 of 30 simulated seeds | If the group could go direct, it must be seen to leave the hub |
+
+**Still wrong.** Of 46 fresh mixes with a hub or a standby, 11 had a wrong row. Most have twins or doubled frames beside a hub's tap that misses packets, a host that moves to the hub, or copies over two carriers.
+`wan` takes a copy to arrive on the carrier that it left by, which a hub need not keep to. Telling that rule that no far probe is on the carrier was tried: one mix went from 70 wrong rows to 1,829.
 
 ## Circuits
 

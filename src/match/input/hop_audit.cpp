@@ -177,6 +177,12 @@ NodeSet guilty_among(NodeSet audited, std::span<const Blindness> misses) {
   return guilty != 0 ? guilty : audited;
 }
 
+NodeSet those_at(const Route& route, NodeSet nodes, NodeSet positions) {
+  NodeSet found = 0;
+  for_each_node(nodes, [&](Node node) { found |= positions.contains(route.taps[node].position) ? only(node) : 0; });
+  return found;
+}
+
 }  // namespace
 
 HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
@@ -191,11 +197,7 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
     // Rewriting can be told from misses only where the samples can be compared the other way too.
     if (batches_around(window.route, others, held, 1).empty()) return;
     const Time at = time_of(held.slot) + one.sample.offset_us;
-    NodeSet listing = 0;
-    for_each_node(audited, [&](Node node) {
-      listing |= one.source_at.contains(window.route.taps[node].position) ? only(node) : 0;
-    });
-    lacked.push_back({one.sample, {at, at, Reason::inconclusive, listing}});
+    lacked.push_back({one.sample, {at, at, Reason::inconclusive, those_at(window.route, audited, one.source_at)}});
   });
   if (lacked.size() < least_misses_of_known_hosts) return {};
 

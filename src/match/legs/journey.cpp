@@ -68,9 +68,13 @@ class Tracer {
                                                   [&](const Visit& one) { return one.node() != coming.node(); });
     if (same_probe != going.begin() && !is_multicast()) going.erase(same_probe, going.end());
     const Visit* next = left_.empty() ? arrival_ : &left_.front();
-    if (going.empty() && !customs_.is_routed(coming.node())) going = take_bridged(coming, alike, next != nullptr);
+    const auto is_a_copy = [&](const Visit& one) {
+      return customs_.before_the_router(coming.node()).contains(one.node());
+    };
+    if (going.empty() && !std::ranges::all_of(alike, is_a_copy)) going = take_bridged(coming, alike, next != nullptr);
     for (const Visit& copy : alike) coming.add_copy(copy);
     if (!going.empty() && is_multicast()) keep_own_branch(going, next);
+    if (going.empty() && is_multicast() && may_end_there(coming)) return;
     if (going.empty()) return journey_.push_back(with_role(coming, next));
     journey_.push_back(coming);
     Visit& leaving = journey_.emplace_back(going.front());
@@ -109,6 +113,16 @@ class Tracer {
     };
     const Visit best = std::ranges::max(going, {}, fit);
     going.assign(next == nullptr && fit(best) < 0 ? 0 : 1, best);
+  }
+
+  /// Whether it is the site's own copy of a group that reaches the path's destination directly.
+  [[nodiscard]] bool may_end_there(const Visit& coming) const {
+    if (customs_.role_of(flow_, coming)) return false;
+    bool may_go_direct = journey_.empty();
+    for_each_node(journey_.empty() ? 0 : route_.arrivals(), [&](Node far) {
+      may_go_direct |= affinity(route_, journey_.back().node(), far) >= fit_after_last(coming);
+    });
+    return may_go_direct;
   }
 
   /// The site saw it only once: it ended there, or a tap missed it.
@@ -168,7 +182,7 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
       roles_.try_emplace(key_of(flow, visit.node(), visit.hop_limit), Role::goes);
       continue;
     }
-    if (next.hop_limit < visit.hop_limit) routed_ |= visit.nodes;
+    if (next.hop_limit < visit.hop_limit) routed_[visit.node()] |= visit.nodes;
     for (const auto& [one, other] : {std::pair(&visit, &next), std::pair(&next, &visit)}) {
       roles_.try_emplace(key_of(flow, one->node(), one->hop_limit), one->role);
       std::optional<Role>& usual =

@@ -63,8 +63,8 @@ class Customs {
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
   /// The probes that saw the other side of the transits that this one saw.
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
-  /// Whether what comes by it leaves with a lower hop limit.
-  [[nodiscard]] bool is_routed(Node node) const { return routed_.contains(node); }
+  /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
+  [[nodiscard]] NodeSet before_the_router(Node node) const { return routed_[node]; }
   [[nodiscard]] NodeSet blind() const { return blind_; }
   [[nodiscard]] NodeSet exits() const { return exits_; }
 
@@ -75,7 +75,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
-  NodeSet routed_ = 0;
+  ByNode<NodeSet> routed_;
   NodeSet exits_ = 0;  // Packets that left by these were seen again.
 };
 

@@ -87,6 +87,14 @@ TEST(Legs, LossAndDelayShowOnTheirOwnStepAndNoOther) { expect_each_step_to_have_
 
 TEST(Legs, AHubMayBridge) { expect_each_step_to_have_its_own(by_hub, true); }
 
+TEST(Legs, AHubMayBridgeOneFlowAndRouteAnother) {
+  Lab lab = lab_of({by_hub});
+  send_lossy(lab, by_hub);
+  for (uint64_t id = 0; id < 100; ++id) send(lab, by_hub, id * 40ms, {.id = id, .src_port = 7}, 3, true);
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").counts, (Counts{.delivered = 488, .lost = 8}));
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::leg).at("hh-blue").counts, (Counts{.delivered = 376, .lost = 112}));
+}
+
 TEST(Legs, AHubMayTurnPacketsRoundOnOneHandoff) {
   expect_each_step_to_have_its_own({{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-red", 200us}, {"bh-red", 15ms}});
 }
