@@ -39,7 +39,8 @@ A hub that bridges leaves it alone. Carriers and circuits decide then, and time 
 ## Circuits
 
 Dropping the slices of a hand-off that the file says a path cannot use would make a misspelt circuit read as total loss. So a verdict does without such a probe only while it holds no slice of the lane from it.
-The same goes for the far end of a circuit whose near end is healthy and saw nothing. A verdict can then depend on whether such a slice had come, but only where traffic contradicts the file or has just begun to use the circuit.
+In `wan` and legs, the same goes for the far end of a circuit whose near end is healthy and saw nothing. A verdict can then depend on whether such a slice had come, but only where traffic contradicts the file, or comes back by a circuit that the path does not leave by.
+Doing so in every segment, and heeding slices beyond the window, made served rows differ from those of all input in 4 of 30 simulated seeds.
 
 ## 128 probes at a site
 

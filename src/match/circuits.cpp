@@ -38,7 +38,27 @@ bool would_have_seen(const Tap& tap, SlotRange slots) {
   return std::ranges::count_if(tap.holdings->batches(slots), sees) == slots.end - slots.begin;
 }
 
+/// At least those of any window on the second that ends at `horizon`.
+SlotRange slots_read(const Route& route, Second second, Slot horizon) {
+  Time error = 0;
+  for (const Tap& tap : route.taps)
+    error = std::max(error, tap.holdings->axis_error({first_slot_of(second), horizon}).largest);
+  return {full_window(second, in_micros(route.network->loss_wait), 2 * error).begin, horizon};
+}
+
+Route without(Route route, NodeSet nodes) {
+  // A verdict needs some probe of each stage.
+  for (NodeSet& stage : route.stages) stage = (stage & ~nodes) != 0 ? stage & ~nodes : stage;
+  route.on_the_way &= ~nodes;
+  return route;
+}
+
 }  // namespace
+
+Route without_other_circuits(const Route& route, Second second, Slot horizon) {
+  if (route.unusable == 0) return route;
+  return without(route, route.unusable & ~with_slices(route, slots_read(route, second, horizon)));
+}
 
 Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
   if (route.on_circuits == 0) return route;
@@ -47,14 +67,8 @@ Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
   for_each_node(route.departures() & ~route.unusable,
                 [&](Node node) { entered |= would_have_seen(route.taps[node], slots) ? 0 : only(node); });
   const NodeSet unreached = (route.on_the_way | route.arrivals()) & route.on_circuits & ~reached_from(route, entered);
-  const NodeSet silent = ~with_slices(route, reach(*route.network, second, Micros(most_axis_error)));
-  Route narrowed = route;
-  for (const NodeSet idle : {route.unusable & silent, unreached & silent}) {
-    // A verdict needs some probe of each stage.
-    for (NodeSet& stage : narrowed.stages) stage = (stage & ~idle) != 0 ? stage & ~idle : stage;
-    narrowed.on_the_way &= ~idle;
-  }
-  return narrowed;
+  return without(without_other_circuits(route, second, horizon),
+                 unreached & ~with_slices(route, slots_read(route, second, horizon)));
 }
 
 NodeSet reach_of(const Route& route, Node from) {

@@ -214,7 +214,8 @@ class SegmentJudge {
   bool open_window(Slot horizon) {
     if (route_.on_circuits != 0) {
       whole_route_.unreviewed |= route_.unreviewed;
-      route_ = without_idle_circuits(whole_route_, second_, horizon);
+      route_ = (ends_.from == whole_route_.departure_stage() ? without_idle_circuits : without_other_circuits)(
+          whole_route_, second_, horizon);
     }
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
     window.segment = segment_;
