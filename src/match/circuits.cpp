@@ -67,8 +67,15 @@ Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
   for_each_node(route.departures() & ~route.unusable,
                 [&](Node node) { entered |= would_have_seen(route.taps[node], slots) ? 0 : only(node); });
   const NodeSet unreached = (route.on_the_way | route.arrivals()) & route.on_circuits & ~reached_from(route, entered);
-  return without(without_other_circuits(route, second, horizon),
-                 unreached & ~with_slices(route, slots_read(route, second, horizon)));
+  const Route usable = without_other_circuits(route, second, horizon);
+  NodeSet idle = unreached & ~with_slices(route, slots_read(route, second, horizon));
+  // If the whole path is idle, any of the far probes that has reported will do.
+  if ((usable.arrivals() & ~idle) == 0) {
+    for_each_node(usable.arrivals(), [&](Node node) {
+      if (route.taps[node].holdings->first_lacking(slots) == slots.end) idle &= ~only(node);
+    });
+  }
+  return without(usable, idle);
 }
 
 NodeSet reach_of(const Route& route, Node from) {

@@ -170,6 +170,15 @@ class StepFollower {
     });
   }
 
+  /// Whether a probe's copies came too long after its visit's first sighting to be a mirror's.
+  [[nodiscard]] static bool has_twins_on_the_way(const Burst& burst, const Journey& journey) {
+    return std::ranges::any_of(burst.on_the_way, [&](const Visit& one) {
+      return std::ranges::none_of(journey, [&](const Visit& visit) {
+        return visit.nodes.contains(one.node()) && std::abs(one.at() - visit.at()) <= in_micros(batch::fold_window);
+      });
+    });
+  }
+
   /// Taps that see each other's frames do so at once.
   [[nodiscard]] bool may_have_gone_two_ways(const Burst& burst) const {
     const auto is_elsewhere = [&](const Visit& one) { return one.node() != burst.sent.front().node(); };
@@ -229,7 +238,9 @@ class StepFollower {
     std::optional<Visit> arrival;
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
     const Journey journey = itinerary_.trace(burst, nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
-    if (!burst.has_twins) return add_steps(burst, journey, nullptr);
+    if (!burst.has_twins && !has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
+        !has_twins_on_the_way(burst, journey))
+      return add_steps(burst, journey, nullptr);
     // It may be a slow packet, or a late copy of one that has been counted.
     for (const Visit& from : journey) {
       if (!is_own(from) || !route_.on_the_way.contains(from.node())) continue;
@@ -418,6 +429,8 @@ class StepFollower {
             : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack) != nullptr;
     if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
       return packet.give_up(blind->reason, blind->nodes);
+    if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
+      return packet.give_up(Reason::settings_differ, next);
     if (is_for_blindness && !missing.from.is_guess && (next & noticed()) == 0 &&
         itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
       const bool ends_there = (next & route_.arrivals()) != 0;
