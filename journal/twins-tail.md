@@ -56,6 +56,8 @@ Each was switched off alone. None was deleted.
 
 ## Left
 
+All but the first line have since been [mended](untrue-reasons.md), and that entry settles the rules above.
+
 | Mixes | What is wrong |
 |---|---|
 | 62000365, 52005775 | A limit. The first tap misses a twin, its sibling is lost, and no neighbour makes the delay odd (`test_a_lost_packet_whose_twin_the_first_tap_misses_looks_delivered`). In the second, the tap has a notice. Heeding it there too would make every thin lane's lone packets unknown beside a leak. |

@@ -59,14 +59,15 @@ def test_a_live_probe_passes_on_that_its_source_is_wrong(start_cluster):
     assert len(found) == 3 and all(map(is_true, found))
 
 
-@pytest.mark.parametrize("lie_ms", [700, 5000])
-def test_no_row_is_wrong_among_many_thin_lanes(tmp_path, lie_ms):
+@pytest.mark.parametrize("lie_ms, seed", [(60, 12), (60, 15), (700, 1), (700, 2), (5000, 1), (5000, 2)])
+def test_no_row_is_wrong_among_many_thin_lanes(tmp_path, lie_ms, seed):
     text = (ROOT / "scenarios/cases/clock-contradicted.toml").read_text()
     assert "offset_ms = 700" in text
     scenario = tmp_path / "many.toml"
     scenario.write_text(text.replace("offset_ms = 700", f"offset_ms = {lie_ms}") + "\n[sites]\ncount = 16\n")
-    table = sojourn("scenarios", scenario, "--seeds", 2, "--one-in", 16, "--strict-seconds", check=False).stdout
-    assert "2 runs: 0 with a wrong row" in table, table
+    options = ["--seed", seed, "--seeds", 1, "--one-in", 16, "--strict-seconds"]
+    table = sojourn("scenarios", scenario, *options, check=False).stdout
+    assert "1 runs: 0 with a wrong row" in table, table
 
 
 def test_two_truths_a_lone_probe_that_is_seconds_early_on_one_way_traffic_reads_as_late_packets(tmp_path):

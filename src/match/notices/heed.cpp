@@ -203,7 +203,7 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
   std::optional<NodeSet> wrong;
   const auto correct = [&](Reason& reason, const NodeSet& blamed) {
     if (reason == Reason::tap_missed_packets || reason == Reason::address_moved) {
-      if (!is_any_wrong) is_any_wrong = wrong_sources(window, lie_tolerance, ~NodeSet{0}) != 0;
+      if (!is_any_wrong) is_any_wrong = wrong_sources(window, 0, ~NodeSet{0}) != 0;
       if (*is_any_wrong) reason = Reason::clock_uncertain;
     } else if (reason == Reason::not_capturing) {
       if (!wrong) wrong = wrong_sources(window, lie_tolerance);

@@ -18,6 +18,9 @@ constexpr Time doubt_before = 2'000'000;
 constexpr Slot named_within_slots = slots_per_second + 1;
 /// A tap that doubles every frame has no single ones, and may yet miss both frames at once.
 constexpr double least_share_of_singles = 0.25;
+/// Witnesses' times are rounded, so a probe this early may pass for being on time. Its last strangers have yet to
+/// leave.
+constexpr Time unnoticed_lead = copy_spacing + Time{3} * batch::witness_step_us;
 constexpr size_t records_of_a_busy_stage = 4096;
 
 /// A notice about some probes.
@@ -98,6 +101,7 @@ NodeSet probes_on_time(const Stretch& stretch) {
 /// to be on time, and their partners get some that do, or the strangers have only just begun, or no other stage has any
 /// traffic yet.
 bool may_be_stamped_early(Window& window, const Stretch& stretch, std::span<const Loose> strangers) {
+  if (strangers.front().at + window.slack + unnoticed_lead >= window.end()) return true;
   const NodeSet on_time = probes_on_time(stretch);
   return std::ranges::none_of(strangers, [&](const Loose& one) { return (on_time & only(one.node)) != 0; }) &&
          (on_time != 0 || strangers.front().at >= time_of(window.own_slots.begin) || is_ahead_of_its_site(window));
