@@ -22,7 +22,14 @@ So each batch has a mark of the collectors that it left out. While two stages' m
 
 The first draft compared the marks of all the route's stages. A verdict would then have depended on batches that it does not wait for. It now compares only the two stages at hand.
 
-**Left.** By reading, not by a run: on a quiet, sampled lane the lists of unsampled packets name flows only by tags, so the collector's packets in them still look like strangers or missing
-while the marks differ.
+A second reading found two more rules that needed the marks. Each gave a wrong row in a unit test:
+
+| While the marks differ | The row said | It now says |
+|---|---|---|
+| Only the near tap counts the reports, on a sampled path that is otherwise idle | Every packet vanished | Nothing of that second |
+| Only a hub leaves the reports out | The first leg had the whole path's loss and delay | The reports are unknown on legs, and other flows are judged as usual |
+
+**Left.** By reading, not by a run: on a quiet, sampled lane the lists of unsampled packets name flows only by tags. So reports that only the far tap lists still look like strangers
+while the marks differ, and can make loss unknown.
 
 **Tests.** `test_a_probe_that_has_not_heard_of_a_new_collector_hides_no_loss` and `OwnTraffic.*`.

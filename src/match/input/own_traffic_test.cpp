@@ -12,8 +12,16 @@ using lab::Lab;
 const std::vector<Endpoint> collectors{{"10.2.0.7", 7441}, {"10.2.0.8", 7441}};
 constexpr uint16_t reports_port = 2000;
 
-/// All but the `stale` probe have heard of the second collector, and leave out the reports that go to it. The carrier
-/// loses 8 of the users' 400 packets.
+/// All but the `stale` probes have heard of the second collector.
+void mark_batches(Lab& lab, const std::set<std::string>& stale) {
+  for (const config::Probe& probe : lab.network->probes) {
+    const auto known = std::span(collectors).first(stale.contains(probe.name) ? 1 : 2);
+    const auto mark = batch::mark_own_traffic(*lab.network, known);
+    lab.tamper(probe.name, [mark](batch::Batch& batch) { batch.header.own_traffic = mark; });
+  }
+}
+
+/// Only `stale` keeps the reports that go to the second collector. The carrier loses 8 of the users' 400 packets.
 Lab with_a_stale_probe(const std::string& stale) {
   const std::vector<std::string> probes{"ae", "ah", "bh", "be"};
   Lab lab(probes);
@@ -26,9 +34,8 @@ Lab with_a_stale_probe(const std::string& stale) {
         lab.see(probe, n * 20ms + 5ms + delay,
                 {.id = 1000 + n, .src_port = reports_port, .dst_port = 7441, .server = 8});
     }
-    const auto mark = batch::mark_own_traffic(*lab.network, std::span(collectors).first(probe == stale ? 1 : 2));
-    lab.tamper(probe, [mark](batch::Batch& batch) { batch.header.own_traffic = mark; });
   }
+  mark_batches(lab, {stale});
   return lab;
 }
 
@@ -46,6 +53,40 @@ TEST(OwnTraffic, AProbeThatHasNotHeardOfACollectorNeitherHidesLossNorMakesAny) {
       EXPECT_THAT(path.causes, testing::Each(testing::Field(&Cause::reason, Reason::settings_differ)));
     }
   }
+}
+
+TEST(OwnTraffic, ReportsThatOnlyTheNearTapCountsAreNoOutage) {
+  for (const bool is_disputed : {false, true}) {
+    Lab lab({"ah", "bh"}, 16);
+    if (is_disputed) mark_batches(lab, {"ah"});
+    lab.tamper("bh", [](batch::Batch& batch) { batch.header.counts_every_direction = true; });
+    lab.tamper("ah", [](batch::Batch& batch) {
+      const batch::Witness report{.id = static_cast<uint32_t>(batch.header.slot)};
+      const batch::Slice slice{.evidence = {.traffic = {{1, 100}}, .witness_zero_bits = 0, .witnesses = {report}}};
+      batch.slices = {{config::id_of("b"), batch::Direction::outbound, batch::encode_slice(slice)}};
+    });
+    Matcher matcher = lab.matcher();
+    EXPECT_EQ(Lab::judge(matcher, 2).segments.at(0).entries.at(0).vanished, is_disputed ? 0 : 4);
+  }
+}
+
+TEST(OwnTraffic, AHubThatAloneHasHeardOfACollectorMovesNoLossOrDelayToTheFirstLeg) {
+  Lab lab({"ah", "hh1", "hh2", "bh"});
+  mark_batches(lab, {"ah", "bh"});
+  for (uint32_t n = 0; n < 400; ++n) {
+    const lab::Bytes report{.id = 1000 + n, .src_port = reports_port, .dst_port = 7441, .server = 8};
+    lab.see("ah", n * 20ms + 5ms, report);
+    lab.see("ah", n * 20ms, {.id = n});
+    if (n % 50 == 25) continue;
+    lab.see("hh1", n * 20ms + 10ms, {.id = n});
+    lab.see("hh2", n * 20ms + 11ms, {.id = n, .hop_limit = 63});
+    lab.see("bh", n * 20ms + 30ms, {.id = n, .hop_limit = 63});
+    if (n % 10 != 0) lab.see("bh", n * 20ms + 35ms, report);
+  }
+  EXPECT_EQ(lab.sum(Segment::leg, lab::Bytes().src_port).counts, (Counts{.delivered = 2 * 392, .lost = 8}));
+  const lab::Sum reports = lab.sum(Segment::leg, reports_port);
+  EXPECT_EQ(reports.counts, (Counts{.unknown = 400}));
+  EXPECT_THAT(reports.delays_us, testing::IsEmpty());
 }
 
 TEST(OwnTraffic, AMarkTellsSetsApartAndFitsFewOtherFlows) {
