@@ -43,10 +43,17 @@ Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet:
                               std::vector<std::string>& warnings) {
   if (interfaces_.size() < 2) return through;
   Nanos known = through;
+  std::vector<std::span<const Tick>> taken;
   for (Interface& interface : interfaces_) {
+    taken.emplace_back(interface.ticks.take_before(through));
+    for (Interface& other : interfaces_) {
+      if (&other != &interface) other.silence.note_others(taken.back());
+    }
+  }
+  for (auto own = taken.begin(); Interface & interface : interfaces_) {
     if (watching_since_) interface.silence.watch_from(*watching_since_);
     const size_t found = out.size();
-    const std::span<const Tick> ticks = interface.ticks.take_before(through);
+    const std::span<const Tick> ticks = *own++;
     known = std::min(known, interface.silence.advance(ticks, through, std::nullopt, harmless, out));
     if (!ticks.empty()) interface.state.is_silent = false;
     if (out.size() == found) continue;

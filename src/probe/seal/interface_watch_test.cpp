@@ -21,7 +21,7 @@ struct Fibres {
     for (const Nanos end = now + length; now < end;) {
       std::vector<packet::Frame> frames;
       for (const Nanos block_end = now + 10ms; now < block_end; now += 1ms) {
-        frames.push_back(tap.frame(now));
+        if (const packet::Frame outbound = tap.frame(now); sends) frames.push_back(outbound);
         const packet::Frame inbound = tap.frame(now + 300us);
         if (inbound_gap > 0ns && now % inbound_gap == 0ns) frames.emplace_back(inbound).interface = last;
         if (has_lldp) frames.push_back({.stamp = now + 600us, .bytes = lldp, .wire_length = 16, .interface = last});
@@ -36,6 +36,7 @@ struct Fibres {
   std::vector<packet::InterfaceState> interfaces{{"out"}, {"in"}};
   Nanos now = start;
   bool has_lldp = false;
+  bool sends = true;
 };
 
 TEST(SeveralInterfaces, GiveTheReportsOfOneWithTheSameFrames) {
@@ -72,6 +73,30 @@ TEST(SeveralInterfaces, OneThatIsDarkFromTheStartLetsNothingBeVouchedForAWholeLo
   Fibres fibres;
   fibres.run(5s, 0ns);
   for (Nanos time = 1s; time < 4s; time += 50ms) ASSERT_EQ(fibres.tap.health_at(start + time), "tap_silent");
+}
+
+TEST(SeveralInterfaces, AFlickerExcusesNoLongerSilenceUnlessBothDirectionsStall) {
+  for (const bool both_stall : {false, true}) {
+    Fibres fibres;
+    for (const Nanos silence : {150ms, 1000ms}) {
+      fibres.run(3s, 2ms);
+      fibres.sends = !both_stall;
+      fibres.run(silence, 0ns);
+      fibres.sends = true;
+    }
+    fibres.run(2s, 2ms);
+    EXPECT_EQ(fibres.tap.vouches(start + 6200ms, start + 7100ms), both_stall);
+    EXPECT_TRUE(fibres.tap.vouches(start + 7200ms, start + 8s));
+  }
+}
+
+TEST(SeveralInterfaces, RegularBurstsOnOneAreHealthyBesideASteadyOne) {
+  Fibres fibres;
+  for (int burst = 0; burst < 12; ++burst) {
+    fibres.run(400ms, 2ms);
+    fibres.run(600ms, 0ns);
+  }
+  EXPECT_TRUE(fibres.tap.vouches(start + 3s, start + 10s));
 }
 
 TEST(SeveralInterfaces, HellosKeepAQuietOneHealthy) {

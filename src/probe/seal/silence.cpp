@@ -25,6 +25,8 @@ constexpr Nanos least_pause = 25ms;
 constexpr ptrdiff_t pauses_in_a_habit = 6;
 constexpr int short_pause_factor = 8;
 constexpr Nanos longest_short_pause = 1250ms;
+/// More than a stalled connection sends again.
+constexpr uint64_t frames_of_going_on = 4;
 constexpr Nanos standby_after = 30s;
 /// Traffic has resumed if this many frames have come, no more than this many times as far apart as before.
 constexpr int64_t frames_in_a_return = 4;
@@ -94,8 +96,17 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   // way out shows that, but only on its own lane, and if it misses enough.
   const bool would_show = recent_new_senders_ == 0 && would_miss_many(recent_answers_, 2 * usual);
   const bool is_known = pauses_.is_settled() && !would_show;
+  const Nanos by_habit = std::clamp(2 * usual, by_rate, most_tolerance);
   const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
-  return std::clamp(std::max(2 * usual, if_timeout), by_rate, most_tolerance);
+  // A timeout stills both directions. A dark fibre leaves the other one whole, so nothing else would show it.
+  return if_timeout <= by_habit || others_go_on(by_habit) ? by_habit : if_timeout;
+}
+
+bool SilenceWatch::others_go_on(Nanos silence) const {
+  uint64_t frames = 0;
+  for (const Tick& tick : others_)
+    frames += tick.stamp > last_frame_ + silence / 2 && tick.stamp <= last_frame_ + silence ? tick.frames : 0;
+  return frames >= frames_of_going_on;
 }
 
 bool SilenceWatch::would_miss_many(int64_t recent, Nanos silence) const {
@@ -208,6 +219,9 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
 Nanos SilenceWatch::advance(std::span<const Tick> ticks, Nanos through, std::optional<Nanos> awaited_from,
                             Nanos harmless, std::vector<packet::Impairment>& out) {
   for (const Tick& tick : ticks) add(tick, out);
+  std::erase_if(others_, [this](const Tick& tick) {
+    return tick.stamp <= last_frame_ || tick.stamp > last_frame_ + longest_short_pause;
+  });
   judge_blinks(through, out);
   if (!blinks_.empty()) return blinks_.front().begin + 1ns;
   if (!is_watching_) return through;

@@ -33,6 +33,8 @@ class SilenceWatch {
   /// Only the first call counts, and none after a tick.
   void watch_from(Nanos time);
   void set_partnered(bool has_partner) { kind_.has_partner = has_partner; }
+  /// For the watch on one interface of several. Call it before advance(), with the next ticks of each other one.
+  void note_others(std::span<const Tick> ticks) { others_.insert(others_.end(), ticks.begin(), ticks.end()); }
 
   /// `ticks` are the next ones, in order, and no more will come before `through`. Appends the suspect silences, and
   /// returns the time up to which all of them are known: a silence that may yet turn suspect holds it back. So
@@ -87,6 +89,8 @@ class SilenceWatch {
   [[nodiscard]] std::optional<Nanos> resumed_spacing() const;
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
+  /// Whether the tap's other interfaces still had frames in the second half of a silence of this length.
+  [[nodiscard]] bool others_go_on(Nanos silence) const;
   /// Whether a silence of this length would take many frames, of a kind of which so many came lately.
   [[nodiscard]] bool would_miss_many(int64_t recent, Nanos silence) const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
@@ -105,6 +109,7 @@ class SilenceWatch {
   Nanos last_frame_{};  // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
   std::deque<Tick> recent_;
+  std::vector<Tick> others_;  // Those early in the present silence.
   uint64_t recent_frames_ = 0;
   int64_t recent_millis_ = 0;  // Those that had frames.
   std::array<int64_t, 2> recent_by_direction_{};
