@@ -403,7 +403,7 @@ TEST_F(ProbeTest, LeavesOutTheTrafficOfACollectorThatGoesByName) {
   addresses = std::vector<std::string>{"10.2.0.2"};
   world.run_for(20s);
   EXPECT_GT(from(probe).records(), 1000);
-  EXPECT_NE(from(probe).batches.begin()->second.fingerprint, from(probe).batches.rbegin()->second.fingerprint);
+  EXPECT_NE(from(probe).batches.begin()->second.own_traffic, from(probe).batches.rbegin()->second.own_traffic);
 }
 
 TEST_F(ProbeTest, OnAThinLinkReportsPauseForEachHandshake) {
