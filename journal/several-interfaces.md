@@ -22,3 +22,7 @@ Now only a ring that has just been looked at can be passed over.
 
 **Checked** over veth: with both fibres lit, loss equals nftables' counter. With one dark, or down for 50 ms, nothing is lost and the reason is right.
 No real NIC was used, so two NICs' own clocks are untested.
+
+**A fibre that flaps** gave false loss on a second reading. Over veth, at about 300 frames a second, it was dark for 0.05, 0.2, 0.5, 1 and 1.5 s, some seconds apart. In one run 777 packets read as lost,
+where one interface with both directions gave none. Each pause let the next be eight times as long, which is meant for TCP's timeouts, and is safe only if the way back would show a blind tap.
+An interface now gets that only while the others are silent too. The same run then gave 75, all in the two silences under 300 ms. Allowing no habit at all was not built: it would blind any tap with one bursty direction.
