@@ -307,7 +307,10 @@ class Weighing {
       if (!one.in_outage) continue;
       // The lane's own tunnel may be the slower way, and so meet an outage at another time.
       const double frames = cover_.within(one.at + delay_ - cover_.blur, one.at + delay_ + one_second + cover_.blur);
-      if (kind_ == Kind::lane_tunnel && most_lost_for_each_ * frames >= missing.most_in_a_second_beside(one.at)) {
+      // One between the sites' addresses may always be there, and would hide the end of every outage unless it is
+      // ample.
+      const double lost_for_each = cover_.blur > 0 ? most_lost_for_each_ : 2;
+      if (kind_ == Kind::lane_tunnel && lost_for_each * frames >= missing.most_in_a_second_beside(one.at)) {
         one.in_outage = one.outnumbers_cover = false;
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
