@@ -39,6 +39,8 @@ void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves)
              other->row->from != item->row->from && is_near(other->episode->start, own.start);
     });
     const bool is_relieved = relief != items.end();
+    // Senders fall silent in an outage, so there only a circuit that wakes shows a move.
+    if (own.suspected && !is_relieved) continue;
     // A thin flow that is spread over two circuits leaves one of them first, when it simply ends.
     if (own.end == results::not_back_yet && !is_relieved && own.quiet_until - own.start > slack) continue;
     const Second end = own.end != results::not_back_yet ? own.end : is_relieved ? (*relief)->episode->end : heard_until;

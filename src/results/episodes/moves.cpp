@@ -16,10 +16,12 @@ std::vector<Episode> find_moves(const SecondStates& seconds) {
   };
   const std::span<const Minutes> minutes = seconds.minutes();
   Second silent_since = earliest_slot;
+  bool is_down = false;
   for (size_t index = 0; index < minutes.size(); ++index) {
     const Minutes& run = minutes[index];
     if (!run.is_eventful()) {
       silent_since = run.heard_until();
+      is_down = false;
       carry({run.start() + std::countr_zero(run.good), silent_since});
       continue;
     }
@@ -29,7 +31,9 @@ std::vector<Episode> find_moves(const SecondStates& seconds) {
       const Health health = run.health_at(bit);
       if (health == Health::deserted) {
         end_relief();
-        if (!away) away = {Trouble::moved, time, not_back_yet, time + longest_chance_silence(minutes, index)};
+        if (away) continue;
+        away = {Trouble::moved, time, not_back_yet, time + longest_chance_silence(minutes, index)};
+        away->suspected = is_down;
       } else if (health != Health::unclear) {
         const bool relieves = health == Health::good && (run.proven & bit) != 0;
         if (relieves && time - silent_since > longest_chance_silence(minutes, index)) {
@@ -37,6 +41,7 @@ std::vector<Episode> find_moves(const SecondStates& seconds) {
           relief = {Trouble::relief, time};
         }
         silent_since = time + 1;
+        is_down = health != Health::good;
         carry({time, silent_since});
       }
     }
