@@ -32,7 +32,7 @@ At 5 s, about 2% of the losses owed on other paths are still hidden.
 
 ## Left
 
-- A whole site that is wrong by seconds, in files. Its probes agree with each other, and no collector's clock checks them. On one-way traffic that is a limit (`test_two_truths_a_lone_probe_*`). We did not check that all 9 rows above are of that kind.
+- A whole site that is wrong by seconds, in files. Its probes agree with each other, and no collector's clock checks them. On one-way traffic that is a limit (`test_two_truths_a_lone_probe_*`). We did not check that all 9 rows above are of that kind. `tests/known/mixes/wrong-sources-*` is another seed, with 26.
   The untrue reasons that we read are `not_capturing`, where the site's captures seem to end early, and `tap_missed_packets` before any packet has come back.
 - A live row with nothing missing settles before a new notice comes, and a backlog's does not wait for the review unless it seems very slow.
 

@@ -47,9 +47,10 @@ void untime_the_too_fast(std::span<const Passage> senders, std::span<const Passa
     uint32_t& arrival = pairing.senders[index].arrival;
     if (arrival == Pairing::none) {
       unanswered = &senders[index];
-    } else if (unanswered != nullptr && arrivals[arrival].at - unanswered->at <= slowest &&
-               arrivals[arrival].at - senders[index].at < fastest) {
-      arrival = Pairing::none;
+    } else if (unanswered != nullptr && arrivals[arrival].at - unanswered->at <= slowest) {
+      // Ordinary jitter is enough to bring a close twin just then.
+      const Time margin = senders[index].at - unanswered->at <= copy_spacing ? 0 : Spread::least_margin;
+      if (arrivals[arrival].at - senders[index].at < fastest - margin) arrival = Pairing::none;
     }
   }
 }
