@@ -71,14 +71,15 @@ std::vector<config::SiteId> sites_of(const config::Network& network, config::Lan
 SegmentSet segments_of(const config::Network& network, config::Lane lane) {
   const std::array sites{network.site(lane.low), network.site(lane.high)};
   if (sites[0] == nullptr || sites[1] == nullptr) return 0;
-  SegmentSet segments = config::has_legs(network, lane) ? all_segments & ~main_segments : 0;
+  SegmentSet segments = 0;
   for (const int direction : {0, 1}) {
     const StageSet stages =
         stages_of(network, *sites[direction], true) | stages_of(network, *sites[1 - direction], false);
     for (const Segment segment : {Segment::egress, Segment::wan, Segment::ingress, Segment::end_to_end})
       segments |= ends_of(stages, segment) ? segment_bit(direction, segment) : 0;
   }
-  return (segments & main_segments) != 0 ? segments : 0;
+  const bool has_legs = (segments & segment_bit(0, Segment::wan)) != 0 && config::has_legs(network, lane);
+  return has_legs ? segments | (all_segments & ~main_segments) : segments;
 }
 
 struct Matcher::State {

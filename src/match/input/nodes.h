@@ -15,6 +15,13 @@ inline constexpr size_t node_count = 256;
 
 /// A bit for each node, with the operators of an unsigned number. So 0 is the empty set.
 class NodeSet {
+  // Clang needs these defined before the constant expressions that use them.
+  static constexpr size_t words = node_count / 64;
+
+  [[gnu::always_inline]] static constexpr NodeSet each_word(const auto& word) {
+    return std::bit_cast<NodeSet>(std::array<uint64_t, words>{word(0), word(1), word(2), word(3)});
+  }
+
  public:
   NodeSet() = default;
   constexpr NodeSet(uint64_t lowest_bits) : words_{lowest_bits} {}  // NOLINT(*-explicit-*): so that 0 converts.
@@ -76,12 +83,6 @@ class NodeSet {
   }
 
  private:
-  static constexpr size_t words = node_count / 64;
-
-  [[gnu::always_inline]] static constexpr NodeSet each_word(const auto& word) {
-    return std::bit_cast<NodeSet>(std::array<uint64_t, words>{word(0), word(1), word(2), word(3)});
-  }
-
   std::array<uint64_t, words> words_;
 };
 

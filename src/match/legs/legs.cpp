@@ -104,6 +104,14 @@ class LegJudge {
     return witnesses_;
   }
 
+  /// Unless both the packets and the network file speak against it.
+  [[nodiscard]] bool may_have(Node node, Role role) const {
+    bool fits = itinerary_->customs().role_of(node).value_or(role) == role;
+    for_each_node(route_.on_the_way | (role == Role::goes ? route_.arrivals() : route_.departures()),
+                  [&](Node other) { fits |= affinity(route_, node, other) >= 0; });
+    return fits;
+  }
+
   /// When the probes at which the segment's steps begin were blind, if the path may have been in use.
   [[nodiscard]] std::vector<Blindness> blindness_at_entry(Segment segment, const WanOutcome& wan) const {
     std::vector<Blindness> blind = segment == Segment::leg ? wan.blind : std::vector<Blindness>();
@@ -111,7 +119,7 @@ class LegJudge {
     const Role role = role_in(segment);
     for (const Blindness& span : itinerary_->blindness().all()) {
       if (span.touches(time_of(window_->own_slots.begin), time_of(window_->own_slots.end) - 1) &&
-          itinerary_->customs().role_of(first_of(span.nodes)).value_or(role) == role)
+          may_have(first_of(span.nodes), role))
         blind.push_back(span);
     }
     return blind;

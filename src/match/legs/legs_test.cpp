@@ -115,6 +115,14 @@ TEST(Legs, TheWanOfAPathWithLegsIsNoCarriers) {
   EXPECT_EQ(wan.carriers, std::set<std::string>{""});
 }
 
+TEST(Legs, APathToASiteWithNoProbeHasNone) {
+  Lab lab({"ae", "ah", "hh"});
+  send(lab, {{"ae", 0ms}, {"ah", 1ms}, {"hh", 10ms}}, 0ms, {});
+  const Judgement judgement = lab.matcher().judge(Lab::lane(), start);
+  EXPECT_EQ(judgement.settled, all_segments);
+  EXPECT_EQ(judgement.verdicts.at(Lab::direction()).segments.size(), 1);
+}
+
 TEST(Legs, ARouteMayChange) {
   Lab lab = lab_of({by_hub, direct});
   for (uint64_t id = 0; id < 400; ++id)

@@ -194,8 +194,11 @@ class StepFollower {
     if (ruling.fate == Fate::lost && !burst.arrived.empty() && is_slow(sender.sent, burst.arrived.front()))
       arrival = &burst.arrived.front();
     const Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
-    ruling.fate == Fate::lost&& ruling.later_fragments > 0 ? follow_datagram(burst, journey, ruling)
-                                                           : add_steps(burst, journey, &ruling);
+    // A blind tap at the source may have hidden a twin from `wan`.
+    if (has_twins_on_the_way(burst, journey) && journey.size() > 2 && !ends_blind()[0].empty())
+      return follow_twins(burst, {sender});
+    if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
+    add_steps(burst, journey, &ruling);
   }
 
   /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
@@ -415,14 +418,19 @@ class StepFollower {
     if (packet.fate != Fate::lost) packet.later_fragments = 0;
   }
 
-  /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
-  /// if its flow gets across there, which shows that nothing hides it.
-  void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
+  /// The source's, and the destination's.
+  const std::array<Spells, 2>& ends_blind() {
     if (!ends_blind_) {
       const Window ends(route_, route_.departure_stage(), route_.arrival_stage(), window_.second, window_.slots.end);
       ends_blind_ = {Spells(ends.blindness(ends.from, window_.slots)), Spells(ends.blindness(ends.to, window_.slots))};
     }
-    const auto& [source_blind, destination_blind] = *ends_blind_;
+    return *ends_blind_;
+  }
+
+  /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
+  /// if its flow gets across there, which shows that nothing hides it.
+  void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
+    const auto& [source_blind, destination_blind] = ends_blind();
     const bool is_for_blindness =
         missing.ruling
             ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
