@@ -95,6 +95,20 @@ std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, T
   return strangers;
 }
 
+/// The zero bits that a digest needs for no more than about `most_unmatched` packets to be listed as missing.
+int bits_to_thin_by(const Stretch& stretch) {
+  size_t sampled = 1;
+  size_t unmatched = 0;
+  const auto near = stretch.track.blocks(stretch.from, stretch.slots);
+  if (records_in(near) > most_unmatched) {
+    for_each_sample(near, few_records, [&](const Group& group, const Block&) {
+      ++sampled;
+      unmatched += group.within(stretch.to, stretch.slots).empty() ? 1 : 0;
+    });
+  }
+  return static_cast<int>(std::bit_width(records_in(near) * unmatched / sampled / most_unmatched));
+}
+
 void put_in_order(std::vector<Loose>& packets) {
   const auto rank = [](const Loose& one) {
     return std::tuple(one.node, hash_value(one.account->flow), one.account->server);
@@ -183,16 +197,8 @@ bool Ledger::may_be_a_twins(Time sent, Time sent_again, Time arrived) const {
 void Ledger::enter_records() {
   const Track& track = stretch_.track;
   const SlotRange slots = stretch_.slots;
-  size_t sampled = 1;
-  size_t unmatched = 0;
   const auto near = track.blocks(stretch_.from, slots);
-  if (records_in(near) > most_unmatched) {
-    for_each_sample(near, few_records, [&](const Group& group, const Block&) {
-      ++sampled;
-      unmatched += group.within(stretch_.to, slots).empty() ? 1 : 0;
-    });
-  }
-  thinned_bits_ = static_cast<int>(std::bit_width(records_in(near) * unmatched / sampled / most_unmatched));
+  thinned_bits_ = bits_to_thin_by(stretch_);
 
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
   // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
