@@ -131,6 +131,7 @@ Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
       memory_(std::min(window.memory + window.begin() - time_of(stretch.slots.begin), window.longest_memory())),
       quiet_(is_quiet(stretch)),
       blind_(window.blindness_to_twins(window.stage_of(stretch.track, stretch.from))) {
+  thinned_bits_ = bits_to_thin_by(stretch_);
   enter_records();
   if (quiet_) enter_witnesses();
   close();
@@ -198,8 +199,6 @@ void Ledger::enter_records() {
   const Track& track = stretch_.track;
   const SlotRange slots = stretch_.slots;
   const auto near = track.blocks(stretch_.from, slots);
-  thinned_bits_ = bits_to_thin_by(stretch_);
-
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
   // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
   std::erase_if(strangers, [&](const Stranger& one) {
