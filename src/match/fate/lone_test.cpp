@@ -9,9 +9,12 @@ namespace {
 
 TEST(Sample, BlocksThatListTheSameFlowsShowDifferentOnes) {
   std::vector<Group> flows(200);
+  const Track track(1);
   std::vector<Block> blocks(8);
   for (Slot slot = 0; slot < 8; ++slot) {
     blocks[slot].slot = slot;
+    blocks[slot].joined = true;
+    blocks[slot].track = &track;
     for (const Group& group : flows) blocks[slot].groups.push_back(&group);
   }
   std::set<const Group*> shown;
