@@ -77,6 +77,8 @@ void RouteChecker::check(Second second, std::span<const Row> rows) {
 void RouteChecker::check_next(std::span<const Row> rows) {
   const Passages passages = truth_.take(second_);
   size_t placed = 0;
+  uint32_t sparsest = 1;
+  for (const Row& row : rows) sparsest = std::max(sparsest, row.one_in);
   for (const SegmentEnds& ends : segments_of(route_)) {
     const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
@@ -90,7 +92,7 @@ void RouteChecker::check_next(std::span<const Row> rows) {
       ++placed;
     }
     for (size_t ordinal = 0; ordinal < cells.size(); ++ordinal) {
-      judge(cells[ordinal], ends, near_taps[ordinal], totals);
+      judge(cells[ordinal], ends, near_taps[ordinal], sparsest, totals);
     }
   }
   if (placed < rows.size())
@@ -192,9 +194,15 @@ bool RouteChecker::may_be_withheld(const Cell& path, size_t from) const {
   return owns_up && troubles.may_withhold(from, second_);
 }
 
-void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals) {
+void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, uint32_t sparsest, Totals& totals) {
   const bool is_auto = emulation_.scenario().is_auto;
-  const bool is_sparser = cells.path.row != nullptr && cells.path.row->one_in > emulation_.scenario().one_in;
+  // As at a fixed rate, a leg or a transit with no sample has no row. That may be chance only if few are expected.
+  constexpr uint64_t most_expected = 12;
+  const bool may_lack_samples = is_auto && sparsest > 1 &&
+                                (ends.segment == Segment::leg || ends.segment == Segment::transit) &&
+                                cells.path.truth.left_out({}) <= most_expected * sparsest;
+  const bool is_sparser =
+      cells.path.row == nullptr ? may_lack_samples : cells.path.row->one_in > emulation_.scenario().one_in;
   const bool may_be_withheld = this->may_be_withheld(cells.path, from);
   const bool may_fall_short = may_be_withheld || is_sparser;
   const bool shed = truth_.troubles().is_thinned(second_) || is_sparser;

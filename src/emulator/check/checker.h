@@ -47,7 +47,7 @@ class RouteChecker {
   void check_next(std::span<const results::Row> rows);
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
-  void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
+  void judge(Cells& cells, const SegmentEnds& ends, size_t from, uint32_t sparsest, Totals& totals);
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts);
   void judge_agreement(const Cells& cells);
   [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;
