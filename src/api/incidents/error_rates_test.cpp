@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "api/incidents/incident.h"
+#include "api/incidents/made_day_test.h"
 
 namespace sojourn::api {
 namespace {
@@ -29,7 +29,7 @@ ptrdiff_t bursts_taken_in(uint64_t long_paths, uint64_t bursts, std::mt19937_64&
     const uint64_t dst = (src + 1 + random() % (other_sites - 1)) % other_sites;
     add(src, dst, static_cast<Second>(100 + random() % 597), 3);
   }
-  const std::vector<Incident> incidents = group_incidents(rows, {});
+  const std::vector<Incident> incidents = group_incidents(rows, blank_history());
   return std::ranges::count_if(std::ranges::max_element(incidents, {}, &Incident::lost)->paths,
                                [](const PathHit& path) { return path.from.starts_with("burst"); });
 }

@@ -38,7 +38,7 @@ TEST(Incidents, HeavyLossMakesNoOutageOfAThinPathsBadLuck) {
     rows[0].episodes = {{.start = 100, .end = 150, .sent = 40'000, .lost = 10'000, .loss_share = 0.25}};
     rows[1] = {.src_site = "south", .dst_site = "ops", .carrier = "Blue"};
     rows[1].episodes = {{Trouble::outage, 120, 122, 122, sent, lost}};
-    return group_incidents(rows, {}).size();
+    return group_incidents(rows, blank_history()).size();
   };
   EXPECT_EQ(incidents_with(9, 9), 1);
   EXPECT_EQ(incidents_with(16, 21), 1);
@@ -61,7 +61,7 @@ std::vector<Incident> incidents_of_thin_paths(uint64_t seed, const std::function
     row.episodes = results::find_episodes(trace, {});
     rows.push_back(std::move(row));
   }
-  return group_incidents(rows, {});
+  return group_incidents(rows, blank_history());
 }
 
 TEST(Incidents, LossThatIsSpreadOverASitesThinPathsIsOne) {
@@ -87,7 +87,7 @@ TEST(Incidents, MildLossHidesNoSuspectedOutageOfAThinPath) {
       {{.src_site = "north", .dst_site = "ops"}, {.src_site = "north", .dst_site = "south"}}};
   rows[0].episodes = {{.start = 30, .end = 130, .sent = 2000, .lost = 80, .loss_share = 0.04}};
   rows[1].episodes = {{.trouble = Trouble::outage, .start = 70, .end = 89, .suspected = true}};
-  EXPECT_EQ(group_incidents(rows, {}).size(), 2);
+  EXPECT_EQ(group_incidents(rows, blank_history()).size(), 2);
 }
 
 struct Hit {
@@ -105,7 +105,7 @@ std::vector<std::string> summaries_of(const std::vector<Hit>& hits) {
     rows.back().episodes = {{.start = start, .end = end, .sent = 100 * seconds, .lost = percent * seconds}};
   }
   std::vector<std::string> summaries;
-  for (const Incident& incident : group_incidents(rows, {})) summaries.push_back(summary_of(incident));
+  for (const Incident& incident : group_incidents(rows, blank_history())) summaries.push_back(summary_of(incident));
   return summaries;
 }
 
@@ -141,7 +141,7 @@ TEST(Incidents, ATunnelsTroubleIsLeftOutOnlyIfAnotherSegmentsCouldBeAllOfIt) {
   const auto count_beside = [](const results::Episode& tunnel, const char* path, const results::Episode& other) {
     const std::array rows{row_with("ah", results::Segment::end_to_end, tunnel),
                           row_with(path, results::Segment::ingress, other)};
-    return group_incidents(rows, {}).size();
+    return group_incidents(rows, blank_history()).size();
   };
   const results::Episode heavy{.start = 100, .end = 700, .sent = 6000, .lost = 3000};
   EXPECT_EQ(count_beside(outage(100, 700), "ah", {.start = 100, .end = 700, .sent = 24'000, .lost = 6000}), 1);
@@ -160,7 +160,7 @@ TEST(Incidents, AQuietEdgesOutageIsLeftOutIfItsPathsLongerLossHasAsManyPackets) 
   const auto count_beside_wan = [](const results::Episode& at_the_edge, const char* path = "ah") {
     const std::array rows{row_with("ah", results::Segment::end_to_end, at_the_edge),
                           row_with(path, results::Segment::wan, {.start = 300, .end = 700, .sent = 6000, .lost = 85})};
-    return group_incidents(rows, {}).size();
+    return group_incidents(rows, blank_history()).size();
   };
   EXPECT_EQ(count_beside_wan({Trouble::outage, 400, 430, 430, 9, 9}), 1);
   EXPECT_EQ(count_beside_wan({Trouble::outage, 400, 405, 405, 4, 4}), 1);
@@ -176,7 +176,7 @@ TEST(Incidents, LossThatAnotherEdgeSentHidesNoOutageOfATunnel) {
         row_with("ah", results::Segment::end_to_end, {.start = 800, .end = 1700, .sent = 54'000, .lost = 686}),
         row_with("ah", results::Segment::wan, {.start = 800, .end = 1700, .sent = 55'000, .lost = lost_in_the_wan})};
     rows[1].from = "a-e2";
-    return group_incidents(rows, {}).size();
+    return group_incidents(rows, blank_history()).size();
   };
   EXPECT_EQ(count_with(686), 2);
   EXPECT_EQ(count_with(686 + 645), 1) << "no tunnel";
@@ -189,7 +189,8 @@ TEST(Incidents, WhatAnotherEdgeLostElsewhereOnThePathRepeatsNoOutage) {
                   row_with("ah", results::Segment::egress, elsewhere),
                   row_with("ah", results::Segment::wan, {.start = 800, .end = 1700, .sent = 55'000, .lost = 645})};
   rows[1].from = rows[2].from = "a-e2";
-  EXPECT_EQ(std::ranges::count(group_incidents(rows, {}), results::Segment::end_to_end, &Incident::segment), 0);
+  EXPECT_EQ(
+      std::ranges::count(group_incidents(rows, blank_history()), results::Segment::end_to_end, &Incident::segment), 0);
 }
 
 TEST(Incidents, OneOnACarrierHoldsNoPathThatCrossesAnother) {
@@ -199,7 +200,7 @@ TEST(Incidents, OneOnACarrierHoldsNoPathThatCrossesAnother) {
   rows[1].carrier = "Red";
   rows[1].other_carriers = {"Blue"};
   rows[2].other_carriers = {"Red"};
-  const std::vector<Incident> incidents = group_incidents(rows, {});
+  const std::vector<Incident> incidents = group_incidents(rows, blank_history());
   ASSERT_EQ(incidents.size(), 2);
   EXPECT_EQ(summary_of(incidents[0]), "Loss from n to h, on Blue");
   EXPECT_EQ(summary_of(incidents[1]), "Loss both ways between o and n, on Red + Blue");
@@ -210,7 +211,7 @@ TEST(Incidents, NameAPathThatOnlyEndToEndShows) {
   const std::array rows{row_with("na", results::Segment::wan, loss), row_with("nb", results::Segment::wan, loss),
                         row_with("nb", results::Segment::end_to_end, loss),
                         row_with("ne", results::Segment::end_to_end, loss)};
-  const std::vector<Incident> incidents = group_incidents(rows, {});
+  const std::vector<Incident> incidents = group_incidents(rows, blank_history());
   ASSERT_EQ(incidents.size(), 1);
   EXPECT_THAT(incidents[0].end_to_end_paths, testing::ElementsAre(testing::Field(&PathHit::dst_site, "e")));
   EXPECT_EQ(incidents[0].lost, 300);
@@ -223,7 +224,7 @@ TEST(Incidents, LossOfTrafficThatPassesNoEdgeHidesNoOutageOfATunnel) {
                     results::Row{.src_site = "a", .dst_site = "h", .segment = results::Segment::egress}};
     rows[0].delivered = 9000;
     rows[2].extras.unseen = unseen;
-    EXPECT_EQ(group_incidents(rows, {}).size(), unseen > 100 ? 2 : 1);
+    EXPECT_EQ(group_incidents(rows, blank_history()).size(), unseen > 100 ? 2 : 1);
   }
 }
 
@@ -266,7 +267,7 @@ TEST(Incidents, OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites) {
       }
     }
     std::vector<std::string> sites;
-    for (const Incident& incident : group_incidents(rows, {})) sites.push_back(incident.site);
+    for (const Incident& incident : group_incidents(rows, blank_history())) sites.push_back(incident.site);
     EXPECT_THAT(sites, testing::ElementsAre("e", "c", ""));
   }
 }
@@ -276,7 +277,7 @@ TEST(Incidents, AnOutageBeginsWithTheFirstPathThatWasSurelyDown) {
       {{.src_site = "north", .dst_site = "ops"}, {.src_site = "south", .dst_site = "ops"}}};
   rows[0].episodes = {{Trouble::outage, 1200, 1260, 1260, 6000, 6000}};
   rows[1].episodes = {{Trouble::outage, 1150, 1260, 1260, 550, 550}};
-  EXPECT_THAT(group_incidents(rows, {}), testing::ElementsAre(testing::Field(&Incident::start, 1150)));
+  EXPECT_THAT(group_incidents(rows, blank_history()), testing::ElementsAre(testing::Field(&Incident::start, 1150)));
 }
 
 TEST(Incidents, HeavyLossOnOneThinPathIsOneThoughSomeSecondsLoseAll) {
@@ -292,7 +293,7 @@ TEST(Incidents, HeavyLossOnOneThinPathIsOneThoughSomeSecondsLoseAll) {
     }
     results::Row row{.src_site = "north", .dst_site = "ops", .active_seconds = 1800};
     row.episodes = results::find_episodes(trace, timeline);
-    whole += group_incidents({&row, 1}, {}).size() == 1 ? 1 : 0;
+    whole += group_incidents({&row, 1}, blank_history()).size() == 1 ? 1 : 0;
   }
   EXPECT_GE(whole, 195);
 }
@@ -337,7 +338,7 @@ TEST(Incidents, WeighTheirLossByTheRateOfEachSecond) {
     stored.add_stored(out.view(), 0, one_in);
     results::Row row{.segment = results::Segment::wan};
     row.episodes = results::find_episodes(stored, {});
-    const std::vector<Incident> incidents = group_incidents({&row, 1}, {});
+    const std::vector<Incident> incidents = group_incidents({&row, 1}, blank_history());
     EXPECT_EQ(incidents.size(), 1);
     return incidents.at(0).loss_percent;
   };

@@ -13,6 +13,9 @@
 
 namespace sojourn::api {
 
+/// A history is never empty.
+inline config::History blank_history() { return {{0, std::make_shared<config::Network>()}}; }
+
 struct DayShape {
   int sites = 40;
   Second seconds = 86'400;
@@ -49,7 +52,7 @@ class MadeDay {
         if (src != dst) play(src, dst);
       }
     }
-    const config::History history{{0, std::make_shared<config::Network>()}};
+    const config::History history = blank_history();
     std::vector<bool> answered(planted_.size());
     std::vector<Incident> incidents = group_incidents(rows_, history);
     std::ranges::stable_sort(incidents, std::greater(), &Incident::sent);
