@@ -153,8 +153,13 @@ awaitable<void> let_out(ConnectionPtr connection, Line& line) {
 
 awaitable<void> carry(ConnectionPtr connection, Uplink& uplink, tcp::endpoint collector) {
   boost::system::error_code error;
+  // TCP would try a collector whose queue is full for minutes after the probe has reset its dial.
+  connection->probe.async_wait(tcp::socket::wait_error, [weak = std::weak_ptr(connection)](const auto& cancelled) {
+    if (const ConnectionPtr abandoned = weak.lock(); abandoned && !cancelled) abandoned->close();
+  });
   co_await connection->collector.async_connect(collector, asio::redirect_error(use_awaitable, error));
-  if (error) co_return;
+  if (error || !connection->probe.is_open()) co_return;
+  connection->probe.cancel();
   for (Line* line : {&connection->up, &connection->down}) {
     asio::co_spawn(uplink.context, take_in(connection, *line, uplink.link), asio::detached);
     asio::co_spawn(uplink.context, let_out(connection, *line), asio::detached);

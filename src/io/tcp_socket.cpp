@@ -4,6 +4,7 @@
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -51,6 +52,11 @@ void set_pacing_rate(int socket, uint64_t bytes_per_second) {
 size_t unsent_bytes(int socket) {
   int bytes = 0;
   return ::ioctl(socket, SIOCOUTQNSD, &bytes) == 0 ? bytes : 0;
+}
+
+bool has_hung_up(int socket) {
+  pollfd watch{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&watch, 1, 0) > 0;
 }
 
 void acknowledge_now(int socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1); }

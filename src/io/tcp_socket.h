@@ -16,6 +16,8 @@ void watch_for_silence(int socket);
 /// `bytes_per_second` counts payload only.
 void set_pacing_rate(int socket, uint64_t bytes_per_second);
 [[nodiscard]] size_t unsent_bytes(int socket);
+/// Whether the far end has closed or reset the connection, though some of what it sent may be unread.
+[[nodiscard]] bool has_hung_up(int socket);
 /// Sends the acknowledgement that the kernel would otherwise delay.
 void acknowledge_now(int socket);
 

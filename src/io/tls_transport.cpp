@@ -8,6 +8,7 @@
 
 #include "io/certificate.h"
 #include "io/far_connection.h"
+#include "io/tcp_socket.h"
 
 namespace sojourn::io {
 namespace {
@@ -18,6 +19,9 @@ using Banner = std::atomic<uint32_t>;
 
 /// At the limit the oldest handshake is dropped, so strangers who connect and stay silent lock nobody out.
 constexpr size_t most_handshakes = 1024;
+/// About a second of handshakes. The kernel leaves further dials unanswered, which costs nothing. With a longer queue,
+/// a busy collector would greet each probe just as it gives up.
+constexpr int most_queued_dials = 512;
 constexpr Nanos pause_after_failed_accept = 100ms;
 constexpr Nanos least_time_between_warnings = 10s;
 
@@ -67,6 +71,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     try {
       const auto found = Tcp::resolver(loop_.context()).resolve(address.host, std::to_string(address.port));
       acceptor_ = Tcp::acceptor(loop_.context(), found.begin()->endpoint());
+      acceptor_.listen(most_queued_dials);
     } catch (const boost::system::system_error& error) {
       return fail("cannot listen on {}: {}", format_endpoint(address), error.code().message());
     }
@@ -91,6 +96,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   void greet(Tcp::socket socket) {
+    // A dial that was given up while it queued still has its hello to read, and answering that is the costly part.
+    if (has_hung_up(socket.native_handle())) return;
     if (handshakes_.size() == most_handshakes) handshakes_.extract(handshakes_.begin()).mapped()->close();
     error_code already_gone;
     const auto from = socket.remote_endpoint(already_gone).address();

@@ -390,6 +390,23 @@ TEST_F(TlsTransportTest, SilentAndBabblingStrangersLockNobodyOut) {
   EXPECT_EQ(accepted.size(), 1);
 }
 
+TEST_F(TlsTransportTest, DoesNotAnswerADialThatWasGivenUpWhileItQueued) {
+  auto contexts = or_throw(TlsContextSource::open(credentials_of(secrets, probe)));
+  for (const bool gives_up : {false, true}) {
+    TlsEngine tls(contexts.current()->native_handle(), true);
+    ASSERT_FALSE(tls.shake_hands());
+    tcp::socket dialler(loop.context());
+    dialler.connect(loopback(address.port));
+    boost::asio::write(dialler, boost::asio::buffer(tls.output()));
+    if (gives_up) dialler.shutdown(tcp::socket::shutdown_send);
+    std::optional<size_t> answered;
+    std::array<uint8_t, 1> first{};
+    dialler.async_read_some(boost::asio::buffer(first), [&](const auto&, size_t size) { answered = size; });
+    ASSERT_TRUE(run_until([&] { return answered.has_value(); }));
+    EXPECT_EQ(answered, gives_up ? 0 : 1);
+  }
+}
+
 TEST_F(TlsTransportTest, NamesAPortInUseAndAnAbsentCollector) {
   const auto transport = open_probe();
   EXPECT_THAT(transport->listen(address, nullptr).error().message, HasSubstr("Address already in use"));

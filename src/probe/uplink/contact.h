@@ -21,6 +21,7 @@ struct Contact {
   Nanos wall_offset{};            ///< Its wall clock is at least the steady clock plus this.
   uint64_t directory_digest = 0;
   bool downloading = false;
+  bool has_hung_up = false;   ///< The connection was ended from the far side.
   bool has_answered = false;  ///< On the last connection that opened.
   batch::ReignId reign = 0;   ///< As in its last pong, or else its banner.
   bool was_closed = false;    ///< It was left for turning the probe away, and has not welcomed it since.
@@ -38,6 +39,7 @@ struct Contact {
   Nanos shunned_until{};  ///< Until then it is used only if another fails.
 
   [[nodiscard]] bool dialling() const { return client && !ready(); }
+  [[nodiscard]] bool has_shaken_hands() const { return client && client->open(); }
   [[nodiscard]] bool ready() const { return heard_at.has_value(); }
   [[nodiscard]] Nanos silence(Nanos now) const { return now - std::max(*heard_at, excused_until); }
   /// The last slot for which it takes a report.
@@ -56,13 +58,14 @@ struct Contact {
   }
 
   /// Whether to dial afresh, rather than wait for TCP, whose retries grow ever rarer.
-  [[nodiscard]] bool hopeless(Nanos now, Nanos handshake_time) const {
-    if (ready()) return silence(now) > 3s + 3 * round_trip;
+  [[nodiscard]] bool hopeless(Nanos now, Nanos handshake_time, bool backs_off) const {
+    if (ready()) return silence(now) > (backs_off ? 12s : 3s) + 3 * round_trip;
     const bool patient = failed_dials % 4 == 3;  // Now and then, for a very long way.
     // A thin link has one dial at a time, which an address that gives no sign of life must not keep for long.
     constexpr uint64_t most_bytes_unanswered = 300;
     if (client->connection().wire_bytes_sent() <= most_bytes_unanswered)
       return now - dialled_at > (patient ? 2500ms : 1200ms);
+    if (backs_off && client->open()) return now - dialled_at > 16s;
     return now - dialled_at > (patient || client->open() ? 8s : usual_opening + handshake_time);
   }
 };

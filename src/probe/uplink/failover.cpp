@@ -19,6 +19,8 @@ constexpr Nanos longest_round_trip = 1s;
 constexpr int round_trips_to_stay = 14;
 constexpr Nanos longest_stay = 4s;
 constexpr size_t most_dials_at_once = 3;
+/// With dials, however many collectors there are. Those that turn the probe away have a limit of their own.
+constexpr ptrdiff_t most_connections = 4;
 constexpr Nanos longest_wait_to_dial = 1s;
 /// TCP repeats a dial once a second. Dials that take turns notice a link's return sooner than dials made together.
 constexpr Nanos redial_spacing = 1000ms / most_dials_at_once;
@@ -82,7 +84,7 @@ void Uplink::tick() {
     const bool holds_up_reports =
         pausing_to_dial_ && active_ != nullptr && contact.dialling() &&
         now - contact.dialled_at > longest_pause_to_dial + 4 * active_->round_trip + budget_.handshake_time;
-    if (contact.hopeless(now, budget_.handshake_time) || holds_up_reports) {
+    if (contact.hopeless(now, budget_.handshake_time, backoff_.is_on(now)) || holds_up_reports) {
       give_up(contact, "it does not answer");
       continue;
     }
@@ -120,10 +122,11 @@ void Uplink::judge(Contact& contact) {
   }
   // Two losses in a row take TCP this much longer, and moving costs a thin link more: a slow start, and a dial.
   const Nanos repair = loses_segments() ? active_ping_interval + 2 * contact.round_trip : 0ns;
-  if (has_other && !contact.responsive(now, active_ping_interval + repair)) return give_up(contact, "it fell silent");
+  const bool silent = has_other && !contact.responsive(now, active_ping_interval + repair);
+  if (silent && !backoff_.is_on(now)) return give_up(contact, "it fell silent");
   if (std::max(held, held_on(Channel::backlog)) > most_receipt_patience)
     return give_up(contact, "it does not acknowledge reports");
-  if (!has_other || !stuck) return;
+  if (!has_other || !(stuck || silent)) return;
   // The connection stays, for the collector may only be slow, and then a new handshake is the last thing it needs.
   const std::vector<SlotRange> released = contact.client->release_unanswered();
   if (released.empty()) return;
@@ -131,7 +134,7 @@ void Uplink::judge(Contact& contact) {
   receipt_patience_ = std::min(2 * receipt_patience_, most_receipt_patience);
   impatient_at_ = now;
   prompt_since_.reset();
-  shun(contact, "it is slow to acknowledge reports");
+  shun(contact, silent ? "it fell silent" : "it is slow to acknowledge reports");
 }
 
 bool Uplink::in_use(const Contact& contact) const {
@@ -217,6 +220,18 @@ void Uplink::report_to(Contact& contact) {
   fetch_directory();
 }
 
+ptrdiff_t Uplink::connections() const {
+  return std::ranges::count_if(contacts_, [this](const Contact& one) { return one.client && !is_turned_away_by(one); });
+}
+
+void Uplink::drop_oldest_spare() {
+  const Nanos now = loop_.steady_now();
+  hang_up(*std::ranges::min_element(contacts_, {}, [&, other = standby()](const Contact& one) {
+    const bool is_spare = one.client && &one != active_ && &one != other && !is_turned_away_by(one);
+    return std::tuple(!is_spare, one.shunned_until <= now, one.dialled_at);
+  }));
+}
+
 void Uplink::keep_two_connected() {
   const Nanos now = loop_.steady_now();
   // Beside reports the budget has room for one handshake.
@@ -229,6 +244,8 @@ void Uplink::keep_two_connected() {
   // Reports that are not being saved lose nothing by a pause.
   const bool is_saving = active_ != nullptr && now - active_->acknowledged_at < time_between_pauses;
   const bool rests = is_saving && now < next_vain_pause_;
+  // While reports are saved, the last place is kept for a collector that has not disappointed the probe.
+  const bool has_room_for_shunned = !is_saving || connections() < most_connections - 1;
   for (Contact& contact : contacts_) {
     // A warm connection is kept until a better one has answered.
     const bool takes_a_dial = contact.dialling() && !contact.is_open_but_mute(now, budget_.handshake_time);
@@ -242,12 +259,15 @@ void Uplink::keep_two_connected() {
     if (takes_a_dial && contact.client) --dials_left;
     // In turn, so that a collector that never answers does not take every dial.
     if (!surplus && !contact.client && now >= contact.next_dial && !(rests && contact.failed_dials > 0) &&
+        (has_room_for_shunned || contact.shunned_until <= now) &&
         (next == nullptr || contact.dialled_at < next->dialled_at)) {
       next = &contact;
     }
     if (contact.shunned_until > now || is_still_stuck(contact) || is_turned_away_by(contact) || contact.was_closed)
       continue;
-    const bool may_answer = contact.failed_dials == 0 && !is_other_way && (takes_a_dial || !contact.client);
+    // While dials are scarce they go round all collectors, or the preferred ones would take them all.
+    const bool has_failed = contact.failed_dials > 0 || (contact.disappointments > 0 && backoff_.is_on(now));
+    const bool may_answer = !has_failed && !is_other_way && (takes_a_dial || !contact.client);
     promising += contact.ready() || may_answer ? 1 : 0;
     proven += contact.ready() ? 1 : 0;
   }
@@ -255,6 +275,7 @@ void Uplink::keep_two_connected() {
     return contact.dialling() && contact.failed_dials > 0 && now - contact.dialled_at < redial_spacing;
   };
   if (std::ranges::any_of(contacts_, is_fresh_redial)) dials_left = 0;
+  if (backoff_.rests(now) && std::ranges::any_of(contacts_, &Contact::has_shaken_hands)) next = nullptr;
   const bool window_is_free = now - shook_hands_at_ >= budget_window && pacer_.wait(now) < budget_window;
   // With a good standby, a dial could only find a preferred collector, which is not worth a backlog's time.
   const bool hurry = has_reason_to_hurry();
@@ -273,8 +294,10 @@ void Uplink::keep_two_connected() {
       next == nullptr && now - shook_hands_at_ >= budget_window && std::ranges::none_of(contacts_, &Contact::dialling);
   if (hurried_ != (hurry && no_handshake)) set_pace(!hurried_);
   if (!std::exchange(pausing_to_dial_, must_pause && !no_handshake) && pausing_to_dial_) slowed_at_ = now;
-  if (next != nullptr && dials_left > 0 && window_is_free && !resend_was_due_ && now - slowed_at_ >= budget_window)
-    dial(*next);
+  if (next == nullptr || dials_left == 0 || !window_is_free || resend_was_due_ || now - slowed_at_ < budget_window)
+    return;
+  if (connections() >= most_connections) drop_oldest_spare();
+  dial(*next);
 }
 
 void Uplink::dial(Contact& contact) {
@@ -310,6 +333,7 @@ void Uplink::dial(Contact& contact) {
           .on_close =
               [this, &contact](const Error& why, bool distrusted) {
                 contact.distrust = distrusted ? std::optional(why.message) : std::nullopt;
+                contact.has_hung_up = true;
                 give_up(contact, why.message);
                 choose_active();
                 pump();
@@ -319,6 +343,9 @@ void Uplink::dial(Contact& contact) {
 
 void Uplink::hang_up(Contact& contact) {
   if (!contact.client) return;
+  if (!std::exchange(contact.has_hung_up, false) && contact.has_shaken_hands() && !is_turned_away_by(contact))
+    backoff_.note_dropped_connection(loop_);
+  if (!contact.has_shaken_hands()) backoff_.note_vain_dial(loop_);
   if (contact.dialling()) shook_hands_at_ = loop_.steady_now();
   // Its last resend may have only just left.
   if (in_use(contact) && may_resend(contact)) slowed_at_ = chunk_sent_at_ = loop_.steady_now();

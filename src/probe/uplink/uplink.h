@@ -7,6 +7,7 @@
 #include <list>
 
 #include "probe/outbox.h"
+#include "probe/uplink/backoff.h"
 #include "probe/uplink/budget.h"
 #include "probe/uplink/contact.h"
 
@@ -79,6 +80,8 @@ class Uplink {
   [[nodiscard]] bool is_turned_away_by(const Contact& contact) const;
   void go_round_closed_doors();
   void keep_two_connected();
+  [[nodiscard]] ptrdiff_t connections() const;
+  void drop_oldest_spare();
   [[nodiscard]] bool has_reason_to_hurry() const;
   void set_pace(bool hurried);
   void choose_active();
@@ -128,6 +131,7 @@ class Uplink {
   Contact* active_ = nullptr;
   Budget budget_;
   Pacer pacer_;
+  Backoff backoff_;
   UplinkCounts counts_;
   uint64_t directory_digest_ = 0;  // Held, or asked for.
   bool ever_ready_ = false;

@@ -327,6 +327,67 @@ TEST_F(UplinkTest, SettlesWhenAllCollectorsAreSlow) {
   for (const auto& [name, collector] : collectors) EXPECT_EQ(collector->connections, 1) << name;
 }
 
+class TwelveCollectors : public UplinkTest {
+ protected:
+  TwelveCollectors() : probe(add_probe()) {
+    for (uint16_t number = 4; number <= 12; ++number)
+      boot_collector(probe.settings.collectors.emplace_back(Member{fmt::format("c{}", number), {"h", number}}).name);
+    set_delay(probe, 5ms);
+    probe.boot();
+    world.run_for(10s);
+  }
+
+  /// Each collector runs only for moments, up to `longest_pause` apart. Returns how many dials they got.
+  size_t starve(Nanos time, Nanos longest_pause) {
+    std::map<std::string, Nanos> next_pauses;
+    for (const auto& [name, collector] : collectors) collector->connections = 0;
+    for (const Nanos end = world.now() + time; world.now() < end; world.run_for(50ms)) {
+      for (const auto& [name, collector] : collectors) {
+        if (world.now() < next_pauses[name]) continue;
+        const Nanos pause(world.random()() % longest_pause.count());
+        collector->host.pause(pause);
+        next_pauses[name] = world.now() + pause + 50ms;
+      }
+    }
+    size_t dials = 0;
+    for (const auto& [name, collector] : collectors) dials += collector->connections;
+    return dials;
+  }
+
+  TestProbe& probe;
+};
+
+TEST_F(TwelveCollectors, ThatAreStarvedAreSeldomDialledAndFailoverStaysPrompt) {
+  for (const Nanos longest_pause : {2s, 5s, 10s}) {
+    SCOPED_TRACE(longest_pause / 1s);
+    starve(1min, longest_pause);
+    EXPECT_LE(starve(2min, longest_pause), 40);
+    EXPECT_TRUE(current(probe, 30s));
+    world.run_for(25s);
+    EXPECT_TRUE(current(probe));
+    collector_of(probe).host.pause(5s);
+    const Nanos stalled = world.now();
+    world.run_for(10s);
+    EXPECT_LT(worst_lag(probe, stalled - 1s, stalled + 2s), 1025ms);
+  }
+}
+
+TEST_F(TwelveCollectors, AreSearchedForTheOneThatWorksWithFourConnections) {
+  for (const auto& [name, collector] : collectors) collector->mood = Mood::refusing;
+  world.run_for(30s);
+  // Each connection is pinged every second, and one may be replaced meanwhile.
+  std::set<std::string> pinged;
+  world.watch_wire([&](const std::string& sender, const std::string& receiver, size_t) {
+    if (sender == "p0") pinged.insert(receiver);
+  });
+  world.run_for(1s);
+  EXPECT_LE(pinged.size(), 5);
+  std::ranges::find_if(collectors, [&](const auto& one) { return !pinged.contains(one.first); })->second->mood =
+      Mood::saving;
+  EXPECT_TRUE(world.run_until([&] { return current(probe); }, 2min));
+  world.watch_wire({});
+}
+
 TEST_F(UplinkTest, LeavesAStalledCollectorPromptlySoonAfterASlowSpell) {
   TestProbe& probe = settled_probe();
   for (const auto& [name, collector] : collectors) collector->save_time = 25s;
