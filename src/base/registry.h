@@ -29,6 +29,8 @@ class Registry {
 
   /// Linearizable: the entries under `prefix`, with every write that finished before this call.
   virtual void read(const std::string& prefix, std::function<void(Result<Entries>)> done) = 0;
+  /// The same for those of `keys` that exist. etcd takes up to 128 in one call.
+  virtual void read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) = 0;
   /// Makes independent swaps, which share no written key, in one round trip, and says which of them took effect.
   /// After an error any of them may have landed, or may still land at any later time.
   virtual void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) = 0;

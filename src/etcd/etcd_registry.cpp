@@ -57,20 +57,14 @@ class EtcdRegistry final : public Registry {
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
     // Keys are text, so none that has the prefix sorts after this.
     const json::object keys{{"key", wire_key(prefix)}, {"range_end", wire_key(prefix + '\xff')}};
-    const json::object request = through_the_log({json::object{{"request_range", keys}}});
-    gateway_->post("/v3/kv/txn", request, true, [done = std::move(done)](Gateway::Reply reply) {
-      if (!reply) return done(fail(reply.error()));
-      const json::value outcome = std::move(*reply);
-      const auto responses = list_field(outcome, "responses");
-      if (responses.size() != 1) return done(fail("etcd did not answer the read"));
-      const json::value& range = object_field(responses.front(), "response_range");
-      Entries entries;
-      for (const json::value& entry : list_field(range, "kvs")) {
-        entries[from_base64(text_field(entry, "key")).erase(0, key_space.size())] =
-            from_base64(text_field(entry, "value"));
-      }
-      done(std::move(entries));
-    });
+    read_ranges({json::object{{"request_range", keys}}}, std::move(done));
+  }
+
+  void read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) override {
+    json::array ranges;
+    for (const std::string& key : keys)
+      ranges.push_back(json::object{{"request_range", json::object{{"key", wire_key(key)}}}});
+    read_ranges(std::move(ranges), std::move(done));
   }
 
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
@@ -91,6 +85,25 @@ class EtcdRegistry final : public Registry {
   }
 
  private:
+  void read_ranges(json::array ranges, std::function<void(Result<Entries>)> done) {
+    const size_t asked = ranges.size();
+    const json::object request = through_the_log(std::move(ranges));
+    gateway_->post("/v3/kv/txn", request, true, [asked, done = std::move(done)](Gateway::Reply reply) {
+      if (!reply) return done(fail(reply.error()));
+      const json::value outcome = std::move(*reply);
+      const auto responses = list_field(outcome, "responses");
+      if (responses.size() != asked) return done(fail("etcd did not answer the read"));
+      Entries entries;
+      for (const json::value& response : responses) {
+        for (const json::value& entry : list_field(object_field(response, "response_range"), "kvs")) {
+          entries[from_base64(text_field(entry, "key")).erase(0, key_space.size())] =
+              from_base64(text_field(entry, "value"));
+        }
+      }
+      done(std::move(entries));
+    });
+  }
+
   std::unique_ptr<Gateway> gateway_;
 };
 

@@ -62,6 +62,17 @@ void FakeHost::read(const std::string& prefix, std::function<void(Result<Entries
   call<Entries>(*this, 0ns, serve, std::move(done));
 }
 
+void FakeHost::read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) {
+  const auto serve = [&entries = world.etcd.entries, keys = std::move(keys)] {
+    Entries found;
+    for (const std::string& key : keys) {
+      if (const auto entry = entries.find(key); entry != entries.end()) found.insert(*entry);
+    }
+    return found;
+  };
+  call<Entries>(*this, 0ns, serve, std::move(done));
+}
+
 void FakeHost::swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) {
   const auto serve = [&entries = world.etcd.entries, swaps = std::move(swaps)] { return apply_swaps(entries, swaps); };
   if (!std::bernoulli_distribution(world.etcd.timeout_chance)(world.random)) {

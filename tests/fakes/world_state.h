@@ -33,6 +33,7 @@ class FakeHost final : public Host {
   void set_banner(uint32_t shown) override { banner = shown; }
 
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override;
+  void read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) override;
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override;
 
   void crash(bool power_loss) override;

@@ -56,6 +56,9 @@ class BentRegistry final : public Registry {
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
     host_.read(prefix, std::move(done));
   }
+  void read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) override {
+    host_.read_keys(std::move(keys), std::move(done));
+  }
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
     // Founding is left alone, or no run would get as far as a row.
     const Bug bug = !swaps.empty() && !swaps.front().writes.contains(cluster::charter_key) ? bug_ : Bug::none;

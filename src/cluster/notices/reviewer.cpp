@@ -37,10 +37,23 @@ constexpr Second look_back = 15;
 /// A review keeps what lies this close to the seconds that are being written, which is far more than a spool holds.
 constexpr Second kept_seconds = 24h / 1s;
 /// etcd limits a transaction to 128 operations and 1.5 MiB.
+constexpr size_t most_reads = 120;
 constexpr size_t most_swaps = 64;
 constexpr size_t most_swapped_bytes = 128 << 10;
+/// A collector reads all reviews this often while it writes any, so that it can write back what etcd may lose.
+constexpr Nanos busy_survey_period = 10s;
+constexpr Nanos idle_survey_period = 1h;
+/// A removed probe's last seconds may still be waiting for another site's.
+constexpr Nanos kept_after_removal = 7 * 24h;
 
 std::string key_of(config::ProbeId probe) { return fmt::format("{}{}", key_prefix, probe); }
+
+std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::string& value) {
+  auto entry = unpack<std::pair<config::ProbeId, match::Review>>(format, Bytes(value.begin(), value.end()));
+  if (entry) return std::move(*entry);
+  spdlog::warn("{}; it will be made again", entry.error().message);
+  return std::nullopt;
+}
 
 RangeSet within_reach_of(const RangeSet& slots) {
   RangeSet seconds;
@@ -162,7 +175,8 @@ void Reviewer::tick() {
   const Nanos now = parts_.loop.steady_now();
   if (now >= next_logging_ && parts_.agreement.founded()) log_passings();
   if (now >= next_lag_check_ && parts_.agreement.founded()) note_backlogs();
-  if ((wanted_.empty() && unfiled_.empty()) || now < next_look_) return;
+  const bool has_upkeep = !lost_.empty() || now - surveyed_at_ >= idle_survey_period;
+  if ((wanted_.empty() && unfiled_.empty() && !has_upkeep) || now < next_look_) return;
   next_look_ = now + look_period;
   RangeSet scouted = scouted_seconds();
   scouted_ &= scouted;
@@ -175,61 +189,119 @@ void Reviewer::tick() {
   closable_ |= wanted_for(patience_of_recent) & younger_than(recent_age);
   if (calling_ || now < next_call_ || !parts_.agreement.can_commit()) return;
   const auto must_wait = [this](const auto& entry) { return closable_for(entry.first).empty(); };
-  if (unfiled_.empty() && std::ranges::all_of(wanted_, must_wait)) return;
-  calling_ = true;
-  parts_.registry.read(key_prefix, [this](const Result<Registry::Entries>& entries) {
-    if (entries) return write(*entries);
-    calling_ = false;
-    next_call_ = parts_.loop.steady_now() + retry_period;
-  });
+  if (has_upkeep || !unfiled_.empty() || !std::ranges::all_of(wanted_, must_wait)) read(next_turns());
 }
 
-void Reviewer::write(const Registry::Entries& entries) {
-  match::Reviews saved;
-  for (const auto& [key, value] : entries) {
-    auto entry = unpack<std::pair<config::ProbeId, match::Review>>(format, Bytes(value.begin(), value.end()));
-    if (!entry) spdlog::warn("{}; it will be made again", entry.error().message);
-    if (entry) saved.insert(std::move(*entry));
-  }
-  Seconds touched;
-  for (const auto& [probe, review] : unfiled_) touched[probe] = seconds_in(review);
-  RangeSet closable;
-  for (const auto& [probe, seconds] : wanted_) {
-    touched[probe] |= seconds;
-    closable |= closable_for(probe);
-  }
-  // A new etcd has no reviews. The lanes that gave their notices may be final, and would never be scouted again.
-  for (const auto& [probe, review] : *reviews_) {
-    if (review != match::Review() && saved.try_emplace(probe, review).second)
-      touched[probe] |= review.closed | seconds_in(review);
-  }
+/// Probes take turns, or the last would wait for as long as the first have news. Any room that is left goes to those
+/// that must still wait here, since another collector may have closed their seconds.
+std::vector<config::ProbeId> Reviewer::next_turns() const {
+  std::set<config::ProbeId> probes = lost_;
+  for (const auto& [probe, review] : unfiled_) probes.insert(probe);
+  for (const auto& [probe, seconds] : wanted_) probes.insert(probe);
+  std::vector<config::ProbeId> turns(probes.size());
+  std::ranges::rotate_copy(probes, probes.upper_bound(last_turn_), turns.begin());
+  if (turns.size() <= most_reads) return turns;
+  std::ranges::stable_partition(turns, [this](config::ProbeId probe) {
+    return lost_.contains(probe) || unfiled_.contains(probe) || !closable_for(probe).empty();
+  });
+  turns.resize(most_reads);
+  return turns;
+}
 
+void Reviewer::read(std::vector<config::ProbeId> turns) {
+  const Nanos now = parts_.loop.steady_now();
+  const bool is_survey = std::exchange(wants_survey_, false) || now - surveyed_at_ >= busy_survey_period;
+  std::vector<std::string> keys(turns.size());
+  std::ranges::transform(turns, keys.begin(), key_of);
+  auto done = [this, is_survey, turns = std::move(turns)](const Result<Registry::Entries>& entries) {
+    if (entries) return write(*entries, turns, is_survey);
+    calling_ = false;
+    next_call_ = parts_.loop.steady_now() + retry_period;
+    // etcd may come back empty. But a survey may also fail for its size, and must not then hold up the writes.
+    wants_survey_ = !is_survey;
+  };
+  calling_ = true;
+  if (!is_survey) return parts_.registry.read_keys(std::move(keys), std::move(done));
+  surveyed_at_ = now;
+  parts_.registry.read(key_prefix, std::move(done));
+}
+
+bool Reviewer::has_expired(config::ProbeId probe, const match::Review& review) const {
+  const SlotRange kept = younger_than(kept_after_removal);
+  const auto keeps_it = [&](const Era& era) {
+    return era.seconds.end > kept.begin && era.network->probe(probe) != nullptr;
+  };
+  return std::ranges::none_of(parts_.agreement.atlas()->eras(), keeps_it) && !wanted_.contains(probe) &&
+         !unfiled_.contains(probe) && !(review.closed | seconds_in(review)).overlaps(kept);
+}
+
+std::vector<Swap> Reviewer::survey(const Registry::Entries& entries, match::Reviews& reviews) {
+  std::vector<Swap> deletions;
+  lost_.clear();
+  std::erase_if(reviews, [&](const auto& entry) {
+    const auto saved = entries.find(key_of(entry.first));
+    if (!has_expired(entry.first, entry.second)) {
+      // A new etcd has no reviews. The lanes that gave their notices may be final, and would never be scouted again.
+      if (saved == entries.end() && entry.second != match::Review()) lost_.insert(entry.first);
+      return false;
+    }
+    if (saved != entries.end()) deletions.push_back({{*saved}, {{saved->first, std::nullopt}}});
+    backlog_ends_.erase(entry.first);
+    return true;
+  });
+  return deletions;
+}
+
+match::Review Reviewer::updated(config::ProbeId probe, match::Review review, const batch::Passings& passings) const {
+  const match::Review before = review;
+  RangeSet touched = wanted_.contains(probe) ? wanted_.at(probe) : RangeSet();
+  if (const auto unfiled = unfiled_.find(probe); unfiled != unfiled_.end()) {
+    for (const auto& [doubt, doubted] : unfiled->second.doubts) review.add(doubt, doubted);
+    touched |= seconds_in(unfiled->second);
+  }
+  if (const RangeSet closing = closable_for(probe); !closing.empty())
+    review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
+  if (review != before && !lost_.contains(probe))
+    review.keep({touched.hull().begin - kept_seconds, touched.hull().end + kept_seconds});
+  return review;
+}
+
+void Reviewer::write(const Registry::Entries& entries, std::span<const config::ProbeId> turns, bool is_survey) {
+  match::Reviews known = *reviews_;
+  std::set<config::ProbeId> saved;
+  for (const auto& [key, value] : entries) {
+    if (auto entry = review_in(value)) known[*saved.insert(entry->first).first] = std::move(entry->second);
+  }
+  std::vector<Swap> deletions = is_survey ? survey(entries, known) : std::vector<Swap>();
+
+  RangeSet closable;
+  for (const config::ProbeId probe : turns) closable |= closable_for(probe);
   log_passings();
   const batch::Passings passings = closable.empty() ? batch::Passings() : passings_.since(closable.hull().begin);
   std::vector<Swap> swaps;
   std::vector<std::pair<config::ProbeId, match::Review>> written;
-  // Probes take turns, or the last would wait for as long as the first have news.
-  std::vector<std::pair<config::ProbeId, RangeSet>> turns(touched.upper_bound(last_written_), touched.end());
-  turns.insert(turns.end(), touched.begin(), touched.upper_bound(last_written_));
   size_t bytes = 0;
-  for (const auto& [probe, seconds] : turns) {
-    if (swaps.size() == most_swaps || bytes >= most_swapped_bytes) break;
-    match::Review review = saved[probe];
-    if (unfiled_.contains(probe)) {
-      for (const auto& [doubt, doubted] : unfiled_.at(probe).doubts) review.add(doubt, doubted);
+  const auto has_room = [&] { return swaps.size() < most_swaps && bytes < most_swapped_bytes; };
+  for (const config::ProbeId probe : turns) {
+    if (!has_room()) break;
+    last_turn_ = probe;
+    if (saved.contains(probe)) {
+      lost_.erase(probe);
+    } else if (known[probe] != match::Review()) {
+      wants_survey_ |= lost_.insert(probe).second;
     }
-    if (const RangeSet closing = closable_for(probe); !closing.empty())
-      review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
+    match::Review review = updated(probe, known[probe], passings);
+    if (review == known[probe] && !lost_.contains(probe)) continue;
     const std::string key = key_of(probe);
-    if (review == (entries.contains(key) ? saved[probe] : match::Review())) continue;
-    review.keep({seconds.hull().begin - kept_seconds, seconds.hull().end + kept_seconds});
     const auto before = entries.contains(key) ? std::optional(entries.at(key)) : std::nullopt;
     const Bytes value = pack(format, written.emplace_back(probe, std::move(review)));
     swaps.push_back({{{key, before}}, {{key, std::string(text_of(value))}}});
     bytes += value.size() + (before ? before->size() : 0);
-    last_written_ = probe;
   }
-  learn(std::move(saved));
+  // Those that do not fit wait for the next survey.
+  for (; !deletions.empty() && has_room(); deletions.pop_back())
+    bytes += entries.at(swaps.emplace_back(std::move(deletions.back())).writes.begin()->first).size();
+  learn(std::move(known));
   calling_ = !swaps.empty();
   if (!calling_) return;
   parts_.registry.swap(std::move(swaps), [this, written = std::move(written)](const Result<std::vector<bool>>& landed) {

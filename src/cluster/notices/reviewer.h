@@ -55,13 +55,22 @@ class Reviewer {
   [[nodiscard]] RangeSet closable_for(config::ProbeId probe) const;
   /// Those of the wanted seconds for which no more input is worth waiting for, and all input has been scouted.
   [[nodiscard]] RangeSet scouted_seconds();
-  void write(const Registry::Entries& entries);
+  [[nodiscard]] std::vector<config::ProbeId> next_turns() const;
+  void read(std::vector<config::ProbeId> turns);
+  /// Learns every review, notes those that etcd has lost, and returns the swaps that delete expired ones.
+  [[nodiscard]] std::vector<Swap> survey(const Registry::Entries& entries, match::Reviews& reviews);
+  [[nodiscard]] bool has_expired(config::ProbeId probe, const match::Review& review) const;
+  /// With the probe's unfiled notices, and closed wherever that is due.
+  [[nodiscard]] match::Review updated(config::ProbeId probe, match::Review review,
+                                      const batch::Passings& passings) const;
+  void write(const Registry::Entries& entries, std::span<const config::ProbeId> turns, bool is_survey);
   void log_passings();
   void learn(match::Reviews reviews);
 
   Parts parts_;
   match::ReviewsPtr reviews_ = std::make_shared<match::Reviews>();
   match::Reviews unfiled_;
+  std::set<config::ProbeId> lost_;  // By etcd, and still to be written back.
   PassingLog passings_;
   Nanos next_logging_{};
   Seconds wanted_;
@@ -72,7 +81,9 @@ class Reviewer {
   RangeSet closable_;                               // In any probe's review.
   std::map<config::ProbeId, Second> backlog_ends_;  // Each probe has been live since.
   Nanos next_lag_check_{};
-  config::ProbeId last_written_ = 0;
+  config::ProbeId last_turn_ = 0;
+  Nanos surveyed_at_ = parts_.loop.steady_now();
+  bool wants_survey_ = true;  // With the next write.
   Nanos next_look_{};
   Nanos next_call_{};
   bool calling_ = false;
