@@ -25,6 +25,7 @@ MINUTE_S = 60
 REACH_BEFORE_S, REACH_AFTER_S = 1, 4
 FIRST = "the first"
 SITE_PAIR = re.compile(r"([\w.-]+) <-> ([\w.-]+)")
+UNLISTED_SHARDS = re.compile(r"more site pairs \(in shards ([\d, ]+)\)")
 SHARD = re.compile(r"shard (\d+) ")
 SHARDS = 48
 
@@ -56,6 +57,7 @@ class Gap:
     pairs: set[frozenset[str]] | None  # None if a reader cannot tell which, so that it may be any.
     only_provisional: bool
     shard: int | None
+    unlisted_shards: set[int] | None  # Of the pairs beyond its list, if it gives them.
 
     @classmethod
     def parse(cls, text: str, query: Json) -> "Gap":
@@ -64,13 +66,19 @@ class Gap:
         # A list that is cut short starts with the pairs that were asked about, so any other pair shows it has them all.
         is_open = "more site pairs" in text and all(asked <= pair for pair in pairs)
         shard = SHARD.match(text)
+        unlisted = UNLISTED_SHARDS.search(text) if is_open else None
         return cls(
-            None if is_open else pairs, text.startswith("some provisional rows"), int(shard[1]) if shard else None
+            None if is_open and not unlisted else pairs,
+            text.startswith("some provisional rows"),
+            int(shard[1]) if shard else None,
+            {int(number) for number in unlisted[1].split(",")} if unlisted else None,
         )
 
     def has(self, group: Group) -> bool:
         if self.shard is not None:
             return self.shard == shard_of(group.src_site, group.dst_site)
+        if self.unlisted_shards and shard_of(group.src_site, group.dst_site) in self.unlisted_shards:
+            return True
         return self.pairs is None or {group.src_site, group.dst_site} in self.pairs
 
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "results/row_text.h"
 #include "store/inventory.h"
@@ -37,15 +38,25 @@ bool is_named(const results::Answer& answer, const GroupKey& key, const config::
   });
 }
 
-/// An entry lists only so many lanes, and counts the rest. The lane that a query asks for is always listed.
-size_t lanes_only_counted(const results::Answer& answer, const results::Query& query) {
+/// An entry lists only so many lanes, and gives the number and the shards of the rest.
+struct Unlisted {
   size_t count = 0;
+  std::set<unsigned> shards;
+};
+
+/// The lane that a query asks for is always listed.
+Unlisted unlisted_in(const results::Answer& answer, const results::Query& query) {
+  constexpr std::string_view words = " more site pairs (in shards";
+  Unlisted unlisted;
   for (const std::string& entry : answer.unavailable) {
-    const size_t end = entry.find(" more site pairs");
-    if (end != std::string::npos && entry.find(" <-> ") < end)
-      count += std::stoul(entry.substr(entry.rfind(' ', end - 1)));
+    const size_t end = entry.find(words);
+    if (end == std::string::npos || (query.src_site && query.dst_site)) continue;
+    unlisted.count += std::stoul(entry.substr(entry.rfind(' ', end - 1)));
+    std::istringstream list(entry.substr(end + words.size()));
+    char separator = ',';
+    for (unsigned shard = 0; separator == ',' && list >> shard >> separator;) unlisted.shards.insert(shard);
   }
-  return query.src_site && query.dst_site ? 0 : count;
+  return unlisted;
 }
 
 uint64_t packets_in(std::span<const Row> rows) {
@@ -89,12 +100,14 @@ void History::observe(const std::string& collector, const results::Query& query,
   const auto where = [&](const GroupKey& key) {
     return fmt::format("{}, asked at {} for {}", collector, run_time(asked_at), describe(key));
   };
-  const size_t counted = lanes_only_counted(answer, query);
-  std::set<std::pair<std::string, std::string>> unlisted;
+  const Unlisted unlisted = unlisted_in(answer, query);
+  std::set<config::Lane> excused;
   const auto owns_up_to = [&](const GroupKey& key) {
     if (is_named(answer, key, *stage_.network)) return true;
-    unlisted.insert(std::minmax(key.src_site, key.dst_site));
-    return unlisted.size() <= counted;
+    const auto lane = config::Lane::between(config::id_of(key.src_site), config::id_of(key.dst_site));
+    if (!unlisted.shards.contains(store::shard_of(lane))) return false;
+    excused.insert(lane);
+    return excused.size() <= unlisted.count;
   };
   Groups groups = group(answer.rows);
   stage_.outcome.counts["rows read"] += answer.rows.size();

@@ -42,6 +42,7 @@ def unreached(pairs):
     return [f"{pairs}: no collector in reach can answer"]
 
 
+CUT_SHORT = "a <-> c, and 2 more site pairs"
 EARLY = row(state="provisional")
 LATER = row(time=6)
 SOUTH = row(src_site="south", dst_site="ops")  # A cluster has it in shard 7.
@@ -59,10 +60,12 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
         ),
         ("final_vanished", [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
         (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, b <-> a"))]),
-        (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, and 2 more site pairs"))]),
+        (None, [answer(1, row()), answer(2, unavailable=unreached(CUT_SHORT))]),
         (None, [answer(1, EARLY), answer(2, unavailable=["some provisional rows of a <-> b"]), answer(3, row())]),
         ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("a <-> c, a <-> bb"))]),
         ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("c <-> d, and 2 more site pairs"))]),
+        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached(f"{CUT_SHORT} (in shards 7)"))]),
+        (None, [answer(1, row()), answer(2, unavailable=unreached(f"{CUT_SHORT} (in shards 7, 38)"))]),
         ("final_vanished", [answer(1, row()), answer(2, unavailable=["some provisional rows of a <-> b"])]),
         ("loss_vanished", [answer(1, EARLY), answer(2, unavailable=unreached("a <-> c")), answer(3, row())]),
         (None, [answer(1, row()), answer(20, route="stream", unavailable=unreached("a <-> b"))]),

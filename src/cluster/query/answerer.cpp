@@ -66,8 +66,9 @@ size_t judge_dockets(store::InputStore& store, Provisional& provisional, size_t 
   return bytes_read;
 }
 
+constexpr size_t most_named = 40;
+
 std::string describe_pairs(const Atlas& atlas, const auto& pairs, std::string_view arrow) {
-  constexpr size_t most_named = 40;
   std::vector<std::string> names;
   for (const auto& [one, other] : std::span(pairs).first(std::min(pairs.size(), most_named)))
     names.push_back(fmt::format("{} {} {}", atlas.site_name(one), arrow, atlas.site_name(other)));
@@ -75,9 +76,14 @@ std::string describe_pairs(const Atlas& atlas, const auto& pairs, std::string_vi
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+/// A network may have millions of lanes, so those beyond the list are named by their shards.
 std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, const results::Query& query) {
   std::ranges::stable_partition(lanes, results::lane_filter(query));
-  return lanes.empty() ? "sites that have left the network file" : describe_pairs(atlas, lanes, "<->");
+  if (lanes.empty()) return "sites that have left the network file";
+  std::set<unsigned> shards;
+  for (size_t index = most_named; index < lanes.size(); ++index) shards.insert(store::shard_of(lanes[index]));
+  return describe_pairs(atlas, lanes, "<->") +
+         (shards.empty() ? "" : fmt::format(" (in shards {})", fmt::join(shards, ", ")));
 }
 
 /// Those that no provisional row fills, in lanes that are not named anyway.

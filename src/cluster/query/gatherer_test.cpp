@@ -107,7 +107,7 @@ TEST(Unavailable, NamesThePathsThatWereAskedForBeforeAnyOthers) {
   const results::Answer answer = rig.ask("c1", {.start = rig_start, .end = rig.now(), .src_site = "s0"});
   ASSERT_THAT(answer.unavailable, testing::SizeIs(1));
   const std::string& names = answer.unavailable.front();
-  EXPECT_THAT(names, testing::HasSubstr("more site pairs"));
+  EXPECT_THAT(names, testing::ContainsRegex(R"(and 51 more site pairs \(in shards [0-9]+(, [0-9]+)+\))"));
   for (int other = 1; other < sites; ++other)
     EXPECT_THAT(names, testing::ContainsRegex(fmt::format("s0 <-> s{0},| s{0} <-> s0,", other)));
 }
