@@ -21,9 +21,12 @@ constexpr Nanos time_to_answer = 10s;
 /// Far above any honest run, so that a loop in which no time passes is reported.
 constexpr uint64_t most_events = 30'000'000;
 
+struct EndedEarly : std::exception {};
+
 class Run {
  public:
-  Run(uint64_t seed, const Options& options) : seed_(seed), stage_(seed, options) {}
+  Run(uint64_t seed, const Options& options)
+      : seed_(seed), ends_when_broken_(options.ends_when_broken), stage_(seed, options) {}
 
   [[nodiscard]] Whereabouts whereabouts() const {
     return {seed_, stage_.world.now() - fakes::World::start, stage_.world.running()};
@@ -42,6 +45,8 @@ class Run {
       upgrader_.emplace(stage_, collectors_, probes_, administrator_);
       const Nemesis nemesis(stage_, collectors_, probes_, administrator_);
       if (finish()) audit();
+    } catch (const EndedEarly&) {
+      spdlog::info("* the promise is broken, which ends the run");
     } catch (const std::exception& error) {
       stage_.report(Promise::no_crash, error.what());
     }
@@ -54,6 +59,7 @@ class Run {
   bool run_until(const std::function<bool()>& condition, Nanos limit) {
     const auto counted = [&] {
       if (++events_ > most_events) throw std::runtime_error("the run spins");
+      if (ends_when_broken_ && stage_.outcome.broken.contains(*ends_when_broken_)) throw EndedEarly();
       return condition();
     };
     return stage_.world.run_until(counted, limit);
@@ -178,6 +184,7 @@ class Run {
   }
 
   uint64_t seed_;
+  std::optional<Promise> ends_when_broken_;
   Stage stage_;
   LinkMeter meter_{stage_};
   Collectors collectors_;

@@ -129,10 +129,11 @@ class PlantedBug : public Simulation, public testing::WithParamInterface<Planted
 TEST_P(PlantedBug, IsCaughtByItsChecker) {
   const auto& [bug, faults, broken, mode] = GetParam();
   bool caught = false;
-  simulate_all(1, 50, {bug, faults, mode}, 1, [&, broken = broken](uint64_t /*seed*/, const Outcome& outcome) {
-    caught = outcome.broken.contains(broken);
-    return !caught;
-  });
+  simulate_all(1, 50, {bug, faults, mode, Squeeze::none, broken}, 1,
+               [&, broken = broken](uint64_t /*seed*/, const Outcome& outcome) {
+                 caught = outcome.broken.contains(broken);
+                 return !caught;
+               });
   EXPECT_TRUE(caught);
 }
 
@@ -156,15 +157,17 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{Bug::give_no_milestones, {Trouble::slow_links}, Promise::final_stays, Mode::restore}),
     [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
 
-#ifndef SOJOURN_SANITIZED
 // These runs are slow, so only the bugs that many lanes, links of several speeds, or nine collectors could hide.
-INSTANTIATE_TEST_SUITE_P(
-    Wide, PlantedBug,
-    testing::Values(Planted{Bug::serve_before_commit, {Trouble::collector_crash}, Promise::final_stays, Mode::wide},
-                    Planted{Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget, Mode::wide},
-                    Planted{Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives, Mode::wide}),
-    [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
+const std::vector<Planted> wide_bugs = {
+    {Bug::serve_before_commit, {Trouble::etcd_outage}, Promise::final_stays, Mode::wide},
+    {Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget, Mode::wide},
+#ifndef SOJOURN_SANITIZED
+    // This one shows only at the end of a whole run.
+    {Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives, Mode::wide},
 #endif
+};
+INSTANTIATE_TEST_SUITE_P(Wide, PlantedBug, testing::ValuesIn(wide_bugs),
+                         [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
 
 }  // namespace
 }  // namespace sojourn::simulation

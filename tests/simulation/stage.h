@@ -14,6 +14,7 @@ struct Options {
   std::vector<Trouble> faults;  ///< If empty, the seed chooses.
   Mode mode = Mode::mixed;
   Squeeze squeeze = Squeeze::none;
+  std::optional<Promise> ends_when_broken;  ///< The rest of the run is then not played.
 };
 
 struct Stage {
