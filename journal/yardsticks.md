@@ -75,12 +75,12 @@ Most of A's fresh pages are its disks in memory. It was profiled before the matc
 
 **A thousand probes were more than the busy machine bore.** In D, frames reached probes up to 13.6 s late. Of its wrong answers, 38 were untrue causes
 and 15 were short counts or missing rows. None was false loss. All that were printed concern the first 4 s of two sites with no clock source, whose probes were among the last to start.
-The likely cause is that the bench began its traffic before those ran, so it now waits until all are connected. That is not confirmed at this size:
-in a second try the starved collectors answered slowly, probes kept dialling others, and the relay ran out of its 20,000 descriptors.
+The bench's own lateness [explains them](redialling.md#the-53-wrong-answers), and it now waits until all probes are connected.
+In a second try the starved collectors answered slowly, probes kept dialling others, and the relay ran out of its 20,000 descriptors.
 **Redialling feeds on itself.** Handshakes took 1.58 cores in D.
 
 **Reviews** first ran at that size in D. They grew to 900 keys and 42 KB, in 8,058 writes over 100 s, and every second turned final. Their own code took 0.02 cores, before the cut.
-Each collector reads all keys before a write, up to ten times a second, which at that size is at most 5 MB/s from etcd. A removed probe's key still stays, at about 47 bytes.
+Each collector read all keys before a write, up to ten times a second, which at that size is at most 5 MB/s from etcd. That has [since been bounded](bounded-reviews.md).
 
 ## Plan, best first
 

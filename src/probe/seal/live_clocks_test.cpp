@@ -338,7 +338,7 @@ TEST(NicStamps, TheErrorOfReadingTheirClockIsInEachBatchThatItBearsOn) {
   EXPECT_EQ(records.back().header->clock.anchor->error, declared + 2us);
 }
 
-// The next two are pairs of truths that give a probe with no source the same input. It takes the first of each.
+// These are pairs of truths that give a probe with no source the same input. It takes the first of each.
 
 TEST(TwoTimes, AWriterThatIsLateFromItsFirstFrameLooksLikeASlowClock) {
   constexpr Nanos lag = 800ms;
@@ -355,6 +355,20 @@ TEST(TwoTimes, AWriterThatIsLateFromItsFirstFrameLooksLikeASlowClock) {
   EXPECT_TRUE(slow_clock.tap.reports == late_writer.tap.reports);
   EXPECT_EQ(slow_clock.truth.back() - late_writer.truth.back(), lag);
   EXPECT_LT(slow_clock.misplacement(), 15ms);
+}
+
+TEST(TwoTimes, SoWhenItCatchesUpThatIsAStepUnlessTheClockHasASource) {
+  for (const bool has_source : {false, true}) {
+    Live live(CaptureKind::stream, has_source ? declared_clock : no_source);
+    live.writer_lag = 4s;
+    live.run(6s);
+    live.writer_lag = 0s;
+    live.run(10s);
+    bool stepped = false;
+    for (Nanos time = t0; time < t0 + 10s; time += 50ms) stepped |= live.tap.health_at(time) == "clock_step";
+    EXPECT_EQ(stepped, !has_source);
+    EXPECT_LT(live.misplacement(has_source ? t0 : t0 + 10s), 15ms);
+  }
 }
 
 TEST(TwoTimes, CollectorsThatAreAllWrongLookLikeAnotherTimeOfDay) {
