@@ -249,6 +249,20 @@ def test_what_probes_spool_out_of_reach_is_reviewed(start_cluster, leaks):
     assert_right(final_rows(cluster, start, start + 20 * S), leaks, 20)
 
 
+def test_what_probes_catch_up_on_while_in_touch_is_reviewed(start_cluster):
+    cluster = start_cluster(three_sites().network(), 1)
+    start = soon()
+    streams = stream_all(cluster, leaking_or_losing(True, start=start)).values()
+    for since, stalled in [(start, True), (start + 4400 * MS, False)]:
+        time.sleep(max(since - time.time_ns(), 0) / S)
+        for stream in streams:
+            stream.stalled = stalled
+    for stream in streams:
+        stream.finish()
+    found = totals(final_rows(cluster, start, start + SECONDS * S))
+    assert (found["lost"], found["tap_missed_packets"] > 0) == (0, True), found
+
+
 def with_a_host_that_stops(host, seen_at, taps="h1", hub=False):
     """After 4 s, a's packets to `host` no longer reach b. They pass `seen_at`, as do all if that is a `hub`."""
     world = three_sites(taps=taps)

@@ -14,6 +14,9 @@ constexpr size_t budget_per_notice = 256;
 constexpr Nanos longest_silence = 1500ms;
 /// A batch that is sealed so long after its slot is of a replay, or of a probe that was paused.
 constexpr Nanos longest_lag = 5s;
+/// A probe that catches up seals a whole loss wait before a notice about its start can come back.
+constexpr Nanos most_haste = 1s;
+constexpr int fastest_calm_pace = 2;
 
 }  // namespace
 
@@ -37,7 +40,13 @@ void NoticePad::add(const batch::Notice& notice, Slot present) {
 }
 
 void NoticePad::write(batch::Header& header, size_t budget_bytes, Nanos steady_now) {
-  header.out_of_touch = !last_trip_ || steady_now - last_trip_->received_steady > longest_silence ||
+  // A quiet tap's empty batches often come together, since its silence holds them back.
+  const Nanos gained =
+      (header.frames > 0 ? slot_length : 0ns) - fastest_calm_pace * (steady_now - sealed_at_.value_or(steady_now));
+  sealed_at_ = steady_now;
+  haste_ = std::clamp(haste_ + gained, 0ns, most_haste + slot_length);
+  header.out_of_touch = haste_ > most_haste || !last_trip_ ||
+                        steady_now - last_trip_->received_steady > longest_silence ||
                         last_trip_->collector_wall - start_of(header.slot) > longest_lag;
   std::erase_if(entries_, [&](const Entry& entry) { return std::abs(header.slot - entry.last_told) > memory_slots; });
   // What concerns every flow goes first, and then what has waited longest.

@@ -25,6 +25,8 @@ class NoticePad {
 
   std::vector<Entry> entries_;
   std::optional<RoundTrip> last_trip_;
+  std::optional<Nanos> sealed_at_;
+  Nanos haste_{};  // How much traffic has lately been sealed with no time passing.
 };
 
 }  // namespace sojourn::probe

@@ -62,5 +62,19 @@ TEST(NoticePad, ABatchIsOutOfTouchUnlessACollectorHasJustBeenHeardInItsTime) {
   EXPECT_TRUE(sealed(pad, 109).out_of_touch);
 }
 
+TEST(NoticePad, AProbeThatCatchesUpOnSecondsOfTrafficIsOutOfTouchUntilItHas) {
+  for (const bool has_frames : {false, true}) {
+    NoticePad pad;
+    for (Slot slot = 100; slot < 140; ++slot) {
+      const Nanos now = start_of(slot >= 110 && slot < 122 ? 122 : slot + 1);
+      pad.observe({now, now, now});
+      batch::Header header{.slot = slot};
+      header.frames = has_frames ? 1 : 0;
+      pad.write(header, 1000, now);
+      EXPECT_EQ(header.out_of_touch, has_frames && slot >= 115 && slot < 122) << slot;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::probe
