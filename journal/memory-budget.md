@@ -7,7 +7,8 @@
 | Count every allocation against the budget | Not built. [Heap profiles](catch-up-memory.md) show many small holders, and the allocator's spare pages would be missed. |
 | Measure the resident size, and make the largest holder give way | Chosen. Joins are a cache, so dropping them changes no row. |
 | Drop a shard's joins, and read them again at its next try | Not built. A shard tries four times a second, and would read five seconds each time. |
-| Let such a shard take a turn every 3 s | Chosen. It reads about eight seconds to judge three. |
+| Let such a shard take a turn every 3 s | Built in 48ba6e31, and replaced: it gave false loss (below). It reads about eight seconds to judge three. |
+| A turn every second, which also tries the fresh seconds | Chosen |
 
 The smallest shards go first. The largest would need the same room in its turn as it holds now.
 
@@ -33,3 +34,18 @@ The backlog then waited for calm, and took 50 s. So:
 In the later runs nothing thinned, no answer was wrong, and those paths were final within 6 s. Huge pages save [a tenth of the CPU](allocator.md#huge-pages), so they go only when memory is short.
 
 **The goal is missed** for greedy readers, by a tenth at this size. The reference load with 1 GiB has not been run. A row's 128 MiB of open sheets, a scan's 24 MiB of stretches and the stream's 24 MiB are still fixed caps.
+
+## Turns must be quick enough for notices
+
+Joins are not only a cache. A lane also finds leaky taps for other lanes, whose verdicts do not wait for it. To try that, a build's gauge was fixed at 900 MiB, so that all shards but the largest took turns.
+A tap then began to miss a tenth of its packets, which only its lane with a third site could show.
+
+The last two columns are of `bench --sites 12 --fraction 0.3 --duration 25 --readers 4`, run alternately on a busy machine. With no shortage, one run took 1.03 cores and had a p99 of 2.4 s.
+
+| A turn every | False losses | Collectors' steady cores | p99 to final, s |
+|---|---|---|---|
+| 3 s | 71, 41 and 20 | 1.59, 1.52, 1.36, 1.57 | 4.7, 4.9, 4.5, 4.6 |
+| 1 s | None in eight runs | 1.28, 1.23, 1.32, 1.33 | 3.0, 3.0, 4.9, 3.0 |
+
+We expected quicker turns to cost twice as much. They did not at this size, and we did not find out why. The table of memory above is from the slower turns.
+Making every probe's losses wait for a review instead was not built: that can take 7 s, to which turns would add 3.

@@ -76,6 +76,7 @@ void Rig::start(const std::string& name) {
   server.host = &world.boot({Role::collector, name});
   settings_.self = {name, {"host", 1}};
   settings_.levels = server.levels;
+  settings_.gauge = server.gauge;
   server.collector = or_throw(Collector::start(*server.host, *server.disk, *server.host, *server.host, settings_));
 }
 

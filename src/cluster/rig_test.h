@@ -20,6 +20,7 @@ class Rig {
   struct Server {
     std::unique_ptr<fakes::FakeDisk> disk = std::make_unique<fakes::FakeDisk>();
     Levels levels = levels_of_this_release();  ///< For its next start.
+    MemoryGauge* gauge = nullptr;              ///< Likewise.
     fakes::Host* host = nullptr;
     std::unique_ptr<Collector> collector;  ///< Null while it is down.
   };

@@ -16,8 +16,9 @@ constexpr int most_counted_failures = 8;
 constexpr Nanos thrifty_job_spacing = 400ms;
 /// From the start of a slot until its batches can be read.
 constexpr Nanos usual_input_lag = 500ms;
-/// A turn reads about 5 s of input besides the seconds that it judges, and rows are later by up to this.
-constexpr Nanos turn_period = 3s;
+/// A turn reads about 5 s of input besides the seconds that it judges. Rarer ones would be cheaper, but their notices
+/// would not reach a leaky tap's other lanes within the loss wait.
+constexpr Nanos turn_period = 1s;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos late_after = 1s;
 constexpr Nanos hung_after = 10s;
@@ -137,8 +138,8 @@ void Worker::carry_on() {
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
   if (!is_in_turn() || live_.busy) return;
   const bool presses = can_judge_pressing() && context_.scheduler.has_thread_for(Work::backlog);
-  // When input stops, its last seconds never become overdue. So each turn has at least one job.
-  const bool owes_a_job = live_.started_at < *next_turn_ && agenda_->next_live();
+  // Each turn also tries the fresh seconds. Other lanes need their notices, and if input stops they are never overdue.
+  const bool owes_a_job = fresh_job_at_ < *next_turn_ && agenda_->next_live();
   if (!can_judge() || (agenda_->lag() <= 0 && !presses && !owes_a_job)) end_turn();
 }
 

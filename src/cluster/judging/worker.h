@@ -99,8 +99,8 @@ class Worker {
   /// The oldest second of the backlog that may yet yield a notice, or `latest_slot`.
   [[nodiscard]] Second oldest_unscouted() const;
 
-  // With no room for its live joins, a shard takes turns: every few seconds it reads its input again, judges the
-  // seconds whose loss wait is over, and lets all of it go.
+  // With no room for its live joins, a shard takes turns: once a second it reads its input again, judges the
+  // seconds that are due, and lets all of it go.
 
   /// What those joins take, or last took.
   [[nodiscard]] size_t live_bytes() const { return live_.bytes; }
