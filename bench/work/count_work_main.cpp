@@ -43,14 +43,11 @@ class CountingRegistry final : public Registry {
   CountingRegistry(Registry& etcd, Counts& counts) : etcd_(etcd), counts_(counts) {}
 
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
-    etcd_.read(prefix, [this, done = std::move(done)](Result<Entries> entries) {
-      ++counts_["etcd reads"];
-      if (entries) {
-        uint64_t& bytes = counts_["etcd bytes read"];
-        for (const auto& [key, value] : *entries) bytes += key.size() + value.size();
-      }
-      done(std::move(entries));
-    });
+    etcd_.read(prefix, counted(std::move(done)));
+  }
+
+  void read_keys(std::vector<std::string> keys, std::function<void(Result<Entries>)> done) override {
+    etcd_.read_keys(std::move(keys), counted(std::move(done)));
   }
 
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
@@ -60,6 +57,17 @@ class CountingRegistry final : public Registry {
   }
 
  private:
+  std::function<void(Result<Entries>)> counted(std::function<void(Result<Entries>)> done) {
+    return [this, done = std::move(done)](Result<Entries> entries) {
+      ++counts_["etcd reads"];
+      if (entries) {
+        uint64_t& bytes = counts_["etcd bytes read"];
+        for (const auto& [key, value] : *entries) bytes += key.size() + value.size();
+      }
+      done(std::move(entries));
+    };
+  }
+
   Registry& etcd_;
   Counts& counts_;
 };
