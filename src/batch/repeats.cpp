@@ -58,7 +58,10 @@ void RepeatFinder::make_room(size_t samples) {
     Group& group = groups_[place & (groups_.size() - 1)];
     if (group.records == 0) return group;
     const packet::Sample& member = *kept_[group.last].sample;
-    if (member.digest == sample.digest && member.check == sample.check) return group;
+    if (member.digest != sample.digest || member.check != sample.check) continue;
+    // A hub's tap may see a run both come and go, one hop apart. Each side needs a count of its own, but each lap of a
+    // routing loop does not.
+    if (packet::source_in(sample.peer) == 0 || (member.hop_limit - sample.hop_limit) % 2 == 0) return group;
   }
 }
 

@@ -1,6 +1,8 @@
 """A path through a declared hub has a row for each leg and transit, and each carrier answers for its own."""
 
+import re
 import time
+import urllib.request
 from collections import Counter
 from dataclasses import replace
 
@@ -12,6 +14,7 @@ from taps import MS, S, T0, World
 WAY = ("north-h1", "hub-h1", "hub-h2", "ops-h1")
 DELAYS = (0, 10 * MS, MS, 15 * MS)
 STEPS = {1: ("leg", "north-h1"), 2: ("transit", "hub-h1"), 3: ("leg", "hub-h2")}
+LOST = re.compile(r'^sojourn_path_lost_packets_total\{src_site="north".*"(leg|transit)",carrier="(.*)"} (\d+)', re.M)
 
 
 class Hub(World):
@@ -83,3 +86,36 @@ def test_a_dead_probe_at_the_hub_delays_only_legs_and_transits(start_cluster, tm
     wait_for(lambda: states("leg") == {("provisional", "hub-h2")})
     assert cluster.run("hub-h2", "--read", tmp_path / "hub-h2.pcap").wait(60) == 0
     assert losses_in(final_rows(cluster, start, start + 5 * S)) == {STEPS[3]: 50}
+
+
+class Miswired(Hub):
+    """The file puts the two ends of Blue on different circuits."""
+
+    def __init__(self):
+        World.__init__(self, {"north": "h1 h2", "hub": "h1 h2", "ops": "h1 h2"})
+
+    def network(self):
+        text = super().network()
+        for circuit, ends in enumerate([("north-h1", "hub-h1"), ("hub-h2", "ops-h2"), ("north-h2", "ops-h1")]):
+            for probe in ends:
+                text = text.replace(f'name = "{probe}"', f'name = "{probe}"\ncircuit = "c{circuit}"')
+        return text
+
+
+def test_metrics_go_by_leg_and_the_status_names_a_leg_that_contradicts_the_file(start_cluster):
+    world = Miswired()
+    cluster = start_cluster(world.network())
+    start = (time.time_ns() // S + 3) * S
+    for stream in stream_all(cluster, world.run(start, 1, seconds=4)).values():
+        stream.finish()
+
+    def lost():
+        series = Counter()
+        for collector in cluster.collectors:
+            with urllib.request.urlopen(collector["api"] + "/metrics", timeout=30) as reply:
+                for segment, carrier, count in LOST.findall(reply.read().decode()):
+                    series[segment, carrier] += int(count)
+        return dict(series)
+
+    wait_for(lambda: "leave by hub-h2 arrive by ops-h1" in " ".join(cluster.get("status")["problems"]))
+    wait_for(lambda: lost() == {("leg", "Red"): 50, ("transit", ""): 0, ("leg", "Blue"): 0})

@@ -46,10 +46,7 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
       shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots) {
   way_window_.slots = slots;
   shedding_.include(*route.through, passing_stage);
-  blind_ = Spells(find_blindness());
-  NodeSet blind = 0;
-  for (const Blindness& span : blind_.all()) blind |= span.nodes;
-  customs_ = Customs(blind);
+  customs_ = Customs(Spells(find_blindness()));
   survey();
 }
 
@@ -114,7 +111,7 @@ void Itinerary::survey() {
     if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;
     if ((!sent && !arrival) || !shedding_.keeps(*burst.group, *(sent ? sent : arrival)->seen)) return;
     const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
-    if (!runs_forwards(journey, slack_)) return;
+    if (journey.empty() || !runs_forwards(journey, slack_)) return;
     slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
     for (size_t index = 0; index + 1 < journey.size(); ++index) {
       const Visit& near = journey[index];
@@ -136,9 +133,33 @@ void Itinerary::survey() {
 Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
   Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
+  if (burst.sent.empty() && !burst.has_twins && began_at_a_hub(burst.group->flow, journey)) return {};
   customs_.learn(route_, burst.group->flow, journey);
   note_gaps(journey);
   return journey;
+}
+
+const std::array<Spells, 2>& Itinerary::ends_blind() {
+  if (!ends_blind_) {
+    const Window ends(route_, route_.departure_stage(), route_.arrival_stage(), way_window_.second, slots_.end);
+    ends_blind_ = {Spells(ends.blindness(ends.from, slots_)), Spells(ends.blindness(ends.to, slots_))};
+  }
+  return *ends_blind_;
+}
+
+/// Whether the source's taps vouch for the time of such a trip before the sighting, and the window holds it.
+bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {
+  const Time since = seen.at() - trip;
+  return since >= time_of(slots_.begin) && ends_blind()[0].find(since, seen.at() + slack_) == nullptr;
+}
+
+/// For a packet that the source did not see: whether a hub did not see it come either, though both have sound taps.
+bool Itinerary::began_at_a_hub(FlowId flow, const Journey& journey) {
+  if (journey.empty() || !route_.on_the_way.contains(journey.front().node())) return false;
+  const Visit& first = journey.front();
+  if (!would_see_it_leave(*first.seen, usual_longest_delay + slack_)) return false;
+  source_leaks_ |= journey.size() > 1 && route_.taps[first.node()].site.contains(journey[1].node());
+  return !source_leaks_ && customs_.role_of(flow, first) != Role::comes;
 }
 
 /// A packet that was seen later must have passed both sides of each site, and kept to the circuits.
@@ -152,18 +173,20 @@ void Itinerary::note_gaps(const Journey& journey) {
     const Visit& near = journey[index];
     const Visit& far = journey[index + 1];
     const Tap& tap = route_.taps[near.node()];
-    // The sighting that seems to be missing may lie just outside the window.
-    const Time margin = slack_ + copy_spacing;
-    if (tap.site.contains(far.node()) || near.at() - margin < time_of(slots_.begin) ||
-        far.at() + margin >= time_of(slots_.end))
-      continue;
+    if (tap.site.contains(far.node())) continue;
     NodeSet missed_by =
         (near.role == Role::comes ? other_side(near) : 0) | (far.role == Role::goes ? other_side(far) : 0);
-    if (missed_by == 0 && !tap.partners.contains(far.node()))
+    if (missed_by == 0 && skips_a_site(route_, near.node(), far.node()))
       missed_by = tap.partners | route_.taps[far.node()].partners;
-    missed_by &= route_.on_the_way;
-    if (missed_by != 0 && blind_.find(near.at() - slack_, far.at() + slack_, missed_by) == nullptr) leaky_ |= missed_by;
+    note_gap(near, far, missed_by & route_.on_the_way);
   }
+}
+
+void Itinerary::note_gap(const Visit& near, const Visit& far, NodeSet missed_by) {
+  // The sighting that seems to be missing may lie just outside the window.
+  const Time margin = slack_ + copy_spacing;
+  if (missed_by == 0 || near.at() - margin < time_of(slots_.begin) || far.at() + margin >= time_of(slots_.end)) return;
+  if (blindness().find(near.at() - slack_, far.at() + slack_, missed_by) == nullptr) customs_.add_leaky(missed_by);
 }
 
 void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit) {
@@ -186,7 +209,7 @@ void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst
 }
 
 /// Identical packets are told apart where one leaves long after the last was seen.
-void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit) const {
+void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit) {
   boost::container::small_vector<std::pair<const Visit*, Journey Burst::*>, 8> left;
   for (const auto part : {&Burst::sent, &Burst::on_the_way, &Burst::arrived}) {
     for (const Visit& one : all.*part) left.emplace_back(&one, part);
@@ -198,11 +221,14 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
   while (!left.empty()) {
     Burst& burst = bursts.emplace_back(Burst{all.group});
     const Sighting& first = *left.front().first->seen;
+    // What is seen before the only sender has a wrong clock, unless a twin can have left unseen.
+    const bool is_one_packet =
+        all.sent.size() == 1 && (left.front().second == &Burst::sent || would_see_it_leave(first, apart));
     Time last = first.at();
     auto* kept = left.data();
     for (const auto& next : left) {
       const auto [one, part] = next;
-      if (same_bytes(first, *one->seen) && (all.sent.size() == 1 || one->at() - last <= apart)) {
+      if (same_bytes(first, *one->seen) && (is_one_packet || one->at() - last <= apart)) {
         (burst.*part).push_back(*one);
         last = one->at();
       } else {

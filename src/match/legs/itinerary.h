@@ -30,8 +30,10 @@ class Itinerary {
   /// Visits each burst with a sighting in `seen_in`, at the source or on the way.
   void for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit);
 
-  /// Also learns from it.
+  /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
+  /// One of these probes should have seen a packet between the two visits.
+  void note_gap(const Visit& near, const Visit& far, NodeSet missed_by);
   /// Whether a site on the way saw the first fragment of a datagram, and not all the others.
   [[nodiscard]] bool is_torn(const Visit& visit);
   /// Whether some of the path's probes may have left the flow out as a collector's, and others not.
@@ -40,9 +42,10 @@ class Itinerary {
   [[nodiscard]] const Customs& customs() const { return customs_; }
   [[nodiscard]] const Shedding& shedding() const { return shedding_; }
   /// Of the probes on the way, by their own word.
-  [[nodiscard]] const Spells& blindness() const { return blind_; }
-  /// Those of them that missed a packet and did not say so.
-  [[nodiscard]] NodeSet leaky() const { return leaky_; }
+  [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
+  /// The same of the source's hand-offs, and of the destination's.
+  [[nodiscard]] const std::array<Spells, 2>& ends_blind();
+  [[nodiscard]] NodeSet leaky() const { return customs_.leaky(); }
   /// Steps of some packets with no twin, which tie the clocks together.
   [[nodiscard]] std::span<const PlainPacket> witnesses() const { return witnesses_; }
 
@@ -50,8 +53,10 @@ class Itinerary {
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
   void survey();
+  [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
+  [[nodiscard]] bool began_at_a_hub(FlowId flow, const Journey& journey);
   void note_gaps(const Journey& journey);
-  void split(const Burst& all, const std::function<void(Burst&)>& visit) const;
+  void split(const Burst& all, const std::function<void(Burst&)>& visit);
 
   const Route& route_;
   Route way_;  // The same probes, with the track of those on the way.
@@ -60,9 +65,9 @@ class Itinerary {
   Time slack_;
   DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
-  Spells blind_;
   Customs customs_;
-  NodeSet leaky_ = 0;
+  bool source_leaks_ = false;  // A packet that it did not see came to a hub, and went on.
+  std::optional<std::array<Spells, 2>> ends_blind_;
   Time slowest_ = 0;  // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;
   std::deque<Group> stand_ins_;

@@ -13,7 +13,7 @@ class Tracer {
  public:
   Tracer(const Route& route, const Customs& customs, FlowId flow, Time slack, Journey on_the_way, const Visit* arrival)
       : route_(route), customs_(customs), flow_(flow), slack_(slack), left_(std::move(on_the_way)), arrival_(arrival) {
-    std::ranges::sort(left_, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });
+    sort_by_hops(left_);
   }
 
   Journey run(const Visit* sent) {
@@ -135,7 +135,11 @@ class Tracer {
       const int lean = fit_after_last(visit) - affinity(route_, visit.node(), next->node());
       if (lean != 0) role = lean > 0 ? Role::comes : Role::goes;
     }
-    const bool may_be_missed = next != nullptr || (customs_.blind() & route_.taps[visit.node()].site) != 0;
+    // For this to be its going, it must have come unseen since it was last seen.
+    const Time since = journey_.empty() ? 0 : journey_.back().at() - slack_;
+    const NodeSet site = route_.taps[visit.node()].site;
+    const bool may_be_missed = next != nullptr || customs_.blind().find(since, visit.at() + slack_, site) != nullptr ||
+                               ((customs_.leaky() & site) != 0 && customs_.usual_role_of(visit) == Role::goes);
     visit.is_guess = !role && may_be_missed;
     if (visit.is_guess) role = customs_.usual_role_of(visit);
     visit.has_either_role = visit.is_guess && !role;
@@ -154,6 +158,10 @@ class Tracer {
 
 }  // namespace
 
+void sort_by_hops(Journey& on_the_way) {
+  std::ranges::sort(on_the_way, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });
+}
+
 bool runs_forwards(const Journey& journey, Time slack) {
   const auto runs_back = [&](const Visit& near, const Visit& far) { return far.at() < near.at() - slack; };
   return std::ranges::none_of(journey, &Visit::extra_copies) ||
@@ -167,6 +175,13 @@ int affinity(const Route& route, Node from, Node to) {
   if (!near.circuit.empty() && !far.circuit.empty()) return 2;
   if (near.carrier.empty() || far.carrier.empty()) return 0;
   return near.carrier == far.carrier ? 1 : -1;
+}
+
+bool skips_a_site(const Route& route, Node from, Node to) {
+  const Tap& near = route.taps[from];
+  const Tap& far = route.taps[to];
+  const NodeSet others = route.on_the_way & ~near.site & ~far.site;
+  return !near.partners.contains(to) && (near.partners & others) != 0 && (far.partners & others) != 0;
 }
 
 void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {

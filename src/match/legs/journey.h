@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "match/fate/packet.h"
+#include "match/fate/spells.h"
 
 namespace sojourn::match {
 
@@ -38,6 +39,9 @@ struct Visit {
 /// In order. A whole one goes, comes, goes and so on, and ends by coming to the destination.
 using Journey = boost::container::small_vector<Visit, 6>;
 
+/// Those that have passed the fewest routers first, and then by time.
+void sort_by_hops(Journey& on_the_way);
+
 /// False if it has copies, and a step that ends before it begins: the sightings are then not all of one copy. With no
 /// copies, that is for the clocks to explain.
 [[nodiscard]] bool runs_forwards(const Journey& journey, Time slack);
@@ -46,13 +50,18 @@ using Journey = boost::container::small_vector<Visit, 6>;
 /// above 0 well.
 [[nodiscard]] int affinity(const Route& route, Node from, Node to);
 
+/// Whether a packet that left by one probe, and was next seen at the other, must have passed a site in between. If
+/// their circuits differ and no site joins them, the network file is wrong instead.
+[[nodiscard]] bool skips_a_site(const Route& route, Node from, Node to);
+
 /// What the plain journeys of a window show of the route, by which the others are read.
 class Customs {
  public:
-  /// These probes on the way were blind for some of the window.
-  explicit Customs(NodeSet blind = 0) : blind_(blind) {}
+  /// With the times when probes on the way were blind.
+  explicit Customs(Spells blind = {}) : blind_(std::move(blind)) {}
 
   void learn(const Route& route, FlowId flow, const Journey& journey);
+  void add_leaky(NodeSet nodes) { leaky_ |= nodes; }
 
   [[nodiscard]] std::optional<Role> role_of(FlowId flow, const Visit& visit) const;
   /// That of all flows with its hop limit at its probe, or else the next.
@@ -65,11 +74,14 @@ class Customs {
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
   [[nodiscard]] NodeSet before_the_router(Node node) const { return routed_[node]; }
-  [[nodiscard]] NodeSet blind() const { return blind_; }
+  [[nodiscard]] const Spells& blind() const { return blind_; }
+  /// The probes on the way that missed a packet and did not say so.
+  [[nodiscard]] NodeSet leaky() const { return leaky_; }
   [[nodiscard]] NodeSet exits() const { return exits_; }
 
  private:
-  NodeSet blind_;
+  Spells blind_;
+  NodeSet leaky_ = 0;
   boost::unordered_flat_map<uint64_t, Role> roles_;                       // By flow, node and hop limit.
   boost::unordered_flat_map<uint64_t, bool> onward_;                      // By flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.

@@ -107,6 +107,60 @@ TEST(Legs, TwoHubsMayComeInAnyOrder) {
   }
 }
 
+TEST(Legs, ATapsCopyDoesNotStandForATwinThatWentDirect) {
+  Lab lab = lab_of({by_hub, direct});
+  const auto send_doubled = [&](Nanos time, uint64_t id) {
+    send(lab, by_hub, time, {.id = id});
+    lab.see("hh-red", time + 10ms + 5us, {.id = id});
+  };
+  for (uint64_t id = 0; id < 100; ++id) send_doubled(id * 10ms, id);
+  send(lab, {{"ah-red", 0ms}, {"bh-blue", 25200us}}, 535ms, {.id = 50});
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").counts.delivered, 100);
+}
+
+TEST(Legs, ARunThatIsTurnedRoundCountsInFullOnBothSides) {
+  const Way way{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-red", 70us}, {"bh-red", 15ms}};
+  Lab lab = lab_of({way});
+  for (uint64_t id = 0; id < 400; ++id) send(lab, way, id * 2ms, {.id = 1000 + id, .src_port = 7});
+  for (uint64_t id = 0; id < 50; ++id) {
+    for (const Nanos gap : {0us, 50us, 100us}) send(lab, way, id * 10ms + gap, {.id = id});
+  }
+  for (const Segment segment : {Segment::leg, Segment::transit}) {
+    const Counts counts = rows_of(lab.matcher(), segment).at("hh-red").counts;
+    EXPECT_EQ(counts.delivered + counts.repeats, 550);
+  }
+}
+
+TEST(Legs, AHubThatWasBlindEarlierStillOwnsItsLoss) {
+  Lab lab = lab_of({by_hub});
+  send(lab, by_hub, 3s, {.id = 1}, 2);
+  lab.blind("hh-blue", 1500ms, 1600ms);
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").counts, (Counts{.lost = 1}));
+}
+
+/// Each of 400 packets leaves by both carriers, and the hub passes each copy to the other. Teal loses 4 before the hub,
+/// and 8 after it.
+Lab lab_with_crossing_copies() {
+  const Way first{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-teal", 200us}, {"bh-teal", 40ms}};
+  const Way second{{"ah-teal", 10us}, {"hh-teal", 20ms}, {"hh-red", 200us}, {"bh-red", 15ms}};
+  Lab lab = lab_of({first, second});
+  for (uint64_t id = 0; id < 400; ++id) {
+    send(lab, first, id * 10ms + 3ms, {.id = id}, id % 50 == 7 ? 3 : 4);
+    send(lab, second, id * 10ms + 3ms, {.id = id}, id % 100 == 30 ? 1 : 4);
+  }
+  return lab;
+}
+
+TEST(Legs, CopiesOverTwoCarriersAreFollowedOnEachLeg) {
+  const Lab lab = lab_with_crossing_copies();
+  auto legs = rows_of(lab.matcher(), Segment::leg);
+  EXPECT_EQ(legs["ah-red"].counts, (Counts{.delivered = 400}));
+  EXPECT_EQ(legs["ah-teal"].counts, (Counts{.delivered = 396, .lost = 4}));
+  EXPECT_EQ(legs["hh-teal"].counts, (Counts{.delivered = 392, .lost = 8}));
+  EXPECT_EQ(legs["hh-red"].delays_us, std::vector(396, 15'000));
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").delays_us, std::vector(400, 200));
+}
+
 TEST(Legs, TheWanOfAPathWithLegsIsNoCarriers) {
   Lab lab = lab_of({by_hub});
   send_lossy(lab, by_hub);
@@ -278,6 +332,17 @@ TEST(Circuits, PacketsThatContradictTheFileAreNotLost) {
   const std::vector<std::string> named = contradicted_circuits(Lab::judge(matcher, 0), *lab.network);
   ASSERT_EQ(named.size(), 1);
   EXPECT_TRUE(named[0].starts_with("packets that leave by ah-teal arrive by bh-green"));
+}
+
+TEST(Circuits, ALegThatContradictsTheFileIsMeasuredAndNamed) {
+  const Way crossed{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-blue", 200us}, {"bh-green", 15ms}};
+  Lab lab = lab_of({crossed, direct, by_hub}, {"circuit"});
+  for (uint64_t id = 0; id < 50; ++id) send(lab, crossed, id * 10ms, {.id = id});
+  EXPECT_EQ(rows_of(lab.matcher(), Segment::leg).at("hh-blue").delays_us, std::vector(50, 15'000));
+  Matcher matcher = lab.matcher();
+  const std::vector<std::string> named = contradicted_circuits(Lab::judge(matcher, 0, Segment::leg), *lab.network);
+  ASSERT_EQ(named.size(), 1);
+  EXPECT_TRUE(named[0].starts_with("packets that leave by hh-blue arrive by bh-green"));
 }
 
 TEST(Circuits, ASiteMayHaveTheMostProbesAndUseThemAll) {

@@ -1,6 +1,8 @@
 #include "match/legs/steps.h"
 
 #include "match/fate/patience.h"
+#include "match/fate/twins/habits.h"
+#include "match/legs/copies.h"
 
 namespace sojourn::match {
 namespace {
@@ -19,6 +21,9 @@ struct Sender {
   Packet ruling;
 };
 using Senders = boost::container::small_vector<Sender, 1>;
+
+/// The ruling for a step that is known to have delivered its packet, though no sighting ends it.
+constexpr Packet got_across{.fate = Fate::delivered};
 
 class StepFollower {
  public:
@@ -91,6 +96,8 @@ class StepFollower {
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&
         (senders.size() > 1 || !senders.front().ruling.left_once)) {
       for (const Sender& sender : senders) follow_directly(burst, sender);
+    } else if (follow_copies(burst, senders)) {
+      return;
     } else if (const Sender* passing = the_one_that_passed(senders, burst)) {
       for (const Sender& sender : senders) follow(burst, sender, &sender == passing ? burst.on_the_way : Journey());
     } else {
@@ -119,6 +126,7 @@ class StepFollower {
         if (left != nullptr)
           senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
       }
+      if (burst.sent.size() > 1) add_if_plain(burst, sent, outcome->second, senders);
     }
     if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty()) {
       senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
@@ -128,6 +136,16 @@ class StepFollower {
     }
     if (senders.size() == 1) add_copies(burst, senders.front());
     return senders;
+  }
+
+  /// `wan` keeps no ruling on a packet that arrived and had no twin in its window, which may be shorter than this one.
+  void add_if_plain(const Burst& burst, const Visit& sent, const WanOutcome& wan, Senders& senders) const {
+    const SlotRange read{full_window(second_of(sent.seen->slot), window_.loss_wait, 0).begin, wan.horizon};
+    const auto was_read = [&](const Visit& one) { return read.contains(one.seen->slot); };
+    const auto arrival = std::ranges::find_if(burst.arrived, was_read);
+    if (wan.on(*burst.group).empty() && std::ranges::count_if(burst.sent, was_read) == 1 &&
+        arrival != burst.arrived.end())
+      senders.push_back({sent, *arrival, {.fate = Fate::delivered, .left_once = true}});
   }
 
   static void add_copies(const Burst& burst, Sender& sender) {
@@ -157,7 +175,13 @@ class StepFollower {
     const Node first = std::ranges::max_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
     const auto fit = [&](const Sender& one) { return affinity(route_, one.sent.node(), first); };
     const Sender& best = *std::ranges::max_element(senders, {}, fit);
-    return std::ranges::count(senders, fit(best), fit) == 1 ? &best : nullptr;
+    if (std::ranges::count(senders, fit(best), fit) > 1) return nullptr;
+    // `wan` gives each copy the arrival on its own carrier, which a hub need not keep to.
+    const Node last = std::ranges::min_element(burst.on_the_way, {}, &Visit::hop_limit)->node();
+    const auto fits_better = [&](const Visit& other) {
+      return affinity(route_, last, other.node()) > (best.arrival ? affinity(route_, last, best.arrival->node()) : 0);
+    };
+    return std::ranges::any_of(burst.arrived, fits_better) ? nullptr : &best;
   }
 
   /// Whether one site saw the bytes twice with the same hop limit, more than `gap` apart.
@@ -193,12 +217,43 @@ class StepFollower {
     // One that is late in all may have been in time on each step.
     if (ruling.fate == Fate::lost && !burst.arrived.empty() && is_slow(sender.sent, burst.arrived.front()))
       arrival = &burst.arrived.front();
-    const Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
-    // A blind tap at the source may have hidden a twin from `wan`.
-    if (has_twins_on_the_way(burst, journey) && journey.size() > 2 && !ends_blind()[0].empty())
+    Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
+    // Its host has moved to the hub where it was last seen, so it has no transit there.
+    if (ruling.fate == Fate::unknown && ruling.reason == Reason::address_moved && journey.back().role == Role::comes) {
+      journey.pop_back();
+      return add_steps(burst, journey, &got_across);
+    }
+    // A twin may have left while the source was blind, or before the window.
+    const auto has_copies = [&](const Visit& one) { return ruling.duplicates > 0 || makes_copies(one.node()); };
+    if (has_twins_on_the_way(burst, journey) && journey.size() > 2 &&
+        (!itinerary_.ends_blind()[0].empty() ||
+         (burst.sent.size() == 1 && std::ranges::none_of(burst.on_the_way, has_copies))))
       return follow_twins(burst, {sender});
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
     add_steps(burst, journey, &ruling);
+  }
+
+  /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
+  bool follow_copies(const Burst& burst, const Senders& senders) {
+    const auto is_one = [](const Sender& one) { return one.ruling.count == 1 && !one.ruling.is_repeat; };
+    if (senders.size() < 2 || senders.size() != burst.sent.size() || burst.may_be_scattered ||
+        !std::ranges::all_of(senders, is_one))
+      return false;
+    const std::vector<CopyStep> steps =
+        trace_copies(route_, window_.slack, burst.sent, burst.on_the_way, burst.arrived);
+    const auto fate_of = [](const Sender& one) { return one.ruling.fate; };
+    if (steps.empty() ||
+        std::cmp_not_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size()))
+      return false;
+    // Any missing copy may be the one of which `wan` is least sure.
+    const Packet& ruling = std::ranges::max_element(senders, {}, fate_of)->ruling;
+    for (const CopyStep& step : steps) {
+      using enum CopyStep::End;
+      if (!is_own(step.from)) continue;
+      add_step(burst, step.from, step.end == seen ? &step.to : nullptr, step.end == missing ? &ruling : &got_across);
+      if (step.end == unclear) packets_of(step.from).back().give_up(Reason::identical_packets, step.from.nodes);
+    }
+    return true;
   }
 
   /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
@@ -237,20 +292,23 @@ class StepFollower {
 
   /// The source's taps did not see it, or took it for a copy.
   void follow_stranger(const Burst& burst) {
-    if (!burst.sent.empty() && burst.on_the_way.empty()) return;
+    if (burst.on_the_way.empty()) return;
     std::optional<Visit> arrival;
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
-    const Journey journey = itinerary_.trace(burst, nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
-    if (!burst.has_twins && !has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
-        !has_twins_on_the_way(burst, journey))
-      return add_steps(burst, journey, nullptr);
+    const bool is_torn = arrival && later_fragments(*arrival) < burst.on_the_way.front().later_fragments;
+    const Journey journey =
+        itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
+    if (journey.empty()) return;
     // It may be a slow packet, or a late copy of one that has been counted.
-    for (const Visit& from : journey) {
-      if (!is_own(from) || !route_.on_the_way.contains(from.node())) continue;
-      packets_of(from)
-          .emplace_back(
-              Packet{.sent = from.seen, .group = burst.group, .count = 1 + from.extra_copies, .is_repeat = true})
-          .give_up(Reason::identical_packets, only(from.node()));
+    if (burst.has_twins || has_copies_apart(burst.arrived, in_micros(batch::fold_window)) ||
+        has_twins_on_the_way(burst, journey)) {
+      for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
+    } else if (is_torn) {
+      Packet unsure;
+      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      follow_datagram(burst, journey, unsure);
+    } else {
+      add_steps(burst, journey, nullptr);
     }
   }
 
@@ -262,38 +320,85 @@ class StepFollower {
     const bool all_arrived = std::ranges::count_if(senders, arrived) == std::ranges::count_if(senders, is_sure) &&
                              std::ranges::any_of(senders, arrived) &&
                              (senders.size() >= burst.sent.size() || !may_have_gone_two_ways(burst));
-    const auto add = [&](const Visit& from, bool is_repeat, uint32_t count) {
-      if (!is_own(from)) return;
-      Packet& packet = packets_of(from).emplace_back(Packet{
-          .sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
-      if (is_repeat || !all_arrived) packet.give_up(Reason::identical_packets, only(from.node()));
-    };
-    for (const Sender& sender : senders) add(sender.sent, !is_sure(sender), sender.ruling.count);
+    for (const Sender& sender : senders)
+      add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived);
     const Journey journey =
         trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, &senders.front().sent,
                       burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
-    uint32_t frames_sent = 0;
-    for (const Visit& sent : burst.sent) frames_sent += 1 + sent.extra_copies;
-    // The frames at each side of each site, by the place of its visit in the journey.
-    std::map<const Visit*, Journey> sides;
-    for (const Visit& twin : burst.on_the_way) {
-      const auto likeness = [&](const Visit& visit) {
-        return std::tuple(route_.taps[visit.node()].site.contains(twin.node()),
-                          -std::abs(visit.hop_limit - twin.hop_limit), visit.nodes.contains(twin.node()));
-      };
-      const Visit& side = *std::ranges::max_element(journey, {}, likeness);
-      sides[&side].emplace_back(twin).role = side.role;
-    }
-    for (const auto& [side, twins] : sides) {
+    const auto frames_in = [](const Journey& visits) {
       uint32_t frames = 0;
-      for (const Visit& twin : twins) frames += 1 + twin.extra_copies;
-      ptrdiff_t packets = side->is_guess ? 0 : 1;
-      if (all_arrived && frames == frames_sent) packets = std::ranges::count_if(senders, is_sure);
-      for (const Visit& twin : twins) {
-        for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame) add(twin, packets-- <= 0, 1);
-        if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0) add(twin, true, more);
-      }
+      for (const Visit& visit : visits) frames += 1 + visit.extra_copies;
+      return frames;
+    };
+    const ptrdiff_t sure = std::ranges::count_if(senders, is_sure);
+    // A tap's copies could make up for a twin that went another way, or that it missed.
+    const auto has_all = [&](const Journey& side) {
+      return all_arrived && frames_in(side) == frames_in(burst.sent) &&
+             std::ranges::none_of(side, [&](const Visit& one) { return makes_copies(one.node()); });
+    };
+    const std::vector<Journey> sides = sides_of(burst, journey);
+    for (const Journey& side : sides) {
+      const NodeSet site = route_.taps[side.front().node()].site;
+      const auto shows_a_gap = [&](const Journey& other) {
+        return site.contains(other.front().node()) && has_all(other);
+      };
+      if (frames_in(side) < frames_in(burst.sent) && sure == std::ssize(senders) &&
+          std::ranges::any_of(sides, shows_a_gap))
+        itinerary_.note_gap(burst.sent.front(), burst.on_the_way.back(), site & route_.on_the_way);
+      ptrdiff_t packets = side.front().is_guess ? 0 : 1;
+      if (has_all(side)) packets = sure;
+      // A repeat may be a lost packet, so it must be in the same row as those that are called delivered.
+      const bool is_one_row = std::ranges::all_of(side, [&](const Visit& one) {
+        return one.node() == side.front().node() && is_own(one) == is_own(side.front());
+      });
+      add_frames(burst, side, packets, all_arrived && (is_one_row || sure == std::ssize(senders)));
     }
+  }
+
+  [[nodiscard]] bool makes_copies(Node node) const {
+    return doubles_other_lanes(window_, node) || copy_lag_of(window_, node) > 0;
+  }
+
+  /// The sightings of twins at each side of each site on the way, with their roles. `journey` has them all as one.
+  [[nodiscard]] std::vector<Journey> sides_of(const Burst& burst, const Journey& journey) const {
+    std::vector<Journey> sides;
+    for (Visit twin : burst.on_the_way) {
+      const NodeSet site = route_.taps[twin.node()].site;
+      const auto likeness = [&](const Visit& visit) {
+        return std::tuple(site.contains(visit.node()), -std::abs(visit.hop_limit - twin.hop_limit),
+                          visit.nodes.contains(twin.node()));
+      };
+      const Visit& alike = *std::ranges::max_element(journey, {}, likeness);
+      if (!site.contains(alike.node())) continue;
+      const bool is_routed = std::ranges::any_of(
+          journey, [&](const Visit& one) { return site.contains(one.node()) && one.hop_limit != alike.hop_limit; });
+      const std::optional<Role> known =
+          is_routed ? std::nullopt : itinerary_.customs().role_of(burst.group->flow, twin);
+      twin.role = known.value_or(alike.role);
+      twin.is_guess = !known && alike.is_guess;
+      const auto side = std::ranges::find_if(sides, [&](const Journey& one) {
+        return one.front().role == twin.role && site.contains(one.front().node());
+      });
+      (side != sides.end() ? *side : sides.emplace_back()).push_back(twin);
+    }
+    return sides;
+  }
+
+  /// The first so many of one side's frames are `packets`, and the rest are repeats.
+  void add_frames(const Burst& burst, const Journey& side, ptrdiff_t packets, bool are_delivered) {
+    for (const Visit& twin : side) {
+      for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame)
+        add_twin(burst, twin, 1, packets-- <= 0, are_delivered);
+      if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0)
+        add_twin(burst, twin, more, true, false);
+    }
+  }
+
+  void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered) {
+    if (!is_own(from)) return;
+    Packet& packet = packets_of(from).emplace_back(Packet{
+        .sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
+    if (is_repeat || !is_delivered) packet.give_up(Reason::identical_packets, only(from.node()));
   }
 
   [[nodiscard]] bool is_slow(const Visit& from, const Visit& to) const {
@@ -309,18 +414,22 @@ class StepFollower {
         add_to_both_segments(burst, from);
         continue;
       }
-      Packet& packet = packets_of(from).emplace_back(
-          Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
-      packet.later_fragments = later_fragments(from);
-      const Visit* to = index + 1 < journey.size() ? &journey[index + 1] : nullptr;
-      if (to != nullptr && to->at() - from.at() <= window_.loss_wait + window_.slack) {
-        arrive(packet, from, *to, is_in_order);
-      } else if (to == nullptr && ruling != nullptr && ruling->fate == Fate::delivered) {
-        packet.seen_later = true;
-      } else if (await(packet, deadline_of(window_, from.at()))) {
-        missing_.push_back(
-            {from, packets_of(from).size() - 1, ruling != nullptr ? std::optional(*ruling) : std::nullopt});
-      }
+      add_step(burst, from, index + 1 < journey.size() ? &journey[index + 1] : nullptr, ruling, is_in_order);
+    }
+  }
+
+  /// With no `to`, the ruling decides it.
+  void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true) {
+    Packet& packet = packets_of(from).emplace_back(
+        Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
+    packet.later_fragments = later_fragments(from);
+    if (to != nullptr && to->at() - from.at() <= window_.loss_wait + window_.slack) {
+      arrive(packet, from, *to, is_in_order);
+    } else if (to == nullptr && ruling != nullptr && ruling->fate == Fate::delivered) {
+      packet.seen_later = true;
+    } else if (await(packet, deadline_of(window_, from.at()))) {
+      missing_.push_back(
+          {from, packets_of(from).size() - 1, ruling != nullptr ? std::optional(*ruling) : std::nullopt});
     }
   }
 
@@ -345,9 +454,9 @@ class StepFollower {
   }
 
   void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order) {
-    const Tap& tap = route_.taps[from.node()];
-    const bool is_next =
-        to.role != from.role && (from.role == Role::goes ? tap.partners : tap.site).contains(to.node());
+    const bool is_one_site = route_.taps[from.node()].site.contains(to.node());
+    const bool is_next = to.role != from.role && is_one_site == (from.role == Role::comes) &&
+                         (is_one_site || !skips_a_site(route_, from.node(), to.node()));
     const Time deadline = deadline_of(window_, from.at());
     if (!await(packet, is_slow(from, to) ? deadline : std::min(std::max(from.at(), to.at()), deadline))) return;
     packet.seen_later = !is_next || !is_in_order || to.is_guess || from.is_guess;
@@ -418,19 +527,10 @@ class StepFollower {
     if (packet.fate != Fate::lost) packet.later_fragments = 0;
   }
 
-  /// The source's, and the destination's.
-  const std::array<Spells, 2>& ends_blind() {
-    if (!ends_blind_) {
-      const Window ends(route_, route_.departure_stage(), route_.arrival_stage(), window_.second, window_.slots.end);
-      ends_blind_ = {Spells(ends.blindness(ends.from, window_.slots)), Spells(ends.blindness(ends.to, window_.slots))};
-    }
-    return *ends_blind_;
-  }
-
   /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
   /// if its flow gets across there, which shows that nothing hides it.
   void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
-    const auto& [source_blind, destination_blind] = ends_blind();
+    const auto& [source_blind, destination_blind] = itinerary_.ends_blind();
     const bool is_for_blindness =
         missing.ruling
             ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
@@ -474,7 +574,6 @@ class StepFollower {
   Patience patience_{window_};
   Steps steps_;
   std::vector<Missing> missing_;
-  std::optional<std::array<Spells, 2>> ends_blind_;
   std::optional<NodeSet> noticed_;
 };
 
