@@ -9,6 +9,7 @@
 #include "match/fate/loss/loss.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/unseen.h"
+#include "match/legs/crossed_copies.h"
 #include "match/legs/wan_outcome.h"
 #include "match/notices/heed.h"
 
@@ -112,15 +113,17 @@ class SegmentJudge {
     // Only the entries show whether their carriers' names must wait for a review.
     if (judgement.verdict.settled && window_->lacking() != 0) judgement = make_entries(flows);
     whole_route_.unreviewed |= route_.unreviewed;
-    if (judgement.verdict.settled && name_ == Segment::wan && route_.outcomes != nullptr) keep_outcome();
+    if (judgement.verdict.settled && has_legs()) keep_outcome();
     return judgement;
   }
 
  private:
+  [[nodiscard]] bool has_legs() const { return name_ == Segment::wan && route_.outcomes != nullptr; }
+
   void keep_outcome() {
     WanOutcome& outcome = (*route_.outcomes)[second_] = {
         .horizon = window_->slots.end, .blind = blind_, .is_tentative = route_.unreviewed != 0};
-    outcome.keep(followed_.packets);
+    outcome.keep(rulings_);
     for_each_node(route_.departures(), [&](Node node) { outcome.unsampled.emplace_back(node, unsampled_[node]); });
   }
 
@@ -136,6 +139,10 @@ class SegmentJudge {
       if (!judgement.verdict.settled && packet.fate != Fate::delivered) leave_pending(window, packet);
     }
     count_fragments(window, followed_.packets);
+    if (has_legs()) {
+      if (judgement.verdict.settled) rulings_ = followed_.packets;
+      doubt_crossed_copies(window, followed_);
+    }
     for_each_node(window.lacking(), [&](Node node) {
       judgement.awaited.emplace_back(route_.taps[node].probe->id, window.first_lacking(node));
       const bool is_entry = (route_.stages[ends_.from] & only(node)) != 0;
@@ -256,6 +263,7 @@ class SegmentJudge {
   std::array<Time, 2> memory_{};  // How far before the window each track is joined.
   std::optional<Window> window_;
   Followed followed_;
+  std::vector<Packet> rulings_;  // For the legs, which can tell apart copies that the rows of `wan` cannot.
   std::vector<Blindness> blind_;
   std::optional<Timing> timing_;
   UnsampledByNode unsampled_;

@@ -173,7 +173,8 @@ void Itinerary::note_gaps(const Journey& journey) {
     const Visit& near = journey[index];
     const Visit& far = journey[index + 1];
     const Tap& tap = route_.taps[near.node()];
-    if (tap.site.contains(far.node())) continue;
+    // One that was seen no more may have ended where it came.
+    if (tap.site.contains(far.node()) || (far.is_guess && index + 2 == journey.size())) continue;
     NodeSet missed_by =
         (near.role == Role::comes ? other_side(near) : 0) | (far.role == Role::goes ? other_side(far) : 0);
     if (missed_by == 0 && skips_a_site(route_, near.node(), far.node()))

@@ -142,7 +142,7 @@ class Tracer {
                                ((customs_.leaky() & site) != 0 && customs_.usual_role_of(visit) == Role::goes);
     visit.is_guess = !role && may_be_missed;
     if (visit.is_guess) role = customs_.usual_role_of(visit);
-    visit.has_either_role = visit.is_guess && !role;
+    visit.has_either_role = visit.is_guess && !role && (next != nullptr || fit_after_last(visit) <= 0);
     visit.role = role.value_or(Role::comes);
     return visit;
   }

@@ -161,6 +161,14 @@ TEST(Legs, CopiesOverTwoCarriersAreFollowedOnEachLeg) {
   EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").delays_us, std::vector(400, 200));
 }
 
+TEST(Legs, TheWanDoesNotGuessWhichCopyAHubPassedOn) {
+  auto rows = rows_of(lab_with_crossing_copies().matcher(), Segment::wan);
+  for (const std::string from : {"ah-red", "ah-teal"}) {
+    EXPECT_EQ(rows[from].counts, (Counts{.delivered = 388, .unknown = 12}));
+    EXPECT_TRUE(rows[from].delays_us.empty());
+  }
+}
+
 TEST(Legs, TheWanOfAPathWithLegsIsNoCarriers) {
   Lab lab = lab_of({by_hub});
   send_lossy(lab, by_hub);

@@ -225,7 +225,8 @@ class StepFollower {
     }
     // A twin may have left while the source was blind, or before the window.
     const auto has_copies = [&](const Visit& one) { return ruling.duplicates > 0 || makes_copies(one.node()); };
-    if (has_twins_on_the_way(burst, journey) && journey.size() > 2 &&
+    const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
+    if (passes_a_hub && has_twins_on_the_way(burst, journey) &&
         (!itinerary_.ends_blind()[0].empty() ||
          (burst.sent.size() == 1 && std::ranges::none_of(burst.on_the_way, has_copies))))
       return follow_twins(burst, {sender});

@@ -1,0 +1,63 @@
+#include "match/legs/crossed_copies.h"
+
+#include "config/routes.h"
+#include "match/legs/journey.h"
+
+namespace sojourn::match {
+namespace {
+
+/// For the group of each carrier's copies.
+using Shares = boost::unordered_flat_map<const Group*, const Share*>;
+
+/// The probes of the hubs that a probe's carrier leads to.
+NodeSet hubs_after(const Route& route, Node from) {
+  NodeSet hubs = 0;
+  for_each_node(route.on_the_way,
+                [&](Node node) { hubs |= affinity(route, from, node) > 0 ? route.taps[node].site : 0; });
+  return hubs;
+}
+
+bool keeps_to_carriers(const Route& route, const Followed& followed, const Shares& shares) {
+  bool keeps = false;
+  bool changes = false;
+  const auto see = [&](Node from, Node to) { (affinity(route, from, to) > 0 ? keeps : changes) = true; };
+  for (const PlainPacket& packet : followed.plain.extremes()) see(packet.sent.node, packet.arrival.node);
+  for (const Packet& packet : followed.packets) {
+    if (packet.arrival != nullptr && packet.left_once && packet.duplicates == 0 && !shares.contains(packet.group))
+      see(packet.sent->node, packet.arrival->node);
+  }
+  return keeps && !changes;
+}
+
+void doubt(Packet& packet, bool fare_alike) {
+  packet.arrival = nullptr;
+  packet.delay_us.reset();
+  packet.to = 0;
+  if (fare_alike || (packet.fate != Fate::delivered && packet.fate != Fate::lost)) return;
+  packet.later_fragments = packet.lost_fragments = 0;
+  packet.give_up(Reason::identical_packets, only(packet.sent->node));
+}
+
+}  // namespace
+
+void doubt_crossed_copies(const Window& window, Followed& followed) {
+  const Route& route = window.route;
+  Shares shares;
+  for (const Share& share : followed.shares) shares.emplace(&share.group, &share);
+  if (shares.empty() || keeps_to_carriers(route, followed, shares)) return;
+  for (Packet& packet : followed.packets) {
+    const auto found = shares.find(packet.group);
+    if (found == shares.end() || config::is_multicast({route.track->flow(packet.group->flow).dst, 128})) continue;
+    const Share& share = *found->second;
+    const NodeSet hubs = hubs_after(route, packet.sent->node);
+    const auto may_be_swapped = [&](const Sighting& other) {
+      return !share.probes.contains(other.node) && (hubs_after(route, other.node) & hubs) != 0;
+    };
+    const auto sent = share.whole->within(window.from, window.slots);
+    const auto arrived = share.whole->within(window.to, window.slots);
+    if (std::ranges::any_of(sent, may_be_swapped))
+      doubt(packet, packet.fate == Fate::delivered ? arrived.size() >= sent.size() : arrived.empty());
+  }
+}
+
+}  // namespace sojourn::match
