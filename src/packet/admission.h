@@ -214,7 +214,7 @@ class Admission {
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
   DeclaredWays declared_{network_, home_};
-  GroupWatch group_watch_{declared_};
+  GroupWatch group_watch_{declared_, sites_, home_};
   BlindSpots blind_spots_;
   uint32_t hashed_limit_;
   uint32_t checked_udp_bytes_;  // The settings' limit, if that lies beyond the hashed bytes.

@@ -70,6 +70,8 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
   const Bytes group = address("239.1.1.1");
   const Bytes group6 = address("ff3e::7");
   const Bytes source = hex("01000420 0a010001");
+  const Bytes own_source = hex("01000420 0a020001");
+  const Bytes own_rendezvous_point = hex("01000720 0a020001");
   const Bytes pim = hex("23000000 0100 ac100002 0001 00d2 01000020") + group;
   const Bytes pim6 = hex("23000000 0200") + address("fe80::2") + hex("0001 00d2 02000080") + group6;
   const std::vector<std::pair<Bytes, GroupSign::Kind>> cases{
@@ -78,10 +80,13 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
       {host(2, hex("22000000 00000001 04000000") + group), GroupSign::joined},
       {host(2, hex("22000000 00000002 04000001 e00000fb 0a010001 03000000") + group), GroupSign::left},
       {host(2, hex("22000000 00000001 06000001") + group + hex("0a010001")), GroupSign::left},
+      {host(2, hex("22000000 00000002 05000001 ef010101 0a010001 06000001 ef010101 0a010002")), GroupSign::joined},
       {host6(58, hex("84000000 00000000") + group6), GroupSign::left},
       {host6(0, hex("3a000502 00000100 8f000000 00000001 04000000") + group6), GroupSign::joined},
       {router(103, pim + hex("0000 0001") + source), GroupSign::left},
       {router(103, pim + hex("0001 0001") + source + source), GroupSign::joined},
+      {router(103, pim + hex("0001 0001") + own_source + source), GroupSign::left},
+      {router(103, pim + hex("0001 0000") + own_rendezvous_point), GroupSign::joined},
       {host6(103, pim6 + hex("0000 0001 02000480") + address("2001:db8:1::1")), GroupSign::left},
   };
   for (size_t index = 0; const auto& [packet, kind] : cases) {
@@ -92,6 +97,8 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
     EXPECT_THAT(sampled.samples, IsEmpty()) << "a message is not the group's traffic";
     ++index;
   }
+  for (const char* join_or_prune : {"0001 0000", "0000 0001"})
+    EXPECT_THAT(seen_at("b", router(103, pim + hex(join_or_prune) + own_source)).group_signs, IsEmpty());
   EXPECT_THAT(seen_at("a", cases[1].first).group_signs, IsEmpty());
   EXPECT_THAT(seen_at("b", host(2, hex("22000000 0000ffff 03000000 ef01"))).group_signs, IsEmpty());
 }

@@ -23,8 +23,8 @@ enum MessageType : uint8_t {
 
 class MessageReader {
  public:
-  MessageReader(const IpPacket& packet, Nanos stamp)
-      : in_(ByteView(packet.transport, packet.held)), stamp_(stamp), address_bytes_(packet.ipv6 ? 16 : 4) {}
+  MessageReader(const IpPacket& packet, Nanos stamp, const SiteTable& sites, SiteTable::Index home)
+      : in_(ByteView(packet.transport, packet.held)), stamp_(stamp), ipv6_(packet.ipv6), sites_(sites), home_(home) {}
 
   std::vector<GroupSign> read(bool is_pim) && {
     const auto type = in_.fixed<uint8_t>();
@@ -34,10 +34,10 @@ class MessageReader {
     } else if (type == igmp3_report || type == mld2_report) {
       read_group_records();
     } else if (type == igmp1_report || type == igmp2_report || type == igmp2_leave) {
-      add(address(), type != igmp2_leave);
+      note_if_read(address(), type != igmp2_leave);
     } else if (type == mld1_report || type == mld1_done) {
       in_.raw(4);
-      add(address(), type == mld1_report);
+      note_if_read(address(), type == mld1_report);
     }
     return std::move(signs_);
   }
@@ -52,27 +52,37 @@ class MessageReader {
       const size_t extra_words = in_.fixed<uint8_t>();
       const size_t sources = number();
       const Address group = address();
-      if (type == is_exclude || type == to_exclude) add(group, true);
-      if (type == is_include || type == to_include) add(group, sources > 0);
-      if ((type == allow || type == block) && sources > 0) add(group, type == allow);
-      in_.raw(sources * address_bytes_ + 4 * extra_words);
+      if (type == is_exclude || type == to_exclude) note_if_read(group, true);
+      const bool includes = type == is_include || type == to_include;
+      if (includes && sources == 0) note_if_read(group, false);
+      for (size_t source = 0; source < sources && !in_.failed(); ++source) {
+        if (!reads_own_source() && (includes || type == allow || type == block)) note(group, type != block);
+      }
+      in_.raw(4 * extra_words);
     }
   }
 
-  /// A router that moves to a source's own tree joins and prunes in one message, and still wants the group.
   void read_joins_and_prunes() {
     in_.raw(2 + address_bytes_ + 1);  // The upstream neighbour, and a reserved byte.
     const size_t groups = in_.fixed<uint8_t>();
     in_.raw(2);
-    constexpr size_t before_an_address = 4;  // Its family, encoding, flags and length.
+    constexpr uint32_t any_source = 0x200;  // The address is then the rendezvous point's.
     for (size_t left = groups; left > 0 && !in_.failed(); --left) {
-      in_.raw(before_an_address);
+      in_.raw(4);  // Each address follows its family, encoding, flags and length.
       const Address group = address();
       const size_t joins = number();
       const size_t prunes = number();
-      if (joins + prunes > 0) add(group, joins > 0);
-      in_.raw((joins + prunes) * (before_an_address + address_bytes_));
+      for (size_t source = 0; source < joins + prunes && !in_.failed(); ++source) {
+        const bool is_for_all = (__builtin_bswap32(in_.fixed<uint32_t>()) & any_source) != 0;
+        if (!reads_own_source() || is_for_all) note(group, source < joins);
+      }
     }
+  }
+
+  /// Other sites join and prune what this one sends, which says nothing of what it wants.
+  bool reads_own_source() {
+    const ByteView source = in_.raw(address_bytes_);
+    return !in_.failed() && sites_.find(source.data(), ipv6_) == home_;
   }
 
   size_t number() { return __builtin_bswap16(in_.fixed<uint16_t>()); }
@@ -83,13 +93,23 @@ class MessageReader {
     return whole;
   }
 
-  void add(const Address& group, bool is_wanted) {
-    if (!in_.failed()) signs_.push_back({stamp_, group, is_wanted ? GroupSign::joined : GroupSign::left});
+  void note_if_read(const Address& group, bool is_wanted) {
+    if (!in_.failed()) note(group, is_wanted);
+  }
+
+  /// A host that changes source, or a router that changes tree, joins and leaves in one message, and wants the group.
+  void note(const Address& group, bool is_wanted) {
+    auto sign = std::ranges::find(signs_, group, &GroupSign::group);
+    if (sign == signs_.end()) sign = signs_.insert(sign, {stamp_, group, GroupSign::left});
+    if (is_wanted) sign->kind = GroupSign::joined;
   }
 
   ByteReader in_;
   Nanos stamp_;
-  size_t address_bytes_;
+  bool ipv6_;
+  size_t address_bytes_ = ipv6_ ? 16 : 4;
+  const SiteTable& sites_;
+  SiteTable::Index home_;
   std::vector<GroupSign> signs_;
 };
 
@@ -104,7 +124,7 @@ bool is_about_membership(const IpPacket& packet) {
 void GroupWatch::note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const {
   if (!is_about_membership(packet) || packet.fragment == Fragment::later) return;
   const bool is_pim = packet.proto == pim;
-  for (const GroupSign& sign : MessageReader(packet, stamp).read(is_pim)) {
+  for (const GroupSign& sign : MessageReader(packet, stamp, sites_, home_).read(is_pim)) {
     const SiteTable::Index table = ways_.table_of(sign.group);
     // A hub's routers join on behalf of its spokes.
     if (ways_.receives(table) && !(is_pim && sign.kind == GroupSign::joined && ways_.serves_receivers(table)))

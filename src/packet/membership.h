@@ -11,7 +11,8 @@ namespace sojourn::packet {
 /// Notes the signs for the groups that the tap's site is declared to receive.
 class GroupWatch {
  public:
-  explicit GroupWatch(const DeclaredWays& ways) : ways_(ways) {}
+  GroupWatch(const DeclaredWays& ways, const SiteTable& sites, SiteTable::Index home)
+      : ways_(ways), sites_(sites), home_(home) {}
 
   /// For any packet. It reads as much of a message as the capture holds.
   void note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const;
@@ -20,6 +21,8 @@ class GroupWatch {
 
  private:
   const DeclaredWays& ways_;
+  const SiteTable& sites_;
+  SiteTable::Index home_;
   std::vector<GroupSign> last_arrivals_;  // By a hash of the group. Empty until one arrives.
 };
 
