@@ -4,6 +4,7 @@
 #include <map>
 
 #include "api/incidents/spates.h"
+#include "results/episodes/find.h"
 
 namespace sojourn::api {
 namespace {
@@ -34,15 +35,23 @@ void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves)
     if (own.trouble != Trouble::moved || std::ranges::any_of(items, is_told_by_its_leg) ||
         std::ranges::any_of(std::span(moves).subspan(first), is_the_way_back))
       continue;
-    const auto relief = std::ranges::find_if(items, [&](const Item* other) {
-      return other->episode->trouble == Trouble::relief && other->row->segment == item->row->segment &&
-             other->row->from != item->row->from && is_near(other->episode->start, own.start);
-    });
+    const auto find_relief = [&](bool stops_at_once) {
+      return std::ranges::find_if(items, [&](const Item* other) {
+        return other->episode->trouble == Trouble::relief && other->episode->suspected == stops_at_once &&
+               other->row->segment == item->row->segment && other->row->from != item->row->from &&
+               is_near(other->episode->start, own.start);
+      });
+    };
+    const auto relief = find_relief(false);
     const bool is_relieved = relief != items.end();
     // Senders fall silent in an outage, so there only a circuit that wakes shows a move.
     if (own.suspected && !is_relieved) continue;
-    // A thin flow that is spread over two circuits leaves one of them first, when it simply ends.
-    if (own.end == results::not_back_yet && !is_relieved && own.quiet_until - own.start > slack) continue;
+    // A flow that is spread over two circuits leaves one of them first, when it simply ends or pauses.
+    if (!is_relieved && find_relief(true) != items.end()) continue;
+    // A thin one's end looks like any of its silences.
+    if (own.end == results::not_back_yet && !is_relieved &&
+        own.quiet_until - own.start > results::longest_steady_silence)
+      continue;
     const Second end = own.end != results::not_back_yet ? own.end : is_relieved ? (*relief)->episode->end : heard_until;
     if (end > own.quiet_until) moves.push_back({item->row, is_relieved ? (*relief)->row : nullptr, {own.start, end}});
   }

@@ -18,10 +18,11 @@ std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
     results::Timeline timeline;
     for (Second time = 1; time < 600; ++time) {
       const uint64_t sent = uses(time) ? 1 : 0;
+      const Uses& other = carrier == std::string_view("Red") ? green : red;
       timeline.add(time, {.sent = sent,
                           .delivered = sent,
-                          .deserted = !uses(time) && uses(time - 1),
-                          .relieves = uses(time) && !uses(time - 1)});
+                          .deserted = !uses(time) && uses(time - 1) && other(time),
+                          .relieves = uses(time) && (!uses(time - 1) || (other(time - 1) && !other(time)))});
     }
     timeline.settle();
     for (const auto& [src, dst] : {std::pair("north", "ops"), std::pair("ops", "north")}) {
@@ -48,6 +49,15 @@ TEST(Moves, OneThatHasNotComeBackLastsAsFarAsIsKnown) {
   const Incident shared = moves_of([](Second time) { return time < 100; }, [](Second) { return true; }).at(0);
   EXPECT_EQ(shared.end, 700);
   EXPECT_THAT(summary_of(shared), testing::EndsWith("moved from Red to another circuit"));
+}
+
+TEST(Moves, ABusyFlowOnTwoCarriersThatEndsOrPausesHasNone) {
+  for (const Second end : {100, 118, 119, 120}) {
+    for (const Second pause : {3, 20, 600}) {
+      const auto until = [&](Second last) { return [=](Second time) { return time < last || time >= end + pause; }; };
+      EXPECT_THAT(moves_of(until(end), until(end + 1)), testing::IsEmpty()) << end << " " << pause;
+    }
+  }
 }
 
 TEST(Moves, AThinFlowThatIsSprayedOverTwoCarriersHasNone) {

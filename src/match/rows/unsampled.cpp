@@ -290,12 +290,18 @@ void Unsampled::add_to(Entry& entry, bool has_row) const {
 
 UnsampledByNode follow_unsampled(Window& window, const Followed& followed) {
   UnsampledByNode all;
+  bool is_one_deserted = false;
   const SlotRange before{window.slots.begin, window.own_slots.begin};
   for_each_node(window.route.stages[window.from], [&](Node node) {
     all[node] = follow_at(window, node, followed);
     all[node].deserted = changes_carrier(window, node, before, window.own_slots);
     all[node].relieves = changes_carrier(window, node, window.own_slots, before);
+    is_one_deserted |= all[node].deserted;
   });
+  if (is_one_deserted) {
+    for_each_node(carrying(window, before) & carrying(window, window.own_slots),
+                  [&](Node node) { all[node].relieves = true; });
+  }
   return window.lacking() == 0 ? all : UnsampledByNode();
 }
 

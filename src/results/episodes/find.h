@@ -37,6 +37,9 @@ inline constexpr double least_evidence = 20;
 [[nodiscard]] std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes,
                                                     const Trace& trace);
 [[nodiscard]] std::vector<Episode> find_added_delay(const Trace& trace, const Volumes& volumes);
+/// A circuit that chance may leave silent for longer is too thin to show when its traffic ends.
+inline constexpr Second longest_steady_silence = 5;
+/// A relief is only suspected if the circuit was busy already, and falls silent just after the one that it relieves.
 [[nodiscard]] std::vector<Episode> find_moves(const SecondStates& seconds);
 
 }  // namespace sojourn::results

@@ -1,6 +1,17 @@
 #include "results/episodes/find.h"
 
 namespace sojourn::results {
+namespace {
+
+/// Whether the circuit falls silent within a second of `time`, which is in the first of these minutes.
+bool stops_after(Second time, std::span<const Minutes> minutes) {
+  const Second left = minutes[0].start() + Minutes::length - time;
+  uint64_t heard = minutes[0].heard() >> (Minutes::length - left);
+  if (minutes.size() > 1 && minutes[1].first == minutes[0].first + 1) heard |= minutes[1].heard() << left;
+  return (heard & 0b0110) == 0 || (heard & 0b1100) == 0;
+}
+
+}  // namespace
 
 std::vector<Episode> find_moves(const SecondStates& seconds) {
   std::vector<Episode> episodes;
@@ -39,6 +50,9 @@ std::vector<Episode> find_moves(const SecondStates& seconds) {
         if (relieves && time - silent_since > longest_chance_silence(minutes, index)) {
           end_relief();
           relief = {Trouble::relief, time};
+        } else if (relieves && stops_after(time, minutes.subspan(index)) &&
+                   longest_chance_silence(minutes, index) <= longest_steady_silence) {
+          episodes.push_back({.trouble = Trouble::relief, .start = time, .end = time + 1, .suspected = true});
         }
         silent_since = time + 1;
         is_down = health != Health::good;
