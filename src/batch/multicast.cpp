@@ -86,15 +86,14 @@ void merge(Slice& to, const Slice& multicast) {
   }
 }
 
-/// Makes a hub's slice look as it would if the hub only received the groups.
+/// For a hub's own path. Hop limits stay, so that the matcher can tell what leaves by another hand-off.
 void leave_out_transit(Slice& slice) {
   slice.evidence.traffic.reset();  // The lane's own slice has counted them.
   std::vector<Record> kept;
   std::vector<uint32_t> new_indices;
   for (FlowRun& run : slice.runs) {
     const auto first = static_cast<uint32_t>(kept.size());
-    for (Record record : std::span(slice.records).subspan(run.first, run.count)) {
-      if (record.hop_limit > packet::low_hop_limit) record.hop_limit = 0;
+    for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
       // The others have passed this tap before, and are on their way out again.
       new_indices.push_back(record.fall.hops == 0 ? static_cast<uint32_t>(kept.size()) : UINT32_MAX);
       if (record.fall.hops == 0) kept.push_back(record);

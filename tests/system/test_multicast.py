@@ -121,6 +121,27 @@ def test_a_hub_that_receives_a_group_and_passes_it_on_has_its_rows_and_its_legs(
     assert fates(rows, "b") == fates(rows, "c", "leg", carrier="Red") == {"delivered": 360, "lost": 40}
     assert fates(rows, "b", "ingress") == fates(rows, "c", "transit") == {"delivered": 360}
     assert fates(rows, "c", "leg", carrier="Green") == {"delivered": 320, "lost": 40}
+    assert not any(row["duplicates"] or row.get("other_carriers") for row in rows if row["dst_site"] == "b")
+    assert "circuit" not in sojourn("analyze", *world.write(tmp_path)).stderr
+
+
+@pytest.mark.parametrize("with_circuits", [False, True])
+def test_a_hub_is_not_owed_a_group_on_the_carrier_by_which_it_sends_it_on(tmp_path, with_circuits):
+    """Red brings it to the hub b, and drops one in ten, then all. Green takes it from b to c, and from a to d."""
+    world = Feed("e1 h1 h2", c="e1 h2", d="e1 h2")
+    for name in world.keys if with_circuits else ():
+        world.keys[name] += f'\ncircuit = "{"ad" if name in ("a-h2", "d-h2") else name[-1]}"'
+    world.keys["c"] = 'via = ["b"]'
+
+    def way_of(tick):
+        hub = way("b") | {"b-h2": 5, "c-h2": 8, "c-e1": 9} if tick % 10 and tick < 200 else {}
+        return way() | {"a-h2": 1, "d-h2": 4, "d-e1": 5} | hub
+
+    rows = analyze(world.run(way_of), tmp_path)
+    assert fates(rows, "b", seconds=range(10)) == {"delivered": 180, "lost": 20}
+    assert fates(rows, "b", "end_to_end") == {"delivered": 180, "lost": 220}
+    assert "lost" not in fates(rows, "b", carrier="Green")
+    assert fates(rows, "b", seconds=range(15, 20), carrier="Red") == {"lost" if with_circuits else "unknown": 100}
 
 
 def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):
@@ -132,6 +153,19 @@ def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):
         world.send(T0 + tick * S, "a", "c")
     said = sojourn("analyze", *world.write(tmp_path)).stderr
     assert 'traffic between a and c passes this hand-off, though circuit "b" does not lead that way' in said
+
+
+def test_a_leave_stands_while_the_probe_that_saw_it_restarts(start_cluster, tmp_path):
+    world = Feed().run(lambda tick: way(*"bc" if tick < 60 else "c"))
+    world.say("b-e1", T0 + S, joins=False)
+    tap = world.taps["b-e1"]
+    later = replace(tap, frames=[frame for frame in tap.frames if frame[0] >= T0 + 16 * S])
+    (tmp_path / "later.pcap").write_bytes(later.pcap())
+    tap.frames = [frame for frame in tap.frames if frame[0] < T0 + 6 * S]
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    assert cluster.run("b-e1", "--read", tmp_path / "later.pcap").wait(120) == 0
+    assert fates(final_rows(cluster, T0, T0 + 19 * S), "b") == {"delivered": 60, "unknown": 340}
 
 
 def test_a_cluster_serves_each_receivers_rows_reports_and_incidents(start_cluster, tmp_path):

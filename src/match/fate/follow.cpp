@@ -32,7 +32,7 @@ class Follower {
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
-    for (const Group* group : others_) follow(*group);
+    for (const Group* group : others_) follow(inbound(group));
     doubt_unseen_copies(blind || leaks);
     if (!copied.empty()) doubt_first_arrivals(copied, far_blind);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
@@ -41,6 +41,10 @@ class Follower {
   }
 
  private:
+  const Group& inbound(const Group* group) {
+    return window_.route.network->multicast.empty() ? *group : *followed_.onward.leave_out(window_, *group);
+  }
+
   void follow(const Group& group) {
     const Origins::Repeat repeat = origins_.overdue(group);
     if (repeat == Origins::Repeat::unclear) twins_.doubt_repeats(group);
@@ -157,9 +161,9 @@ class Follower {
 
   void follow_each_carriers_copy(std::span<const Block> blocks) {
     if (is_single(window_.route.stages[window_.from])) return;
-    Carriers carriers(window_);
+    Carriers carriers(window_, followed_.onward);
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
-    std::erase_if(others_, [&](const Group* group) { return carriers.split(*group, followed_.shares); });
+    std::erase_if(others_, [&](const Group* group) { return carriers.split(inbound(group), followed_.shares); });
     const auto is_in_doubt = [](const Share& share) { return share.fate == Fate::unknown; };
     if (carriers.is_unsure() && std::ranges::any_of(followed_.shares, is_in_doubt)) patience_.await_the_whole_wait();
     // Such packets are not plain, and may be all that shows a carrier's delays.

@@ -17,7 +17,8 @@ struct PlainFragments {
 struct Followed {
   PlainPackets plain;
   std::vector<Packet> packets;  ///< All the others.
-  std::list<Share> shares;      ///< Some of those point into these.
+  std::list<Share> shares;      ///< Some of those point into these, or into `onward`.
+  OnwardCopies onward;
   std::vector<PlainFragments> plain_fragments;
   Shedding shedding;
   /// Later slots could still change a packet's fate.

@@ -23,6 +23,11 @@ void CircuitWatch::note(const batch::Batch& batch, const config::NetworkPtr& net
   for (const batch::EncodedSlice& slice : batch.slices) {
     // A circuit rightly carries a group to only some of its receivers.
     if (slice.direction == batch::Direction::multicast) continue;
+    // A hub that receives a group counts it as inbound, even where it is on its way out.
+    const auto passes_on = [&](const batch::EncodedSlice& one) {
+      return one.direction == batch::Direction::multicast && packet::source_in(one.peer) == slice.peer;
+    };
+    if (slice.direction == batch::Direction::inbound && std::ranges::any_of(batch.slices, passes_on)) continue;
     const config::Lane lane = batch::lane_of(batch.header.site, slice);
     if (network->site(lane.low) == nullptr || network->site(lane.high) == nullptr) continue;
     const auto [entry, is_new] = lanes_.try_emplace(lane);

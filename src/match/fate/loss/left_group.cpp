@@ -25,20 +25,32 @@ Signs signs_of(const Window& window, uint32_t group, NodeSet taps = ~NodeSet{0})
   Signs signs;
   for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
     for_each_node(window.route.stages[stage] & taps, [&](Node node) {
+      Slot heard_until = window.slots.begin;
       for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+        const Slot away_from = std::exchange(heard_until, held.slot + 1);
         for (const batch::Membership& membership : held.header->memberships) {
           if (membership.group != group && membership.group != 0) continue;
           for (size_t kind = 0; kind < signs.size(); ++kind) {
             // A router may go on taking a group that no host behind it wants.
             if (membership.ages_ms[kind] == 0 || (kind == GroupSign::arrived && stage < window.to)) continue;
             const auto age = static_cast<Time>(std::min(membership.ages_ms[kind], oldest_ms)) * 1000;
-            signs[kind].push_back(time_of(held.slot + 1) - age);
+            const Time seen = time_of(held.slot + 1) - age;
+            signs[kind].push_back(seen);
+            // A probe dates the leaves that it remembers to its restart, though they stood while it was away.
+            if (kind == GroupSign::left && away_from < held.slot)
+              signs[kind].push_back(std::min(seen, time_of(away_from)));
           }
         }
       }
     });
   }
   return signs;
+}
+
+/// 0 for never.
+Time last_wanted(const Signs& signs) {
+  const auto latest = [](const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); };
+  return std::max(latest(signs[GroupSign::joined]), latest(signs[GroupSign::arrived]));
 }
 
 bool had_left(const Signs& signs, Time sent, Time slack) {
@@ -75,11 +87,10 @@ std::optional<Blindness> absentee(const Window& window) {
 NodeSet taps_that_take(const Window& window, FlowId flow) {
   const Address& group = window.route.track->flow(flow).dst;
   if (!config::is_multicast({group, 128})) return 0;
-  const auto latest = [](const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); };
   std::vector<std::pair<Time, Node>> last_signs;
   for_each_node(window.route.stages[window.to], [&](Node node) {
     const Signs signs = signs_of(window, batch::group_tag(group), only(node));
-    const Time last = std::max(latest(signs[GroupSign::joined]), latest(signs[GroupSign::arrived]));
+    const Time last = last_wanted(signs);
     if (last > 0 && !had_left(signs, time_of(window.own_slots.end), window.slack)) last_signs.emplace_back(last, node);
   });
   NodeSet taps = 0;
@@ -87,6 +98,23 @@ NodeSet taps_that_take(const Window& window, FlowId flow) {
     if (last + life_of_a_join >= std::ranges::max(last_signs).first) taps |= only(node);
   }
   return taps;
+}
+
+void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vector<Suspect>& suspects) {
+  if (window.route.network->multicast.empty()) return;
+  // If nothing crosses, the whole lane may have failed over, into a tunnel that is new for only a minute.
+  const Time since = window.end() - (ledger.matched() > 0 ? life_of_a_join : in_micros(1min));
+  std::map<Address, bool> is_plain;
+  std::erase_if(suspects, [&](const Suspect& one) {
+    const Address& group = one.account->flow.dst;
+    if (!config::is_multicast({group, 128})) return false;
+    const auto [known, is_new] = is_plain.try_emplace(group);
+    if (is_new) {
+      const Signs signs = signs_of(window, batch::group_tag(group), window.route.stages[window.to]);
+      known->second = last_wanted(signs) > since;
+    }
+    return known->second;
+  });
 }
 
 void excuse_left_groups(Window& window, std::span<Packet> packets) {

@@ -142,7 +142,7 @@ struct Carriers::Votes {
   }
 };
 
-Carriers::Carriers(Window& window) : window_(window) {
+Carriers::Carriers(Window& window, OnwardCopies& onward) : window_(window), onward_(onward) {
   const Route& route = window.route;
   const NodeSet near = route.stages[window.from];
   const NodeSet far = route.stages[window.to];
@@ -153,6 +153,8 @@ Carriers::Carriers(Window& window) : window_(window) {
     for_each_node(near | far, [&](Node node) { taps |= route.taps[node].probe->carrier == name ? only(node) : 0; });
     for_each_node(taps, [&](Node node) { carrier_of_[node] = only(first); });
     if ((taps & far) == 0) unmatched_ |= only(first);
+    for_each_node(route.on_the_way,
+                  [&](Node node) { at_one_hub_ |= route.taps[node].probe->carrier == name ? only(first) : 0; });
   });
 }
 
@@ -201,7 +203,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     if (entry_saw_all) votes.pass(forward ? 0 : 1, left);
     if (exit_saw_all) votes.pass(forward ? 1 : 0, came);
     if (entry_saw_all && (came & left) == 0) {
-      ++votes.astray;
+      votes.astray += meet_at_a_hub(left | came) ? 0 : 1;
     } else if (!is_single(came)) {
       const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
       const bool is_one_frame_at_near = std::abs(lag_of(near)) <= 2 * way.slack + steady_lag;
@@ -261,7 +263,7 @@ bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
   const auto changes = [&](const PlainPacket& packet) {
     const Set left = carrier_of_[packet.sent.node];
     const Set came = carrier_of_[packet.arrival.node];
-    return left != 0 && came != 0 && left != came;
+    return left != 0 && came != 0 && left != came && !meet_at_a_hub(left | came);
   };
   if (std::ranges::none_of(packets, changes)) return false;
   if (!taps_) taps_ = survey();
@@ -278,6 +280,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
       split_multicast(group, left, came, shares))
     return true;
   if ((left & unmatched_) != 0 || (came == 0 && !far.empty())) return split_by_count(group, shares);
+  if (meet_at_a_hub(left | came) && is_single(left) && is_single(came)) return false;
   if (!taps_) taps_ = survey();
   const bool is_one_packet = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() <= near.size();
   const bool halved = is_one_packet && is_single(came);
@@ -311,10 +314,25 @@ bool Carriers::split_multicast(const Group& group, Set left, Set came, std::list
   if (!config::is_multicast({window_.route.track->flow(group.flow).dst, 128}) || (came & ~left) != 0) return false;
   const auto [known, is_new] = joined_.try_emplace(group.flow, 0);
   Set& joined = known->second;
-  if (is_new) for_each_node(taps_that_take(window_, group.flow), [&](Node node) { joined |= carrier_of_[node]; });
+  const std::optional<NodeSet> into_hub = onward_.ways_in(window_, group.flow);
+  if (is_new) {
+    NodeSet takers = into_hub.value_or(0);
+    if (takers == 0) {
+      for_each_node(window_.route.stages[window_.from],
+                    [&](Node node) { takers |= window_.route.taps[node].partners; });
+      takers &= taps_that_take(window_, group.flow);
+    }
+    for_each_node(takers, [&](Node node) { joined |= carrier_of_[node]; });
+  }
   const Set owed = left & ((joined | came) != 0 ? joined | came : ~unmatched_);
-  if (owed == 0 || owed == left) return false;
-  for_each_node(owed, [&](Node first) { add_share(group, only(first), shares); });
+  // Once nothing comes, a hub's signs do not tell the hand-off that brought the group from one that took it on.
+  const bool is_guess = into_hub && *into_hub == 0 && !is_single(owed);
+  if (owed == 0 || (owed == left && !is_guess)) return false;
+  for_each_node(owed, [&](Node first) {
+    add_share(group, only(first), shares);
+    shares.back().may_have_strayed = is_guess;
+    if (is_guess) shares.back().hidden_by = {.reason = Reason::inconclusive, .nodes = window_.route.stages[window_.to]};
+  });
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "match/fate/lone.h"
+#include "match/fate/twins/onward.h"
 
 namespace sojourn::match {
 
@@ -27,7 +28,7 @@ struct Share {
 
 class Carriers {
  public:
-  explicit Carriers(Window& window);
+  Carriers(Window& window, OnwardCopies& onward);
 
   /// Appends a share for each carrier by which the group left. False if it is to be followed whole.
   bool split(const Group& group, std::list<Share>& shares);
@@ -47,6 +48,7 @@ class Carriers {
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
+  [[nodiscard]] bool meet_at_a_hub(Set carriers) const { return (carriers & ~at_one_hub_) == 0; }
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   bool split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares);
@@ -55,7 +57,9 @@ class Carriers {
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
 
   Window& window_;
+  OnwardCopies& onward_;
   ByNode<Set> carrier_of_;        // 0 for a probe that is on none of them.
+  Set at_one_hub_ = 0;            // A site on the way may pass a packet from one of these to another.
   Set unmatched_ = 0;             // No far probe has their names.
   std::vector<Blindness> blind_;  // The near taps, by their own word.
   std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.

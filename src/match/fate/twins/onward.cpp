@@ -1,0 +1,74 @@
+#include "match/fate/twins/onward.h"
+
+#include "config/routes.h"
+
+namespace sojourn::match {
+namespace {
+
+constexpr Stage handoffs = destination_handoffs;
+
+bool is_multicast(const Window& window, const Group& group) {
+  return config::is_multicast({window.route.track->flow(group.flow).dst, 128});
+}
+
+struct Seers {
+  NodeSet all = 0;
+  NodeSet first = 0;  ///< With the highest hop limit.
+};
+
+Seers seers_of(const Window& window, const Group& group) {
+  Seers seers;
+  int highest = 0;
+  for (const Sighting& seen : group.within(handoffs, window.slots)) {
+    const Remark* remark = remark_on(window.route.track->blocks(handoffs, {seen.slot, seen.slot + 1}), group, seen);
+    const int limit = remark != nullptr && remark->hop_limit != 0 ? remark->hop_limit : UINT8_MAX;
+    if (limit > highest) seers.first = 0;
+    if (limit >= highest) seers.first |= only(seen.node);
+    highest = std::max(highest, limit);
+    seers.all |= only(seen.node);
+  }
+  return seers;
+}
+
+}  // namespace
+
+bool OnwardCopies::ends_at_a_hub(const Window& window) {
+  const Route& route = window.route;
+  if (route.network->multicast.empty() || (window.from != handoffs && window.to != handoffs)) return false;
+  if (!ends_at_a_hub_) {
+    const config::SiteId end = route.taps[first_of(route.stages[handoffs])].probe->site;
+    ends_at_a_hub_ = std::ranges::any_of(
+        route.network->sites, [&](const config::Site& site) { return std::ranges::count(site.via, end) > 0; });
+  }
+  return *ends_at_a_hub_;
+}
+
+const Group* OnwardCopies::leave_out(const Window& window, const Group& group) {
+  if (!ends_at_a_hub(window) || !is_multicast(window, group)) return &group;
+  const Seers seers = seers_of(window, group);
+  if (seers.first == seers.all) return &group;
+  auto& [trimmed, crowd] = trimmed_.emplace_back(group, Crowd());
+  std::ranges::copy_if(group.within(handoffs, window.deep_slots()), std::back_inserter(crowd),
+                       [&](const Sighting& seen) { return seers.first.contains(seen.node); });
+  trimmed.cells[handoffs].crowd = &crowd;
+  return &trimmed;
+}
+
+std::optional<NodeSet> OnwardCopies::ways_in(const Window& window, FlowId flow) {
+  if (!ends_at_a_hub(window)) return std::nullopt;
+  if (ways_.empty()) {
+    for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
+      for (const Group* group : block.groups) {
+        if (!is_multicast(window, *group)) continue;
+        const Seers seers = seers_of(window, *group);
+        Ways& ways = ways_[group->flow];
+        (is_single(seers.all) ? ways.alone : ways.in) |= seers.first;
+        ways.out |= seers.all & ~seers.first;
+      }
+    }
+  }
+  const Ways& ways = ways_[flow];
+  return ways.in | (ways.alone & ~ways.out);
+}
+
+}  // namespace sojourn::match

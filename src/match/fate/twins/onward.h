@@ -1,0 +1,32 @@
+// A hub that receives a multicast group may also send it on, so a second hand-off sees each packet. That sighting is
+// on its way out, as its lower hop limit shows. It is no copy, and no arrival by that hand-off's carrier.
+#pragma once
+
+#include <list>
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+class OnwardCopies {
+ public:
+  /// The group, or one without those sightings that lasts as long as this.
+  [[nodiscard]] const Group* leave_out(const Window& window, const Group& group);
+  /// The hand-offs by which the window shows this multicast flow to come. Nothing unless the destination is a hub.
+  [[nodiscard]] std::optional<NodeSet> ways_in(const Window& window, FlowId flow);
+
+ private:
+  struct Ways {
+    NodeSet alone = 0;  ///< Saw a packet that no other did.
+    NodeSet in = 0;
+    NodeSet out = 0;
+  };
+
+  bool ends_at_a_hub(const Window& window);
+
+  std::optional<bool> ends_at_a_hub_;
+  std::map<FlowId, Ways> ways_;
+  std::list<std::pair<Group, Crowd>> trimmed_;
+};
+
+}  // namespace sojourn::match
