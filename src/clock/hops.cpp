@@ -82,7 +82,7 @@ bool shows_inbound(const batch::Header* header, uint64_t digest) {
 bool may_hold_inbound(const batch::Header* header, uint64_t digest) {
   if (header == nullptr) return false;
   bool has_inbound = false;
-  bool is_covered = header->records <= header->hop_samples.size();
+  bool is_covered = header->records <= header->hop_samples.size() && header->shed_bits[0] == 0;
   for (const batch::HopSample& sample : header->hop_samples) {
     if (sample.direction == batch::Direction::outbound) continue;
     has_inbound = true;

@@ -56,7 +56,7 @@ bool covers(const batch::Header& header, const batch::HopSample& sample) {
   if (!listed.empty() && listed.front().source == 0) return false;
   // Both directions have the same room, so the shorter list is complete.
   const size_t its_way = std::ranges::count(listed, sample.direction, &batch::HopSample::direction);
-  return header.records <= listed.size() || 2 * its_way < listed.size() ||
+  return (header.records <= listed.size() && header.shed_bits[0] == 0) || 2 * its_way < listed.size() ||
          std::ranges::any_of(listed, [&](const batch::HopSample& other) {
            return other.direction == sample.direction && other.digest >= sample.digest;
          });
