@@ -285,11 +285,17 @@ void Ledger::enter_witnesses() {
     if (!left.contains(id)) cores.insert(id.first);
   }
 
+  // A slow arrival may be that of a twin which left in a busier slot, where the first stage listed fewer witnesses.
+  const Time slow = matched_ > 0 ? slowest_ + copy_spacing + batch::witness_step_us : trip;
+  const auto may_be_unlisted_twins = [&](const Seen& sent, const Seen& far) {
+    const SlotRange meanwhile{slot_holding(sent.at), slot_holding(far.at + lead_ + batch::witness_step_us) + 1};
+    return far.at - sent.at > window_.loss_wait + lead_ ||
+           (far.at - sent.at > slow && !would_list(stretch_, stretch_.from, meanwhile, sent.witness->id));
+  };
   for (const auto& [id, sent] : left) {
     const auto far = arrived.find(id);
     if (far != arrived.end() && may_be_a_twins(sent.at, sent.again, far->second.at + batch::witness_step_us)) continue;
-    // So late an arrival may be that of a twin which the first stage did not list.
-    if (far != arrived.end() && far->second.at - sent.at > window_.loss_wait + lead_) continue;
+    if (far != arrived.end() && may_be_unlisted_twins(sent, far->second)) continue;
     const Loose packet{.at = sent.at, .node = sent.node, .is_extra = true};
     if (far == arrived.end() && cores.contains(id.first)) {
       // Bare TCP segments of different flows may share an id.
