@@ -65,6 +65,11 @@ def test_automatic_rates_on_thin_links_give_no_wrong_row(tmp_path):
     assert f"{COMPARED} runs: 0 with a wrong row" in table, table
 
 
+def test_thinned_steps_through_a_hub_keep_their_rows():
+    options = ["--seed", 2, "--seeds", 1, "--one-in", "auto", "--link-mbps", 100]
+    assert "2 runs: 0 with a wrong row" in sojourn("scenarios", "hub", "hub-turns-round", *options, timeout=600).stdout
+
+
 def rows_of(mix: Path) -> str:
     with TemporaryDirectory(dir=mix.parent) as name:
         folder = Path(name)

@@ -1,6 +1,14 @@
 #include "match/legs/counts.h"
 
 namespace sojourn::match {
+namespace {
+
+bool shows_packets(const Block& block) {
+  return block.evidence.traffic.value_or(batch::Traffic()).packets > 0 || !block.groups.empty() ||
+         block.shed_bits > 0 || block.most_thinned > 0;
+}
+
+}  // namespace
 
 PassingCounts::PassingCounts(const Route& route, const Window& window, const Itinerary& itinerary)
     : route_(route), window_(window), itinerary_(itinerary) {
@@ -8,7 +16,7 @@ PassingCounts::PassingCounts(const Route& route, const Window& window, const Iti
     if (!route.on_the_way.contains(block.node)) continue;
     const batch::Traffic counted = block.evidence.traffic.value_or(batch::Traffic());
     const bool is_own = window.own_slots.contains(block.slot);
-    if (counted.packets > 0 || !block.groups.empty()) (is_own ? carrying_ : carrying_later_) |= only(block.node);
+    if (shows_packets(block)) (is_own ? carrying_ : carrying_later_) |= only(block.node);
     if (!is_own) continue;
     traffic_[block.node].packets += counted.packets;
     traffic_[block.node].bytes += counted.bytes;
@@ -37,6 +45,17 @@ NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
     const std::optional<Role> usual = itinerary_.customs().role_of(node);
     if (usual ? usual == role : turns_round || is_later == (role == Role::goes)) nodes |= only(node);
   });
+  return nodes;
+}
+
+NodeSet PassingCounts::entrances_in_use(Segment segment) const {
+  NodeSet nodes = 0;
+  for_each_node(carrying_, [&](Node node) {
+    nodes |= itinerary_.customs().role_of(node).value_or(role_in(segment)) == role_in(segment) ? only(node) : 0;
+  });
+  if (segment == Segment::transit) return nodes;
+  for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots))
+    nodes |= shows_packets(block) ? only(block.node) : 0;
   return nodes;
 }
 

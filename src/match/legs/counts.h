@@ -14,6 +14,8 @@ class PassingCounts {
   [[nodiscard]] std::optional<batch::Traffic> traffic_at(Node node) const;
   /// Gives what `wan` found beyond its samples to the steps of `segment` that it is true of.
   [[nodiscard]] UnsampledByNode place(const WanOutcome& wan, Segment segment) const;
+  /// Where the steps of `segment` began for any packets of the second.
+  [[nodiscard]] NodeSet entrances_in_use(Segment segment) const;
 
  private:
   [[nodiscard]] NodeSet entrances(Role role, uint64_t packets_sent) const;

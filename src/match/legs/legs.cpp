@@ -158,6 +158,8 @@ class LegJudge {
     });
 
     const PassingCounts counts(route_, window, *itinerary_);
+    // If thinning left a step no sample, its row must still show that it was in use, and at what rate.
+    if (followed.shedding.base_bits > 0) entries |= counts.entrances_in_use(segment);
     const UnsampledByNode unsampled = is_settled() ? counts.place(wan, segment) : UnsampledByNode();
     for_each_node(entrances, [&](Node from) {
       if (!entries.contains(from) && !unsampled[from].shows_anything()) return;
