@@ -168,6 +168,15 @@ def detour(chance: Random) -> str:
     )
 
 
+def translation(chance: Random) -> str:
+    """A NAT, or a firewall that renumbers TCP, on any hop. Its packets are owed like any others."""
+    pick = chance.choice
+    src, hop, rewrite = pick([*SITES, "*"]), pick(HOPS), pick(["nat", "nat", "sequence"])
+    host_share = pick([0.2, 1, 1])
+    times: list[Keys] = [{}, {}, window(chance)]
+    return table("[[path]]", src=src, hop=hop, rewrite=rewrite, host_share=host_share, **pick(times))
+
+
 def routing(chance: Random, has_handoffs: bool, may_leave: bool) -> str:
     """A hub, a standby circuit or a multicast group, with a fault of its own."""
     pick = chance.choice
@@ -199,7 +208,12 @@ def routing(chance: Random, has_handoffs: bool, may_leave: bool) -> str:
 
 
 def mix(
-    number: int, background: bool = True, hard: bool = True, detour_share: float = 0, route_share: float = 0
+    number: int,
+    background: bool = True,
+    hard: bool = True,
+    detour_share: float = 0,
+    route_share: float = 0,
+    nat_share: float = 0,
 ) -> str:
     chance = Random(number)
     pick = chance.choice
@@ -251,6 +265,9 @@ def mix(
     if route.random() < route_share:
         # A leave that no tap reports looks the same as a receiver that is cut off.
         rules += routing(route, handoffs > 0, may_leave="missed_share" not in rules)
+    device = Random(f"nat {number}")
+    if device.random() < nat_share:
+        rules += translation(device)
     if "both_carriers" in rules:
         # Hand-offs that see each other's copies give the captures of a second truth (second_truth_test.cpp).
         rules = re.sub(r'-[*h].?"\nsees_siblings', '-e*"\nsees_siblings', rules)
@@ -274,11 +291,15 @@ def main() -> None:
     parser.add_argument(
         "--routes", type=float, default=0, metavar="SHARE", help="give this share a hub, a standby or multicast too"
     )
+    parser.add_argument(
+        "--nats", type=float, default=0, metavar="SHARE", help="give this share a NAT or a renumbering firewall too"
+    )
     arguments = parser.parse_args()
+    shares = arguments.detours, arguments.routes, arguments.nats
     arguments.folder.mkdir(parents=True, exist_ok=True)
     for number in range(arguments.first, arguments.first + arguments.count):
         (arguments.folder / f"{number}.toml").write_text(
-            mix(number, not arguments.no_background, not arguments.three_faults, arguments.detours, arguments.routes)
+            mix(number, not arguments.no_background, not arguments.three_faults, *shares)
         )
 
 

@@ -30,10 +30,11 @@ struct Bytes {
   uint8_t dscp = 0;
   uint8_t server = 1;  ///< The host at site b.
   uint8_t hop_limit = 64;
+  uint16_t numbers = 0;  ///< TCP's, which are no part of its core.
 
   [[nodiscard]] uint64_t digest() const {
     const uint64_t mixed = (id + 1) * 0x9e3779b97f4a7c15;
-    return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9;
+    return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 ^ uint64_t { numbers } << (64 - packet::portable_bits);
   }
 };
 
@@ -98,7 +99,7 @@ class Lab {
     const bool outbound = (probe[0] == 'a') != bytes.backwards;
     const bool watched = bytes.dst_port == watched_port;
     samples_[{config::id_of(probe), slot_at(stamp)}].push_back(
-        {stamp, bytes.digest(), flow, bytes.check, config::id_of(probe[0] == 'a' ? "b" : "a"),
+        {stamp, bytes.digest() ^ packet::flow_mark(flow), flow, bytes.check, config::id_of(probe[0] == 'a' ? "b" : "a"),
          outbound ? packet::Direction::outbound : packet::Direction::inbound,
          static_cast<uint8_t>(watched ? 0 : std::countr_zero(network->one_in)), bytes.watch_only, bytes.hop_limit});
     if (probe[0] <= 'b') return;

@@ -9,6 +9,7 @@
 #include "match/fate/loss/loss.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/unseen.h"
+#include "match/input/translation.h"
 #include "match/legs/crossed_copies.h"
 #include "match/legs/wan_outcome.h"
 #include "match/notices/heed.h"
@@ -219,6 +220,7 @@ class SegmentJudge {
 
   /// Whether both stages are held up to `horizon`.
   bool open_window(Slot horizon) {
+    translations_.reset();
     if (route_.on_circuits != 0) {
       whole_route_.unreviewed |= route_.unreviewed;
       route_ = (ends_.from == whole_route_.departure_stage() ? without_idle_circuits : without_other_circuits)(
@@ -232,6 +234,7 @@ class SegmentJudge {
     route_.reverse->join(second_, window.deep_slots(memory_[1]));
     window.require(ends_.from);
     window.require(ends_.to);
+    if (!is_pointless()) translations_.emplace(window);
     return window.lacking() == 0;
   }
 
@@ -262,6 +265,7 @@ class SegmentJudge {
   bool looks_far_back_ = false;
   std::array<Time, 2> memory_{};  // How far before the window each track is joined.
   std::optional<Window> window_;
+  std::optional<Translations> translations_;
   Followed followed_;
   std::vector<Packet> rulings_;  // For the legs, which can tell apart copies that the rows of `wan` cannot.
   std::vector<Blindness> blind_;

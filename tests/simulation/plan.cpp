@@ -261,6 +261,12 @@ void add_routes(Dice& dice, emulator::Scenario& scenario) {
     standby.from_s = draw_window(dice, scenario.seconds).from_s;
   }
   if (dice.one_in(2)) scenario.stream.push_back({.dst = "*", .per_second = 10, .flows = 2, .group = 1});
+  // Drawn from a copy, so that the rest of a seed's plan is the same with and without it.
+  if (Dice apart = dice; apart.one_in(2)) {
+    emulator::PathRule& device = scenario.path.emplace_back();
+    device.hop = apart.choose({emulator::Hop::egress, emulator::Hop::wan});
+    device.rewrite = apart.choose({emulator::Rewrite::nat, emulator::Rewrite::sequence});
+  }
   // A hub reports its own traffic, and twice what passes through.
   scenario.sites.link_mbps *= 2;
 }

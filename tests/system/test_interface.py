@@ -155,7 +155,11 @@ def test_a_nat_is_not_loss(outside, one_in, tmp_path):
     world.taps["b-h1"].wire = world.taps["b-e1"].wire = translate
     add_traffic(world, loss=0)
     verdict = judge(world, analyze(world, tmp_path))
-    assert verdict.totals["lost"] == 0 and verdict.reasons["packets_rewritten b-h1"] >= SECONDS
+    assert verdict.totals["lost"] == 0
+    if outside.startswith("10.1."):
+        assert not verdict.reasons
+    else:
+        assert verdict.reasons["packets_rewritten b-h1"] >= SECONDS
 
 
 @pytest.mark.parametrize("probe", ["a-e1", "b-h1", "b-e1"])

@@ -243,7 +243,7 @@ def test_each_of_two_carriers_answers_for_its_own_copy(trial):
     assert total(whole, "sent") == pytest.approx(total(blue, "sent"), abs=2)
 
 
-def test_an_outage_beside_nat_is_loss_for_the_flows_that_are_not_translated(trial):
+def test_an_outage_beside_nat_is_loss_whether_or_not_a_flow_is_translated(trial):
     translated = "10.1.0.2"
     trial.net.run("west", "ip", "address", "add", f"{translated}/24", "dev", "eth0")
     run("nft", "add table ip t; add chain ip t out { type nat hook postrouting priority 100; }")
@@ -263,8 +263,8 @@ def test_an_outage_beside_nat_is_loss_for_the_flows_that_are_not_translated(tria
     hidden, plain = split(trial.rows()[1], "src", translated)
     assert total(plain, "lost") == firewall.count("plain") > 0
     assert total(plain, "unknown") == 0
-    assert total(hidden, "lost") <= firewall.count("hidden")
-    assert {reason for reason, _ in reasons(hidden)} == {"packets_rewritten"}
+    assert total(hidden, "lost") == firewall.count("hidden") > 0
+    assert total(hidden, "unknown") == 0
 
 
 def test_a_subnet_that_moves_before_the_network_file_is_named_and_is_not_loss(trial):

@@ -29,7 +29,7 @@ def with_merges(world, count, is_merged, is_lost=lambda n: False, gap=10 * MS):
 
 
 def with_rare_rewriting(world, wan=lambda: 20 * MS, is_lost=lambda n: False):
-    """5,000 packets a second. A firewall shifts the sequence numbers of 64 more, of which the far tap samples none."""
+    """5,000 packets a second. A firewall shifts the sequence numbers of 64 more."""
     for n in range(120_000):
         packet = world.packet("a", "b", proto=6, src_port=7000 + n % 50, seq=n)
         world.send(T0 + n * 200_000, "a", "b", packet, wan(), reach=2 - is_lost(n))
@@ -51,7 +51,7 @@ def test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss(tmp_path, loses):
     with_rare_rewriting(world, is_lost=lambda n: loses and n % 100 == 50 and n // 5000 in (4, 10, 16))
     rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["segment"] == "wan"]
     rewritten = [row for row in rows if row["flow"]["src_port"] >= 7050]
-    assert rewritten and all(row["unknown"] == row["sent"] for row in rewritten)
+    assert rewritten and all(row["delivered"] == row["sent"] for row in rewritten)
     assert sum(row["unknown"] for row in rows if row not in rewritten and row["time"] < T0 // S + 21) == 0
     assert any(row["lost"] for row in rows) == loses
 
@@ -66,7 +66,7 @@ def test_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss(tmp_p
     rows = [row for row in all_rows if row["flow"] and row["segment"] == "wan"]
     rewritten = [row for row in rows if row["flow"]["src_port"] >= 7050]
     lost = [row for row in rows if row["flow"]["src_port"] <= 100]
-    assert rewritten and all(row["unknown"] == row["sent"] for row in rewritten)
+    assert rewritten and all(row["delivered"] == row["sent"] for row in rewritten)
     assert lost and all(row["lost"] == row["sent"] for row in lost)
     assert totals(all_rows)["lost"] == sum(row["sent"] for row in lost)
 

@@ -123,12 +123,16 @@ bool Troubles::has_any(size_t tap, Span span) const {
 }
 
 bool Troubles::rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const {
+  // Frames that are cut so short may keep TCP's numbers in their core.
+  const bool is_sliced =
+      std::ranges::any_of(emulation_.scenario().framing, [](const auto& rule) { return rule.sliced; });
   return std::ranges::any_of(route_.rules, [&](const PathRule& rule) {
     const int hop = static_cast<int>(rule.hop);
     const bool is_within =
         is_step(ends.segment) ? rule.hop == Hop::wan : ends.near_stage <= hop && hop < ends.far_stage;
+    const bool is_paired = rule.rewrite == Rewrite::nat || (rule.rewrite == Rewrite::sequence && !is_sliced);
     return rule.rewrite != Rewrite::none && is_within && rule.overlaps(span.from_s, span.until_s) &&
-           (flow == nullptr || emulator::rewrites(rule, *flow));
+           (flow == nullptr || (emulator::rewrites(rule, *flow) && !is_paired));
   });
 }
 

@@ -47,6 +47,7 @@ struct Group : GroupHead {
     Sighting sole;
     Words words;
     Crowd* crowd;
+    const Group* moved_to;  ///< While a Translation has its sightings elsewhere.
   };
 
   uint64_t key;

@@ -152,7 +152,10 @@ void GroupTable::add(const batch::SliceView& slice, Stage stage, Place batch, Gr
   }
   place(done, count, stage, work);
   groups.resize(work.next_listed - groups.data(), boost::container::default_init);
-  if (work.next_fresh != work.fresh.data()) name_flows(work, slice);
+  if (work.next_fresh != work.fresh.data()) {
+    name_flows(work, slice);
+    last_begun_[stage] = newest_;
+  }
 
   if (batch.slot < newest_) {
     for (Page& page : pages_) page.first = page.last == newest_ ? std::min<Slot>(page.first, batch.slot) : page.first;
@@ -277,6 +280,10 @@ SOJOURN_VECTORISED void GroupTable::name_flows(Work& work, const batch::SliceVie
     group->flow = request->id;
     group->leading_zeros = std::countl_zero(digests[record] | uint64_t{1} << tail_bits);
   }
+}
+
+bool GroupTable::may_have_strangers(Stage stage, Slot slot) const {
+  return std::ranges::any_of(std::span(last_begun_).subspan(stage + 1), [&](auto last) { return last >= slot; });
 }
 
 void GroupTable::drop_before(Slot slot) {

@@ -40,6 +40,11 @@ class GroupTable {
   /// Sightings before `slot` may vanish, and no more may be added.
   void drop_before(Slot slot);
 
+  /// False if `stage` or an earlier one has every group that was begun from `slot` on.
+  [[nodiscard]] bool may_have_strangers(Stage stage, Slot slot) const;
+  /// While sightings are in other groups than their own, a page's slots say nothing of its groups'.
+  void set_regrouped(bool is_regrouped) { is_regrouped_ = is_regrouped; }
+
   /// About how much memory it takes.
   [[nodiscard]] size_t bytes() const;
   [[nodiscard]] const FlowTable& flows() const { return flows_; }
@@ -58,6 +63,7 @@ class GroupTable {
   template <typename Visit>
   void find_irregular(SlotRange slots, Scatter scatter, Visit&& visit) const {
     Batch batch;
+    if (is_regrouped_) slots = {earliest_slot, latest_slot};
     for (size_t page = 0; page < pages_.size();) {
       for (const Group* group : gather_irregular(slots, scatter, page, batch)) {
         if (visit(*group)) return;
@@ -101,6 +107,8 @@ class GroupTable {
   Slot dropped_before_ = earliest_slot;
   Slot newest_ = earliest_slot;
   Time latest_offset_ = 0;
+  std::array<std::optional<Slot>, stage_count> last_begun_;  // The newest slot when each stage last began a group.
+  bool is_regrouped_ = false;
   size_t unsummed_ = 0;  // Records.
   std::vector<Page> pages_;
   std::vector<std::forward_list<Crowd>> crowds_;  // Beside the pages.

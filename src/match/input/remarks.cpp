@@ -40,6 +40,11 @@ Remarks::Remarks(const batch::SliceView& slice) {
   std::ranges::sort(remarks_, {}, order_of);
 }
 
+void Remarks::rekey(const std::function<uint64_t(uint64_t)>& new_key) {
+  for (Remark& remark : remarks_) remark.group_key = new_key(remark.group_key);
+  std::ranges::sort(remarks_, {}, order_of);
+}
+
 const Remark* Remarks::on(const Group& group, const Sighting& sighting) const {
   const std::pair<uint64_t, uint32_t> wanted(group.key, +sighting.offset_us);
   const auto found = std::ranges::lower_bound(remarks_, wanted, {}, order_of);

@@ -1,6 +1,8 @@
 // What a slice says of a few of its records, for which a sighting has no room.
 #pragma once
 
+#include <functional>
+
 #include "batch/slice_reader.h"
 #include "match/input/group.h"
 
@@ -27,6 +29,8 @@ class Remarks {
   [[nodiscard]] bool has_late_repeat() const { return has_late_repeat_; }
   /// Null if there is none.
   [[nodiscard]] const Remark* on(const Group& group, const Sighting& sighting) const;
+  /// For records that have gone to other groups.
+  void rekey(const std::function<uint64_t(uint64_t)>& new_key);
 
  private:
   std::vector<Remark> remarks_;  // In order of key and offset.

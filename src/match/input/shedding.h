@@ -63,7 +63,15 @@ class Shedding {
     base_bits = std::max({base_bits, unwatched, most_thinned});
   }
 
+  /// Beyond a NAT, probes list the flow under another name.
   [[nodiscard]] uint8_t listed_bits(FlowId flow, bool is_watched) const {
+    if ((listing_ | other_listing_) == 0) return 0;
+    uint8_t bits = bits_under(flow, is_watched);
+    for (const Alias& alias : track_->aliases_of(flow)) bits = std::max(bits, bits_under(alias.flow, is_watched));
+    return bits;
+  }
+
+  [[nodiscard]] uint8_t bits_under(FlowId flow, bool is_watched) const {
     uint8_t bits = 0;
     for (unsigned rest = listing_; rest != 0; rest &= rest - 1)
       bits = std::max(bits,

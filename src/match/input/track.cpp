@@ -141,6 +141,16 @@ uint32_t Track::unrecorded(const Sighting& sighting) const {
   return sighting.flooded ? floods_.at({+sighting.slot, +sighting.node, +sighting.offset_us, +sighting.tail}) : 0;
 }
 
+void Track::add_alias(FlowId flow, const Sighting& before, FlowId alias, const Sighting& after) {
+  if (flow >= aliases_.size()) aliases_.resize(groups_.flows().size());
+  const Alias one{alias, before.is_watched == after.is_watched && before.one_in_log2 == after.one_in_log2};
+  if (std::ranges::count(aliases_[flow], one) > 0) return;
+  aliases_[flow].push_back(one);
+  // Several hosts' pings have one alias, and ids depend on what was joined before.
+  FlowId& origin = origins_.try_emplace(alias, flow).first->second;
+  if (this->flow(flow) < this->flow(origin)) origin = flow;
+}
+
 void Track::release_before(Second second) {
   const Slot slot = first_slot_of(second) - look_back_;
   if (slot <= kept_from_) return;

@@ -15,6 +15,16 @@
 
 namespace sojourn::match {
 
+class Translation;
+
+/// A flow's name beyond a device that rewrites headers. It is the same if only TCP's numbers change.
+struct Alias {
+  FlowId flow = 0;
+  bool is_kept_alike = false;  ///< A watch may cover one of the names and not the other.
+
+  bool operator==(const Alias&) const = default;
+};
+
 class Track {
  public:
   /// With `reread`, a block gives up its bytes once it is joined, and asks for them if it has to be joined again.
@@ -58,7 +68,24 @@ class Track {
   /// How many sightings after this one a flood left without records.
   [[nodiscard]] uint32_t unrecorded(const Sighting& sighting) const;
 
+  /// Null unless one has paired some of its packets (translation.h). The aliases last no longer than it could.
+  [[nodiscard]] Translation* translation() const { return translation_; }
+  [[nodiscard]] bool has_aliases() const { return !aliases_.empty(); }
+  [[nodiscard]] std::span<const Alias> aliases_of(FlowId flow) const {
+    if (flow >= aliases_.size()) return {};
+    return {aliases_[flow].data(), aliases_[flow].size()};
+  }
+  /// The flow whose alias it is, or else itself.
+  [[nodiscard]] FlowId origin_of(FlowId flow) const {
+    const auto found = origins_.find(flow);
+    return found != origins_.end() ? found->second : flow;
+  }
+  /// From two sightings of one packet.
+  void add_alias(FlowId flow, const Sighting& before, FlowId alias, const Sighting& after);
+
  private:
+  friend Translation;
+
   void join(Stage stage, Block& block, ByteView upcoming);
   /// Leaves out the first of them, as far as they are known to be joined.
   [[nodiscard]] SlotRange unsure(SlotRange slots) const;
@@ -71,6 +98,9 @@ class Track {
   GroupTable groups_;
   std::map<std::tuple<Slot, Node, uint32_t, uint32_t>, uint32_t> floods_;    // By slot, node, offset and tail.
   mutable std::vector<std::tuple<Stage, SlotRange, ThinnedIndex>> thinned_;  // Those asked for since the last change.
+  Translation* translation_ = nullptr;
+  std::vector<boost::container::small_vector<Alias, 1>> aliases_;  // By flow.
+  boost::unordered_flat_map<FlowId, FlowId> origins_;
   uint64_t version_ = 0;
   bool may_be_shed_ = false;
   bool may_be_damaged_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "match/input/translation.h"
 #include "match/matcher.h"
 
 namespace sojourn::match {
@@ -168,6 +169,10 @@ bool Window::require_deep(const Track& track, Stage stage, Time memory) {
   require(route.stages[stage_of(track, stage)], deep_slots(memory));
   const bool joined = (forward ? route.track : route.reverse)->is_joined(second, deep_slots(memory));
   must_join_deep |= !joined;
+  if (track.translation() != nullptr) {
+    require(route.stages[from] | route.stages[to], deep_slots(memory));
+    if (joined) track.translation()->reach_back(deep_slots(memory).begin);
+  }
   return joined;
 }
 

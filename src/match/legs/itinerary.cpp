@@ -47,6 +47,7 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
   way_window_.slots = slots;
   shedding_.include(*route.through, passing_stage);
   customs_ = Customs(Spells(find_blindness()));
+  if (route.track->has_aliases()) renamed_.emplace(route, second, slots, slack);
   survey();
 }
 
@@ -85,11 +86,15 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
     stand_in.leading_zeros = passing->leading_zeros;
     burst.group = &stand_in;
   }
-  if (passing == nullptr) return burst;
-  add(burst.on_the_way, *passing, passing_stage, route_.on_the_way, Role::comes);
+  if (passing != nullptr) add(burst.on_the_way, *passing, passing_stage, route_.on_the_way, Role::comes);
+  if (renamed_ && at_ends != nullptr) {
+    for (const Group& group : renamed_->of(*at_ends))
+      add(burst.on_the_way, group, passing_stage, route_.on_the_way, Role::comes);
+  }
   for (Visit& visit : burst.on_the_way) {
     const Slot slot = visit.seen->slot;
-    const Remark* remark = remark_on(route_.through->blocks(passing_stage, {slot, slot + 1}), *passing, *visit.seen);
+    const Remark* remark =
+        remark_on(route_.through->blocks(passing_stage, {slot, slot + 1}), *visit.group, *visit.seen);
     if (remark == nullptr) continue;
     visit.hop_limit = remark->hop_limit;
     if (remark->later_fragments == 0) continue;
@@ -126,6 +131,7 @@ void Itinerary::survey() {
                   [&](const Group& group, const Block&) { look(&group, route_.through->groups().find(group.key)); });
   for_each_sample(route_.through->blocks(passing_stage, sampled), most_surveyed, [&](const Group& group, const Block&) {
     const Group* at_ends = route_.track->groups().find(group.key);
+    if (renamed_ && renamed_->has(group)) return;
     if (at_ends != nullptr && at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
   });
 }
@@ -192,20 +198,30 @@ void Itinerary::note_gap(const Visit& near, const Visit& far, NodeSet missed_by)
 
 void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit) {
   const Stage source = route_.departure_stage();
-  for (const Block& block : route_.track->blocks(source, seen_in)) {
-    for_each_group(block.groups, [&](const Group& group) {
-      if (block.holds(group.within(source, seen_in).front()))
-        split(gather(&group, route_.through->groups().find(group.key)), visit);
-    });
-  }
+  std::vector<std::pair<const Group*, const Group*>> unsent;  // At the ends, and on the way.
   const auto is_on_the_way = [&](const Sighting& seen) { return route_.on_the_way.contains(seen.node); };
   for (const Block& block : route_.through->blocks(passing_stage, seen_in)) {
     if (!route_.on_the_way.contains(block.node)) continue;
     for_each_group(block.groups, [&](const Group& group) {
       if (!block.holds(*std::ranges::find_if(group.within(passing_stage, seen_in), is_on_the_way))) return;
       const Group* at_ends = route_.track->groups().find(group.key);
-      if (at_ends == nullptr || at_ends->within(source, seen_in).empty()) split(gather(at_ends, &group), visit);
+      if (at_ends == nullptr || at_ends->within(source, seen_in).empty()) unsent.emplace_back(at_ends, &group);
     });
+  }
+  const auto is_stranger = [&](const auto& one) {
+    return (one.first == nullptr || one.first->within(source, slots_).empty()) &&
+           !one.second->within(passing_stage, way_window_.witness_slots()).empty();
+  };
+  if (!renamed_ && std::ranges::any_of(unsent, is_stranger))
+    renamed_.emplace(route_, way_window_.second, slots_, slack_);
+  for (const Block& block : route_.track->blocks(source, seen_in)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      if (block.holds(group.within(source, seen_in).front()))
+        split(gather(&group, route_.through->groups().find(group.key)), visit);
+    });
+  }
+  for (const auto& [at_ends, passing] : unsent) {
+    if (!renamed_ || !renamed_->has(*passing)) split(gather(at_ends, passing), visit);
   }
 }
 

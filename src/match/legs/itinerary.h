@@ -8,6 +8,7 @@
 #include "match/fate/spells.h"
 #include "match/input/own_traffic.h"
 #include "match/legs/journey.h"
+#include "match/legs/renamed.h"
 
 namespace sojourn::match {
 
@@ -39,6 +40,7 @@ class Itinerary {
   /// Whether some of the path's probes may have left the flow out as a collector's, and others not.
   [[nodiscard]] bool is_disputed(FlowId flow) const { return own_traffic_.has(route_.track->flow(flow)); }
 
+  [[nodiscard]] const std::optional<RenamedOnTheWay>& renamed() const { return renamed_; }
   [[nodiscard]] const Customs& customs() const { return customs_; }
   [[nodiscard]] const Shedding& shedding() const { return shedding_; }
   /// Of the probes on the way, by their own word.
@@ -71,6 +73,7 @@ class Itinerary {
   Time slowest_ = 0;  // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;
   std::deque<Group> stand_ins_;
+  std::optional<RenamedOnTheWay> renamed_;  // Once there is a sign of any.
   std::optional<Fragments> fragments_;
 };
 

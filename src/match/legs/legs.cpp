@@ -2,6 +2,7 @@
 
 #include "match/carriers.h"
 #include "match/circuits.h"
+#include "match/input/translation.h"
 #include "match/legs/counts.h"
 #include "match/legs/steps.h"
 #include "match/matcher.h"
@@ -38,6 +39,13 @@ class LegJudge {
     for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
       itinerary_.emplace(route_, second_, window_->slots, window_->slack);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
+      if (const auto& renamed = itinerary_->renamed()) {
+        for (Followed& followed : steps_.by_role) {
+          renamed->doubt_unruled_losses(followed.packets);
+          renamed->name_flows(followed.packets);
+        }
+        for (std::vector<Packet>& pursuers : steps_.pursuers) renamed->name_flows(pursuers);
+      }
       const Slot closing =
           std::min(slot_holding(std::max(steps_.open_until, window_->begin()) + window_->slack + copy_spacing) + 1,
                    full_window(second_, window_->loss_wait, window_->slack).end);
@@ -64,6 +72,7 @@ class LegJudge {
   /// Gets the outcome of `wan` in a second, or notes what that waits for. It may join the tracks anew.
   void hear_wan(Second second) {
     if (whole_route_.outcomes->contains(second)) return;
+    translations_.reset();
     Progress progress;
     WitnessMemo memo;
     std::vector<FlowKey> keys;
@@ -82,6 +91,7 @@ class LegJudge {
   /// False if there is no point in following packets.
   bool open_window(Slot horizon) {
     itinerary_.reset();
+    translations_.reset();
     steps_ = {};
     route_ = without_idle_circuits(whole_route_, second_, horizon);
     step_ = as_one_step(route_);
@@ -91,6 +101,7 @@ class LegJudge {
     if (!provisional_ && !is_settled()) return false;
     for (Track* track : {route_.track, route_.reverse, route_.through, route_.through_back})
       track->join(second_, window.slots);
+    translations_.emplace(window);
     return true;
   }
 
@@ -184,6 +195,7 @@ class LegJudge {
   Route route_;
   Route step_;
   std::optional<Window> window_;
+  std::optional<Translations> translations_;
   std::optional<Itinerary> itinerary_;
   Steps steps_;
   std::vector<PlainPacket> witnesses_;

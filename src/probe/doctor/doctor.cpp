@@ -132,7 +132,7 @@ void check_traffic(const Examination& examination, const config::Probe* probe, c
   Finding traffic{Grade::ok, "traffic", fmt::format("{} packets to other sites, {} from them", outbound, inbound)};
   if (outbound == 0 || inbound == 0) {
     traffic.grade = Grade::warning;
-    traffic.fix = outbound == inbound ? "check the sites' prefixes, and that the tap lies outside any NAT or encryption"
+    traffic.fix = outbound == inbound ? "check the sites' prefixes, NAT addresses included, and tap outside encryption"
                                       : "unless traffic runs one way here, mirror both directions";
   }
   report(traffic);

@@ -198,6 +198,7 @@ bool Ledger::may_be_a_twins(Time sent, Time sent_again, Time arrived) const {
 void Ledger::enter_records() {
   const Track& track = stretch_.track;
   const SlotRange slots = stretch_.slots;
+  shows_rewriting_ = track.has_aliases();
   const auto near = track.blocks(stretch_.from, slots);
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
   // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
@@ -234,6 +235,7 @@ void Ledger::enter_records() {
       const Loose packet{
           .at = sent.at(), .node = static_cast<Node>(sent.node), .is_extra = !stretch_.shedding.is_even(group, sent)};
       Account& account = open(group.flow);
+      account.is_rewritten |= !std::ranges::all_of(track.aliases_of(group.flow), &Alias::is_kept_alike);
       const bool is_lone = twins.back().at() - twins.front().at() <= copy_spacing;
       if (is_lone && !seen.empty()) {
         ++lone_matches_;
@@ -259,17 +261,22 @@ void Ledger::enter_records() {
   if (strangers.empty()) return;
   // The first strangers' partners left before the window. A thinned ledger can bear a few late ones.
   const Slot earliest = window_.deep_slots(thinned_bits_ > 0 ? 2 * usual_longest_delay : memory_).begin;
-  for (const Block& block : track.blocks(stretch_.from, {earliest, slots.begin})) {
+  const SlotRange deep{earliest, slots.end};
+  for (const Block& block : track.blocks(stretch_.from, {earliest, shows_rewriting_ ? slots.end : slots.begin})) {
     for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
-      if (lists(group) && group.within(stretch_.to, {earliest, slots.end}).empty())
+      // As a flow fails over, one twin may be rewritten and the next cross unchanged.
+      const bool has_twins = shows_rewriting_ && group.within(stretch_.from, deep).size() > 1;
+      if (lists(group) && (has_twins || group.within(stretch_.to, deep).empty()))
         partners.find(group, group.within(stretch_.from, {block.slot, block.slot + 1}).front());
     });
   }
   const StageTraces near_traces = traces_at(stretch_.from);
   for (const auto& [group, sighting] : strangers) {
     if (partners.was_found({group, sighting})) continue;
+    // Its sender may have been thinned under another name.
+    if (shows_rewriting_ && group->leading_zeros < stretch_.shedding.base_bits) continue;
     strangers_.push_back({.at = sighting->at(),
-                          .account = &open(group->flow),
+                          .account = &open(track.origin_of(group->flow)),
                           .node = static_cast<Node>(sighting->node),
                           .is_repeat = sighting != &group->within(stretch_.to, slots).front(),
                           .is_traced = near_traces.find(track, *group, *sighting, slots).node != 0});

@@ -24,8 +24,13 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
     if (cells.size() != block.evidence.sizes.size()) continue;
     std::ranges::sort(cells, {}, [](const auto& cell) -> const Order& { return std::get<Order>(cell); });
     for (size_t index = 0; const auto& [order, group, sighting] : cells) {
+      // A rewritten packet's record now has its sender's digest and flow, which order those of one instant otherwise.
+      const auto ties_with = [&, own = sighting](size_t other) {
+        return other < cells.size() && std::get<const Sighting*>(cells[other])->offset_us == own->offset_us;
+      };
+      const bool is_misplaced = window.route.track->has_aliases() && (ties_with(index - 1) || ties_with(index + 1));
       const uint8_t size = block.evidence.sizes[index++];
-      if (group->within(stage, window.slots).size() == 1) visit(*group, *sighting, size);
+      if (!is_misplaced && group->within(stage, window.slots).size() == 1) visit(*group, *sighting, size);
     }
   }
 }

@@ -7,8 +7,6 @@
 namespace sojourn::match::lab {
 namespace {
 
-using testing::ElementsAre;
-
 /// What a NAT makes of it.
 Bytes behind_nat(Bytes bytes) {
   bytes.host = 99;
@@ -35,8 +33,8 @@ TEST(Rewritten, FlowsOfOnePacketKeepTheirOwnLoss) {
         if (n % 10 != 0 && !is_public) lab.see("bh", n * 10ms + 20ms, behind_nat(bytes));
       }
       add_traces(lab, traces);
-      EXPECT_EQ(lab.sum().counts, (Counts{.lost = 80, .unknown = 720}));
-      EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::packets_rewritten, "bh"}));
+      EXPECT_EQ(lab.sum().counts, is_public ? (Counts{.lost = 80, .unknown = 720}) : (Counts{720, 80}));
+      EXPECT_EQ(lab.sum().causes, std::vector(is_public ? 1 : 0, Cause{Reason::packets_rewritten, "bh"}));
     }
   }
 }
@@ -125,7 +123,7 @@ TEST(Rewritten, ABusyLaneKeepsItsLoss) {
       if (n % 1000 < 2) continue;
       lab.see("bh", n * 20us + 20ms, n % 2 == 1 ? bytes : keeps_cores ? behind_nat(bytes) : *translate(bytes, n));
     }
-    EXPECT_EQ(lab.sum().counts, keeps_cores ? (Counts{99'800, 400, 99'800}) : (Counts{99'800, 200, 100'000}));
+    EXPECT_EQ(lab.sum().counts, keeps_cores ? (Counts{199'600, 400}) : (Counts{99'800, 200, 100'000}));
   }
 }
 

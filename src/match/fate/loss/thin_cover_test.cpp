@@ -55,7 +55,7 @@ TEST(ThinPath, ALonePacketAfterAnOutageIsLostOnlyIfItsCoreDoesNotArrive) {
     for (uint64_t n = 0; n < 30; ++n) lab.see("ah", 4900ms + n * 10ms, {.id = 10 + n, .src_port = 9});
     lab.see("ah", 5400ms, {1});
     if (has_nat) lab.see("bh", 5420ms, {.id = 1, .src_port = 50'000, .host = 99});
-    EXPECT_EQ(lab.flow().counts, has_nat ? Counts{.unknown = 1} : Counts{.lost = 1});
+    EXPECT_EQ(lab.flow().counts, has_nat ? Counts{.delivered = 1} : Counts{.lost = 1});
     EXPECT_EQ(lab.flow(9).counts, Counts{.lost = 30});
   }
 }

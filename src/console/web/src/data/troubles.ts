@@ -27,7 +27,7 @@ const remedies = new Map(
     never_reported: "The probe was away for over 6 hours.",
     settings_differ: "Check that the probe has the cluster's secrets and network file.",
     tap_missed_packets: "Check for an overloaded mirror port, or a way around the tap.",
-    packets_rewritten: "Tap both ends on the same side of any NAT, tunnel or encryption.",
+    packets_rewritten: "Put a NAT's addresses in its site's prefixes, and tap both ends outside any encryption.",
     clock_uncertain: "Give the probe a clock source, and check the collectors' clocks.",
     frames_unreadable: "The tap sees a tag, link type or tunnel that it cannot read.  Tap outside it.",
     ttl_expired: "Packets left with few hops to live, as in a traceroute. Nothing is broken.",

@@ -1,0 +1,68 @@
+# Pairing packets across a NAT
+
+## The problem
+
+Since [selection went by the core](hashing-the-core.md), both ends kept the same packets across a NAT or a firewall that renumbers TCP. But the join went by flow, so the loss rules found them only to call them unknown.
+`docs/nat.md` has the result.
+
+## Where to pair
+
+Only the last was built. The others were argued.
+
+| Option | Why not |
+|---|---|
+| Key the join on the core, with a flow for each sighting | Every network would pay in memory, and one payload sent to many hosts would become a crowd of twins |
+| Learn each flow's other name, and file later records under it | Cheapest, but a verdict would depend on what a collector had seen before, so replicas and `analyze` could differ. A flow with one sample would never be paired. |
+| Call them delivered in the loss rules | A prototype gave 8 wrong mixes, since fragments, twins and clocks are judged earlier |
+| **Merge their groups for one verdict, and undo it** | It pairs the same window again for each segment. But it reads only what the verdict has asked for, and each segment gets its own near stage's names. |
+
+## False matches
+
+Take a packet A that is given the arrival of another, B. The two agree in the b bits that are compared. B's sender then has those bits too, and fits B's arrival at least as well, so there is no one best fit.
+A false pair therefore needs B to be an orphan, with no sender. If A has an arrival of its own, that too fits at least as well, so A must be lost. The chance for each packet is L × O / 2^b,
+for a share L lost and O orphans in the window whose flows could pass for A's.
+
+| Pair | b | L = 1%, healthy tap, one stray in 100 windows | L = 1%, O = 1,000 |
+|---|---|---|---|
+| NAT | 46 | 1.4 × 10^-18 | 1.4 × 10^-13 |
+| Renumbered | 32 | 2.3 × 10^-14 | 2.3 × 10^-9, but for the guard |
+
+The guard refuses pairs by the core at an end where a missing packet is followed by an orphan, in the even sample. A false pair uses up one of each, so it escapes only if it takes the last of either.
+**So the bound is conditional.** With about one orphan in each window, at the same end as 1% loss, a renumbered packet's chance can reach 2 × 10^-12. So can a NAT's, beyond 7,000 orphans.
+
+Digests were not widened, so records have not grown. Eight more bits of core would give a margin of 256 for a byte a record, which networks with no such firewall would pay too.
+
+## What failed
+
+| First try | What showed it | Now |
+|---|---|---|
+| A flow seen at both stages under one name was never paired by one packet, and one shared payload barred a flow | Flows that failed over into a NAT: 863 of 3,203 packets undecided in mix 71000142 | Shared payloads are weighed against pairs |
+| Strangers kept their far names | A leaking tap went unnoticed, and twins read as copies (71000143) | The ledger files them under the near name |
+| Every stranger of such a flow then blamed the tap | Twins on both sides of a failover (72000034, 72000072), and flows that automatic rates thinned at one end only: 2,848 untrue reasons in one run | Neither is a stranger |
+| A leg lost a packet if its flow got across | With the source blind, nothing was paired: false loss in seed 3 of `simulate --mode routes` | A rewritten flow's step is lost only if `wan` says so |
+| Segment sizes were read in the order of digests | Renumbered packets of one microsecond swapped sizes, and read as `offload` | Such ties are skipped |
+
+The mixes are from `scenarios/mix.py --nats 1`, with `--routes 0.3` from 71000000, and `--routes 0.1 --detours 0.1` from 72000000.
+
+## Real traffic
+
+A cluster of three collectors measured two sites in network namespaces, at 1 in 1. Linux translated one host 1:1 and the rest to random ports, for TCP, pings and 211 UDP flows. nftables dropped 2% on a link of 20 ms.
+This is one run of 19 s. No real firewall that renumbers was tried.
+
+| | Sent | Lost | Unknown | Timed |
+|---|---|---|---|---|
+| nftables | | 464 | | |
+| `egress`, across the NAT | 31,897 | 0 | 0 | 31,897 |
+| `wan`, and `end_to_end` | 31,897 | 464 | 0 | 31,433 |
+
+## Cost
+
+With no NAT, `bench/work/check.py` counted 0.2% and 0.0% more collector instructions than were recorded, and the same bytes.
+
+These are CPU seconds of `sojourn scenarios`, emulator and checker included, for the case `nat` at 1 in 1 with every site translating. The runs alternated, on a busy machine.
+
+| Unknown, as before | Paired | The same traffic with no NAT |
+|---|---|---|
+| 1.66, 1.89, 1.82 | 1.84, 1.70, 1.72 | 0.76, 0.87, 0.69 |
+
+So a lane with a NAT costs what it did, which is several times a plain one's matching. Keeping a window's pairs from one segment to the next is the first thing to try.

@@ -1,0 +1,265 @@
+#include "match/input/lookalikes.h"
+
+#include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <numeric>
+
+#include "packet/numbers.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Groups with one core are compared each with each, so a larger crowd is left unpaired.
+constexpr size_t most_with_one_core = 512;
+/// So many pairs, with data of their own, show that a lane translates.
+constexpr int convincing_pairs = 3;
+/// A flow that fails over into a NAT may repeat a few packets on both ways. One that is merely sent twice repeats most.
+constexpr uint32_t pairs_for_each_lookalike = 4;
+
+using Kin = std::span<const Look* const>;
+
+bool same_source(const FlowKey& a, const FlowKey& b) { return a.src_port == b.src_port && a.src == b.src; }
+bool same_destination(const FlowKey& a, const FlowKey& b) { return a.dst_port == b.dst_port && a.dst == b.dst; }
+bool same_ends(const FlowKey& a, const FlowKey& b) { return same_source(a, b) && same_destination(a, b); }
+
+/// For two looks with one core. Higher is likelier, and 0 rules the pair out.
+int likeness(const Look& a, const Look& b) {
+  using namespace packet::protocol;
+  const FlowKey& one = *a.key;
+  const FlowKey& other = *b.key;
+  if (one.proto != other.proto) return 0;
+  const int ends = (same_source(one, other) ? 1 : 0) + (same_destination(one, other) ? 1 : 0);
+  if (a.portable == b.portable)
+    return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends : 0;
+  // Only TCP's numbers and an echo's ID change on the way. Datagrams that differ in their IP IDs are different packets.
+  if (one.proto == tcp) return ends;
+  return (one.proto == icmp || one.proto == icmp6) && ends == 1 ? 1 : 0;
+}
+
+class Matchmaker {
+ public:
+  Matchmaker(std::span<const Look> looks, const LookRules& rules) : rules_(rules) {
+    sort_by_core(looks);
+    for (const Look& look : looks) {
+      if (look.flow >= flows_.size()) flows_.resize(2 * size_t{look.flow} + 1);
+      flows_[look.flow].sides |= look.sides;
+      flows_[look.flow].crosses |= look.sides == Look::crossed;
+      if (look.sides == Look::crossed) crossing_protocols_.set(look.key->proto);
+    }
+  }
+
+  std::vector<LookPair> run() {
+    for (auto first = sorted_.begin(); first != sorted_.end();) {
+      const auto end =
+          std::find_if(first + 1, sorted_.end(), [&](const Look* one) { return one->core() != (*first)->core(); });
+      propose({std::exchange(first, end), end});
+    }
+    if (pairs_.empty()) return {};
+    elect_partners();
+    const auto is_telling = [&](const LookPair& pair) {
+      const Flow& flow = flows_[pair.left->flow];
+      return !flow.shares_data && flow.lookalikes == 0;
+    };
+    rules_.shows_translation |= std::ranges::count_if(pairs_, is_telling) >= convincing_pairs;
+    if (std::ranges::any_of(pairs_, is_renumbered)) note_loose_ends();
+    std::erase_if(pairs_, [&](const LookPair& pair) { return !holds(pair); });
+    for (const Kin kin : undecided_) pair_by_partners(kin);
+    return std::move(pairs_);
+  }
+
+ private:
+  /// A flow's name at the other stage, as its pairs vote.
+  struct Election {
+    uint32_t partner = 0;
+    uint32_t lead = 0;
+    uint32_t votes = 0;  // For the partner.
+    uint32_t cast = 0;
+
+    [[nodiscard]] bool is_won_by(uint32_t flow) const { return partner == flow && 2 * votes > cast; }
+  };
+  struct Flow {
+    uint8_t sides = 0;
+    bool crosses = false;      // With some packet unchanged.
+    bool shares_data = false;  // Another flow had the same bytes at the same stage.
+    uint32_t lookalikes = 0;   // Its packets whose bytes two flows had, of which one crossed unchanged.
+    Election onward;
+    Election backward;
+  };
+  /// Of the packets with one address and port whose core the other stage lacks.
+  struct LooseEnd {
+    Time first_left = INT64_MAX;
+    Time last_came = INT64_MIN;
+  };
+
+  static bool is_renumbered(const LookPair& pair) { return pair.left->portable != pair.came->portable; }
+
+  /// A counting sort on the core's last bits, since shedding leaves zeros in its first.
+  void sort_by_core(std::span<const Look> looks) {
+    const uint32_t mask = std::bit_ceil(looks.size()) - 1;
+    std::vector<uint32_t> ends(size_t{mask} + 2);
+    for (const Look& look : looks) ++ends[(look.core() & mask) + 1];
+    std::partial_sum(ends.begin(), ends.end(), ends.begin());
+    sorted_.resize(looks.size());
+    for (const Look& look : looks) sorted_[ends[look.core() & mask]++] = &look;
+    for (uint32_t begin = 0; const uint32_t end : ends) {
+      if (end - begin > 2) std::ranges::sort(std::span(sorted_).subspan(begin, end - begin), {}, &Look::portable);
+      begin = end;
+    }
+  }
+
+  /// The look of the other stage that is likelier than any other, or null.
+  static const Look* likeliest(const Look& look, Kin kin) {
+    const Look* best = nullptr;
+    int most = 0;
+    for (const Look* other : kin) {
+      const int score = (other->sides ^ look.sides) == Look::crossed ? likeness(look, *other) : 0;
+      if (score >= most) best = score > most ? other : nullptr;
+      most = std::max(most, score);
+    }
+    return best;
+  }
+  static const Look* mutual(const Look& look, Kin kin) {
+    const Look* other = likeliest(look, kin);
+    return other != nullptr && (kin.size() == 2 || likeliest(*other, kin) == &look) ? other : nullptr;
+  }
+
+  void propose(Kin kin) {
+    if (kin.size() == 1) {
+      if (kin[0]->sides != Look::crossed && kin[0]->group->leading_zeros >= rules_.even_bits) loose_.push_back(kin[0]);
+      return;
+    }
+    note_shared_data(kin);
+    if (kin.size() > most_with_one_core) return;
+    bool is_decided = true;
+    for (const Look* look : kin) {
+      if (look->sides != Look::left) continue;
+      const Look* came = mutual(*look, kin);
+      if (came != nullptr) pairs_.push_back({look, came});
+      is_decided &= came != nullptr;
+    }
+    if (!is_decided && kin.size() > 2) undecided_.push_back(kin);
+  }
+
+  void note_shared_data(Kin kin) {
+    while (!kin.empty()) {
+      const Kin same(kin.begin(),
+                     std::ranges::find_if(kin, [&](const Look* one) { return one->portable != kin[0]->portable; }));
+      std::array<size_t, 4> by_sides{};
+      for (const Look* look : same) ++by_sides[look->sides];
+      for (const Look* look : same) {
+        if (by_sides[look->sides] > 1) flows_[look->flow].shares_data = true;
+        if (by_sides[Look::crossed] > 0 && same.size() > 1) ++flows_[look->flow].lookalikes;
+      }
+      kin = kin.subspan(same.size());
+    }
+  }
+
+  /// Boyer and Moore's majority vote, which needs no table of pairs of flows.
+  void elect_partners() {
+    const auto for_each_vote = [&](auto count) {
+      for (const auto [left, came] : pairs_) {
+        count(flows_[left->flow].onward, came->flow);
+        count(flows_[came->flow].backward, left->flow);
+      }
+    };
+    for_each_vote([](Election& election, uint32_t flow) {
+      if (election.lead == 0) election.partner = flow;
+      election.partner == flow ? ++election.lead : --election.lead;
+    });
+    for_each_vote([](Election& election, uint32_t flow) {
+      ++election.cast;
+      election.votes += election.partner == flow ? 1 : 0;
+    });
+  }
+
+  void note_loose_ends() {
+    Time first_left = INT64_MAX;
+    Time slowest = 0;
+    for (const auto [left, came] : pairs_) {
+      first_left = std::min(first_left, left->seen->at());
+      slowest = std::max(slowest, came->seen->at() - left->seen->at());
+    }
+    for (const Look* look : loose_) {
+      // It may have left before the slots began.
+      if (look->sides == Look::came && look->seen->at() <= first_left + 2 * slowest) continue;
+      for (const packet::Side side : {packet::Side::source, packet::Side::destination}) {
+        LooseEnd& end = loose_ends_[end_of(*look->key, side)];
+        if (look->sides == Look::left) end.first_left = std::min(end.first_left, look->seen->at());
+        if (look->sides == Look::came) end.last_came = std::max(end.last_came, look->seen->at());
+      }
+    }
+  }
+
+  /// A false pair takes a lost packet, and an arrival whose sender was missed. A core is too short to rule that out
+  /// where both are to be had, at each end that the pair shares.
+  [[nodiscard]] bool may_be_chance(const LookPair& pair) const {
+    const FlowKey& flow = *pair.left->key;
+    const auto is_loose = [&](packet::Side side) {
+      const auto end = loose_ends_.find(end_of(flow, side));
+      return end != loose_ends_.end() && end->second.first_left <= end->second.last_came;
+    };
+    return is_renumbered(pair) && (!same_source(flow, *pair.came->key) || is_loose(packet::Side::source)) &&
+           (!same_destination(flow, *pair.came->key) || is_loose(packet::Side::destination));
+  }
+
+  [[nodiscard]] bool are_partners(const LookPair& pair) const {
+    return same_ends(*pair.left->key, *pair.came->key) || (flows_[pair.left->flow].onward.is_won_by(pair.came->flow) &&
+                                                           flows_[pair.came->flow].backward.is_won_by(pair.left->flow));
+  }
+
+  [[nodiscard]] bool holds(const LookPair& pair) const {
+    const Flow& near = flows_[pair.left->flow];
+    const Flow& far = flows_[pair.came->flow];
+    const bool is_renamed = !same_ends(*pair.left->key, *pair.came->key);
+    if (may_be_chance(pair)) return false;
+    if (is_renamed && std::max(near.lookalikes, far.lookalikes) * pairs_for_each_lookalike > near.onward.votes)
+      return false;
+    if ((near.shares_data || far.shares_data) && !are_partners(pair)) return false;
+    if (near.onward.partner == pair.came->flow && near.onward.votes > 1) return true;
+
+    // No other packet bears it out.
+    if (pair.came->seen->at() < pair.left->seen->at() - rules_.slack - 1) return false;
+    const int names_at_both = (near.sides == Look::crossed ? 1 : 0) + (far.sides == Look::crossed ? 1 : 0);
+    if (rules_.shows_translation) return !is_renamed || names_at_both < 2;
+    const auto may_hide_a_sender = [&](const Blindness& span) {
+      return span.touches(pair.left->seen->at() - copy_spacing, pair.came->seen->at() + rules_.slack);
+    };
+    if (std::ranges::any_of(rules_.blind, may_hide_a_sender)) return false;
+    if (!is_renamed) return !near.crosses;
+    return names_at_both == 0 && (!is_renumbered(pair) || !crossing_protocols_[pair.left->key->proto]);
+  }
+
+  /// Where several flows carry the same bytes, their other packets may have shown which is which.
+  void pair_by_partners(Kin kin) {
+    boost::container::small_vector<const Look*, 8> open;
+    std::ranges::copy_if(kin, std::back_inserter(open), [&](const Look* one) { return mutual(*one, kin) == nullptr; });
+    const auto fit = [&](const Look* left, const Look* came) {
+      return left->sides == Look::left && came->sides == Look::came && left->portable == came->portable &&
+             are_partners({left, came});
+    };
+    for (const Look* left : open) {
+      const auto fits_it = [&](const Look* came) { return fit(left, came); };
+      if (std::ranges::count_if(open, fits_it) != 1) continue;
+      const Look* came = *std::ranges::find_if(open, fits_it);
+      if (std::ranges::count_if(open, [&](const Look* other) { return fit(other, came); }) == 1 && holds({left, came}))
+        pairs_.push_back({left, came});
+    }
+  }
+
+  LookRules rules_;
+  std::vector<const Look*> sorted_;  // Those with one core lie together, and within them those with the same bytes.
+  std::vector<Flow> flows_;
+  std::bitset<256> crossing_protocols_;
+  std::vector<LookPair> pairs_;
+  std::vector<Kin> undecided_;
+  std::vector<const Look*> loose_;
+  boost::unordered_flat_map<uint32_t, LooseEnd> loose_ends_;
+};
+
+}  // namespace
+
+std::vector<LookPair> pair_lookalikes(std::span<const Look> looks, const LookRules& rules) {
+  return Matchmaker(looks, rules).run();
+}
+
+}  // namespace sojourn::match

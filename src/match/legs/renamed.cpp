@@ -1,0 +1,107 @@
+#include "match/legs/renamed.h"
+
+#include "match/input/lookalikes.h"
+#include "match/input/translation.h"
+#include "match/legs/wan_outcome.h"
+
+namespace sojourn::match {
+
+RenamedOnTheWay::RenamedOnTheWay(const Route& route, Second second, SlotRange slots, Time slack)
+    : route_(route), slots_(slots) {
+  if (const Translation* ends = route.track->translation()) {
+    for (const Translation::Move& move : ends->moves()) {
+      if (move.stage != route.arrival_stage()) continue;
+      if (const Group* passing = route.through->groups().find(move.source->key)) add(*move.target, *passing);
+    }
+  }
+  const Window wan(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
+  Shedding shedding(*route.track, {wan.from}, slots);
+  shedding.include(*route.through, passing_stage);
+  const std::vector<Blindness> blind = unseen_spans(wan, wan.from);
+  const LookRules rules{slack, blind, route.track->has_aliases(), shedding.base_bits};
+  // A packet may have yet other headers at each probe, and may not arrive.
+  for_each_node(route.on_the_way, [&](Node node) { pair_strangers_at(node, rules); });
+}
+
+std::span<const Group> RenamedOnTheWay::of(const Group& at_ends) const {
+  const auto found = copies_.find(&at_ends);
+  if (found == copies_.end()) return {};
+  return {found->second.data(), found->second.size()};
+}
+
+void RenamedOnTheWay::add(const Group& at_ends, const Group& passing) {
+  const auto seen = passing.within(passing_stage, slots_);
+  if (seen.empty() || !taken_.insert(&passing).second) return;
+  const Sighting& sent = at_ends.within(route_.departure_stage(), slots_).front();
+  Crowd& crowd = crowds_.emplace_front(seen.begin(), seen.end());
+  for (Sighting& one : crowd) make_alike(one, sent);
+  Group& copy = copies_[&at_ends].emplace_back(passing);
+  copy.sole = 0;
+  copy.crowded = 1U << passing_stage;
+  copy.cells[passing_stage].crowd = &crowd;
+
+  Group& stand_in = stand_ins_.emplace_front();
+  stand_in.flow = route_.track->id_of(route_.through->flow(passing.flow));
+  stand_in.leading_zeros = passing.leading_zeros;
+  for (const Sighting& one : crowd) names_[&one] = &stand_in;
+  route_.track->add_alias(at_ends.flow, sent, stand_in.flow, seen[0]);
+}
+
+void RenamedOnTheWay::doubt_unruled_losses(std::vector<Packet>& packets) const {
+  const Track& track = *route_.track;
+  for (Packet& packet : packets) {
+    const FlowId flow = packet.group->flow;
+    if (packet.fate != Fate::lost || track.aliases_of(track.origin_of(flow)).empty()) continue;
+    const auto lost_it = [&](const auto& outcome) {
+      return std::ranges::any_of(outcome.second.on(*packet.group),
+                                 [](const Ruling& ruling) { return ruling.packet.fate == Fate::lost; });
+    };
+    if (std::ranges::any_of(*route_.outcomes, lost_it)) continue;
+    packet.give_up(Reason::inconclusive, only(packet.sent->node));
+    packet.later_fragments = 0;
+  }
+}
+
+void RenamedOnTheWay::name_flows(std::vector<Packet>& packets) const {
+  Track& track = *route_.track;
+  for (Packet& packet : packets) {
+    const auto named = names_.find(packet.sent);
+    if (named == names_.end() || named->second->flow == packet.group->flow) continue;
+    // Its row must state the rate at which it was followed: the lowest under any of its names.
+    const FlowId origin = std::exchange(packet.group, named->second)->flow;
+    track.add_alias(packet.group->flow, *packet.sent, origin, *packet.sent);
+    for (const Alias& alias : track.aliases_of(origin))
+      track.add_alias(packet.group->flow, *packet.sent, alias.flow, *packet.sent);
+  }
+}
+
+void RenamedOnTheWay::pair_strangers_at(Node node, const LookRules& rules) {
+  const Track& ends = *route_.track;
+  const Stage source = route_.departure_stage();
+  std::vector<Look> looks;
+  bool has_new = false;
+  for (const Block& block : route_.through->blocks(passing_stage, slots_)) {
+    if (block.node != node) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      const Group* own = ends.groups().find(group.key);
+      if (own != nullptr && !own->within(source, slots_).empty()) return;
+      const auto seen = group.within(passing_stage, slots_);
+      const Sighting& first = *std::ranges::find_if(seen, [&](const Sighting& one) { return one.node == node; });
+      if (!block.holds(first)) return;
+      looks.emplace_back(route_.through->groups(), group, first, Look::came, ends.groups().flows().size());
+      has_new |= !has(group);
+    });
+  }
+  if (!has_new) return;
+  for (const Block& block : ends.blocks(source, slots_)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& sent = group.within(source, slots_).front();
+      const bool is_unchanged =
+          !group.within(route_.arrival_stage(), slots_).empty() && ends.aliases_of(group.flow).empty();
+      if (block.holds(sent)) looks.emplace_back(ends.groups(), group, sent, is_unchanged ? Look::crossed : Look::left);
+    });
+  }
+  for (const auto [left, came] : pair_lookalikes(looks, rules)) add(*left->group, *came->group);
+}
+
+}  // namespace sojourn::match
