@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "emulator/chance.h"
+#include "emulator/emulation.h"
 
 namespace sojourn::emulator {
 namespace {
@@ -40,6 +41,18 @@ std::vector<std::vector<double>> mesh_weights(const Scenario& scenario, uint64_t
   return weights;
 }
 
+/// The network file owes a group to each receiver, even one that has no other traffic with its source.
+void reach_all_receivers(const StreamRule& stream, Demand& demand) {
+  for (size_t src = 0; src < demand.size(); ++src) {
+    if (!name_matches(stream.src, site_name(src))) continue;
+    for (size_t dst = 0; dst < demand.size(); ++dst) {
+      if (dst == src || !name_matches(stream.dst, site_name(dst))) continue;
+      demand[src].try_emplace(dst, 0);
+      demand[dst].try_emplace(src, 0);
+    }
+  }
+}
+
 }  // namespace
 
 Demand draw_demand(const Scenario& scenario, uint64_t seed) {
@@ -61,6 +74,9 @@ Demand draw_demand(const Scenario& scenario, uint64_t seed) {
       const size_t hub = (spoke + rank) % hubs;
       demand[spoke][hub] = demand[hub][spoke] = kind.weight * shares[rank] / all;
     }
+  }
+  for (const StreamRule& stream : scenario.stream) {
+    if (stream.group != 0) reach_all_receivers(stream, demand);
   }
   return demand;
 }

@@ -59,9 +59,14 @@ struct Site {
   std::set<size_t> transit_routes;  ///< Those that may pass through it.
 };
 
+struct Route;
+
 struct Detour {
   ViaRule rule;
   std::vector<size_t> hubs;
+  /// From the source to the first hub. Multicast takes it once for all the receivers there and behind it. Null if
+  /// multicast goes direct.
+  const Route* trunk = nullptr;
 };
 
 struct Standby {
@@ -85,6 +90,7 @@ struct Route {
   std::vector<Detour> detours;
   std::vector<Standby> standbys;
   bool has_legs = false;    ///< An end lists a hub.
+  bool is_trunk = false;    ///< Of another route's detour.
   uint64_t source_key = 0;  ///< The same for all routes from its source.
 };
 

@@ -19,11 +19,31 @@ std::vector<size_t> pick_hubs(const Scenario& scenario, const ViaRule& rule, con
     for (size_t step = 0; step < scenario.sites.count && hubs.size() == before; ++step) {
       const size_t hub = (scramble(lister) % scenario.sites.count + step) % scenario.sites.count;
       const bool is_free = hub != route.src && hub != route.dst && std::ranges::count(hubs, hub) == 0;
-      if (is_free && name_matches(pattern, site_name(hub))) hubs.push_back(hub);
+      if (!name_matches(pattern, site_name(hub))) continue;
+      if (is_free) hubs.push_back(hub);
+      if (rule.same_hub) break;
     }
     if (hubs.size() == before) return {};
   }
   return hubs;
+}
+
+/// Makes each source's multicast a tree, in which no site gets a packet twice: so its first hubs get it direct.
+void lay_out_trunks(std::span<const Site> sites, std::span<Route> routes) {
+  for (Route& route : routes) {
+    for (Detour& detour : route.detours) {
+      for (const size_t index : sites[route.src].routes) {
+        if (routes[index].dst != detour.hubs.front()) continue;
+        detour.trunk = &routes[index];
+        routes[index].is_trunk = true;
+      }
+    }
+  }
+  for (Route& route : routes) {
+    for (Detour& detour : route.detours) {
+      if (route.is_trunk) detour.trunk = nullptr;
+    }
+  }
 }
 
 }  // namespace
@@ -87,6 +107,7 @@ void lay_out_detours(const Scenario& scenario, std::span<Site> sites, std::span<
       if (!hubs.empty()) route.detours.push_back({rule, std::move(hubs)});
     }
   }
+  lay_out_trunks(sites, routes);
 }
 
 void lay_out_stages(const Scenario& scenario, std::span<const Site> sites, std::span<const Tap> taps, Route& route) {

@@ -27,7 +27,7 @@ BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                       (src, dst, hop, carrier, leg, multicast_only, share, loss_share, burst_ms, delay_ms, jitter_ms,
                        queue_ms, duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share,
                        both_carriers))
-BOOST_DESCRIBE_STRUCT(ViaRule, (Window), (src, dst, hubs, one_way, turn_round, flow_share))
+BOOST_DESCRIBE_STRUCT(ViaRule, (Window), (src, dst, hubs, one_way, same_hub, turn_round, flow_share))
 BOOST_DESCRIBE_STRUCT(StandbyRule, (Window), (between))
 BOOST_DESCRIBE_STRUCT(LeaveRule, (Window), (site, group, lingers_s, others_stay))
 BOOST_DESCRIBE_STRUCT(TapRule, (Window),

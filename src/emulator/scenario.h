@@ -140,6 +140,7 @@ struct ViaRule : Window {
   std::string dst = "ops";
   std::vector<std::string> hubs;  ///< In the order in which packets from `src` pass them.
   bool one_way = false;           ///< Packets from `dst` do not come back by the same hubs.
+  bool same_hub = false;          ///< Traffic with a site's preferred hub goes direct, and not by another that matches.
   bool turn_round = false;        ///< A hub sends packets on by the hand-off that brought them, and not by its next.
   double flow_share = 1;
 };

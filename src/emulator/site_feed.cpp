@@ -173,7 +173,7 @@ Result<> SiteFeed::make_tick() {
     for (const size_t route : *routes) SOJOURN_TRY(make_route(emulation_->routes()[route]));
   }
   for (const size_t route : site.transit_routes) SOJOURN_TRY(make_transit(emulation_->routes()[route]));
-  multicast_sent_.clear();
+  multicast_passed_.clear();
   ++next_tick_;
   return {};
 }
@@ -188,8 +188,9 @@ Result<> SiteFeed::make_route(const Route& route) {
   make_packets(*emulation_, route, next_tick_, packets_);
   if (is_guest) std::erase_if(packets_, [&](const Packet& packet) { return packet.guest_of != site_; });
   if (route.src == site_ && !route.streams.empty())
-    std::erase_if(packets_,
-                  [&](const Packet& one) { return one.group != 0 && !multicast_sent_.insert(one.key).second; });
+    std::erase_if(packets_, [&](const Packet& one) { return !is_new_here(one, 1); });
+  if (route.dst == site_ && route.is_trunk)
+    std::erase_if(packets_, [&](const Packet& one) { return !is_new_here(one, 2); });
   if (queues_.size() == 1) {
     const Tap& tap = emulation_->taps()[queues_.begin()->first];
     std::erase_if(packets_, [&](const Packet& packet) { return !sight(tap, packet, stage_of(tap, packet)).captured; });
@@ -207,13 +208,21 @@ Result<> SiteFeed::make_transit(const Route& route) {
   make_packets(*emulation_, route, next_tick_, packets_);
   std::erase_if(packets_, [](const Packet& packet) { return packet.hub_count == 0; });
   SOJOURN_TRY(nonces_.at(site_).settle(route, packets_));
-  for (auto& [tap, queue] : queues_) {
-    for (const Packet& packet : packets_) {
-      for (int stage = stage_into_hub(0); stage < stage_into_hub(packet.hub_count); ++stage)
-        enqueue(route, packet, stage, emulation_->taps()[tap], queue);
+  for (const Packet& packet : packets_) {
+    for (int stage = stage_into_hub(0); stage < stage_into_hub(packet.hub_count); ++stage) {
+      if (packet.hub_at(stage) != site_ || !is_new_here(packet, stage)) continue;
+      for (auto& [tap_index, queue] : queues_) {
+        const Tap& tap = emulation_->taps()[tap_index];
+        if (tap.position == config::Position::handoff) enqueue(route, packet, stage, tap, queue);
+      }
     }
   }
   return {};
+}
+
+bool SiteFeed::is_new_here(const Packet& packet, int stage) {
+  const bool is_leaving = stage % 2 == 1;
+  return packet.group == 0 || multicast_passed_.emplace(packet.key, packet.via[stage], is_leaving).second;
 }
 
 void SiteFeed::enqueue(const Route& route, const Packet& packet, int stage, const Tap& tap, Queue& queue) {

@@ -42,6 +42,8 @@ class SiteFeed {
   [[nodiscard]] Result<> make_tick();
   [[nodiscard]] Result<> make_route(const Route& route);
   [[nodiscard]] Result<> make_transit(const Route& route);
+  /// False if the route to another receiver has taken this multicast packet past that stage's hand-off already.
+  bool is_new_here(const Packet& packet, int stage);
   void enqueue(const Route& route, const Packet& packet, int stage, const Tap& tap, Queue& queue);
   void collect_due(const Tap& tap, Queue& queue, Nanos until);
   void add_local_frames(const Tap& tap, Nanos from, Nanos until);
@@ -61,7 +63,7 @@ class SiteFeed {
   uint64_t records_ = 0;
 
   std::vector<Packet> packets_;
-  std::set<uint64_t> multicast_sent_;  // In this tick, by key.
+  std::set<std::tuple<uint64_t, uint8_t, bool>> multicast_passed_;  // In this tick: key, hand-off and direction.
   std::vector<Passing> due_;
   Bytes bytes_;
   size_t bytes_used_ = 0;

@@ -28,7 +28,6 @@ constexpr uint16_t router_host = 254;
 constexpr uint16_t moving_subnet = 200 << 8;
 /// A route or stream of up to this many packets a second also has those that sampling does not keep.
 constexpr double thin_rate = 1000;
-constexpr std::array<uint8_t, stage_count_with_hubs> hops_to{0, 1, 8, 9, 3, 4, 6, 7};
 constexpr uint8_t source_edge = 0b0001;
 constexpr uint8_t source_site = 0b0011;
 constexpr uint8_t far_site = 0b1100;
@@ -75,6 +74,11 @@ bool picks(const PathRule& rule, const FlowKey& flow) {
 
 bool is_tunnel(Rewrite kind) { return kind == Rewrite::ipsec || kind == Rewrite::public_ipsec; }
 
+/// A hub gets one frame for itself and for the receivers behind it, though their routes number that stage differently.
+int stage_in_tree(const Packet& packet, int stage) {
+  return packet.ends_at_a_hub && stage == 2 ? stage_into_hub(0) : stage;
+}
+
 /// Gives a packet its way through the network.
 class Journey {
  public:
@@ -87,7 +91,7 @@ class Journey {
     packet_.at[0] = departure;
     for (uint8_t stage = stage_count - 1; packet_.expires_before(stage); --stage) packet_.expired_from = stage;
     if (!cross(Hop::egress, 0, 1)) return;
-    if (packet_.group != 0) chance_ = Chance(key_of(packet_.key, route_.key));
+    if (packet_.group != 0) branch(trunk_ != nullptr ? *trunk_ : route_);
     int stage = 1;
     for (int hub = 0; hub < packet_.hub_count; ++hub) {
       const int into = stage_into_hub(hub);
@@ -95,23 +99,31 @@ class Journey {
       stage = into + 1;
       carrier_ = packet_.via[stage];
     }
+    if (trunk_ != nullptr) branch(route_);
     packet_.is_unwanted = packet_.group != 0 && is_unwanted(packet_.at[stage] + carrier_delay());
     if (!packet_.is_unwanted && cross(Hop::wan, stage, 2, packet_.hub_count + 1)) cross(Hop::ingress, 2, 3);
   }
 
  private:
+  /// From here a multicast packet fares as it does for all the receivers that get it by this route.
+  void branch(const Route& route) {
+    branch_ = &route;
+    chance_ = Chance(key_of(packet_.key, route.key));
+  }
+
   /// False if it does not arrive. `number` counts legs, or hubs, from 1.
   bool cross(Hop hop, int from, int to, uint32_t number = 0) {
     const Nanos entered = packet_.at[from];
     constexpr std::array loss_by_hop{0.1, 0.8, 0.1, 0.1};
     bool lost = chance_.happens(scenario_.traffic.loss_share * loss_by_hop[static_cast<size_t>(hop)]);
     Nanos delay = usual_delay(hop, entered);
-    for (const PathRule& rule : route_.rules) {
-      const bool is_here = rule.leg == 0 ? hop != Hop::wan || !is_at_a_hub(to) : rule.leg == number;
+    const bool ends_its_route = !is_at_a_hub(to) || branch_ == trunk_;
+    for (const PathRule& rule : branch_->rules) {
+      const bool is_here = rule.leg == 0 ? hop != Hop::wan || ends_its_route : rule.leg == number;
       if (rule.hop != hop || !is_here || !applies(rule, entered)) continue;
       lost = lost || drops(rule, entered);
       delay += extra_delay(rule, entered);
-      if (!is_at_a_hub(to)) alter(rule, static_cast<uint8_t>(to));
+      if (!is_at_a_hub(stage_in_tree(packet_, to))) alter(rule, static_cast<uint8_t>(to));
     }
     if (lost || packet_.expires_before(to)) return false;
     packet_.at[to] = entered + delay;
@@ -119,6 +131,7 @@ class Journey {
   }
 
   [[nodiscard]] bool is_unwanted(Nanos due) const {
+    if (packet_.ends_at_a_hub) return false;
     return std::ranges::any_of(scenario_.leave, [&](const LeaveRule& rule) {
       return rule.group == packet_.group && !rule.others_stay && rule.covers(due - from_seconds(rule.lingers_s)) &&
              rule.covers(due - time_to_join) && name_matches(rule.site, site_name(route_.dst));
@@ -127,6 +140,8 @@ class Journey {
 
   /// Of one leg. A standby circuit is the slowest.
   [[nodiscard]] Nanos carrier_delay() const {
+    // A trunk and a leg after it take no longer than the slowest route.
+    if (packet_.group != 0 && branch_->is_trunk) return branch_->carrier_delays[carrier_] / 2;
     if (carrier_ < route_.carrier_delays.size()) return route_.carrier_delays[carrier_] / (packet_.hub_count + 1);
     return std::min(2 * route_.carrier_delays[0], from_millis(scenario_.sites.most_delay_ms));
   }
@@ -136,10 +151,15 @@ class Journey {
       return one.rule.covers(departure) && Chance(key_of(flow_key, detour_draw)).happens(one.rule.flow_share);
     });
     if (detour == route_.detours.rend() || packet_.bypasses(1) || packet_.bypasses(2)) return;
+    std::span<const size_t> hubs = detour->hubs;
+    if (packet_.group != 0) {
+      trunk_ = detour->trunk;
+      hubs = hubs.first(trunk_ != nullptr ? 1 : 0);
+    }
     const size_t carriers = std::min<size_t>(route_.carrier_delays.size(), scenario_.sites.handoffs);
     uint8_t& carrier = packet_.via[2];
     carrier %= carriers;
-    for (const size_t hub : detour->hubs) {
+    for (const size_t hub : hubs) {
       const int into = stage_into_hub(packet_.hub_count);
       packet_.hubs[packet_.hub_count++] = static_cast<uint16_t>(hub);
       packet_.via[into] = carrier;
@@ -168,7 +188,8 @@ class Journey {
     if (packet_.is_second_copy) carrier_ = (packet_.via[1] + 1) % carriers;
     packet_.via = {pick(16, route_.stages[0].size()), carrier_, carrier_, pick(32, route_.stages[3].size())};
     packet_.hub_count = 0;
-    if (packet_.group == 0 && carrier_ < carriers) choose_hubs(departure, flow_key);
+    packet_.ends_at_a_hub = packet_.group != 0 && route_.is_trunk;
+    if (carrier_ < carriers) choose_hubs(departure, flow_key);
   }
 
   bool applies(const PathRule& rule, Nanos time) {
@@ -180,7 +201,7 @@ class Journey {
   Nanos usual_delay(Hop hop, Nanos time) {
     const double luck = scenario_.traffic.jitter ? chance_.skewed() : 0;
     if (hop != Hop::wan) return 25us + from_millis(0.012 * luck);
-    const double phase = in_seconds(time) / 7 + static_cast<double>((route_.key >> carrier_) & 0xff) / 256;
+    const double phase = in_seconds(time) / 7 + static_cast<double>((branch_->key >> carrier_) & 0xff) / 256;
     const double swell = std::abs(2 * (phase - std::floor(phase)) - 1);
     return carrier_delay() + from_millis((0.1 + 0.9 * swell * swell) * luck);
   }
@@ -189,7 +210,7 @@ class Journey {
     if (rule.burst_ms == 0) return chance_.happens(rule.loss_share);
     const auto spell = static_cast<uint64_t>(in_seconds(time) * 1e3 / rule.burst_ms);
     const bool is_for_all_receivers = packet_.group != 0 && rule.hop == Hop::egress;
-    return Chance(key_of(is_for_all_receivers ? route_.source_key : route_.key, burst_draw, carrier_, spell))
+    return Chance(key_of(is_for_all_receivers ? route_.source_key : branch_->key, burst_draw, carrier_, spell))
         .happens(rule.loss_share);
   }
 
@@ -228,6 +249,8 @@ class Journey {
 
   const Scenario& scenario_;
   const Route& route_;
+  const Route* trunk_ = nullptr;
+  const Route* branch_ = &route_;  // Whose rules and delays hold where the packet is now.
   Packet& packet_;
   Chance chance_;
   uint8_t carrier_ = 0;
@@ -566,7 +589,12 @@ std::optional<int> Packet::stage_after(int stage) const {
   return next == stage_into_hub(hub_count) ? 2 : next;
 }
 
-bool Packet::expires_before(int stage) const { return sent.ttl <= hops_to[stage]; }
+uint8_t Packet::hops_to(int stage) const {
+  constexpr std::array<uint8_t, stage_count_with_hubs> hops{0, 1, 8, 9, 3, 4, 6, 7};
+  return hops[stage_in_tree(*this, stage)];
+}
+
+bool Packet::expires_before(int stage) const { return sent.ttl <= hops_to(stage); }
 
 bool rewrites(const PathRule& rule, const FlowKey& flow) {
   if (is_multicast(flow)) return false;
@@ -576,7 +604,7 @@ bool rewrites(const PathRule& rule, const FlowKey& flow) {
 
 Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
   Datagram datagram = packet.sent;
-  datagram.ttl -= std::min<uint8_t>(hops_to[stage], datagram.ttl - 1);
+  datagram.ttl -= std::min<uint8_t>(packet.hops_to(stage), datagram.ttl - 1);
   stage = like_stage(stage);
   // Copies of one datagram lose the same fragment, or together they would make it whole.
   if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (scramble(packet.sent.identity) & 1);
@@ -600,7 +628,7 @@ Sighting sight(const Tap& tap, const Packet& packet, int stage) {
   for (size_t index = 0; index < tap.rules.size(); ++index) {
     const TapRule& rule = tap.rules[index];
     if (!rule.covers(time) || (rule.inbound_only && !is_inbound)) continue;
-    Chance chance(key_of(packet.key, tap_draw, stage, tap.ordinal, index));
+    Chance chance(key_of(packet.key, tap_draw, stage_in_tree(packet, stage), tap.ordinal, index));
     sighting.captured = sighting.captured || rule.sees_siblings;
     const bool missed = !rule.each_copy && chance.happens(rule.missed_share);
     if (missed && rule.disguise == Disguise::none) return {};

@@ -79,6 +79,7 @@ struct Packet {
   uint8_t tunnelled_past = 0;  ///< A bit for each stage that it would have bypassed but for a tunnel.
   bool before_move = false;    ///< Its destination moves so soon that its verdict can see that.
   uint8_t group = 0;           ///< If not 0, it is multicast, and the routes to its other receivers have it too.
+  bool ends_at_a_hub = false;  ///< It is multicast on a trunk, so its receiver may send it on.
   bool is_unwanted = false;    ///< Its receiver has left the group, so no router takes it there.
 
   [[nodiscard]] Keep keep_at(int stage) const { return like_stage(stage) >= rewritten_from ? keep_rewritten : keep; }
@@ -87,6 +88,8 @@ struct Packet {
   [[nodiscard]] size_t hub_at(int stage) const { return hubs[(stage - stage_count) / 2]; }
   /// The stage that it is bound for next, or nothing after the last.
   [[nodiscard]] std::optional<int> stage_after(int stage) const;
+  /// How many routers it has passed by then.
+  [[nodiscard]] uint8_t hops_to(int stage) const;
   /// Whether its TTL cannot take it that far.
   [[nodiscard]] bool expires_before(int stage) const;
   /// Taps see such a packet, but it is on no lane.
