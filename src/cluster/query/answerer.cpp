@@ -24,6 +24,8 @@ QueryWeight weight_of(const results::Query& query) {
   return query.step == 1 && query.order == results::Order::time ? light : heavy;
 }
 
+Work work_of(const results::Query& query) { return query.after ? Work::stream : Work::queries; }
+
 config::Lane lane_between(const std::string& src_site, const std::string& dst_site) {
   return config::Lane::between(config::id_of(src_site), config::id_of(dst_site));
 }
@@ -270,8 +272,7 @@ results::Query Answerer::provisional_part(results::Query query) const {
 
 bool Answerer::has_room_for(const Waiting& waiting) const {
   const results::Query& query = waiting.request.query;
-  return scheduler_.has_place_for(query.after ? Work::stream : Work::queries, weight_of(query),
-                                  loop_.steady_now() - waiting.since);
+  return scheduler_.has_place_for(work_of(query), weight_of(query), loop_.steady_now() - waiting.since);
 }
 
 void Answerer::serve() {
@@ -367,9 +368,10 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
     waiting.request.query.lives_until = end_of_final_seconds();
   const bool judges = !provisional.dockets.empty();
   const QueryWeight weight = weight_of(waiting.request.query);
+  const Work work = work_of(waiting.request.query);
   judging_ |= judges;
   fit_page(waiting.request.query, scheduler_);
-  scheduler_.begin_query(weight);
+  scheduler_.begin_query(weight, work);
   loop_.compute(
       Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
@@ -379,10 +381,10 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
         if (packs) found.packed = pack(answer_format, std::exchange(found.answer, {}));
         return found;
       },
-      [this, shards, declined, judges, weight, began = loop_.steady_now(), drops = chains_.drops(shards),
+      [this, shards, declined, judges, weight, work, began = loop_.steady_now(), drops = chains_.drops(shards),
        respond = std::move(waiting.respond)](Found found) {
         const Nanos now = loop_.steady_now();
-        scheduler_.end_query(weight, now - began);
+        scheduler_.end_query(weight, now - began, work);
         judging_ &= !judges;
         judging_budget_.note(found.judged_bytes, began, now);
         // A shard that moved away during the read may have been read as empty.

@@ -25,6 +25,11 @@ constexpr Nanos far_save_time = 1500ms;
 constexpr double leeway = 0.5;
 /// And their growth in a second, under a load of about 1.4 times the capacity.
 constexpr double telling_growth = 0.14;
+/// The first step aims at this use, which leaves time to catch up and allows for work that does not go with the
+/// records.
+constexpr double aimed_use = 0.8;
+/// Beyond this, lags that grow almost as fast as time passes cannot be told apart, nor from a stall.
+constexpr int most_first_halvings = 3;
 
 constexpr int calm_before_relaxing = 4;
 /// A step back at most doubles the use.
@@ -97,14 +102,17 @@ void Overload::note_upheaval() {
   recent_.clear();
 }
 
+bool Overload::is_known() const {
+  return thinning_.steps > 0 || (relaxed_from_ && std::cmp_less(since_step_, lasting_spell));
+}
+
 Shortage Overload::lasting_shortage() const {
-  const bool is_known = thinning_.steps > 0 || (relaxed_from_ && std::cmp_less(since_step_, lasting_spell));
   if (recent_.size() >= spell_without_memory &&
       std::ranges::all_of(std::span(recent_).last(spell_without_memory), &Reading::lacks_memory))
     return Shortage::memory;
   const auto lasts = [&](auto behind) {
-    return falls_further(recent_, is_known ? growing_spell_again : growing_spell, behind) ||
-           stays_behind(recent_, is_known ? lasting_spell_again : lasting_spell, behind);
+    return falls_further(recent_, is_known() ? growing_spell_again : growing_spell, behind) ||
+           stays_behind(recent_, is_known() ? lasting_spell_again : lasting_spell, behind);
   };
   if (lasts([](const Reading& reading) { return static_cast<double>(reading.lag) / far_lag; }))
     return Shortage::matching;
@@ -118,16 +126,38 @@ bool Overload::is_acute() const {
 
 bool Overload::has_room() const {
   if (calm_seconds_ < calm_before_relaxing) return false;
-  if (setback_ && thinning_ <= setback_->thinning && use_ >= telling_fall * setback_->use)
+  if (setback_ && thinning_ == setback_->thinning && use_ >= telling_fall * setback_->use)
     return calm_seconds_ >= setback_->patience;
   return use_ < roomy_use || (calm_seconds_ >= calm_before_trying && use_ < most_use_for_trying) ||
          calm_seconds_ >= least_patience;
 }
 
+/// Under a load of N times the capacity, the lag grows by 1 - 1/N in a second.
+int Overload::first_halvings(Shortage shortage) const {
+  if (shortage == Shortage::memory) return 1;
+  const auto behind = [shortage](const Reading& reading) {
+    return shortage == Shortage::matching ? static_cast<double>(reading.lag) : reading.save_time / 1.0s;
+  };
+  const auto readings = std::span(recent_).last(std::min(recent_.size(), growing_spell));
+  double grown = 0;
+  int seconds = 0;
+  for (size_t index = 1; index < readings.size(); ++index) {
+    const double change = behind(readings[index]) - behind(readings[index - 1]);
+    if (change <= -lag_that_may_be_shed) continue;
+    grown += change;
+    ++seconds;
+  }
+  int halvings = 1;
+  while (halvings < most_first_halvings && (seconds - grown) * (1 << halvings) * aimed_use < seconds) ++halvings;
+  return halvings;
+}
+
 void Overload::thin(Shortage shortage) {
+  const int halvings = is_known() ? 1 : first_halvings(shortage);
   thinning_.steps = std::min(thinning_.steps + 1, batch::Thinning::most_steps);
   if (const std::optional<double> use = std::exchange(relaxed_from_, {}))
     setback_ = {thinning_, *use, setback_ ? std::min(4 * setback_->patience, most_patience) : least_patience};
+  thinning_.steps += halvings - 1;  // A setback says nothing against taking these back.
   shortage_ = shortage;
   since_step_ = 0;
   unheeded_ = recent_.back().lag + recent_.back().save_time / 1s + step_travels;

@@ -44,8 +44,11 @@ class Overload {
     int patience = 0;
   };
 
+  /// Probes thin, or have only just stopped.
+  [[nodiscard]] bool is_known() const;
   [[nodiscard]] Shortage lasting_shortage() const;
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] int first_halvings(Shortage shortage) const;
   void thin(Shortage shortage);
   void relax();
 

@@ -34,6 +34,11 @@ constexpr size_t least_rows_for_a_page = 2000;
 constexpr Nanos longest_giving_way = 3s;
 constexpr Nanos longest_query_rest = 500ms;
 
+/// A reader who follows the newest rows gets pages far quicker than this, so such a one is catching up.
+constexpr Nanos slow_page = 150ms;
+/// One who reads all of history must not stop the backlog.
+constexpr Nanos longest_wait_for_streams = 1s;
+
 /// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
 constexpr size_t most_backlog_runs = 2;
 
@@ -155,6 +160,7 @@ void Scheduler::weigh_overload() {
   const Nanos period = now() - std::exchange(weighed_at_, now());
   Nanos matching_time = all_threads_live_.take(now());
   for (const Nanos time : std::exchange(line_times_, {})) matching_time = std::max(matching_time, time);
+  if (std::exchange(unbroken_live_jobs_, live_jobs_) > 0) matching_time = std::max(matching_time, period);
   const double loop_use = static_cast<double>(std::exchange(delayed_ticks_, 0)) / std::exchange(ticks_, 0);
   Overload::Reading reading{std::exchange(worst_lag_, 0), std::exchange(quickest_save_, {}).value_or(0ns),
                             std::exchange(lacked_memory_, false)};
@@ -172,7 +178,15 @@ void Scheduler::weigh_overload() {
   }
 }
 
+/// Its pages are read on threads of their own, but on the same cores, of which the loop needs one.
+bool Scheduler::stream_needs_the_threads() const {
+  return now() < stream_slow_until_ && jobs_ + std::max<size_t>(streams_, 1) + 1 >= resources_.matching_threads;
+}
+
 bool Scheduler::has_thread_for(Work work) const {
+  if (work == Work::backlog && streams_ > 0 && stream_needs_the_threads() &&
+      now() - backlog_job_began_ < longest_wait_for_streams)
+    return false;
   // Jobs can take memory faster than joins are dropped. With none left to drop, waiting gains nothing.
   const bool awaits_room = can_make_room_ && !has_bytes_for(Work::live);
   return jobs_ < (awaits_room ? 1 : resources_.matching_threads) && (work == Work::live || !is_late_);
@@ -186,6 +200,7 @@ size_t Scheduler::backlog_runs() const {
 
 void Scheduler::begin_job(Work work) {
   ++jobs_;
+  if (work == Work::backlog) backlog_job_began_ = now();
   if (work == Work::live) all_threads_live_.set(++live_jobs_ >= resources_.matching_threads, now());
 }
 
@@ -193,6 +208,7 @@ void Scheduler::end_job(Work work, size_t line, Nanos took) {
   --jobs_;
   if (work != Work::live) return;
   --live_jobs_;
+  if (unbroken_live_jobs_ > (took >= now() - weighed_at_ ? 0 : live_jobs_)) --unbroken_live_jobs_;
   all_threads_live_.set(false, now());
   line_times_.resize(std::max(line_times_.size(), line + 1));
   line_times_[line] += took;
@@ -219,7 +235,7 @@ bool Scheduler::gives_way(Work work) const {
   if (work >= Work::backlog && !has_bytes_for(work)) return true;
   const bool trio_is_strained = now() < strained_until_ || others_.strained;
   if (work == Work::backlog) return trio_is_strained || now() < saves_slow_until_;
-  if (work == Work::repair) return trio_is_strained;
+  if (work == Work::repair) return trio_is_strained || stream_needs_the_threads();
   // Queries take little of the loop, so one late tick is no reason to keep a person waiting.
   return work == Work::queries && now() < trio_late_until_;
 }
@@ -245,11 +261,17 @@ uint32_t Scheduler::rows_for_a_page() const {
   return std::clamp<size_t>(room / bytes_for_a_row, least_rows_for_a_page, UINT32_MAX);
 }
 
-void Scheduler::begin_query(QueryWeight weight) { ++places_.at(static_cast<size_t>(weight)).taken; }
+void Scheduler::begin_query(QueryWeight weight, Work work) {
+  ++places_.at(static_cast<size_t>(weight)).taken;
+  if (work == Work::stream) ++streams_;
+}
 
-void Scheduler::end_query(QueryWeight weight, Nanos took) {
+void Scheduler::end_query(QueryWeight weight, Nanos took, Work work) {
   Places& places = places_.at(static_cast<size_t>(weight));
   places = {places.taken - 1, now() + std::min(2 * took, longest_query_rest)};
+  if (work != Work::stream) return;
+  --streams_;
+  if (took > slow_page) stream_slow_until_ = now() + strain_lasts;
 }
 
 std::vector<std::string> Scheduler::problems() const {

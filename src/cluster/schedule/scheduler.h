@@ -90,8 +90,8 @@ class Scheduler {
   [[nodiscard]] Nanos end_piece(PieceSize& size, Nanos took, const Load& source) const;
   [[nodiscard]] Nanos rest_before_backup_piece() const;
   [[nodiscard]] bool has_place_for(Work work, QueryWeight weight, Nanos waited) const;
-  void begin_query(QueryWeight weight);
-  void end_query(QueryWeight weight, Nanos took);
+  void begin_query(QueryWeight weight, Work work = Work::queries);
+  void end_query(QueryWeight weight, Nanos took, Work work = Work::queries);
   /// The most rows that there is room for in one page.
   [[nodiscard]] uint32_t rows_for_a_page() const;
   /// Whether a query may have provisional rows made from the disk.
@@ -129,6 +129,7 @@ class Scheduler {
 
   [[nodiscard]] Nanos now() const { return loop_.steady_now(); }
   void note_strain(const std::string& why);
+  [[nodiscard]] bool stream_needs_the_threads() const;
   void watch_memory();
   [[nodiscard]] size_t bytes_promised_to_queries() const;
   void weigh_overload();
@@ -146,6 +147,9 @@ class Scheduler {
   Nanos saves_slow_until_{};
   size_t jobs_ = 0;
   size_t live_jobs_ = 0;
+  Nanos backlog_job_began_{};
+  size_t streams_ = 0;
+  Nanos stream_slow_until_{};
   std::array<Places, 4> places_{};  // By QueryWeight.
 
   size_t resident_bytes_ = 0;
@@ -163,6 +167,7 @@ class Scheduler {
   bool lacked_memory_ = false;
   BusyTime all_threads_live_;
   std::vector<Nanos> line_times_;
+  size_t unbroken_live_jobs_ = 0;  // They have run for all of that time.
   int ticks_ = 0;
   int delayed_ticks_ = 0;
 };

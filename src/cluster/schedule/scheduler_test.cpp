@@ -50,6 +50,14 @@ TEST(Overload, ThinsUntilTheLoadFitsHoldsStillAndRecovers) {
   }
 }
 
+TEST(Overload, TheFirstStepIsAsLargeAsTheLoadNeeds) {
+  for (const auto& [load, steps] : {std::pair(1.3, 1), {1.5, 1}, {2.0, 2}, {2.5, 2}, {4.0, 3}, {10.0, 3}}) {
+    Plant plant;
+    for (int second = 0; second < 60 && plant.offer(load, 1) == 0;) ++second;
+    EXPECT_EQ(plant.overload.thinning().steps, steps) << load;
+  }
+}
+
 TEST(Overload, TakesNoRecoveryForOne) {
   Overload overload;
   for (int fault = 0; fault < 10; ++fault) {
@@ -100,6 +108,39 @@ TEST_F(SchedulerTest, LateLiveSecondsTakeEveryThreadAndSlowAllButTheStream) {
   EXPECT_TRUE(scheduler.gives_way(Work::repair));
   EXPECT_FALSE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 0s));
   EXPECT_TRUE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 3s));
+}
+
+TEST_F(SchedulerTest, AStreamThatIsCatchingUpGoesBeforeTheBacklogAndRepairsButStopsNeither) {
+  const auto turn_page = [this](Nanos took) {
+    scheduler.end_query(QueryWeight::path_stream, took, Work::stream);
+    scheduler.begin_query(QueryWeight::path_stream, Work::stream);
+  };
+  scheduler.begin_query(QueryWeight::path_stream, Work::stream);
+  scheduler.begin_job(Work::backlog);
+  turn_page(1s);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::backlog)) << "a core is free";
+  scheduler.begin_job(Work::live);
+  EXPECT_FALSE(scheduler.has_thread_for(Work::backlog));
+  EXPECT_TRUE(scheduler.has_thread_for(Work::live));
+  run_for(1s);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::backlog));
+  EXPECT_TRUE(scheduler.gives_way(Work::repair));
+  run_for(1s);
+  turn_page(10ms);
+  EXPECT_FALSE(scheduler.gives_way(Work::repair));
+}
+
+TEST_F(SchedulerTest, ALongJobCountsAsUseBeforeItEnds) {
+  for (int second = 0; second < 60 && scheduler.load().thinning.steps == 0; ++second) {
+    scheduler.note_matching(1, 3);
+    run_for(1s);
+  }
+  scheduler.begin_job(Work::live);
+  run_for(15s);
+  EXPECT_EQ(scheduler.load().thinning.steps, 1);
+  scheduler.end_job(Work::live, 0, 15s);
+  run_for(10s);
+  EXPECT_EQ(scheduler.load().thinning.steps, 0);
 }
 
 TEST_F(SchedulerTest, TheBacklogTricklesAfterASpellOfSlowSavesButNotAfterOne) {
