@@ -1,6 +1,5 @@
 #include "match/legs/crossed_copies.h"
 
-#include "config/routes.h"
 #include "match/legs/journey.h"
 
 namespace sojourn::match {
@@ -47,7 +46,7 @@ void doubt_crossed_copies(const Window& window, Followed& followed) {
   if (shares.empty() || keeps_to_carriers(route, followed, shares)) return;
   for (Packet& packet : followed.packets) {
     const auto found = shares.find(packet.group);
-    if (found == shares.end() || config::is_multicast({route.track->flow(packet.group->flow).dst, 128})) continue;
+    if (found == shares.end() || is_multicast(route, packet.group->flow)) continue;
     const Share& share = *found->second;
     const NodeSet hubs = hubs_after(route, packet.sent->node);
     const auto may_be_swapped = [&](const Sighting& other) {

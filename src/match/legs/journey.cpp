@@ -1,6 +1,7 @@
 #include "match/legs/journey.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "config/routes.h"
 
@@ -18,20 +19,55 @@ class Tracer {
 
   Journey run(const Visit* sent) {
     if (sent != nullptr) journey_.push_back(*sent);
+    if (!left_.empty() && is_multicast(route_, flow_)) keep_own_sites();
     while (!left_.empty() && !branches_off()) pass_a_site();
     if (arrival_ != nullptr) journey_.push_back(*arrival_);
     return std::move(journey_);
   }
 
  private:
-  [[nodiscard]] bool is_multicast() const { return config::is_multicast({route_.track->flow(flow_).dst, 128}); }
   [[nodiscard]] int fit_after_last(const Visit& visit) const {
     return journey_.empty() ? 0 : affinity(route_, journey_.back().node(), visit.node());
   }
 
+  /// A group may pass a site only for the sake of other receivers.
+  void keep_own_sites() {
+    const std::optional<NodeSet> own = arrival_ != nullptr ? sites_before(*arrival_) : customs_.way_of(flow_);
+    if (own) take([&](const Visit& one) { return !own->contains(one.node()); });
+  }
+
+  /// Works back to the source. Each site has it from the last one before it whose carrier fits best.
+  [[nodiscard]] NodeSet sites_before(const Visit& arrival) const {
+    NodeSet sites = 0;
+    for (const Visit* next = &arrival;;) {
+      const Visit* best = nullptr;
+      int best_fit = journey_.empty() ? INT_MIN : fit_after_last(*next);
+      for (const Visit& one : left_) {
+        const int fit = affinity(route_, one.node(), next->node());
+        // A wrong clock must not hide a site without which the packet could not have come.
+        const bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
+        if (sites.contains(one.node()) || one.hop_limit < next->hop_limit || !is_better || is_routed_later(one))
+          continue;
+        best = &one;
+        best_fit = fit;
+      }
+      if (best == nullptr) return sites;
+      const NodeSet site = route_.taps[best->node()].site;
+      sites |= site;
+      next = &*std::ranges::find_if(left_, [&](const Visit& one) { return site.contains(one.node()); });
+    }
+  }
+
+  /// Whether its site's router had yet to pass it on.
+  [[nodiscard]] bool is_routed_later(const Visit& visit) const {
+    return std::ranges::any_of(left_, [&](const Visit& one) {
+      return one.hop_limit < visit.hop_limit && route_.taps[visit.node()].site.contains(one.node());
+    });
+  }
+
   /// Whether the remaining sightings are of copies for a group's other receivers.
   [[nodiscard]] bool branches_off() const {
-    if (arrival_ == nullptr || !is_multicast()) return false;
+    if (arrival_ == nullptr || !is_multicast(route_, flow_)) return false;
     return std::ranges::all_of(left_,
                                [&](const Visit& one) { return fit_after_last(one) < fit_after_last(*arrival_); });
   }
@@ -66,15 +102,15 @@ class Tracer {
     Journey going = take([&](const Visit& one) { return site.contains(one.node()) && one.hop_limit >= lowest; });
     const auto same_probe = std::stable_partition(going.begin(), going.end(),
                                                   [&](const Visit& one) { return one.node() != coming.node(); });
-    if (same_probe != going.begin() && !is_multicast()) going.erase(same_probe, going.end());
+    if (same_probe != going.begin() && !is_multicast(route_, flow_)) going.erase(same_probe, going.end());
     const Visit* next = left_.empty() ? arrival_ : &left_.front();
     const auto is_a_copy = [&](const Visit& one) {
       return customs_.before_the_router(coming.node()).contains(one.node());
     };
     if (going.empty() && !std::ranges::all_of(alike, is_a_copy)) going = take_bridged(coming, alike, next != nullptr);
     for (const Visit& copy : alike) coming.add_copy(copy);
-    if (!going.empty() && is_multicast()) keep_own_branch(going, next);
-    if (going.empty() && is_multicast() && may_end_there(coming)) return;
+    if (!going.empty() && is_multicast(route_, flow_)) keep_own_branch(going, next);
+    if (going.empty() && is_multicast(route_, flow_) && may_end_there(coming)) return;
     if (going.empty()) return journey_.push_back(with_role(coming, next));
     journey_.push_back(coming);
     Visit& leaving = journey_.emplace_back(going.front());
@@ -158,6 +194,8 @@ class Tracer {
 
 }  // namespace
 
+bool is_multicast(const Route& route, FlowId flow) { return config::is_multicast({route.track->flow(flow).dst, 128}); }
+
 void sort_by_hops(Journey& on_the_way) {
   std::ranges::sort(on_the_way, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });
 }
@@ -185,6 +223,10 @@ bool skips_a_site(const Route& route, Node from, Node to) {
 }
 
 void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
+  if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
+    NodeSet& way = ways_.try_emplace(flow, 0).first->second;
+    for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
+  }
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];
     const Visit& next = journey[index + 1];
@@ -223,6 +265,11 @@ std::optional<Role> Customs::role_of(Node node) const {
   const bool comes = by_role_[static_cast<size_t>(Role::comes)].contains(node);
   if (comes == by_role_[static_cast<size_t>(Role::goes)].contains(node)) return std::nullopt;
   return comes ? Role::comes : Role::goes;
+}
+
+std::optional<NodeSet> Customs::way_of(FlowId flow) const {
+  const auto known = ways_.find(flow);
+  return known != ways_.end() ? std::optional(known->second) : std::nullopt;
 }
 
 bool Customs::goes_on(FlowId flow, const Visit& visit) const {

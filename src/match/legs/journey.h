@@ -39,6 +39,8 @@ struct Visit {
 /// In order. A whole one goes, comes, goes and so on, and ends by coming to the destination.
 using Journey = boost::container::small_vector<Visit, 6>;
 
+[[nodiscard]] bool is_multicast(const Route& route, FlowId flow);
+
 /// Those that have passed the fewest routers first, and then by time.
 void sort_by_hops(Journey& on_the_way);
 
@@ -70,6 +72,8 @@ class Customs {
   [[nodiscard]] std::optional<Role> role_of(Node node) const;
   /// Whether a packet of the flow went on from such a visit.
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
+  /// For multicast: the probes of the sites that its packets passed, if any arrived.
+  [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
   /// The probes that saw the other side of the transits that this one saw.
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
@@ -85,6 +89,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, Role> roles_;                       // By flow, node and hop limit.
   boost::unordered_flat_map<uint64_t, bool> onward_;                      // By flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
+  boost::unordered_flat_map<FlowId, NodeSet> ways_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;

@@ -1,5 +1,6 @@
 #include "match/legs/steps.h"
 
+#include "match/fate/loss/ledger.h"
 #include "match/fate/patience.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
@@ -211,6 +212,14 @@ class StepFollower {
            (has_copies_apart(burst.on_the_way, gap) || has_copies_apart(burst.arrived, gap));
   }
 
+  /// Whether a hub's late copies may be a twin that left while the source was blind, or before the window.
+  bool may_hide_a_twin(const Burst& burst, const Sender& sender) {
+    const Time reach = burst.on_the_way.back().at() - burst.on_the_way.front().at() + usual_longest_delay;
+    if (itinerary_.ends_blind()[0].find(sender.sent.at() - reach, sender.sent.at() + reach) != nullptr) return true;
+    return burst.sent.size() == 1 && sender.ruling.duplicates == 0 &&
+           std::ranges::none_of(burst.on_the_way, [&](const Visit& one) { return makes_copies(one.node()); });
+  }
+
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
@@ -223,12 +232,8 @@ class StepFollower {
       journey.pop_back();
       return add_steps(burst, journey, &got_across);
     }
-    // A twin may have left while the source was blind, or before the window.
-    const auto has_copies = [&](const Visit& one) { return ruling.duplicates > 0 || makes_copies(one.node()); };
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
-    if (passes_a_hub && has_twins_on_the_way(burst, journey) &&
-        (!itinerary_.ends_blind()[0].empty() ||
-         (burst.sent.size() == 1 && std::ranges::none_of(burst.on_the_way, has_copies))))
+    if (passes_a_hub && has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender))
       return follow_twins(burst, {sender});
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
     add_steps(burst, journey, &ruling);
