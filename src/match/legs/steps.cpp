@@ -195,10 +195,17 @@ class StepFollower {
     });
   }
 
+  /// Whether it is a group's copy for other receivers.
+  [[nodiscard]] bool is_for_others(const Burst& burst, const Journey& journey, const Visit& one) const {
+    return is_multicast(route_, burst.group->flow) && std::ranges::none_of(journey, [&](const Visit& visit) {
+             return visit.nodes.contains(one.node()) && visit.hop_limit == one.hop_limit;
+           });
+  }
+
   /// Whether a probe's copies came too long after its visit's first sighting to be a mirror's.
-  [[nodiscard]] static bool has_twins_on_the_way(const Burst& burst, const Journey& journey) {
+  [[nodiscard]] bool has_twins_on_the_way(const Burst& burst, const Journey& journey) const {
     return std::ranges::any_of(burst.on_the_way, [&](const Visit& one) {
-      return std::ranges::none_of(journey, [&](const Visit& visit) {
+      return !is_for_others(burst, journey, one) && std::ranges::none_of(journey, [&](const Visit& visit) {
         return visit.nodes.contains(one.node()) && std::abs(one.at() - visit.at()) <= in_micros(batch::fold_window);
       });
     });
@@ -375,7 +382,7 @@ class StepFollower {
                           visit.nodes.contains(twin.node()));
       };
       const Visit& alike = *std::ranges::max_element(journey, {}, likeness);
-      if (!site.contains(alike.node())) continue;
+      if (!site.contains(alike.node()) || is_for_others(burst, journey, twin)) continue;
       const bool is_routed = std::ranges::any_of(
           journey, [&](const Visit& one) { return site.contains(one.node()) && one.hop_limit != alike.hop_limit; });
       const std::optional<Role> known =

@@ -119,11 +119,12 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
 /// By packets that each probe saw once at most, in both directions.
 struct Carriers::Votes {
   size_t all = 0;
-  size_t astray = 0;  ///< Seen to arrive on a carrier by which they did not leave.
-  size_t unseen = 0;  ///< The same, or they left while a tap was blind, and took one delay on both.
-  size_t apart = 0;   ///< Arrived twice, each copy at a delay of its own.
-  size_t alike = 0;   ///< Arrived twice, as two taps would see one frame.
-  size_t halved = 0;  ///< Left twice and arrived once.
+  size_t astray = 0;   ///< Seen to arrive on a carrier by which they did not leave.
+  size_t unseen = 0;   ///< The same, or they left while a tap was blind, and took one delay on both.
+  size_t crossed = 0;  ///< Astray, but a hub may have passed them from one to the other.
+  size_t apart = 0;    ///< Arrived twice, each copy at a delay of its own.
+  size_t alike = 0;    ///< Arrived twice, as two taps would see one frame.
+  size_t halved = 0;   ///< Left twice and arrived once.
   Set halved_by = 0;
   Set working = 0;  ///< Something arrived by these.
   /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
@@ -203,7 +204,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     if (entry_saw_all) votes.pass(forward ? 0 : 1, left);
     if (exit_saw_all) votes.pass(forward ? 1 : 0, came);
     if (entry_saw_all && (came & left) == 0) {
-      votes.astray += meet_at_a_hub(left | came) ? 0 : 1;
+      ++(meet_at_a_hub(left | came) ? votes.crossed : votes.astray);
     } else if (!is_single(came)) {
       const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
       const bool is_one_frame_at_near = std::abs(lag_of(near)) <= 2 * way.slack + steady_lag;
@@ -242,6 +243,9 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   Votes votes;
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
+  // Without copies, twins that a hub passed to each other's carriers must be followed whole.
+  if (votes.apart == 0) votes.astray += votes.crossed;
+  hub_crosses_ = votes.crossed > 0;
   // A few packets may take the same delay on two carriers by chance.
   if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)
     votes.astray += votes.unseen;
@@ -292,6 +296,15 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   };
   const auto few = near.last(std::min(near.size(), most_votes));
   const bool left_together = is_one_packet || std::ranges::find_first_of(few, few, side_by_side) != few.end();
+  // A run that is sprayed over the carriers may leave the hub in other shares than it came.
+  const auto frames_on = [&](const Sighting& one) {
+    size_t frames = 0;
+    for (const Sighting& seen : near) frames += carrier_of_[seen.node] == carrier_of_[one.node] ? 1 + seen.copies : 0;
+    return frames;
+  };
+  const auto is_uneven = [&](const Sighting& one) { return frames_on(one) != frames_on(near[0]); };
+  if (hub_crosses_ && meet_at_a_hub(left | came) && (!left_together || std::ranges::any_of(few, is_uneven)))
+    return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
   const bool left_unseen = blindness_on(came) != nullptr;

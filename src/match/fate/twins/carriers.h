@@ -64,6 +64,7 @@ class Carriers {
   std::vector<Blindness> blind_;  // The near taps, by their own word.
   std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.
   std::optional<Taps> taps_;
+  bool hub_crosses_ = false;  // Packets are seen to change carriers where those meet at a hub.
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
