@@ -68,8 +68,12 @@ TEST(Scenario, TheBackboneLoadHasItsStatedSize) {
   const double records_per_packet = stage_count * emulation->scenario().kept_share();
   double packets = 0;
   double hot = 0;
+  double through_hubs = 0;
+  double multicast = 0;
   uint64_t flows = 0;
   for (const Route& route : emulation->routes()) {
+    for (const Detour& detour : route.detours) through_hubs += detour.rule.flow_share * route.packets_per_second;
+    for (const StreamRule& stream : route.streams) multicast += stream.per_second;
     EXPECT_LT(std::min(route.src, route.dst), 8) << "spokes talk only to hubs";
     packets += route.packets_per_second;
     if (route.src + route.dst == 1) hot += route.packets_per_second;
@@ -78,6 +82,8 @@ TEST(Scenario, TheBackboneLoadHasItsStatedSize) {
   EXPECT_NEAR(packets, 64e6, 0.1e6);
   EXPECT_NEAR(packets * records_per_packet, 40e6, 0.1e6);
   EXPECT_NEAR(hot * records_per_packet, 4e6, 0.01e6);
+  EXPECT_NEAR(through_hubs / packets, 0.5, 0.005);
+  EXPECT_NEAR(multicast / packets, 0.1, 0.005);
   EXPECT_NEAR(flows, 5e6, 0.01e6);
 }
 
