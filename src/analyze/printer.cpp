@@ -2,6 +2,9 @@
 
 #include <cstring>
 
+#include "results/block.h"
+#include "results/sheets/sheet_reader.h"
+
 namespace sojourn::analyze {
 namespace {
 
@@ -16,10 +19,19 @@ size_t rows_in(const match::Verdict& verdict, results::RowKind kind) {
   return rows;
 }
 
+/// They are read from the sheet that a collector would store, so that they are the rows that it would serve.
+void for_each_class_row(const match::Verdict& verdict, const results::RowVisitor& visit) {
+  results::Labels labels;
+  for (const results::Sheet& sheet : or_throw(results::sheets_of(results::encode_body(std::span(&verdict, 1))))) {
+    if (sheet.name.table == results::table_of(results::RowKind::path))
+      or_throw(results::for_each_row(sheet, labels, visit, true));
+  }
+}
+
 }  // namespace
 
-Printer::Printer(std::FILE* out, std::vector<results::RowKind> kinds, results::TextFormat format)
-    : out_(out), kinds_(std::move(kinds)), format_(format), heading_(results::heading(format)) {}
+Printer::Printer(std::FILE* out, std::vector<results::RowKind> kinds, results::TextFormat format, bool by_dscp)
+    : out_(out), kinds_(std::move(kinds)), format_(format), by_dscp_(by_dscp), heading_(results::heading(format)) {}
 
 void Printer::print(match::Verdict verdict) {
   const auto shared = std::make_shared<const match::Verdict>(std::move(verdict));
@@ -54,8 +66,14 @@ void Printer::start_page() {
   }
   auto render = [this, text = std::move(text), held = std::exchange(held_, {})]() mutable {
     const auto append = [&](const results::Row& row) { results::append_line(text, row, format_); };
-    for (const Passage& passage : std::exchange(held, {}))
-      results::for_each_row(*passage.verdict, passage.kind, results::State::final, append, passage.first, passage.rows);
+    for (const Passage& passage : std::exchange(held, {})) {
+      if (!by_dscp_ || passage.kind == results::RowKind::flow) {
+        results::for_each_row(*passage.verdict, passage.kind, results::State::final, append, passage.first,
+                              passage.rows);
+      } else if (passage.first == 0) {
+        for_each_class_row(*passage.verdict, append);
+      }
+    }
     return std::move(text);
   };
   pages_.push_back(std::async(std::launch::async, std::move(render)));

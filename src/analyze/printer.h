@@ -13,7 +13,8 @@ namespace sojourn::analyze {
 /// however large a verdict is.
 class Printer {
  public:
-  Printer(std::FILE* out, std::vector<results::RowKind> kinds, results::TextFormat format);
+  /// `by_dscp` prints a row for each of a path's classes in place of its own.
+  Printer(std::FILE* out, std::vector<results::RowKind> kinds, results::TextFormat format, bool by_dscp = false);
 
   void print(match::Verdict verdict);
   /// Prints all that is still held.
@@ -34,6 +35,7 @@ class Printer {
   std::FILE* out_;
   std::vector<results::RowKind> kinds_;
   results::TextFormat format_;
+  bool by_dscp_;
   std::string heading_;
   std::vector<Passage> held_;
   size_t held_rows_ = 0;

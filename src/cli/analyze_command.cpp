@@ -26,6 +26,7 @@ struct Options {
   std::optional<double> clock_error_us;
   std::filesystem::path secrets;
   std::string rows = "path";
+  std::string by;
   TextFormat format = TextFormat::table;
 };
 
@@ -122,11 +123,13 @@ results::WanSight sight_of(const match::Verdict& verdict) {
 }
 
 void run(const Options& options) {
+  if (!options.by.empty() && options.rows == "flow")
+    throw CLI::ValidationError("--by is for paths; a flow has a row for each of its classes anyway");
   const Input files = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
   // A fixed secret keeps the same packets on every run.
   const packet::HashSecret secret =
       options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));
-  analyze::Printer printer(stdout, row_choices.at(options.rows), options.format);
+  analyze::Printer printer(stdout, row_choices.at(options.rows), options.format, !options.by.empty());
   bool has_rows = false;
   std::map<results::Direction, results::WanSight> sights;
   const auto on_verdict = [&](match::Verdict verdict) {
@@ -172,6 +175,7 @@ void add_analyze_command(CLI::App& app) {
   command->add_option("--rows", options->rows, "Which rows to print")
       ->check(CLI::IsMember(row_choices))
       ->capture_default_str();
+  command->add_option("--by", options->by, "Print a path row for each class")->check(CLI::IsMember({"dscp"}));
   add_format_option(*command, options->format);
   command->callback([options] { run(*options); });
 }

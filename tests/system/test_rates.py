@@ -49,3 +49,14 @@ def test_a_path_counts_every_packet_and_byte_whatever_its_rate(tmp_path):
     world.chatter(T0 - S, T0 + 7 * S)
     paths = [row for row in analyze(world, tmp_path) if not row["flow"] and row["sent"]]
     assert [(row["packets"], row["bytes"]) for row in paths] == 9 * [(1000, 500 * 128 + 500 * 148)]
+
+
+def test_a_path_is_divided_by_class(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(900):
+        packet = world.packet("a", "b", src_port=5 + n % 3, dscp=46 if n % 3 == 0 else 0)
+        world.send(T0 + n * MS + 100 * US, "a", "b", packet, wan=(10 if n % 3 == 0 else 30) * MS, reach=1 + (n % 90 != 1))
+    world.chatter(T0 - S, T0 + 5 * S)
+    rows = [row for row in analyze(world, tmp_path, "--by", "dscp") if row["segment"] == "wan" and row["sent"]]
+    classes = [(row["dscp"], row["sent"], row["lost"], row["delay_us"]["p50"]) for row in rows if not row["flow"]]
+    assert classes == [(0, 600, 10, 30_000), (46, 300, 0, 10_000)] and len(rows) == 5
