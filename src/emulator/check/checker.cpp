@@ -77,8 +77,6 @@ void RouteChecker::check(Second second, std::span<const Row> rows) {
 void RouteChecker::check_next(std::span<const Row> rows) {
   const Passages passages = truth_.take(second_);
   size_t placed = 0;
-  uint32_t sparsest = 1;
-  for (const Row& row : rows) sparsest = std::max(sparsest, row.one_in);
   for (const SegmentEnds& ends : segments_of(route_)) {
     const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
@@ -92,7 +90,7 @@ void RouteChecker::check_next(std::span<const Row> rows) {
       ++placed;
     }
     for (size_t ordinal = 0; ordinal < cells.size(); ++ordinal) {
-      judge(cells[ordinal], ends, near_taps[ordinal], sparsest, totals);
+      judge(cells[ordinal], ends, near_taps[ordinal], totals);
     }
   }
   if (placed < rows.size())
@@ -111,7 +109,8 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
   if (passage.first != second_) return;
   if (total_flows_) totals.flows[passage.flow].truth.count(passage, !passage.may_be_absent);
   if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
-  totals.evenness.count(passage);
+  totals.evenness[0].count(passage);
+  if (with_flows) totals.evenness[1].count(passage);
   if (passage.expired) return;
   if (passage.measurable && passage.is_beside_strays) ++totals.losses_beside_strays;
   const bool is_sample = !emulation_.scenario().is_auto;
@@ -135,13 +134,14 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
   Cells& own = cells[from - near_taps.begin()];
   Cell& cell = row.flow ? own.flows[*row.flow] : own.path;
   if (std::exchange(cell.row, &row) != nullptr) score_.report(Fault::double_count, "a second row like " + json_of(row));
+  totals.evenness[row.flow ? 1 : 0].add(row);
   if (row.flow) {
     ++score_.flow_rows;
     if (total_flows_) totals.flows[*row.flow].claim.add(row);
     return;
   }
   totals.path.claim.add(row);
-  totals.evenness.add(row);
+  totals.evenness[1].allow_for(row.one_in);
   ++score_.path_rows;
   score_.delivered += row.delivered;
   score_.lost += row.lost;
@@ -194,15 +194,9 @@ bool RouteChecker::may_be_withheld(const Cell& path, size_t from) const {
   return owns_up && troubles.may_withhold(from, second_);
 }
 
-void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, uint32_t sparsest, Totals& totals) {
+void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals) {
   const bool is_auto = emulation_.scenario().is_auto;
-  // As at a fixed rate, a leg or a transit with no sample has no row. That may be chance only if few are expected.
-  constexpr uint64_t most_expected = 12;
-  const bool may_lack_samples = is_auto && sparsest > 1 &&
-                                (ends.segment == Segment::leg || ends.segment == Segment::transit) &&
-                                cells.path.truth.left_out({}) <= most_expected * sparsest;
-  const bool is_sparser =
-      cells.path.row == nullptr ? may_lack_samples : cells.path.row->one_in > emulation_.scenario().one_in;
+  const bool is_sparser = cells.path.row != nullptr && cells.path.row->one_in > emulation_.scenario().one_in;
   const bool may_be_withheld = this->may_be_withheld(cells.path, from);
   const bool may_fall_short = may_be_withheld || is_sparser;
   const bool shed = truth_.troubles().is_thinned(second_) || is_sparser;
@@ -250,8 +244,12 @@ Score RouteChecker::finish() {
       }
     };
     judge_total(totals.path, nullptr);
-    if (emulation_.scenario().is_auto && !totals.may_be_withheld && !totals.evenness.flaw().empty())
-      score_.report(Fault::uneven_sample, name_row(ends.segment, nullptr) + ": " + totals.evenness.flaw());
+    for (const auto& [rows, evenness] :
+         {std::pair("path", &totals.evenness[0]), std::pair("flow", &totals.evenness[1])}) {
+      if (!emulation_.scenario().is_auto || totals.may_be_withheld || evenness->flaw().empty()) continue;
+      score_.report(Fault::uneven_sample,
+                    fmt::format("{}, {} rows: {}", name_row(ends.segment, nullptr), rows, evenness->flaw()));
+    }
     Dues dues;
     for (const auto& [flow, total] : totals.flows) {
       judge_total(total, &flow);

@@ -41,13 +41,13 @@ class RouteChecker {
     uint64_t losses_beside_strays = 0;
     bool shed = false;
     bool may_be_withheld = false;
-    Evenness evenness;
+    std::array<Evenness, 2> evenness;  ///< Of the path rows, and of all flow rows together.
   };
 
   void check_next(std::span<const results::Row> rows);
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
-  void judge(Cells& cells, const SegmentEnds& ends, size_t from, uint32_t sparsest, Totals& totals);
+  void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts);
   void judge_agreement(const Cells& cells);
   [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;

@@ -135,14 +135,16 @@ Dues Expectation::dues_of_sample(const Claim& claim) const {
 void Evenness::count(const Passage& passage) {
   ++packets_;
   lost_ += !passage.delivered || passage.seems_lost ? 1 : 0;
+  owed_lost_ += !passage.delivered && passage.measurable && !passage.same_hash && !passage.expired ? 1 : 0;
   bunched_ += passage.same_hash ? 1 : 0;
   optional_ += passage.identical || passage.same_hash || passage.may_be_absent || passage.expired ? 1 : 0;
 }
 
 void Evenness::add(const results::Row& row) {
   const double weight = row.one_in;
-  heaviest_ = std::max(heaviest_, weight);
-  for (const auto& [sum, samples] : {std::pair(&sent_rows_, row.sent()), std::pair(&lost_rows_, row.lost)}) {
+  allow_for(row.one_in);
+  for (const auto& [sum, samples] : {std::pair(&sent_rows_, row.sent()), std::pair(&lost_rows_, row.lost),
+                                     std::pair(&undelivered_rows_, row.sent() - row.delivered)}) {
     sum->estimate += static_cast<double>(samples) * weight;
     sum->variance += static_cast<double>(samples) * weight * (weight - 1);
   }
@@ -156,6 +158,8 @@ std::string Evenness::flaw() const {
     return fmt::format("{} packets were sent, and its rows stand for {}", packets_, sent_rows_.estimate);
   if (lost_rows_.estimate - chance(lost_rows_) > lost_ + std::min(lost_, bunched_) * (heaviest_ - 1))
     return fmt::format("{} packets were lost, and its rows stand for {}", lost_, lost_rows_.estimate);
+  if (undelivered_rows_.estimate + chance(undelivered_rows_) < owed_lost_)
+    return fmt::format("{} packets were lost, and its rows leave room for {}", owed_lost_, undelivered_rows_.estimate);
   return "";
 }
 

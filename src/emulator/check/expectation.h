@@ -65,6 +65,8 @@ class Evenness {
  public:
   void count(const Passage& passage);
   void add(const results::Row& row);
+  /// A rate that rows with no sample would have had.
+  void allow_for(uint32_t one_in) { heaviest_ = std::max<double>(heaviest_, one_in); }
   /// Empty if they do.
   [[nodiscard]] std::string flaw() const;
 
@@ -76,11 +78,13 @@ class Evenness {
 
   double packets_ = 0;
   double lost_ = 0;
+  double owed_lost_ = 0;
   double bunched_ = 0;   // Packets that share their hash with others, and are kept all together or not at all.
   double optional_ = 0;  // Those, and the others that `sent` may rightly lack.
   double heaviest_ = 1;
   Sum sent_rows_;
   Sum lost_rows_;
+  Sum undelivered_rows_;
 };
 
 }  // namespace sojourn::emulator
