@@ -18,7 +18,9 @@ The price is that thinning sees only a packet's core, and that the probe makes a
 ## How a slice states it
 
 A far probe must state a flow's rate even when it kept none of that flow, so a rate cannot ride on the flow's run. An empty run would store a key of 14 or 38 bytes.
-A list of hash prefixes takes about 13 bits a flow, and a collision only thins another flow. A flow of which nothing was left out is not listed.
+A list of hash prefixes takes about 13 bits a flow, and a collision only thins another flow.
+A flow is listed even if all its packets happened to be kept. Otherwise a lucky packet stands only for itself, and lost ones weigh too much. That costs 1.3 points below.
+With 600 slow flows and 4,079 losses, flow rows stood for 4,400 without it and 4,272 with it: one run, and within chance.
 
 Stating a rate once a second would cut that cost by four. It was not built, since a lost batch would then turn thinning into loss.
 
@@ -42,6 +44,23 @@ Sharing by lane is the same code with `even_part = 1`, so it has no commit of it
 But by the cost model the lists take about a quarter and the even samples a fifth, and then the sparser end's rate wins.
 The next gains would be to put the rate of a flow that has records into its run, and to choose each flow's smallest digest of a second in place of a threshold.
 
+## Room for a backlog only while there is one
+
+The figures above left 36% of every batch empty. Now a probe aims at 90% less 500 bytes, and at 62% while more than six batches lack a receipt.
+
+| Aim, on the same load | Flows' seconds with a timed packet | Samples in path rows |
+|---|---|---|
+| 64%, with every rate stated (below) | 65.7% | 340,886 |
+| 85% | 77.0% | 356,826 |
+| 90% less 500 bytes (chosen) | 79.3% | 367,106 |
+| 90%, with an eighth for the even samples | 82.1% | 183,638 |
+
+So the goal is still missed. Collectors pay with about 40% more records. At a quarter of the load, keeping a flow whole up to 1.4 times its allowance gained nothing (50.6% against 50.7%).
+Without the 500 bytes, batches of 350 bytes went `over_budget` by chance.
+
+On kernel traffic with two probes on 100 Mb/s, a 30 s cut was final after 21 and 22 s (20 s before), and the site's busiest 100 ms took 0.87% of the link (0.88%).
+On 10 Mb/s it took 0.84% in catching up and 0.74% with 5% loss. Those are single runs, with no brief cuts.
+
 ## What went wrong
 
 | Found by | Fault | Change, and what it gained alone |
@@ -50,6 +69,11 @@ The next gains would be to put the rate of a flow that has records into its run,
 | Two mixes with a copy on each carrier | One hand-off's sparser rate passed for a leak: 236 rows with an untrue cause | That rule asks `keeps` too: none |
 | A sixteenth of the reference load | Peaks of traffic that fits on average were thinned, and path rows had 90.5% of the packets | Up to 3 s of the budget may be borrowed: all but 2 of 2,426,198 |
 | One flow of 10 million packets a second | Each probe held about 500 MB of samples | `TorrentGate` thins it as it comes. For half a second of it, `analyze` then peaks at 198 MB for both probes. |
+| A mix with copies 50 ms late | A kept copy of a packet that was left out timed a hop: 24 rows called good clocks degraded | Such a hop sample counts as repeated: none |
+| Three seeds of four cases with hubs | A leg or transit with no sample had no row: 205 missing | It keeps its row: none |
+| 30 sites on 20 Mb/s | Directions had rates of their own but no slices to state them in, so the sparsest applied to all: 998 samples | They share one rate: 5,915 |
+| Two sites on 20 Mb/s | Lists took what records could have had: 1,255 samples in path rows, and 2.9% of flows' seconds | Even samples come first: 4,902, and 9.6% |
+| Two mixes with internet traffic, once batches were fuller | Records crowded out traces, and losses became `inconclusive` | Traces have their quarter before records. A sixteenth, or what the even samples need, was too little. |
 | Reading the rates of a first run | For 3 s after a start all flows were new, and were thinned like a scan | No flow counts as new in the first second |
 
 A steadier allowance was expected to waste less, since two ends compare at the lowest rate of several seconds. It lost 2.3 points: following the load's swing matters more.

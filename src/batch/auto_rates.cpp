@@ -18,9 +18,20 @@ constexpr size_t most_remembered_flows = 1 << 18;
 /// The parts of the budget that the paths' even samples get, and that watched flows get before any others.
 constexpr double even_part = 0.25;
 constexpr double watched_part = 0.5;
+/// Each direction's even sample gets this many records in a slot. If that takes half of the budget, they get all of it.
+constexpr double fewest_even_records = 8;
 /// A direction's new flows together count as this part of the probe's other flows, so a scan thins only its own lane.
 constexpr double newcomers_part = 1.0 / 4;
 constexpr double fewest_newcomers = 16;
+
+/// The most that a slice for each direction may take.
+constexpr double slices_part = 0.5;
+
+// A batch's size varies by chance, and a small one's most.
+constexpr double calm_part = 0.9;
+constexpr double margin_bytes = 500;
+/// With this part, a backlog is sent in about 1.5 times the time that it took to build up.
+constexpr double behind_part = 0.62;
 
 constexpr double most_owed_slots = 3.0 * slots_per_second;
 
@@ -28,6 +39,7 @@ constexpr double most_owed_slots = 3.0 * slots_per_second;
 constexpr double record_bits = 74;
 constexpr double key_bits = 100;
 constexpr double listing_bits = 13;
+constexpr double slice_bits = 200;
 /// Overloaded collectors gain nothing from thinning a probe that has only a few records.
 constexpr double least_thinned_bits = 32 * record_bits;
 
@@ -70,6 +82,16 @@ std::optional<uint8_t> watch_bits_of(const FlowKey& flow, const config::Network&
 
 }  // namespace
 
+size_t aimed_bytes(size_t budget_bytes) {
+  const auto budget = static_cast<double>(budget_bytes);
+  return static_cast<size_t>(std::max(budget * behind_part, budget * calm_part - margin_bytes));
+}
+
+size_t budget_when_behind(size_t budget_bytes) {
+  const auto budget = static_cast<double>(budget_bytes);
+  return std::min(budget_bytes, static_cast<size_t>((budget * behind_part + margin_bytes) / calm_part));
+}
+
 AutoRates::Level AutoRates::Pace::add(uint32_t packets, uint32_t slot) {
   const auto elapsed = static_cast<float>(is_new() ? 1 : slot - last_slot_);
   const float left = std::exp(-elapsed / memory_slots);
@@ -90,13 +112,20 @@ const AutoRates::Choice& AutoRates::choose(std::span<const packet::Sample> sampl
   forget_idle_flows();
   count(samples);
   measure_paces();
-  budget_bits_ = 8 * automatic_part * static_cast<double>(budget_bytes);
+  limit_bits_ = 8 * static_cast<double>(budget_bytes);
+  budget_bits_ = 8 * static_cast<double>(aimed_bytes(budget_bytes));
+  pool_lanes();
   if (thinning.steps == 0 && can_keep_all()) {
     allowed_ = {};
   } else {
     share_out(thinning);
   }
-  for (Flow& flow : flows_) flow.shed_bits = shed_bits(flow, allowed_);
+  for (Flow& flow : flows_) {
+    flow.shed_bits = shed_bits(flow, allowed_);
+    if (flow.shed_bits == 0) continue;
+    uint8_t& most = memories_.at({flow.hash, lanes_[flow.lane].way}).most_bits[0];
+    most = std::max(most, flow.shed_bits);
+  }
   expected_bits_ = cost(allowed_);
   thin(samples);
   thin(fragments);
@@ -142,9 +171,15 @@ uint32_t AutoRates::open_flow(const packet::Sample& sample) {
   if (is_new) memory.watch_bits = watch_bits_of(sample.flow, *network_);
   const uint32_t lane = lane_numbers_.try_emplace(way, lanes_.size()).first->second;
   if (lane == lanes_.size()) lanes_.push_back({way});
+  const auto stretch = static_cast<uint32_t>(network_->loss_wait / slot_length + 1);
+  if (slot_ / stretch != memory.slot / stretch) memory.most_bits = {0, memory.most_bits[0]};
   memory.slot = slot_;
   memory.index = flows_.size();
-  flows_.push_back({.hash = hash, .lane = lane, .watch_bits = memory.watch_bits, .is_new = is_new});
+  flows_.push_back({.hash = hash,
+                    .lane = lane,
+                    .watch_bits = memory.watch_bits,
+                    .is_new = is_new,
+                    .earlier_bits = std::ranges::max(memory.most_bits)});
   return memory.index;
 }
 
@@ -171,6 +206,26 @@ void AutoRates::measure_paces() {
   }
 }
 
+/// A direction needs a slice to state rates of its own. If those would take most of the budget, only the fastest few
+/// have them. The others count as equally fast, and so share one rate, as they would under a fixed one.
+void AutoRates::pool_lanes() {
+  constexpr uint32_t slots_averaged = 16;
+  busy_lanes_ = 0;
+  std::vector<Level> paces;
+  for (Lane& lane : lanes_) {
+    lane.busy_share += ((lane.packets > 0 ? 1 : 0) - lane.busy_share) / std::clamp(busy_slots_, 1U, slots_averaged);
+    busy_lanes_ += lane.busy_share;
+    paces.push_back(lane.pace);
+  }
+  const double affordable = budget_bits_ * slices_part / slice_bits;
+  is_pooled_ = busy_lanes_ > affordable * (is_pooled_ ? 0.8 : 1);
+  if (!is_pooled_) return;
+  const auto first_pooled = paces.begin() + static_cast<ptrdiff_t>(affordable / 4);
+  std::ranges::nth_element(paces, first_pooled, std::greater());
+  pooled_pace_ = *first_pooled;
+  for (Lane& lane : lanes_) lane.pace = std::max(lane.pace, pooled_pace_);
+}
+
 int AutoRates::default_bits(const Lane& lane, bool is_watched, const Allowances& allowed) {
   const int usual = std::min(halvings(lane.pace, allowed.lane),
                              halvings(std::max(lane.default_pace[0], lane.default_pace[1]), allowed.flow));
@@ -187,21 +242,24 @@ int AutoRates::shed_bits(const Flow& flow, const Allowances& allowed) const {
 
 double AutoRates::cost(const Allowances& allowed, bool watched_only) const {
   double total = 0;
+  std::vector<double> records(is_pooled_ ? lanes_.size() : 0);
   for (const Flow& flow : flows_) {
     if (watched_only && !flow.watch_bits) continue;
     const int bits = shed_bits(flow, allowed);
     const double kept = flow.packets / static_cast<double>(1U << bits);
+    if (is_pooled_) records[flow.lane] += kept;
     total += kept * record_bits + (flow.is_new ? std::min(kept, 1.0) * key_bits : 0);
-    if (bits > default_bits(lanes_[flow.lane], flow.watch_bits.has_value(), allowed))
-      total += std::min(flow.packets - kept, 1.0) * listing_bits;
+    if (bits > default_bits(lanes_[flow.lane], flow.watch_bits.has_value(), allowed)) total += listing_bits;
   }
+  // Otherwise nearly every direction has a slice, whatever its rate.
+  for (const double expected : records) total -= std::expm1(-expected) * slice_bits;
   return total;
 }
 
-/// Traffic that fits on average may borrow for its peaks from the room for a backlog.
+/// Traffic that fits on average may use the whole budget for its peaks.
 bool AutoRates::can_keep_all() const {
   const double most_owed = most_owed_slots * budget_bits_ / (allowed_.flow == highest_level ? 1 : 2);
-  return debt_bits_ < most_owed && cost({}) + other_bits_ <= budget_bits_ / automatic_part;
+  return debt_bits_ < most_owed && cost({}) + other_bits_ <= limit_bits_;
 }
 
 void AutoRates::share_out(Thinning thinning) {
@@ -220,7 +278,18 @@ void AutoRates::share_out(Thinning thinning) {
   }
 
   Allowances& allowed = allowed_;
-  allowed.lane = steer(allowed.lane, fastest_, room * even_part, [&](Level level) {
+  const double least_even_bits = busy_lanes_ * fewest_even_records * record_bits;
+  if (is_pooled_ || least_even_bits > room - watched_room) {
+    allowed.flow = lowest_level;
+    allowed.watched_flow = steer(allowed.watched_flow, fastest_, watched_room, [&](Level level) {
+      return cost({lowest_level, level, lowest_level}, true);
+    });
+    allowed.lane = steer(allowed.lane, fastest_, room, [&](Level level) {
+      return cost({level, allowed.watched_flow, lowest_level});
+    });
+    return;
+  }
+  allowed.lane = steer(allowed.lane, fastest_, std::max(least_even_bits, room * even_part), [&](Level level) {
     return cost({level, lowest_level, lowest_level});
   });
   allowed.watched_flow = steer(allowed.watched_flow, fastest_, watched_room, [&](Level level) {
@@ -234,15 +303,16 @@ void AutoRates::share_out(Thinning thinning) {
 void AutoRates::thin(std::span<const packet::Sample> samples) {
   choice_.kept.clear();
   choice_.is_watched.clear();
+  choice_.may_repeat.clear();
   choice_.smallest_left_out.clear();
   std::array<boost::container::flat_set<uint64_t>, 4> smallest;  // By direction.
   for (size_t index = 0; const packet::Sample& sample : samples) {
-    Flow& flow = flows_[flow_of_[index++]];
+    const Flow& flow = flows_[flow_of_[index++]];
     if (std::countl_zero(sample.digest) >= flow.shed_bits) {
       choice_.kept.emplace_back(sample).one_in_log2 = 0;
       choice_.is_watched.push_back(flow.watch_bits.has_value());
+      choice_.may_repeat.push_back(std::countl_zero(sample.digest) < flow.earlier_bits);
     } else {
-      flow.lost_some = true;
       auto& digests = smallest.at(static_cast<size_t>(sample.direction));
       if (digests.size() == most_hop_samples && sample.digest >= *digests.rbegin()) continue;
       if (digests.insert(sample.digest).second) choice_.smallest_left_out.push_back(&sample);
@@ -264,22 +334,26 @@ void AutoRates::thin(std::span<const packet::FragmentFrame> fragments) {
 
 void AutoRates::state_rates() {
   choice_.rates.clear();
-  // A rate that left nothing out need not be stated, and the far end may then make use of more.
+  // A rate is stated even if it left nothing out. Otherwise a packet that was kept by luck would stand only for itself,
+  // and lost ones, which the far end has no chance to leave out, would be too large a share.
   std::map<Way, std::array<std::vector<ThinnedFlows::Flow>, 2>> lists;
   const Allowances allowed = allowed_;
   for (const Flow& flow : flows_) {
-    if (!flow.lost_some) continue;
+    if (flow.shed_bits == 0) continue;
     const Lane& lane = lanes_[flow.lane];
     auto& list = lists[lane.way][flow.watch_bits ? 1 : 0];
     if (flow.shed_bits > default_bits(lane, flow.watch_bits.has_value(), allowed))
       list.push_back({static_cast<uint32_t>(flow.hash >> 32), flow.shed_bits});
   }
+  const auto defaults_of = [&](const Lane& lane) {
+    return Rates{static_cast<uint8_t>(default_bits(lane, false, allowed)),
+                 static_cast<uint8_t>(default_bits(lane, true, allowed))};
+  };
   for (auto& [way, both] : lists) {
-    const Lane& lane = lanes_[lane_numbers_.at(way)];
-    choice_.rates[way] = {static_cast<uint8_t>(default_bits(lane, false, allowed)),
-                          static_cast<uint8_t>(default_bits(lane, true, allowed)),
-                          {ThinnedFlows::of(std::move(both[0])), ThinnedFlows::of(std::move(both[1]))}};
+    Rates& rates = choice_.rates[way] = defaults_of(lanes_[lane_numbers_.at(way)]);
+    rates.thinned = {ThinnedFlows::of(std::move(both[0])), ThinnedFlows::of(std::move(both[1]))};
   }
+  choice_.common = is_pooled_ ? defaults_of({.pace = pooled_pace_}) : Rates();
 }
 
 }  // namespace sojourn::batch

@@ -16,9 +16,10 @@
 
 namespace sojourn::batch {
 
-/// Automatic rates aim at this part of a batch's budget. The rest sends a backlog in about 1.5 times the time that it
-/// took to build up.
-inline constexpr double automatic_part = 0.64;
+/// The size that automatic rates aim at for a batch.
+[[nodiscard]] size_t aimed_bytes(size_t budget_bytes);
+/// The budget to give them while reports wait to be sent, so that they leave room for those.
+[[nodiscard]] size_t budget_when_behind(size_t budget_bytes);
 
 /// Serves one probe, slot after slot.
 class AutoRates {
@@ -33,15 +34,19 @@ class AutoRates {
     uint8_t shed_bits = 0;
     uint8_t watch_shed_bits = 0;
     std::array<ThinnedFlows, 2> thinned;
+
+    bool operator==(const Rates&) const = default;
   };
 
   struct Choice {
     std::vector<packet::Sample> kept;
     std::vector<bool> is_watched;  ///< For each of those.
+    std::vector<bool> may_repeat;  ///< The same: an earlier slot would have left out its twin.
     /// Among them are those with the smallest digests in each direction, enough for any batch's hop samples.
     std::vector<const packet::Sample*> smallest_left_out;
     std::vector<packet::FragmentFrame> fragments;  ///< Only those of kept samples have a digest.
-    std::map<Way, Rates> rates;                    ///< Of the directions in which any were left out.
+    std::map<Way, Rates> rates;                    ///< Of the directions in which any flow is thinned.
+    Rates common;                                  ///< No direction has denser ones, so a header may state them.
   };
 
   /// `samples` are all of a slot's packets, but for what TorrentGate took. The choice is valid until the next call.
@@ -68,6 +73,7 @@ class AutoRates {
   struct Lane {
     Way way;
     Pace all;
+    double busy_share = 0;  ///< Of the last few slots.
     // Of this slot.
     uint32_t packets = 0;
     std::array<uint32_t, 2> new_flows{};  ///< Unwatched, and watched.
@@ -85,12 +91,13 @@ class AutoRates {
     bool is_new = false;
     uint8_t gate_bits = 0;  ///< The most that TorrentGate gave it.
     uint8_t shed_bits = 0;
-    bool lost_some = false;
+    uint8_t earlier_bits = 0;  ///< The most that it had within the loss wait.
   };
 
   struct Memory {
     Pace pace;
     std::optional<uint8_t> watch_bits;
+    std::array<uint8_t, 2> most_bits{};  ///< In this stretch of a loss wait's length, and in the one before.
     uint32_t slot = 0;
     uint32_t index = 0;  ///< Among the flows of that slot.
   };
@@ -106,6 +113,7 @@ class AutoRates {
   uint32_t open_flow(const packet::Sample& sample);
   void measure_paces();
   void forget_idle_flows();
+  void pool_lanes();
   [[nodiscard]] bool can_keep_all() const;
   void share_out(Thinning thinning);
   void thin(std::span<const packet::Sample> samples);
@@ -126,8 +134,12 @@ class AutoRates {
   std::vector<Flow> flows_;
   std::vector<uint32_t> flow_of_;  // For each sample.
   Level fastest_ = 0;              // At this allowance nothing is thinned.
+  bool is_pooled_ = false;         // Directions are too many to have rates of their own.
+  double busy_lanes_ = 0;          // In a slot, on average.
+  Level pooled_pace_ = 0;
   Allowances allowed_;
-  double budget_bits_ = 0;  // The part that is aimed at.
+  double limit_bits_ = 0;
+  double budget_bits_ = 0;  // The part of that which is aimed at.
   double debt_bits_ = 0;
   double expected_bits_ = 0;
   double other_bits_ = 0;  // What batches have lately taken beyond that.

@@ -66,9 +66,10 @@ class AutoRatesTest : public testing::Test {
         rest = rest.subspan(count);
       }
       most_held = std::max(most_held, held.size());
-      slicer.fill(batch, held, budget);
+      slicer.fill(batch, held, offered);
       bytes += or_throw(wire_.encode(batch)).size();
       slices.clear();
+      header = batch.header;
       std::set<uint32_t> kept;
       for (const EncodedSlice& encoded : batch.slices) {
         or_throw(decode_slice(encoded.bytes.view(), slices[encoded.peer]));
@@ -76,8 +77,8 @@ class AutoRatesTest : public testing::Test {
       }
       EXPECT_TRUE(batch.header.unhealthy.empty());
       EXPECT_TRUE(std::ranges::all_of(samples, [&](const packet::Sample& one) {
-        const int bits =
-            slices.contains(one.peer) ? shed_bits_of(slices.at(one.peer), one.flow, one.flow == watched_) : 0;
+        const int bits = slices.contains(one.peer) ? shed_bits_of(slices.at(one.peer), one.flow, one.flow == watched_)
+                                                   : batch.header.shed_bits.at(one.flow == watched_ ? 1 : 0);
         return std::countl_zero(one.digest) < bits || kept.contains(offset_in(batch.header.clock, one.stamp));
       }));
     }
@@ -89,9 +90,11 @@ class AutoRatesTest : public testing::Test {
   }
 
   Slicer slicer;
+  size_t offered = budget_when_behind(budget);
   size_t most_held = 0;
   std::vector<Source> sources;
   std::map<Peer, Slice> slices;  ///< Of the last slot.
+  Header header;
 
  private:
   std::vector<packet::Sample> next_samples() {
@@ -175,6 +178,60 @@ TEST_F(AutoRatesTest, EachStepOfOverloadHalvesTheRecordsButThoseOfWatches) {
   run(4);
   EXPECT_LT(slices.at(1).records.size(), before / 4);
   EXPECT_EQ(bits_of(sources.front()), 0);
+}
+
+TEST_F(AutoRatesTest, WithNoBacklogMostOfTheBudgetIsSpent) {
+  offered = budget;
+  for (uint32_t rank = 1; rank < 500; ++rank) sources.push_back({rank, 10'000.0 / rank});
+  run(12);
+  const size_t bytes = run(12);
+  EXPECT_GT(bytes, 0.8 * budget);
+  EXPECT_LT(bytes, 0.92 * budget);
+}
+
+TEST_F(AutoRatesTest, MoreDirectionsThanSlicesShareARateThatAFloodDoesNotLower) {
+  sources = {{watched_flow, 200, 2}, {1, 100'000}};
+  for (uint32_t peer = 2; peer < 1500; ++peer) sources.push_back({peer, 20, peer});
+  run(8);
+  EXPECT_LT(run(8), 0.75 * budget);
+  EXPECT_GT(header.records, 150);
+  EXPECT_LE(header.shed_bits[0], 6);
+  EXPECT_GT(bits_of(sources[1]), 6);
+  EXPECT_EQ(bits_of(sources[0]), 0);
+}
+
+TEST_F(AutoRatesTest, ARateIsStatedEvenIfEveryPacketHappenedToBeKept) {
+  for (uint32_t flow = 10'000; flow < 11'000; ++flow) sources.push_back({flow, 40});
+  run(12);
+  for (Source& source : sources) source.per_second = 4;
+  add_slow_flows(20'000, 1000, 1);
+  run(1);
+  size_t lucky = 0;
+  for (const FlowRun& kept : slices.at(1).runs) {
+    if (kept.flow.src_port >= 20'000) continue;
+    ++lucky;
+    ASSERT_GT(shed_bits_of(slices.at(1), kept.flow), 0);
+  }
+  EXPECT_GT(lucky, 20);
+}
+
+TEST(AutoRates, TheCopyOfAPacketThatWasLeftOutTimesNoHop) {
+  Slicer slicer;
+  auto network = std::make_shared<config::Network>();
+  network->is_auto = true;
+  slicer.follow(network);
+  std::vector<packet::Sample> samples;
+  samples.reserve(2000);
+  for (uint64_t index = 0; index < 2000; ++index)
+    samples.push_back({.stamp = 1000s + index * 100us, .digest = ~(index << 32), .flow = flow_numbered(1), .peer = 1});
+  Batch batch{.header = {.clock = {.start = 1000s}}};
+  slicer.fill(batch, samples, 2000);
+  ASSERT_EQ(batch.header.records, 0);
+  samples.back().stamp = 1000s + slot_length;
+  batch = {.header = {.clock = {.start = 1000s + slot_length}}};
+  slicer.fill(batch, std::span(samples).last(1), 2000);
+  ASSERT_EQ(batch.header.records, 1);
+  EXPECT_TRUE(batch.header.hop_samples.at(0).repeated);
 }
 
 TEST(ThinnedFlows, MergedListsNameEveryFlowOfEither) {

@@ -77,11 +77,8 @@ size_t room_for_traces(size_t budget_bytes, size_t used_bytes) {
   return used_bytes <= budget_bytes ? std::min(share, budget_bytes - used_bytes) : share / 4;
 }
 
-/// Automatic rates trace every frame that is on no lane, so traces may also have some of what the records leave.
-size_t spare_for_traces(size_t budget_bytes, size_t used_bytes) {
-  const auto allowed = static_cast<size_t>(automatic_part * static_cast<double>(budget_bytes));
-  return std::min({allowed - std::min(allowed, used_bytes), budget_bytes / 4, most_trace_bytes / 2});
-}
+/// Automatic rates trace every frame that is on no lane. Records make way, since a loss may be unknown without them.
+size_t room_for_all_traces(size_t budget_bytes) { return std::min(budget_bytes / 4, most_trace_bytes / 2); }
 
 void note_hops(Evidence& evidence, uint8_t hop_limit) {
   evidence.most_hops = std::max(evidence.most_hops, packet::hops_taken(hop_limit));
@@ -239,12 +236,18 @@ struct Slicer::State {
     }
   }
 
+  /// A rate in the header would apply to every direction.
+  void open_drafts_for_rates() {
+    for (const auto& [way, rates] : choice->rates) {
+      if (rates != choice->common) draft_for(way.first, way.second);
+    }
+  }
+
   void state_rates(Header& header) {
     for (const auto& [way, rates] : choice->rates) {
       Draft* draft = find_draft(way.first, way.second, 0);
       if (draft == nullptr) {
-        header.shed_bits = {std::max({header.shed_bits[0], rates.shed_bits, rates.thinned[0].most_shed()}),
-                            std::max({header.shed_bits[1], rates.watch_shed_bits, rates.thinned[1].most_shed()})};
+        header.shed_bits = {rates.shed_bits, rates.watch_shed_bits};
         continue;
       }
       Slice& slice = draft->slice;
@@ -256,10 +259,12 @@ struct Slicer::State {
   }
 
   /// Hop samples must leave out no smaller digest, so they are chosen among the thinned samples too. Nothing is known
-  /// of their repeats, so those time nothing.
+  /// of their repeats, so those time nothing. Nor does one that may be the copy of such a sample.
   std::span<const Kept> with_left_out(std::span<const Kept> records) {
     if (choice == nullptr) return records;
     hop_candidates.assign(records.begin(), records.end());
+    for (Kept& kept : hop_candidates)
+      kept.repeated = kept.repeated || choice->may_repeat[kept.sample - choice->kept.data()];
     for (const packet::Sample* sample : choice->smallest_left_out)
       hop_candidates.push_back({.sample = sample, .repeated = true});
     return hop_candidates;
@@ -358,6 +363,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.hop_samples = choose_hop_samples(state.with_left_out(records), header.clock, wire_budget_bytes);
   state.open_runs(state.numbers.number(records), header.one_in_log2);
   state.fill_runs(records, header.clock);
+  if (is_auto) state.open_drafts_for_rates();
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
@@ -385,11 +391,10 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   const size_t used_bytes = header_bytes + slice_bytes;
-  const size_t trace_bytes = room_for_traces(wire_budget_bytes, used_bytes);
-  header.traces = encode_traces(sidelights.traces,
-                                std::max(trace_bytes, is_auto ? spare_for_traces(wire_budget_bytes, used_bytes) : 0));
+  header.traces = encode_traces(sidelights.traces, is_auto ? room_for_all_traces(wire_budget_bytes)
+                                                           : room_for_traces(wire_budget_bytes, used_bytes));
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
-  if (is_auto) state.auto_rates.note_size(used_bytes + std::min(header.traces.size(), trace_bytes));
+  if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);
   const size_t owed = state.overdrawn_bytes + header_bytes + slice_bytes;
   const size_t overdrawn = owed - std::min(owed, wire_budget_bytes);
   if (overdrawn <= wire_budget_bytes || state.drafts.empty()) {

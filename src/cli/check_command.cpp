@@ -7,10 +7,23 @@
 #include "cluster/charter/zones.h"
 #include "config/network.h"
 #include "packet/unmeasured.h"
-#include "probe/uplink/budget.h"
+#include "probe/plan.h"
 
 namespace sojourn::cli {
 namespace {
+
+void note_thin_budgets(const config::Network& network) {
+  const double directions = 2 * (static_cast<double>(network.sites.size()) - 1);
+  std::vector<std::string_view> thin;
+  for (const probe::LinkPlan& plan : probe::plan_links(network, {})) {
+    if (plan.records_per_second < directions) thin.emplace_back(plan.site->name);
+  }
+  if (thin.empty()) return;
+  fmt::print(
+      "note: if every site talks to every other, 1% of link_mbps holds under one sample a second for each path, at any "
+      "rate, at: {}\n",
+      fmt::join(thin, ", "));
+}
 
 void check(const std::string& file) {
   const config::NetworkPtr network = or_throw(config::load_network(file));
@@ -31,6 +44,7 @@ void check(const std::string& file) {
     fmt::print("note: with no link_mbps, probes sample less to keep their reports within 1% of {:g} Mb/s at: {}\n",
                config::Site().link_mbps, fmt::join(assumed, ", "));
   }
+  if (network->is_auto) note_thin_budgets(*network);
   print_crossing_notes(*network);
   for (const std::string& flaw : cluster::layout_flaws(*network)) fmt::print("note: {}\n", flaw);
   for (const config::Maintenance& window : network->maintenance) {

@@ -55,9 +55,12 @@ LinkPlan plan_link(const config::Network& network, const config::Site& site, con
   const auto live_limit = static_cast<double>(budget.batch_bytes * slots_per_second);
   const auto probes = static_cast<double>(site.probes.size());
   double records = network.is_auto ? load.packets_per_second : records_at(network.one_in);
-  while (network.is_auto && records > 1 && rate_for(records) > live_limit * batch::automatic_part) records *= 0.99;
+  const auto aim_of = [](size_t bytes) { return static_cast<double>(batch::aimed_bytes(bytes) * slots_per_second); };
+  while (network.is_auto && records > 1 && rate_for(records) > aim_of(budget.batch_bytes)) records *= 0.99;
   const double wanted = rate_for(records);
-  const double sent = std::min(wanted, live_limit);  // The rest is shed.
+  // During an outage, and until its backlog has gone. The rest is shed.
+  const double sent =
+      std::min(wanted, network.is_auto ? aim_of(batch::budget_when_behind(budget.batch_bytes)) : live_limit);
 
   LinkPlan plan{.site = &site,
                 .budget_bits_per_second = budget.share * probes * 8,

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "batch/auto_rates.h"
 #include "batch/roster.h"
 #include "probe/feed_memory.h"
 #include "probe/handover.h"
@@ -37,6 +38,8 @@ constexpr uint64_t file_spool_bytes = 256 << 20;
 constexpr size_t file_unsaved_bytes = 8 << 20;
 /// A file can wait for the link, so at a fixed rate it sheds only to keep a report within what a collector takes.
 constexpr size_t file_batch_bytes = batch::largest_report_bytes / 8;
+/// More than a satellite link holds. Any beyond these are a backlog.
+constexpr uint64_t most_batches_in_flight = 6;
 /// A sealer's epochs count up from its incarnation.
 constexpr uint64_t generation_stride = 1000;
 /// A frame that is less far behind may be a straggler.
@@ -257,7 +260,9 @@ class Probe::State {
       if (loop_.steady_now() - thinning_heard_at_ > thinning_lasts) thin({});
       if (settings_.capture != CaptureKind::file) {
         feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); }));
-        const size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
+        size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
+        if (network().is_auto && outbox_.unacknowledged_batches() > most_batches_in_flight)
+          most_bytes = std::min(most_bytes, batch::budget_when_behind(budget().batch_bytes));
         handover_.with_sealer([&](Sealer& sealer) { sealer.limit_batches(most_bytes); });
       }
       if (loop_.steady_now() >= late_warning_due_) warn_of_late_frames();

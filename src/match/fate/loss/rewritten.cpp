@@ -16,6 +16,8 @@ bool may_have_passed_untraced(const Window& window, const StageTraces& traces, L
   const Time sent = packet.sent->at();
   if (account.is_rewritten || (account.trail.matched.empty() && (ledger.shows_rewriting() || !traces.were_kept())))
     return true;
+  // One that is only beyond the even sample could have hidden in another flow of the lane, but not off it.
+  if (traces.would_list(*packet.group, *packet.sent)) return false;
   const auto [before, after] = account.trail.matches_around(sent);
   const Time near = traces.were_kept() ? window.loss_wait : slot_time;
   if (before && after && *after - *before < near) return false;
