@@ -55,7 +55,9 @@ def test_a_path_is_divided_by_class(tmp_path):
     world = World({"a": "h1", "b": "h1"})
     for n in range(900):
         packet = world.packet("a", "b", src_port=5 + n % 3, dscp=46 if n % 3 == 0 else 0)
-        world.send(T0 + n * MS + 100 * US, "a", "b", packet, wan=(10 if n % 3 == 0 else 30) * MS, reach=1 + (n % 90 != 1))
+        world.send(
+            T0 + n * MS + 100 * US, "a", "b", packet, wan=(10 if n % 3 == 0 else 30) * MS, reach=1 + (n % 90 != 1)
+        )
     world.chatter(T0 - S, T0 + 5 * S)
     rows = [row for row in analyze(world, tmp_path, "--by", "dscp") if row["segment"] == "wan" and row["sent"]]
     classes = [(row["dscp"], row["sent"], row["lost"], row["delay_us"]["p50"]) for row in rows if not row["flow"]]
