@@ -4,13 +4,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <numeric>
 
-#include "packet/numbers.h"
-
 namespace sojourn::match {
 namespace {
 
-/// Groups with one core are compared each with each, so a larger crowd is left unpaired.
-constexpr size_t most_with_one_core = 512;
+/// Kin are compared each with each, so a larger crowd is left unpaired.
+constexpr size_t most_kin = 512;
 /// So many pairs, with data of their own, show that a lane translates.
 constexpr int convincing_pairs = 3;
 /// A flow that fails over into a NAT may repeat a few packets on both ways. One that is merely sent twice repeats most.
@@ -18,28 +16,29 @@ constexpr uint32_t pairs_for_each_lookalike = 4;
 
 using Kin = std::span<const Look* const>;
 
-bool same_source(const FlowKey& a, const FlowKey& b) { return a.src_port == b.src_port && a.src == b.src; }
-bool same_destination(const FlowKey& a, const FlowKey& b) { return a.dst_port == b.dst_port && a.dst == b.dst; }
+bool same_source(const FlowKey& a, const FlowKey& b) {
+  return a.src_port == b.src_port && compare_addresses(a.src, b.src) == 0;
+}
+bool same_destination(const FlowKey& a, const FlowKey& b) {
+  return a.dst_port == b.dst_port && compare_addresses(a.dst, b.dst) == 0;
+}
 bool same_ends(const FlowKey& a, const FlowKey& b) { return same_source(a, b) && same_destination(a, b); }
 
-/// For two looks with one core. Higher is likelier, and 0 rules the pair out.
+/// For two looks of one kinship. Higher is likelier, and 0 rules the pair out.
 int likeness(const Look& a, const Look& b) {
-  using namespace packet::protocol;
   const FlowKey& one = *a.key;
   const FlowKey& other = *b.key;
   if (one.proto != other.proto) return 0;
   const int ends = (same_source(one, other) ? 1 : 0) + (same_destination(one, other) ? 1 : 0);
   if (a.portable == b.portable)
     return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends : 0;
-  // Only TCP's numbers and an echo's ID change on the way. Datagrams that differ in their IP IDs are different packets.
-  if (one.proto == tcp) return ends;
-  return (one.proto == icmp || one.proto == icmp6) && ends == 1 ? 1 : 0;
+  return one.proto == packet::protocol::tcp || ends == 1 ? ends : 0;
 }
 
 class Matchmaker {
  public:
   Matchmaker(std::span<const Look> looks, const LookRules& rules) : rules_(rules) {
-    sort_by_core(looks);
+    gather_kin(looks);
     for (const Look& look : looks) {
       if (look.flow >= flows_.size()) flows_.resize(2 * size_t{look.flow} + 1);
       flows_[look.flow].sides |= look.sides;
@@ -50,8 +49,8 @@ class Matchmaker {
 
   std::vector<LookPair> run() {
     for (auto first = sorted_.begin(); first != sorted_.end();) {
-      const auto end =
-          std::find_if(first + 1, sorted_.end(), [&](const Look* one) { return one->core() != (*first)->core(); });
+      const auto end = std::find_if(first + 1, sorted_.end(),
+                                    [&](const Look* one) { return one->kinship() != (*first)->kinship(); });
       propose({std::exchange(first, end), end});
     }
     if (pairs_.empty()) return {};
@@ -93,16 +92,18 @@ class Matchmaker {
 
   static bool is_renumbered(const LookPair& pair) { return pair.left->portable != pair.came->portable; }
 
-  /// A counting sort on the core's last bits, since shedding leaves zeros in its first.
-  void sort_by_core(std::span<const Look> looks) {
+  /// A counting sort on a hash, which leaves few looks in each bucket.
+  void gather_kin(std::span<const Look> looks) {
     const uint32_t mask = std::bit_ceil(looks.size()) - 1;
+    const auto bucket_of = [&](const Look& look) { return look.kinship() * 0x9e3779b97f4a7c15 >> 32 & mask; };
     std::vector<uint32_t> ends(size_t{mask} + 2);
-    for (const Look& look : looks) ++ends[(look.core() & mask) + 1];
+    for (const Look& look : looks) ++ends[bucket_of(look) + 1];
     std::partial_sum(ends.begin(), ends.end(), ends.begin());
     sorted_.resize(looks.size());
-    for (const Look& look : looks) sorted_[ends[look.core() & mask]++] = &look;
+    for (const Look& look : looks) sorted_[ends[bucket_of(look)]++] = &look;
+    const auto order_of = [](const Look* look) { return std::pair(look->kinship(), look->portable); };
     for (uint32_t begin = 0; const uint32_t end : ends) {
-      if (end - begin > 2) std::ranges::sort(std::span(sorted_).subspan(begin, end - begin), {}, &Look::portable);
+      if (end - begin > 2) std::ranges::sort(std::span(sorted_).subspan(begin, end - begin), {}, order_of);
       begin = end;
     }
   }
@@ -129,7 +130,7 @@ class Matchmaker {
       return;
     }
     note_shared_data(kin);
-    if (kin.size() > most_with_one_core) return;
+    if (kin.size() > most_kin) return;
     bool is_decided = true;
     for (const Look* look : kin) {
       if (look->sides != Look::left) continue;
@@ -247,7 +248,7 @@ class Matchmaker {
   }
 
   LookRules rules_;
-  std::vector<const Look*> sorted_;  // Those with one core lie together, and within them those with the same bytes.
+  std::vector<const Look*> sorted_;  // Kin lie together, and within them those with the same bytes.
   std::vector<Flow> flows_;
   std::bitset<256> crossing_protocols_;
   std::vector<LookPair> pairs_;

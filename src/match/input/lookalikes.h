@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "match/input/window.h"
+#include "packet/numbers.h"
 
 namespace sojourn::match {
 
@@ -21,9 +22,14 @@ struct Look {
         seen(&seen),
         key(&table.flows()[group.flow]),
         flow(group.flow + flow_base),
-        sides(sides) {}
+        sides(sides),
+        may_be_renumbered(key->proto == packet::protocol::tcp || key->proto == packet::protocol::icmp ||
+                          key->proto == packet::protocol::icmp6) {}
 
-  [[nodiscard]] uint32_t core() const { return portable >> (packet::portable_bits - packet::core_bits); }
+  /// The bits that its other look must have too.
+  [[nodiscard]] uint64_t kinship() const {
+    return may_be_renumbered ? portable >> (packet::portable_bits - packet::core_bits) : portable;
+  }
 
   uint64_t portable;
   const Group* group;
@@ -31,6 +37,9 @@ struct Look {
   const FlowKey* key;
   uint32_t flow;
   Sides sides;
+  /// Only TCP's numbers and an echo's ID change on the way. Datagrams that differ in their IP IDs are different
+  /// packets.
+  bool may_be_renumbered;
 };
 
 struct LookPair {

@@ -9,6 +9,7 @@ namespace sojourn::match {
 namespace {
 
 constexpr SlotRange all_slots{earliest_slot, latest_slot};
+constexpr size_t records_of_a_busy_window = 16'384;
 
 bool has(const Group& group, Stage stage) { return ((group.sole | group.crowded) >> stage & 1) != 0; }
 
@@ -98,22 +99,43 @@ bool Translation::has_candidates() const {
   return !cores.empty() && find_core(from_, to_, [&](uint32_t core) { return cores.contains(core); });
 }
 
-void Translation::pair(SlotRange settled) {
-  std::vector<Look> looks;
-  looks.reserve(records_in(track_.blocks(from_, slots_)) + records_in(track_.blocks(to_, slots_)));
-  for (const Stage stage : {from_, to_}) {
-    for (const Block& block : track_.blocks(stage, slots_)) {
-      for_each_group(block.groups, [&](const Group& group) {
-        const auto left = group.within(from_, slots_);
-        const auto came = group.within(to_, slots_);
-        // An earlier slot may still list a group whose twins have moved.
-        if (!has(group, stage) || !block.holds(left.empty() ? came.front() : left.front())) return;
-        const auto sides = left.empty() ? Look::came : came.empty() ? Look::left : Look::crossed;
-        if (sides != Look::crossed || track_.aliases_of(group.flow).empty())
-          looks.emplace_back(track_.groups(), group, left.empty() ? came.back() : left.front(), sides);
-      });
-    }
+void Translation::look_at(Stage stage, SlotRange slots, auto visit) const {
+  for (const Block& block : track_.blocks(stage, slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto left = group.within(from_, slots_);
+      const auto came = group.within(to_, slots_);
+      // An earlier slot may still list a group whose twins have moved.
+      if (!has(group, stage) || !block.holds(left.empty() ? came.front() : left.front())) return;
+      const auto sides = left.empty() ? Look::came : came.empty() ? Look::left : Look::crossed;
+      if (sides != Look::crossed || track_.aliases_of(group.flow).empty())
+        visit(Look(track_.groups(), group, left.empty() ? came.back() : left.front(), sides));
+    });
   }
+}
+
+void Translation::gather(SlotRange settled, std::vector<Look>& looks) const {
+  const auto keep = [&](const Look& look) { looks.push_back(look); };
+  if (records_in(track_.blocks(from_, settled)) < records_of_a_busy_window) {
+    look_at(from_, slots_, keep);
+    return look_at(to_, slots_, keep);
+  }
+  // A busy window shows by itself which flows cross. From before it, only its strangers' senders are of use.
+  look_at(to_, settled, keep);
+  boost::unordered_flat_set<uint64_t> wanted;
+  for (const Look& look : looks) {
+    if (look.sides == Look::came) wanted.insert(look.kinship());
+  }
+  if (wanted.empty()) return;
+  look_at(from_, {slots_.begin, settled.begin}, [&](const Look& look) {
+    if (wanted.contains(look.kinship())) keep(look);
+  });
+}
+
+void Translation::pair(SlotRange settled) {
+  // Fresh memory for so many would cost a page fault for every hundred.
+  thread_local std::vector<Look> looks;
+  looks.clear();
+  gather(settled, looks);
   const LookRules rules{slack_, blind_, !settled.empty(), Shedding(track_, {from_, to_}, slots_).base_bits};
   for (const auto [left, came] : pair_lookalikes(looks, rules)) {
     if (has(*left->group, to_) || has(*came->group, from_) || !can_merge(*left->group, from_) ||

@@ -18,6 +18,8 @@ inline void make_alike(Sighting& sighting, const Sighting& model) {
 /// When the stage's probes were blind, or have yet to report.
 [[nodiscard]] std::vector<Blindness> unseen_spans(const Window& window, Stage stage);
 
+struct Look;
+
 class Translation {
  public:
   /// Sightings that have gone from one group to another.
@@ -41,6 +43,9 @@ class Translation {
 
  private:
   [[nodiscard]] bool has_candidates() const;
+  /// Visits a Look for each group that the stage has in these slots, unless it is paired already.
+  void look_at(Stage stage, SlotRange slots, auto visit) const;
+  void gather(SlotRange settled, std::vector<Look>& looks) const;
   /// Sightings in `settled` stay where they are.
   void pair(SlotRange settled);
   void merge(const Group& source, const Group& target, const Sighting& model, SlotRange settled);

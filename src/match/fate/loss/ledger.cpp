@@ -259,17 +259,7 @@ void Ledger::enter_records() {
     });
   }
   if (strangers.empty()) return;
-  // The first strangers' partners left before the window. A thinned ledger can bear a few late ones.
-  const Slot earliest = window_.deep_slots(thinned_bits_ > 0 ? 2 * usual_longest_delay : memory_).begin;
-  const SlotRange deep{earliest, slots.end};
-  for (const Block& block : track.blocks(stretch_.from, {earliest, shows_rewriting_ ? slots.end : slots.begin})) {
-    for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
-      // As a flow fails over, one twin may be rewritten and the next cross unchanged.
-      const bool has_twins = shows_rewriting_ && group.within(stretch_.from, deep).size() > 1;
-      if (lists(group) && (has_twins || group.within(stretch_.to, deep).empty()))
-        partners.find(group, group.within(stretch_.from, {block.slot, block.slot + 1}).front());
-    });
-  }
+  find_other_partners(partners);
   const StageTraces near_traces = traces_at(stretch_.from);
   for (const auto& [group, sighting] : strangers) {
     if (partners.was_found({group, sighting})) continue;
@@ -280,6 +270,22 @@ void Ledger::enter_records() {
                           .node = static_cast<Node>(sighting->node),
                           .is_repeat = sighting != &group->within(stretch_.to, slots).front(),
                           .is_traced = near_traces.find(track, *group, *sighting, slots).node != 0});
+  }
+}
+
+void Ledger::find_other_partners(StrangersByCore& partners) const {
+  const Track& track = stretch_.track;
+  const SlotRange slots = stretch_.slots;
+  // The first strangers' partners left before the window. A thinned ledger can bear a few late ones.
+  const Slot earliest = window_.deep_slots(thinned_bits_ > 0 ? 2 * usual_longest_delay : memory_).begin;
+  const SlotRange deep{earliest, slots.end};
+  for (const Block& block : track.blocks(stretch_.from, {earliest, shows_rewriting_ ? slots.end : slots.begin})) {
+    for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
+      // As a flow fails over, one twin may be rewritten and the next cross unchanged.
+      const bool has_twins = shows_rewriting_ && group.within(stretch_.from, deep).size() > 1;
+      if (lists(group) && (has_twins || group.within(stretch_.to, deep).empty()))
+        partners.find(group, group.within(stretch_.from, {block.slot, block.slot + 1}).front());
+    });
   }
 }
 

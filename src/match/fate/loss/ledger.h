@@ -9,6 +9,8 @@
 
 namespace sojourn::match {
 
+class StrangersByCore;
+
 /// Fewer strangers than this in a window may be strays: a router's own packets, or very late ones.
 inline constexpr size_t more_than_strays = 6;
 /// What one end counts is like what the other does if it is within this factor, since there is real loss as well.
@@ -144,6 +146,8 @@ class Ledger {
   void enter_rewritten(Account& account, Loose packet, std::optional<Time> arrived);
   [[nodiscard]] bool may_be_a_twins(Time sent, Time sent_again, Time arrived) const;
   void enter_records();
+  /// Marks the strangers whose senders are not among the window's missing packets.
+  void find_other_partners(StrangersByCore& partners) const;
   void enter_witnesses();
   void close();
   void mark_elsewhere(uint64_t (*key)(const Account&));
