@@ -101,7 +101,29 @@ void Signs::add(const Loose& stranger) {
   }
 }
 
+/// Whether a run of them takes the place of all matches, at about their rate. Other traffic would come beside those.
+bool Signs::fill_a_hole() const {
+  const Trails all(ledger_, all_together);
+  const std::vector<Time>& matched = all.at(0).matched;
+  const auto left = [&](const Sign& sign) { return sign.stranger->at - ledger_.median_delay(); };
+  for (auto first = signs_.begin(); first != signs_.end();) {
+    const auto next = std::ranges::upper_bound(matched, left(*first));
+    if (next == matched.end()) return false;
+    const auto end = std::ranges::lower_bound(first, signs_.end(), *next, {}, left);
+    const size_t run = end - std::exchange(first, end);
+    if (next == matched.begin() || run <= more_than_strays) continue;
+    const Time hole = *next - next[-1];
+    const size_t beside = all.at(0).matched_within(next[-1] - hole, *next + hole) / 2;
+    // Where other traffic outnumbers the matches, it makes such runs by chance.
+    const auto around = std::ranges::lower_bound(signs_, *next + hole, {}, left) -
+                        std::ranges::lower_bound(signs_, next[-1] - hole, {}, left);
+    if (2 * run >= beside && run <= 2 * beside && 4 * static_cast<size_t>(around) <= 5 * run) return true;
+  }
+  return false;
+}
+
 bool Signs::are_proof() const {
+  if (fill_a_hole()) return true;
   boost::unordered_flat_set<uint64_t> subnets;
   for (const auto& [stranger, kin, is_of_flow] : signs_) {
     const Account& account = *stranger->account;

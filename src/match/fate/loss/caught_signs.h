@@ -47,7 +47,7 @@ class Signs {
   [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
   /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
   /// anything may be put into a tunnel or behind a NAT, and a firewall answers in any host's name. So it takes a flow
-  /// that goes on steadily, or flows of two subnets.
+  /// that goes on steadily, flows of two subnets, or a spell in which it saw nothing.
   [[nodiscard]] bool are_proof() const;
 
  private:
@@ -55,6 +55,7 @@ class Signs {
   /// Only stragglers of such a flow pass the stage any longer. A tap that bad would miss the other flows too.
   void mark_moved();
   void add(const Loose& stranger);
+  [[nodiscard]] bool fill_a_hole() const;
   [[nodiscard]] bool spare_known_flows() const;
 
   const Ledger& ledger_;
