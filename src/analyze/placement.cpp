@@ -31,11 +31,41 @@ void drop_known_twins(std::vector<Survey>& surveys) {
 }
 
 /// Only shared packets show a step. Without them, any break in a capture's stamps may be one. 0 if it has none.
-Nanos largest_possible_step(const Survey& survey) {
+Nanos largest_possible_step(std::span<const Break> breaks) {
   Nanos largest{};
-  for (const Break& one : survey.breaks) largest = std::max(largest, abs(one.size));
+  for (const Break& one : breaks) largest = std::max(largest, abs(one.size));
   // A step back is larger than it looks, by the silence in which it falls.
   return largest > most_wander ? largest + most_wander : 0ns;
+}
+
+/// Whether a break parts busy traffic, as a step does and a lull does not.
+bool is_abrupt(const Survey& survey, const Break& one) {
+  constexpr ptrdiff_t busy = 32;
+  const std::vector<Landmark>& marks = survey.landmarks;
+  const auto next = std::ranges::lower_bound(marks, one.frame, {}, &Landmark::frame);
+  return abs(one.size) > most_wander && next - marks.begin() >= busy && marks.end() - next >= busy &&
+         next[-1].stamp - next[-busy].stamp < abs(one.size) && next[busy - 1].stamp - next->stamp < abs(one.size);
+}
+
+/// The abrupt breaks of one capture that come before its first shared packet, or after its last.
+std::vector<Break> unchecked_breaks(const Survey& survey, std::span<const Survey> all) {
+  std::vector<Break> breaks;
+  std::ranges::copy_if(survey.breaks, std::back_inserter(breaks), std::bind_front(is_abrupt, std::cref(survey)));
+  if (breaks.empty()) return breaks;
+  boost::unordered_flat_set<uint64_t> others;
+  for (const Survey& other : all) {
+    if (&other == &survey) continue;
+    for (const Landmark& mark : other.landmarks) others.insert(mark.digest);
+  }
+  uint64_t first = UINT64_MAX;
+  uint64_t last = 0;
+  for (const Landmark& mark : survey.landmarks) {
+    if (!others.contains(mark.digest)) continue;
+    first = std::min(first, mark.frame);
+    last = mark.frame;
+  }
+  std::erase_if(breaks, [&](const Break& one) { return first < one.frame && one.frame <= last; });
+  return breaks;
 }
 
 /// Places one capture that is adrift, and that its rhythm puts elsewhere. False if there is none.
@@ -108,8 +138,11 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   }
   // One of its ends is stamped within `together` of another capture's, and is taken to have truly been as near.
   for (const size_t index : adrift) guessed[index] += 2 * together;
-  for (const size_t index : unmet) {
-    if (const Nanos step = largest_possible_step(surveys_[index]); step > 0ns) guessed[index] += step;
+  for (size_t i = 0; i < captures_.size(); ++i) {
+    if (is_declared(captures_[i])) continue;
+    const Nanos step = largest_possible_step(
+        std::ranges::count(unmet, i) > 0 ? surveys_[i].breaks : unchecked_breaks(surveys_[i], surveys_));
+    if (step > 0ns) guessed[i] += step;
   }
   for (const auto& [i, error] : guessed) {
     // With no true time to go by, its own stamps are as good as the first capture's.
