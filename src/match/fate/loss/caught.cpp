@@ -21,6 +21,8 @@ constexpr Time burst_length = 500'000;
 constexpr double share_that_matters = 0.02;
 constexpr Time longest_distrust = 2'500'000;
 constexpr size_t records_of_a_thin_stretch = 2048;
+/// A slot with so small a share of a window's records has about a tenth of the usual.
+constexpr size_t pause_one_in = 256;
 /// With a looser axis, a packet may seem to reach a site's second stage well before its first.
 constexpr Time most_slack_within_site = 100'000;
 
@@ -485,9 +487,13 @@ std::vector<Blindness> spells_around(std::vector<Blindness> misses) {
 }
 
 SlotRange slots_to_audit(const Window& window, const Stretch& stretch) {
+  const size_t records = records_in(stretch.track.blocks(stretch.to, window.slots));
+  // While next to nothing passes, only earlier packets can show a leak.
+  bool pauses = false;
+  for (Slot slot = window.own_slots.begin; slot < window.own_slots.end; ++slot)
+    pauses |= records_in(stretch.track.blocks(stretch.to, {slot, slot + 1})) < records / pause_one_in;
+  if (records > records_of_a_thin_stretch && !pauses) return window.witness_slots();
   // What arrives as the window begins left before it, and only the deep slots can show that.
-  if (records_in(stretch.track.blocks(stretch.to, window.slots)) > records_of_a_thin_stretch)
-    return window.witness_slots();
   return {window.slots.begin + usual_longest_delay / slot_time + 1, window.slots.end};
 }
 
