@@ -102,6 +102,15 @@ bool AnswerSigns::hears_a_tunnel(const Address& host, SlotRange slots, int64_t a
       !window_.require_deep(track, window_.from, memory) || !window_.require_deep(track, window_.to, memory))
     return true;
   const SlotRange deep = window_.deep_slots(memory);
+  // That is not so if its answers were in the tunnel then too.
+  const Track& back = *window_.route.reverse;
+  if (!window_.require_deep(back, opposite(window_.to), memory) ||
+      !window_.require_deep(back, opposite(window_.from), memory))
+    return true;
+  const auto answers_at = [&](Stage stage) {
+    return Volumes(back, opposite(stage), deep, false)[from_subnet(host)].sum(deep);
+  };
+  if (answers_at(window_.to) >= least_answers + trickle * answers_at(window_.from)) return true;
   const Volumes arrived(track, window_.to, deep, false);
   int64_t calm_slots = 0;
   int64_t calm_frames = 0;
