@@ -65,9 +65,26 @@ def test_a_flow_that_is_always_in_a_tunnel_and_one_that_is_cut_off_give_the_same
     assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 500}
 
 
-def test_a_tunnel_for_one_direction_and_a_one_way_cut_give_the_same_captures(tmp_path):
+def test_a_tunnel_for_one_direction_of_one_flow_is_not_loss(tmp_path):
     worlds = tunnelled_or_lost(of_four_flows, lambda n: n % 4 == 0, answers=True)
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 500}
+
+
+def test_a_busy_tunnel_for_one_direction_and_a_one_way_cut_give_the_same_captures(tmp_path):
+    worlds = tunnelled_or_lost(of_four_flows, lambda n: n % 4 == 0, answers=True, background=1)
     assert result_of_both(*worlds, tmp_path)["lost"] > 490
+
+
+@pytest.mark.parametrize("length", [10, 500], ids=["whole", "at-first"])
+def test_a_flow_that_is_lost_beside_a_steady_vpn_and_one_that_takes_it_give_the_same_captures(tmp_path, length):
+    """Ten packets are more than chance takes from one flow, on a lane that loses no others."""
+
+    def packet_of(world, n):
+        is_its_own = n in range(1000, 1000 + 2 * length, 2)
+        return world.packet("a", "b", src_port=6000) if is_its_own else of_four_flows(world, n)
+
+    worlds = tunnelled_or_lost(packet_of, lambda n: n in range(1000, 1020, 2), background=1)
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 10}
 
 
 def test_a_rare_edit_and_a_loss_beside_an_unsampled_stray_give_the_same_captures(tmp_path):
@@ -184,6 +201,20 @@ def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_
             world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)
     assert same_captures(*worlds)
     assert totals(analyze(worlds[0], tmp_path))["lost"] == truly_lost(worlds[1]) == 201
+
+
+def test_one_packet_in_a_tunnel_at_each_hand_off_and_losses_beside_keepalives_give_the_same_captures(tmp_path):
+    """The lane loses a tenth of its packets in both truths."""
+    worlds = [World({"a": "h1", "b": "h1 h2"}) for _ in range(2)]
+    for world, is_lossy in zip(worlds, (False, True)):
+        for n in range(2000):
+            time, far, taken = T0 + n * 10 * MS, world.taps[f"b-h{1 + n % 2}"], n in (1002, 1103)
+            far.rewrite = (lambda _: encrypted(n)) if taken else (lambda one: one)
+            world.send(time, "a", "b", reach=2 - (n % 10 == 0 or taken and is_lossy), via=n)
+            far.hear(time + 20 * MS, plain(encrypted(n)) * (taken and is_lossy))
+        world.chatter(T0, T0 + 24 * S)
+    assert same_captures(*worlds)
+    assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 200
 
 
 def same_captures(one, other):

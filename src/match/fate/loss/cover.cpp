@@ -6,6 +6,7 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/edited.h"
 #include "match/fate/loss/expired.h"
+#include "match/fate/loss/left_group.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/proxied.h"
 #include "match/fate/loss/whose_tunnel.h"
@@ -53,7 +54,7 @@ class Volume {
 };
 
 /// A lane's tunnel has the sites' own addresses, or is shown to be the lane's (whose_tunnel.h).
-enum class Kind : uint8_t { lane_tunnel, strangers, new_tunnel, old_tunnel, visitors };
+enum class Kind : uint8_t { lane_tunnel, strangers, likely_tunnel, new_tunnel, old_tunnel, visitors };
 
 /// Sets one kind of cover against the missing packets.
 class Weighing {
@@ -86,7 +87,7 @@ class Weighing {
     const size_t exposed = exposed_matches();
     const double odds = static_cast<double>(others.count - stopped_ + 1) /
                         static_cast<double>(ledger_.matched() - exposed + presumed_matches);
-    const bool is_at_work = takes_any || is_shown_by(open, odds * static_cast<double>(exposed + 1));
+    const bool is_at_work = takes_any || is_shown_by(open, odds * static_cast<double>(exposed + flow_ends_ + 1));
     const auto hosts = Trails(ledger_, by_host);
     boost::unordered_flat_map<const Account*, size_t> open_by_flow;
     boost::unordered_flat_map<uint64_t, size_t> open_by_host;
@@ -145,7 +146,7 @@ class Weighing {
   /// Most sites have a VPN or other lanes' tunnels, and any lane has strays. So those count only if ordinary loss would
   /// not do, which takes less if they are new and about as many as the missing packets.
   [[nodiscard]] bool is_shown_by(Sum open, double expected) const {
-    if (kind_ == Kind::lane_tunnel || ledger_.matched() == 0) return true;
+    if (kind_ == Kind::lane_tunnel || kind_ == Kind::likely_tunnel || ledger_.matched() == 0) return true;
     const bool are_alike = open.packets <= 2 * cover_.total() && cover_.total() <= like_numbers * open.packets;
     if (are_alike && kind_ == Kind::strangers && open.count >= long_run) return true;
     if (kind_ >= Kind::new_tunnel) open.count -= open_in_bursts();
@@ -284,6 +285,11 @@ class Weighing {
     for (const Suspect& one : suspects_) {
       if (has_stopped(one)) gone[one.in_outage ? 1 : 0].add(one.at, ledger_.weight_of(one));
     }
+    boost::unordered_flat_set<std::tuple<const Account*, bool, bool>> cut_short;
+    for (const Suspect& one : suspects_) {
+      if (one.in_outage && has_stopped(one)) cut_short.insert(run_of(one));
+    }
+    flow_ends_ = kind_ >= Kind::old_tunnel ? cut_short.size() : 0;
     for (Suspect& one : suspects_) {
       const double packets = gone[one.in_outage ? 1 : 0].most_in_a_second_beside(one.at);
       const bool is_gone = has_stopped(one) && packets >= like_numbers * ledger_.weight_of(one);
@@ -310,7 +316,13 @@ class Weighing {
       // One between the sites' addresses may always be there, and would hide the end of every outage unless it is
       // ample.
       const double lost_for_each = cover_.blur > 0 ? most_lost_for_each_ : 2;
-      if (kind_ == Kind::lane_tunnel && lost_for_each * frames >= missing.most_in_a_second_beside(one.at)) {
+      // On a thin lane, the tunnel may take the first few packets after an outage, or the last few before it.
+      const Time room = copy_spacing + window_.slack;
+      const bool has_its_frame = cover_.blur == 0 && !is_sampled_ &&
+                                 like_numbers * cover_.within(one.at + delay_ - room, one.at + delay_ + room) >
+                                     missing.within(one.at - room, one.at + room);
+      if (kind_ == Kind::lane_tunnel &&
+          (has_its_frame || lost_for_each * frames >= missing.most_in_a_second_beside(one.at))) {
         one.in_outage = one.outnumbers_cover = false;
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
@@ -357,6 +369,8 @@ class Weighing {
   const Kind kind_;
   const Volume& cover_;
   boost::unordered_flat_set<const Trail*> taken_;  // They lost a run of packets while cover came.
+  // Flows that an outage stopped. Ordinary loss may take the last packets of each, which then have no alibi.
+  size_t flow_ends_ = 0;
   size_t stopped_ = 0;  // Packets with an alibi whose flow has stopped, which is no ordinary loss.
   double peak_ = 1;     // A second.
   Time high_from_ = window_.end();
@@ -418,16 +432,16 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
   }
 }
 
-/// Without those that a tunnel did not take, or that say nothing of one.
+/// Without those that a tunnel did not take, or that say nothing of one. `back` is given for old tunnels.
 std::vector<Suspect> suspects_for_a_tunnel(const Window& window, Ledger& ledger, const Ledger* back,
-                                           std::span<Packet> packets) {
+                                           bool may_be_one_way, std::span<Packet> packets) {
   // A traceroute loses packets for a reason of its own, and pings that never arrive may be a router's.
   boost::unordered_flat_set<const Account*> expiring;
   for (const FlowId flow : flows_that_may_expire(window)) expiring.insert(&ledger.account_of(flow));
-  // An old tunnel would take a flow's answers too.
+  // An old tunnel would take a flow's answers too, unless its frames show otherwise.
   boost::unordered_flat_set<uint64_t> answered;
   const Time second = time_of(window.own_slots.begin);
-  if (back != nullptr) {
+  if (back != nullptr && !may_be_one_way) {
     for (const Account& answer : back->accounts()) {
       if (answer.trail.matched_within(second - one_second, second + 2 * one_second) > 0)
         answered.insert(tags_of(reversed(answer.flow)));
@@ -439,6 +453,7 @@ std::vector<Suspect> suspects_for_a_tunnel(const Window& window, Ledger& ledger,
     return flow.trail.matched.empty() && (answered.contains(flow.has_addresses ? tags_of(flow.flow) : flow.name) ||
                                           (one.packet == nullptr && (expiring.contains(&flow) || flow.is_icmp())));
   });
+  if (back != nullptr) leave_out_plain_groups(window, ledger, suspects);
   return suspects;
 }
 
@@ -476,12 +491,14 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     excuse_by_strangers(window, forth(), back(), clocks_may_lie, packets);
   excuse_renumbered(window, packets);
 
+  const bool has_tunnels = !is_done() && !tunnels_at(window, track, window.to, window.slots).empty();
+  const SortedTunnels outside = has_tunnels ? sort_tunnels(window, forth()) : SortedTunnels{};
   // `cover_in` gives the cover over a ledger's slots.
   const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in) {
     std::vector<Packet*> covered;
     const auto ask = [&](Ledger& ledger) {
-      std::vector<Suspect> suspects =
-          suspects_for_a_tunnel(window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, packets);
+      std::vector<Suspect> suspects = suspects_for_a_tunnel(
+          window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, outside.one_fits_absent_flows, packets);
       const Volume cover = cover_in(ledger);
       for (const Suspect* one : Weighing(window, ledger, suspects, kind, cover).covered()) {
         if (one->packet != nullptr) covered.push_back(one->packet);
@@ -495,10 +512,10 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     }
     for (Packet* packet : covered) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
   };
-  const bool has_tunnels = !is_done() && !tunnels_at(window, track, window.to, window.slots).empty();
-  const SortedTunnels outside = has_tunnels ? sort_tunnels(window, forth()) : SortedTunnels{};
   for (const Series& own : outside.own)
     weigh(Kind::lane_tunnel, [&](const Ledger&) { return Volume(own, window.slots); });
+  if (outside.likely.peak() > 0)
+    weigh(Kind::likely_tunnel, [&](const Ledger&) { return Volume(outside.likely, window.slots); });
   if (outside.leaving.peak() > 0) {
     weigh(Kind::new_tunnel, [&](const Ledger&) {
       Volume cover(outside.leaving, window.slots);

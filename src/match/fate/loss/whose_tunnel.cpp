@@ -75,6 +75,53 @@ bool begins_or_ends(const Series& frames, const Ledger& ledger) {
   return is_idle_from(ledger.slots().begin) || is_idle_from(ledger.slots().end - silence);
 }
 
+/// Whether the lane's traffic begins within the slots, as it does with a capture, and the tunnel's no earlier.
+bool begins_with_the_lane(const Series& frames, const Ledger& ledger) {
+  Time first = time_of(ledger.slots().end);
+  if (!ledger.unarrived().empty()) first = ledger.unarrived().front().at;
+  if (ledger.matched() > 0) first = std::min(first, ledger.all_matches().front());
+  const SlotRange before{ledger.slots().begin, slot_holding(first)};
+  return before.end - before.begin >= slots_per_second && frames.sum(before) == 0;
+}
+
+/// The chance that frames which have nothing to do with the lane would come only in slots in which a missing packet is
+/// due, if it takes `way`. It is 1 unless they do.
+double luck_of_slots(const Ledger& ledger, const Series& frames, DelayRange way) {
+  int slots = 0;
+  int due = 0;
+  int used = 0;
+  const SlotRange all = ledger.slots();
+  for (Slot slot = slot_holding(time_of(all.begin) + way.most) + 1; slot < all.end; ++slot) {
+    const bool is_due = !between(ledger.unarrived(), time_of(slot) - way.most, time_of(slot + 1) - way.least).empty();
+    if (frames[slot] > 0 && !is_due) return 1;
+    ++slots;
+    due += is_due ? 1 : 0;
+    used += frames[slot] > 0 ? 1 : 0;
+  }
+  double luck = 1;
+  for (; used > 0; --used) luck *= static_cast<double>(due--) / slots--;
+  return luck;
+}
+
+/// Whether a tunnel that is mostly idle follows the lane's missing packets at some one delay, beyond chance.
+bool keeps_time(const Window& window, const Ledger& ledger, const Series& frames) {
+  constexpr Time step = slot_time / 10;
+  constexpr double most_luck = 2e-3;
+  if (!ledger.lists_all()) return false;
+  for (Time delay = 0; delay < ledger.median_delay() + one_second; delay += step) {
+    const DelayRange way{delay - window.slack, delay + 2 * step + window.slack};
+    if (luck_of_slots(ledger, frames, way) < most_luck) return true;
+  }
+  return false;
+}
+
+/// The packets of the flows that get none through.
+double absent_packets(const Ledger& ledger) {
+  double packets = 0;
+  for (const Loose& one : ledger.missing()) packets += one.account->trail.matched.empty() ? ledger.weight_of(one) : 0;
+  return packets;
+}
+
 }  // namespace
 
 SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
@@ -83,16 +130,24 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   const Series room = room_for_frames(ledger);
   std::map<uint32_t, Tunnel> near;
   if (window.from == source_handoffs) near = tunnels_at(window, track, window.from, slots);
-  SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots)};
+  const double absent_frames = absent_packets(ledger) * ledger.frames_for_each();
+  SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots), Series(slots)};
   for (const auto& [ends, tunnel] : tunnels_at(window, track, window.to, slots)) {
+    const Series& frames = tunnel.frames;
+    const auto is_explained = [&, are_several = !is_lone(tunnel, ledger)] {
+      return are_several && fits(window, ledger, frames, room);
+    };
     if (tunnel.is_new && ends != 0 && near.contains(ends)) {
       sorted.leaving.add(near.at(ends).frames);
-    } else if (!is_lone(tunnel, ledger) && (tunnel.is_new || begins_or_ends(tunnel.frames, ledger)) &&
-               fits(window, ledger, tunnel.frames, room)) {
+    } else if ((tunnel.is_new || begins_or_ends(frames, ledger)) && is_explained()) {
       if (sorted.own.size() < most_own_tunnels) sorted.own.emplace_back(slots);
-      sorted.own.back().add(tunnel.frames);
+      sorted.own.back().add(frames);
     } else {
-      (tunnel.is_new ? sorted.fresh : sorted.old).add(tunnel.frames);
+      (tunnel.is_new ? sorted.fresh : sorted.old).add(frames);
+      if ((begins_with_the_lane(frames, ledger) || keeps_time(window, ledger, frames)) && is_explained())
+        sorted.likely.add(frames);
+      sorted.one_fits_absent_flows |=
+          !tunnel.is_new && 2 * static_cast<double>(frames.sum(slots)) > absent_frames && is_explained();
     }
   }
   return sorted;

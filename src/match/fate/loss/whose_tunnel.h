@@ -14,6 +14,11 @@ struct SortedTunnels {
   Series leaving;  ///< Other new ones that pass the source's hand-offs too. The counts are from there.
   Series fresh;    ///< The rest of the new ones.
   Series old;
+  /// Those of `fresh` and `old` that show no failover, though the lane lacks a packet for each frame. They began with
+  /// its traffic, or keep time with its missing packets.
+  Series likely;
+  /// The lane lacks a packet for each frame of an old one, which could hold most of the flows that never cross.
+  bool one_fits_absent_flows = false;
 };
 
 [[nodiscard]] SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger);
