@@ -20,7 +20,7 @@ Only the last was built. The others were argued.
 
 Take a packet A that is given the arrival of another, B. The two agree in the b bits that are compared. B's sender then has those bits too, and fits B's arrival at least as well, so there is no one best fit.
 A false pair therefore needs B to be an orphan, with no sender. If A has an arrival of its own, that too fits at least as well, so A must be lost. The chance for each packet is L × O / 2^b,
-for a share L lost and O orphans in the window whose flows could pass for A's.
+for a share L lost and O orphans in the window whose flows could pass for A's. O is counted before thinning, which keeps digests with the same leading zeros.
 
 | Pair | b | L = 1%, healthy tap, one stray in 100 windows | L = 1%, O = 1,000 |
 |---|---|---|---|
@@ -65,4 +65,12 @@ These are CPU seconds of `sojourn scenarios`, emulator and checker included, for
 |---|---|---|
 | 1.66, 1.89, 1.82 | 1.84, 1.70, 1.72 | 0.76, 0.87, 0.69 |
 
-So a lane with a NAT costs what it did, which is several times a plain one's matching. Keeping a window's pairs from one segment to the next is the first thing to try.
+That flattered it. A cluster judges each open second again at every slot, and real flows share payloads. With 50,000 translated records a second on one lane, it fell ever further behind, where it had kept up.
+A profile gave four changes, which were not timed apart:
+
+- Datagrams are grouped by all 46 bits. Comparing those with one core, each with each, took 36% of the time.
+- A busy lane's provisional verdict pairs only its own second.
+- Reading far back pairs only the senders of the window's strangers.
+- The lists keep their memory. Page faults took 23%.
+
+Keeping a window's pairs from one segment to the next is the first thing to try.

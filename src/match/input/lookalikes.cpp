@@ -24,14 +24,27 @@ bool same_destination(const FlowKey& a, const FlowKey& b) {
 }
 bool same_ends(const FlowKey& a, const FlowKey& b) { return same_source(a, b) && same_destination(a, b); }
 
+bool same_ports(const FlowKey& a, const FlowKey& b) { return a.src_port == b.src_port && a.dst_port == b.dst_port; }
+
+/// A NAT that must change one flow's port may give it another's, so ports tell only if none seems to have changed.
+bool all_keep_their_ports(Kin kin) {
+  return kin.size() > 2 && std::ranges::all_of(kin, [&](const Look* look) {
+           const auto left_with_them = [&](const Look* one) {
+             return one->sides != Look::came && same_ports(*one->key, *look->key);
+           };
+           return std::ranges::count_if(kin, left_with_them) == 1;
+         });
+}
+
 /// For two looks of one kinship. Higher is likelier, and 0 rules the pair out.
-int likeness(const Look& a, const Look& b) {
+int likeness(const Look& a, const Look& b, bool keeps_ports) {
   const FlowKey& one = *a.key;
   const FlowKey& other = *b.key;
   if (one.proto != other.proto) return 0;
   const int ends = (same_source(one, other) ? 1 : 0) + (same_destination(one, other) ? 1 : 0);
+  const int kept = keeps_ports && same_ports(one, other) ? 1 : 0;
   if (a.portable == b.portable)
-    return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends : 0;
+    return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends + kept : 0;
   return one.proto == packet::protocol::tcp || ends == 1 ? ends : 0;
 }
 
@@ -109,19 +122,19 @@ class Matchmaker {
   }
 
   /// The look of the other stage that is likelier than any other, or null.
-  static const Look* likeliest(const Look& look, Kin kin) {
+  static const Look* likeliest(const Look& look, Kin kin, bool keeps_ports) {
     const Look* best = nullptr;
     int most = 0;
     for (const Look* other : kin) {
-      const int score = (other->sides ^ look.sides) == Look::crossed ? likeness(look, *other) : 0;
+      const int score = (other->sides ^ look.sides) == Look::crossed ? likeness(look, *other, keeps_ports) : 0;
       if (score >= most) best = score > most ? other : nullptr;
       most = std::max(most, score);
     }
     return best;
   }
-  static const Look* mutual(const Look& look, Kin kin) {
-    const Look* other = likeliest(look, kin);
-    return other != nullptr && (kin.size() == 2 || likeliest(*other, kin) == &look) ? other : nullptr;
+  static const Look* mutual(const Look& look, Kin kin, bool keeps_ports) {
+    const Look* other = likeliest(look, kin, keeps_ports);
+    return other != nullptr && (kin.size() == 2 || likeliest(*other, kin, keeps_ports) == &look) ? other : nullptr;
   }
 
   void propose(Kin kin) {
@@ -131,10 +144,11 @@ class Matchmaker {
     }
     note_shared_data(kin);
     if (kin.size() > most_kin) return;
+    const bool keeps_ports = all_keep_their_ports(kin);
     bool is_decided = true;
     for (const Look* look : kin) {
       if (look->sides != Look::left) continue;
-      const Look* came = mutual(*look, kin);
+      const Look* came = mutual(*look, kin, keeps_ports);
       if (came != nullptr) pairs_.push_back({look, came});
       is_decided &= came != nullptr;
     }
@@ -233,7 +247,9 @@ class Matchmaker {
   /// Where several flows carry the same bytes, their other packets may have shown which is which.
   void pair_by_partners(Kin kin) {
     boost::container::small_vector<const Look*, 8> open;
-    std::ranges::copy_if(kin, std::back_inserter(open), [&](const Look* one) { return mutual(*one, kin) == nullptr; });
+    const bool keeps_ports = all_keep_their_ports(kin);
+    std::ranges::copy_if(kin, std::back_inserter(open),
+                         [&](const Look* one) { return mutual(*one, kin, keeps_ports) == nullptr; });
     const auto fit = [&](const Look* left, const Look* came) {
       return left->sides == Look::left && came->sides == Look::came && left->portable == came->portable &&
              are_partners({left, came});

@@ -10,6 +10,19 @@ namespace {
 
 constexpr SlotRange all_slots{earliest_slot, latest_slot};
 constexpr size_t records_of_a_busy_window = 16'384;
+constexpr size_t pairs_of_a_long_log = 4096;
+
+/// An empty list with memory that is already mapped. Page faults would otherwise take a quarter of a busy lane's time.
+template <typename List>
+List& spare() {
+  thread_local List list;
+  return list;
+}
+
+template <typename List>
+void keep_if_larger(List& emptied) {
+  if (emptied.capacity() > spare<List>().capacity()) emptied.swap(spare<List>());
+}
 
 bool has(const Group& group, Stage stage) { return ((group.sole | group.crowded) >> stage & 1) != 0; }
 
@@ -47,7 +60,13 @@ Translation::Translation(const Window& window, Track& track)
       slack_(window.slack) {
   if (!has_candidates()) return;
   blind_ = unseen_spans(window, window.stage_of(track, from_));
+  // A verdict that cannot settle is asked for again and again, and shows only what has been delivered.
+  is_sketch_ = window.lacking() != 0 && records_in(track.blocks(from_, slots_)) >= records_of_a_busy_window;
+  if (is_sketch_) slots_.begin = slot_holding(time_of(window.own_slots.begin) - slack_);
   pair({});
+  // The other sightings of its packets may lie in any slot.
+  slots_.begin = std::clamp(earliest_moved_, window.slots.begin, slots_.begin);
+  relist(slots_);
   if (!empty()) track_.translation_ = this;
   track_.groups_.set_regrouped(!empty());
 }
@@ -68,6 +87,8 @@ Translation::~Translation() {
   for (BlockList& blocks : track_.blocks_) {
     for (const Block& block : blocks.within(slots_)) block.rare_groups.clear();
   }
+  keep_if_larger(moves_);
+  keep_if_larger(listings_);
   track_.translation_ = nullptr;
   track_.groups_.set_regrouped(false);
 }
@@ -76,7 +97,8 @@ void Translation::reach_back(Slot begin) {
   if (begin >= slots_.begin) return;
   const SlotRange settled = slots_;
   slots_.begin = begin;
-  pair(settled);
+  if (!is_sketch_) pair(settled);
+  relist({begin, settled.begin});
 }
 
 /// Whether a stranger has the core of a missing packet. Most lanes get no further than the first test.
@@ -137,7 +159,12 @@ void Translation::pair(SlotRange settled) {
   looks.clear();
   gather(settled, looks);
   const LookRules rules{slack_, blind_, !settled.empty(), Shedding(track_, {from_, to_}, slots_).base_bits};
-  for (const auto [left, came] : pair_lookalikes(looks, rules)) {
+  const std::vector<LookPair> pairs = pair_lookalikes(looks, rules);
+  if (empty() && pairs.size() >= pairs_of_a_long_log) {
+    moves_.swap(spare<decltype(moves_)>());
+    listings_.swap(spare<decltype(listings_)>());
+  }
+  for (const auto [left, came] : pairs) {
     if (has(*left->group, to_) || has(*came->group, from_) || !can_merge(*left->group, from_) ||
         !can_merge(*came->group, to_))
       continue;
@@ -148,7 +175,6 @@ void Translation::pair(SlotRange settled) {
       merge(*left->group, *came->group, *came->seen, settled);
     }
   }
-  if (!empty()) relist({slots_.begin, settled.empty() ? slots_.end : settled.begin});
 }
 
 /// The sightings of other stages go along, since they have the same headers.
@@ -160,6 +186,7 @@ void Translation::merge(const Group& source, const Group& target, const Sighting
   for (Stage stage = 0; stage < stage_count; ++stage) {
     if (!has(giver, stage) || has(taker, stage) || !giver.within(stage, settled).empty()) continue;
     moves_.push_back({&giver, &taker, giver.cells[stage], stage});
+    earliest_moved_ = std::min<Slot>(earliest_moved_, giver.within(stage, all_slots).front().slot);
     Group::Cell& cell = taker.cells[stage] = giver.cells[stage];
     if ((giver.sole >> stage & 1) != 0) {
       make_alike(cell.sole, model);

@@ -57,6 +57,8 @@ class Translation {
   SlotRange slots_;
   Time slack_;
   std::vector<Blindness> blind_;
+  bool is_sketch_ = false;  // Only the packets of the verdict's own second are paired.
+  Slot earliest_moved_ = latest_slot;
   std::vector<Move> moves_;
   std::forward_list<Crowd> crowds_;
   // What the blocks had before.

@@ -118,6 +118,34 @@ TEST(Translation, FlowsWithTheSameDataKeepTheirOwnFigures) {
   }
 }
 
+TEST(Translation, PortsThatANatKeepsTellFlowsApart) {
+  Lab lab;
+  for (uint64_t n = 0; n < 400; ++n) {
+    for (const uint16_t port : {1, 2, 3}) {
+      lab.see("ah", n * 20ms, {n, port});
+      if (n % 10 != port) lab.see("bh", n * 20ms + port * 5ms, one_to_one({n, port}));
+    }
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{1080, 120}));
+  EXPECT_EQ(lab.flow(2).delays_us, std::vector(360, 10'000));
+}
+
+TEST(Translation, ABusyLaneHasProvisionalRowsAndThenTheSameFinalOnes) {
+  Lab lab;
+  for (uint64_t n = 0; n < 40'000; ++n) {
+    const Bytes bytes{.id = n % 1000 == 7 ? n % 20'000 : n, .src_port = static_cast<uint16_t>(n % 50)};
+    lab.see("ah", n * 100us, bytes);
+    if (n % 100 != 0) lab.see("bh", n * 100us + 20ms, by_port(bytes));
+  }
+  Matcher matcher(lab.network);
+  for (const batch::Batch& batch : lab.batches()) {
+    matcher.add(batch);
+    if (batch.header.slot != first_slot_of(start + 4)) continue;
+    EXPECT_EQ(path_rows(matcher, 2, Segment::wan).counts, (Counts{.delivered = 9900, .pending = 100}));
+  }
+  EXPECT_EQ(path_rows(matcher, 2, Segment::wan).counts, (Counts{9900, 100}));
+}
+
 TEST(Translation, FlowsThatNothingTellsApartAreUnknown) {
   Lab lab;
   for (uint64_t n = 0; n < 400; ++n) {

@@ -3,6 +3,7 @@
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
+#include "match/input/translation.h"
 
 namespace sojourn::match {
 namespace {
@@ -52,7 +53,10 @@ bool copies_enter_apart(const Window& window, const Stretch& stretch) {
 }
 
 std::span<const clock::Crossing> WitnessMemo::witnesses(Window& window, const Stretch& stretch, size_t most) {
-  const Question question{&stretch.track, stretch.from, stretch.to, stretch.slots, stretch.slack, most};
+  // Each segment pairs rewritten packets for itself.
+  const Translation* translation = stretch.track.translation();
+  const size_t paired = translation != nullptr ? translation->moves().size() : 0;
+  const Question question{&stretch.track, stretch.from, stretch.to, stretch.slots, stretch.slack, most, paired};
   for (const Answer& answer : known_) {
     if (answer.question == question && !answer.reads_deep) return answer.found;
   }

@@ -34,7 +34,7 @@ class WitnessMemo {
   [[nodiscard]] std::span<const clock::Crossing> witnesses(Window& window, const Stretch& stretch, size_t most);
 
  private:
-  using Question = std::tuple<const Track*, Stage, Stage, SlotRange, Time, size_t>;
+  using Question = std::tuple<const Track*, Stage, Stage, SlotRange, Time, size_t, size_t>;
 
   struct Answer {
     Question question;
