@@ -61,6 +61,31 @@ Without the 500 bytes, batches of 350 bytes went `over_budget` by chance.
 On kernel traffic with two probes on 100 Mb/s, a 30 s cut was final after 21 and 22 s (20 s before), and the site's busiest 100 ms took 0.87% of the link (0.88%).
 On 10 Mb/s it took 0.84% in catching up and 0.74% with 5% loss. Those are single runs, with no brief cuts.
 
+## Flows with one core
+
+Thinning goes by a digest's leading zeros, which depend on the core alone, and a datagram's core lacks its IP ID so that it survives a proxy. A fast flow that differs only in its IDs is therefore kept whole or not at all.
+In one capture such a flow was 98% of a path's packets and lost 2%, and the path's rows showed no loss and no doubt.
+
+**Only half of this is mended.** A path's row now compares its probe's records with that probe's count of packets, and has `over_budget` if a quarter is missing beyond chance (`match/rows/shortfall.cpp`).
+That needs no new field. Of 2,163 thinned path rows in the 84 built-in cases (`analyze`, 100 Mb/s, one seed), it marked 17, all in `identical-flood`.
+But the flow still has no figures, `loss_interval` is no wider, and a smaller share goes unnoticed.
+`test_automatic_rates_measure_a_fast_flow_that_differs_only_in_its_ip_ids` in `tests/known` asks for the rest. These ways to get it were argued, and none was built.
+
+| Option | Outcome |
+|---|---|
+| Put the ID into every datagram's core under `auto` | A proxied datagram would match no trace, and read as lost |
+| Keep the digest, but thin all UDP by a hash of its 46 portable bits | The two sides of a device that changes IDs would keep different packets. Fixed rates cover that with witnesses and extra traces, whose numbers follow a `one_in` that is 1 here. |
+| A probe hashes the ID into a digest once the core repeats | Loss or a second hand-off changes what each end has seen, so they would disagree: false loss |
+| **A slice states which flows it thinned by ID** | Each probe still chooses alone, and other flows are thinned as now |
+
+The last takes these steps.
+
+1. A record gets a second level: the leading zeros of a fixed hash of its portable bits. Those cover 14 bits of the ID and survive a NAT, and a reader can work the level out.
+2. `AutoRates` and `TorrentGate` thin an IPv4 UDP flow by that level while most of its packets repeat a recent core. The slice names such flows in a third list, beside `thinned`, and the default rate does not apply to them.
+3. `Shedding` takes the most bits of each kind, and `keeps` asks for both. If the ends chose different kinds, the comparison is sparser but still true.
+4. Such a flow is in the even sample by its second level. About ten places compare `leading_zeros` directly, the vector code of `plain.cpp` among them. Its groups must not be `ordinary`, and the others must ask `Shedding`.
+5. Its records carry one more digest bit for each halving, since no zeros can be left off. Its traces are still thinned by the core, so a missing packet is judged as one whose trace had no room.
+
 ## What went wrong
 
 | Found by | Fault | Change, and what it gained alone |

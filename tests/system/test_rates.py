@@ -39,6 +39,26 @@ def test_slow_flows_keep_exact_loss_while_a_surge_is_thinned_differently_at_each
     paths = [row for row in rows if not row["flow"]]
     assert sum(row["packets"] for row in paths) == 61_600
     assert 50_000 < sum(row["sent"] * row["one_in"] for row in paths) < 73_000
+    assert not any(row["unknown_because"] for row in paths)
+
+
+def rows_beside_a_flow_with_one_core(folder):
+    """It is 98% of the path's packets, differs only in its IP IDs, and loses 2%."""
+    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+    for n in range(20_000):
+        packet = world.packet("a", "b", src_port=5, payload=b"constant payload" * 3, ip_id=n + 1)
+        world.send(T0 + n * 200 * US, "a", "b", packet, reach=2 - (n % 50 == 25))
+        if n % 50 == 0:
+            world.send(T0 + n * 200 * US + 100 * US, "a", "b", world.packet("a", "b", src_port=6))
+    world.chatter(T0 - S, T0 + 8 * S)
+    return [row for row in analyze(world, folder) if (row["segment"], row["src_site"]) == ("wan", "a")]
+
+
+def test_a_path_says_so_when_thinning_leaves_out_most_of_its_traffic(tmp_path):
+    rows = rows_beside_a_flow_with_one_core(tmp_path)
+    causes = [row["unknown_because"] for row in rows if not row["flow"] and row["packets"]]
+    assert causes == 4 * [[{"reason": "over_budget", "probe": "a-h1"}]]
+    assert [row["unknown_because"] for row in rows if row["flow"]] == 4 * [[]]
 
 
 def test_a_path_counts_every_packet_and_byte_whatever_its_rate(tmp_path):

@@ -6,6 +6,7 @@
 #include "match/legs/counts.h"
 #include "match/legs/steps.h"
 #include "match/matcher.h"
+#include "match/rows/shortfall.h"
 
 namespace sojourn::match {
 namespace {
@@ -177,7 +178,9 @@ class LegJudge {
       Entry& entry = judgement.verdict.entries.emplace_back(
           tally_entry(window, from, followed, timing, blind, flows, judgement.clock_blame));
       unsampled[from].add_to(entry, entries.contains(from));
-      if (route_.on_the_way.contains(from)) entry.traffic = counts.traffic_at(from);
+      if (!route_.on_the_way.contains(from)) return;
+      entry.traffic = counts.traffic_at(from);
+      own_up_to_shortfall(window, *route_.through, passing_stage, from, followed.shedding.base_bits, entry);
     });
     std::ranges::sort(judgement.verdict.entries, {}, &Entry::from);
     name_carriers(window, judgement.verdict);

@@ -7,6 +7,7 @@
 #include "base/vectors.h"
 #include "match/rows/companions.h"
 #include "match/rows/reordering.h"
+#include "match/rows/shortfall.h"
 
 namespace sojourn::match {
 namespace {
@@ -507,6 +508,7 @@ Entry tally_entry(const Window& window, Node from, const Followed& followed, con
   std::optional<Entry> entry = tally(false);
   if (!entry) entry = tally(true);
   count_companions(window, from, followed.shedding, flows, *entry);
+  own_up_to_shortfall(window, *window.route.track, window.from, from, followed.shedding.base_bits, *entry);
   flows.end();
   return std::move(*entry);
 }

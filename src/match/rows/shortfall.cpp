@@ -1,0 +1,55 @@
+#include "match/rows/shortfall.h"
+
+#include <cmath>
+
+namespace sojourn::match {
+namespace {
+
+/// Samples that come in small clumps vary more than chance allows, so a shortfall must be large as well as unlikely.
+constexpr double least_missing_share = 0.25;
+/// Chance gives this in fewer than one row in a million: e^-14.
+constexpr double least_surprise = 14;
+
+/// By Chernoff's bound, for samples that are kept in clumps of the given size.
+bool falls_short(uint64_t samples, uint64_t packets, uint8_t bits, double clump) {
+  const double expected = std::ldexp(static_cast<double>(packets), -bits);
+  const auto found = static_cast<double>(samples);
+  if (found >= (1 - least_missing_share) * expected) return false;
+  return expected - found + (samples > 0 ? found * std::log(found / expected) : 0) > least_surprise * clump;
+}
+
+}  // namespace
+
+void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
+                         Entry& entry) {
+  if (even_bits == 0 || !entry.traffic || !window.route.network->is_auto) return;
+  const Counts& counts = entry.path.counts;
+  const double clump = 1 + counts.companions / std::max(static_cast<double>(counts.sent()), 1.0);
+  if (!falls_short(counts.sent(), entry.traffic->packets, even_bits, clump)) return;
+
+  // The row leaves out copies, and packets that entered by another probe first. The probe counted those too.
+  uint64_t samples = 0;
+  uint64_t packets = 0;
+  for (const Block& block : track.blocks(stage, window.own_slots)) {
+    if (block.node != from || !block.evidence.traffic) continue;
+    packets += block.evidence.traffic->packets;
+    for (const Group* group : block.groups) {
+      if (group->leading_zeros < even_bits) continue;
+      for (const Sighting& one : group->within(stage, {block.slot, block.slot + 1})) {
+        if (one.flooded) return;
+        if (block.holds(one)) samples += 1 + one.copies;
+      }
+    }
+  }
+  if (!falls_short(samples, packets, even_bits, clump)) return;
+
+  // Flows may share the path's circumstances, and their rows lack nothing.
+  Circumstances own = entry.circumstances[entry.path.circumstances];
+  const Cause cause{Reason::over_budget, entry.from};
+  if (std::ranges::binary_search(own.unknown_because, cause)) return;
+  own.unknown_because.insert(std::ranges::upper_bound(own.unknown_because, cause), cause);
+  entry.path.circumstances = entry.circumstances.size();
+  entry.circumstances.push_back(std::move(own));
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,15 @@
+// Automatic rates thin by the core, so a fast flow whose packets share one is mostly left out whole (docs/rates.md).
+// The path's samples then say nothing of it. But probes count every packet, so the row can tell that it has too few.
+#pragma once
+
+#include "match/input/window.h"
+#include "match/verdict.h"
+
+namespace sojourn::match {
+
+/// Adds `over_budget` to the path's row if the probe's records at `even_bits` stand for far fewer packets than it
+/// counted. Its slices are those of `stage` in `track`.
+void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
+                         Entry& entry);
+
+}  // namespace sojourn::match
