@@ -50,3 +50,26 @@ On kernel traffic in network namespaces, at 1 in 1, with a group of 500 packets 
 Of the first 500 mixes with `--routes 1`, 181 have multicast. At first a receiver that was cut off often read `inconclusive`, since the rule for a moved subnet took a group that never answers for one.
 Groups are now left out of that rule. 15 mixes still fail, none with false loss. In 8 of them a standing VPN at the receiver might hold the group, and they pass without it.
 That stays unknown on purpose: multicast is often tunnelled while unicast goes in the clear, and it would then all read as lost.
+
+## What a second reading found
+
+A model that had written none of this tried captures of its own, and taught the emulator to send a group through a hub.
+
+| Case | Before | After |
+|---|---|---|
+| A hub receives a group, and sends it on by another hand-off | The onward copy was a duplicate and named a second carrier: 609 wrong rows in 3 runs | None. The hand-off with the highest hop limit brought it. |
+| The probe that saw a leave is killed for 4 s | 20 packets lost, since it dates the leave to its restart | The leave is dated back over the gap |
+| Another site joins this one's source, after this one left | 200 of 300 unknown packets read as lost | None |
+| Another site prunes this one's source, or a host changes source | 240, or all, of 300 losses hidden | None |
+| A receiver is cut off for 45 s beside a VPN | 900 of 911 losses hidden | Within the goals |
+
+Leaving a group unknown beside any VPN hides the very case that receivers are declared for. The probe's signs already say whether a group comes in the clear, so such a group is now not weighed against old tunnels.
+At first its scattered losses were left out too. That made unicast's look singled out, and failed two more mixes. The 8 mixes with a VPN still fail: their receiver is cut off from the start and never joins, so no tap has a sign.
+
+Taking one fault at a time out of the other 7 failing mixes, and sending the same stream as unicast, showed why they fail.
+
+| Mixes | Cause |
+|---|---|
+| 190, 279, 408, 415 | They fail alike with unicast |
+| 24, 105 | No packet of the group ever arrives, and the lane has strangers that could be it: a moved subnet's, or strays |
+| 238 | The lane's own IPsec tunnel could hold the group |

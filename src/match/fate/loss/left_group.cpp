@@ -108,6 +108,9 @@ void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vec
   std::erase_if(suspects, [&](const Suspect& one) {
     const Address& group = one.account->flow.dst;
     if (!config::is_multicast({group, 128})) return false;
+    // Scattered loss stays, since it shows how much of the other flows' is ordinary.
+    const auto [before, after] = one.account->trail.matches_around(one.at);
+    if (before && after && *after - *before < slot_time) return false;
     const auto [known, is_new] = is_plain.try_emplace(group);
     if (is_new) {
       const Signs signs = signs_of(window, batch::group_tag(group), window.route.stages[window.to]);
