@@ -155,17 +155,13 @@ def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):
     assert 'traffic between a and c passes this hand-off, though circuit "b" does not lead that way' in said
 
 
-def test_a_leave_stands_while_the_probe_that_saw_it_restarts(start_cluster, tmp_path):
-    world = Feed().run(lambda tick: way(*"bc" if tick < 60 else "c"))
-    world.say("b-e1", T0 + S, joins=False)
+def test_a_leave_in_a_probes_first_batch_stands_for_the_gap_before_it(tmp_path):
+    """That is how a probe that restarts reports the leaves that it remembers."""
+    world = Feed().run(lambda tick: way("c"))
     tap = world.taps["b-e1"]
-    later = replace(tap, frames=[frame for frame in tap.frames if frame[0] >= T0 + 16 * S])
-    (tmp_path / "later.pcap").write_bytes(later.pcap())
-    tap.frames = [frame for frame in tap.frames if frame[0] < T0 + 6 * S]
-    cluster = start_cluster(world.network(), 1)
-    replay(cluster, world)
-    assert cluster.run("b-e1", "--read", tmp_path / "later.pcap").wait(120) == 0
-    assert fates(final_rows(cluster, T0, T0 + 19 * S), "b") == {"delivered": 60, "unknown": 340}
+    tap.frames = [frame for frame in tap.frames if frame[0] >= T0 + 12 * S]
+    world.say("b-e1", T0 + 12 * S + MS, joins=False)
+    assert fates(analyze(world, tmp_path), "b") == {"unknown": 400}
 
 
 def test_a_cluster_serves_each_receivers_rows_reports_and_incidents(start_cluster, tmp_path):
