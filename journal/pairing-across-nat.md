@@ -69,8 +69,18 @@ That flattered it. A cluster judges each open second again at every slot, and re
 A profile gave four changes, which were not timed apart:
 
 - Datagrams are grouped by all 46 bits. Comparing those with one core, each with each, took 36% of the time.
-- A busy lane's provisional verdict pairs only its own second.
+- A busy lane's provisional verdict pairs only its own second, and so does any verdict on a busy way back.
 - Reading far back pairs only the senders of the window's strangers.
 - The lists keep their memory. Page faults took 23%.
 
-Keeping a window's pairs from one segment to the next is the first thing to try.
+These are single runs of 60 s, on a machine with four times as much work as cores:
+
+| | Collectors' CPU seconds | Finality's lag at the end |
+|---|---|---|
+| No NAT | 7 | 2 s |
+| Unknown, as before | 13, and 21 in another run | 3 s |
+| Paired, at first | 55 | 50 s |
+| With all changes but that to the way back | 33 | 8 s |
+| With all | 33 | 2 s |
+
+So a translated lane is still several times dearer than a plain one. Keeping a window's pairs from one segment to the next is the first thing to try.

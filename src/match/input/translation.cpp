@@ -61,7 +61,9 @@ Translation::Translation(const Window& window, Track& track)
   if (!has_candidates()) return;
   blind_ = unseen_spans(window, window.stage_of(track, from_));
   // A verdict that cannot settle is asked for again and again, and shows only what has been delivered.
-  is_sketch_ = window.lacking() != 0 && records_in(track.blocks(from_, slots_)) >= records_of_a_busy_window;
+  // The way back only has to bound the clocks.
+  is_sketch_ = (window.lacking() != 0 || &track != window.route.track) &&
+               records_in(track.blocks(from_, slots_)) >= records_of_a_busy_window;
   if (is_sketch_) slots_.begin = slot_holding(time_of(window.own_slots.begin) - slack_);
   pair({});
   // The other sightings of its packets may lie in any slot.
