@@ -37,13 +37,14 @@ class Tracer {
   }
 
   /// Works back to the source. Each site has it from the last one before it whose carrier fits best.
+  /// One that is not seen to pass it on may be a mere receiver.
   [[nodiscard]] NodeSet sites_before(const Visit& arrival) const {
     NodeSet sites = 0;
     for (const Visit* next = &arrival;;) {
       const Visit* best = nullptr;
-      int best_fit = journey_.empty() ? INT_MIN : fit_after_last(*next);
+      std::pair best_fit(journey_.empty() ? INT_MIN : fit_after_last(*next), false);
       for (const Visit& one : left_) {
-        const int fit = affinity(route_, one.node(), next->node());
+        const std::pair fit(affinity(route_, one.node(), next->node()), was_routed(one));
         // A wrong clock must not hide a site without which the packet could not have come.
         const bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
         if (sites.contains(one.node()) || one.hop_limit < next->hop_limit || !is_better || is_routed_later(one))
@@ -58,11 +59,15 @@ class Tracer {
     }
   }
 
+  [[nodiscard]] bool was_routed(const Visit& visit) const {
+    return std::ranges::any_of(left_, [&](const Visit& one) { return is_routed_to(one, visit); });
+  }
+  [[nodiscard]] bool is_routed_to(const Visit& from, const Visit& to) const {
+    return to.hop_limit < from.hop_limit && route_.taps[from.node()].site.contains(to.node());
+  }
   /// Whether its site's router had yet to pass it on.
   [[nodiscard]] bool is_routed_later(const Visit& visit) const {
-    return std::ranges::any_of(left_, [&](const Visit& one) {
-      return one.hop_limit < visit.hop_limit && route_.taps[visit.node()].site.contains(one.node());
-    });
+    return std::ranges::any_of(left_, [&](const Visit& one) { return is_routed_to(visit, one); });
   }
 
   /// Whether the remaining sightings are of copies for a group's other receivers.
