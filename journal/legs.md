@@ -29,12 +29,38 @@ A hub that bridges leaves it alone. Carriers and circuits decide then, and time 
 | A datagram that entered torn was torn at the hub too | False loss on the first leg | A step loses it only if it has fewer fragments afterwards |
 | A mirror's copy with a lower hop limit read as a second passage | Packets counted twice, and good clocks degraded | One visit lasts until another site's first sighting |
 | The window closed before a slow packet's arrival | Thin paths lacked rows; on busy ones other packets kept it open | It reaches as far as that of `wan` |
-| Copies over two carriers were traced as one journey | False loss on the first leg | They are treated as identical packets |
+| Copies over two carriers were traced as one journey | False loss on the first leg | Each is followed by itself, as below |
 | A probe was taken to be routed or bridged for all flows | On the rig, whose hub bridges multicast, an outage of Blue gave 2,000 false losses inside the hub | An equal hop limit is a copy only at probes that are seen to overlap |
 | A hub that receives a group was taken to forward it | Invented transits in 9 of 30 simulated seeds | If the group could go direct, it must be seen to leave the hub |
+| A probe folded a run's comings and goings together | Twins counted on the wrong side of a hub that turns them round | It folds odd and even hop limits apart. Folding each limit apart would give every lap of a routing loop its own records. |
+| A tap's copy stood for a twin that went direct | Double counts | Frames are not counted as packets at a tap that makes copies |
+| A packet that was plain in `wan` had a twin in the legs' longer window | Missing rows | It is known by having no twin in the window of `wan` |
+| A host moved to the hub | Invented transits, and legs of a path that it had left | `address_moved` ends the journey. A packet that neither the source nor the hub's near side saw is the hub's own. |
+| A hub passed a group for other receivers | Extra steps | The journey is worked back from the arrival |
+| A leg's ends had different circuits | On the rig: no delay, and nothing in the status | It skips a site only if one joins the two circuits |
 
-**Still wrong.** Of 46 fresh mixes with a hub or a standby, 11 had a wrong row. Most have twins or doubled frames beside a hub's tap that misses packets, a host that moves to the hub, or copies over two carriers.
-`wan` takes a copy to arrive on the carrier that it left by, which a hub need not keep to. Telling that rule that no far probe is on the carrier was tried: one mix went from 70 wrong rows to 1,829.
+## Copies over two carriers
+
+A hub on both carriers may swap them. `wan` took that for taps that overlap and counted one packet, or put a loss under the wrong `from`.
+
+| Option | Outcome |
+|---|---|
+| Tell the rule that no far probe is on the carrier | One mix went from 70 wrong rows to 1,829 |
+| Let `wan` read the hub's records | Argued. A dead probe at the hub would then hold it up. |
+| Take no change of carrier at a hub for overlap | Mends the count. But runs sprayed over both carriers went from 9 wrong rows to 205 in six runs. |
+| The same, but divide only packets that left together and evenly. `wan` gives no delay, and no fate if one copy is missing. The legs follow each copy. | Built. Loss found on the legs of one mix rose from 149 of 777 to 769. The price is that `wan` calls that loss unknown. |
+
+## What is still wrong
+
+Mixes with a wrong row, of those with a hub or a standby (`mix.py --routes 1`, one seed each):
+
+| Mixes | At 00fd169c | At 52d6d33f |
+|---|---|---|
+| 194 among 5000 to 5299, not tuned to | 33 | 11 |
+
+Other changes lie between those commits too. The mixes that only fall short of their goals rose from 7 to 12. `tests/known/mixes` has examples of what is left:
+a host that moves while `wan` gives another reason, twins beside a hub's leaky or trailing taps, and swapped copies on a path whose other packets go direct.
+A lone sighting at a half-blind hub, with the source blind too, is a repeat in both `leg` and `transit`.
 
 ## Circuits
 

@@ -17,6 +17,10 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("mixed", "83181812"),
         ("mixed", "83221943"),
         ("expiring", "84000252"),
+        ("routes", "69"),
+        ("routes", "73"),
+        ("routes", "83"),
+        ("routes", "94"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

@@ -61,6 +61,10 @@ TEST_F(Simulation, KeepsAProbesStandbyInAnotherZone) {
 
 TEST_F(Simulation, KeepsEveryPromiseInUnevenZones) { expect_promises_kept(seeds / 6, {}, Mode::uneven); }
 
+TEST_F(Simulation, KeepsEveryPromiseThroughHubsAndToReceivers) {
+  expect_promises_kept(seeds / 20 + 1, {}, Mode::routes);
+}
+
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 
 TEST_F(Simulation, KeepsEveryPromiseThroughAnUpgrade) {

@@ -70,6 +70,13 @@ def test_thinned_steps_through_a_hub_keep_their_rows():
     assert "2 runs: 0 with a wrong row" in sojourn("scenarios", "hub", "hub-turns-round", *options, timeout=600).stdout
 
 
+def test_twins_copies_and_moved_hosts_at_a_hub_give_no_wrong_row(tmp_path):
+    write_mixes(tmp_path, "--routes", "1", "--first", "700")
+    mixes = [tmp_path / f"{number}.toml" for number in (700, 701, 713, 715, 730, 732, 737, 740, 742, 767)]
+    table = sojourn("scenarios", *mixes, "--seeds", 1, "--one-in", 0, timeout=600).stdout
+    assert "10 runs: 0 with a wrong row" in table, table
+
+
 def rows_of(mix: Path) -> str:
     with TemporaryDirectory(dir=mix.parent) as name:
         folder = Path(name)
