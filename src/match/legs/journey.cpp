@@ -158,7 +158,14 @@ class Tracer {
 
   /// Whether it is the site's own copy of a group that reaches the path's destination directly.
   [[nodiscard]] bool may_end_there(const Visit& coming) const {
-    if (customs_.role_of(flow_, coming)) return false;
+    if (const std::optional<Role> role = customs_.role_of(flow_, coming)) {
+      // The site passes the group on at other times. If this one arrived without that, its route has changed.
+      const NodeSet site = route_.taps[coming.node()].site;
+      if (role == Role::goes || arrival_ == nullptr || (customs_.leaky() & site) != 0 ||
+          fit_after_last(*arrival_) < fit_after_last(coming) ||
+          customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr)
+        return false;
+    }
     bool may_go_direct = journey_.empty();
     for_each_node(journey_.empty() ? 0 : route_.arrivals(), [&](Node far) {
       may_go_direct |= affinity(route_, journey_.back().node(), far) >= fit_after_last(coming);
@@ -231,6 +238,7 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     NodeSet& way = ways_.try_emplace(flow, 0).first->second;
     for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
+    if (journey.size() == 2 && route.departures().contains(journey.front().node())) direct_.insert(flow);
   }
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];

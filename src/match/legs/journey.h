@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "match/fate/packet.h"
 #include "match/fate/spells.h"
@@ -74,6 +75,8 @@ class Customs {
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
   /// For multicast: the probes of the sites that its packets passed, if any arrived.
   [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
+  /// Likewise: whether some passed none.
+  [[nodiscard]] bool goes_direct(FlowId flow) const { return direct_.contains(flow); }
   /// The probes that saw the other side of the transits that this one saw.
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
@@ -90,6 +93,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, bool> onward_;                      // By flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   boost::unordered_flat_map<FlowId, NodeSet> ways_;
+  boost::unordered_flat_set<FlowId> direct_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;

@@ -239,6 +239,14 @@ class StepFollower {
       journey.pop_back();
       return add_steps(burst, journey, &got_across);
     }
+    // While a group changes its route, the hub may have lost it, or only have got its own copy.
+    if (ruling.fate == Fate::lost && arrival == nullptr && journey.back().role == Role::comes &&
+        itinerary_.customs().goes_direct(burst.group->flow)) {
+      Packet unsure;
+      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      journey.pop_back();
+      return add_steps(burst, journey, &unsure);
+    }
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
     if (passes_a_hub && has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender))
       return follow_twins(burst, {sender});
