@@ -26,3 +26,13 @@ No real NIC was used, so two NICs' own clocks are untested.
 **A fibre that flaps** gave false loss on a second reading. Over veth, at about 300 frames a second, it was dark for 0.05, 0.2, 0.5, 1 and 1.5 s, some seconds apart. In one run 777 packets read as lost,
 where one interface with both directions gave none. Each pause let the next be eight times as long, which is meant for TCP's timeouts, and is safe only if the way back would show a blind tap.
 An interface now gets that only while the others are silent too. The same run then gave 75, all in the two silences under 300 ms. Allowing no habit at all was not built: it would blind any tap with one bursty direction.
+
+**A fibre that blinks** for under 300 ms read as loss, because the rule for blinks asked that both directions lack frames. An interface now needs only its own 25.
+Over veth, at about 300 frames a second, each fault lasted 0.21 to 0.23 s and was made twice:
+
+| Fault | Before | After |
+|---|---|---|
+| The inbound fibre is dark | 47 and 51 lost, all falsely | 40 and 53 unknown |
+| The path drops every frame for that fibre | 40 and 44 lost, truly | 41 and 43 unknown |
+
+The two give the same frames, so the second row is the price of the first. Outages of over 300 ms already paid it.

@@ -278,6 +278,29 @@ TEST_F(Silence, IsNotSuspectIfOnlyALastClumpFollowsIt) {
   EXPECT_TRUE(tap.vouches(t0, t0 + 1980ms));
 }
 
+TEST_F(Silence, IsNotSuspectIfOneDirectionEndsInTheOthersBurstOfLoss) {
+  tap.both_ways = true;
+  tap.consume(every(500us, t0, t0 + 1240ms));
+  tap.both_ways = false;
+  tap.consume(every(500us, t0 + 1260ms, t0 + 2s));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 1990ms));
+}
+
+TEST_F(Silence, IsSuspectIfOneDirectionsSamplesComeLateOrTheTapGoesDarkBeforeThem) {
+  for (const Nanos both_again : {1275ms, 1375ms}) {
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    tap.both_ways = true;
+    tap.consume(every(500us, t0, t0 + 1247ms));
+    tap.both_ways = false;
+    tap.consume(every(500us, t0 + 1260ms, t0 + 1275ms));
+    tap.both_ways = true;
+    tap.consume(every(500us, t0 + both_again, t0 + 2s));
+    end();
+    EXPECT_EQ(tap.health_at(t0 + 1250ms), "tap_silent");
+  }
+}
+
 TEST_F(Silence, OnABusyTapIsUnhealthyFromItsStart) {
   tap.consume(every(5ms, t0, t0 + 3s));
   tap.consume(every(5ms, t0 + 4s, t0 + 6s));

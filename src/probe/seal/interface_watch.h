@@ -23,7 +23,7 @@ class InterfaceWatch {
  private:
   struct Interface {
     packet::InterfaceState state;
-    SilenceWatch silence{{}};
+    SilenceWatch silence{{.is_fibre = true}};
     StampQueue<Tick> ticks;
     Nanos next_warning = Nanos::min();
   };

@@ -90,6 +90,17 @@ TEST(SeveralInterfaces, AFlickerExcusesNoLongerSilenceUnlessBothDirectionsStall)
   }
 }
 
+TEST(SeveralInterfaces, ABlinkOfOneBlindsTheTapIfManyFramesAreMissing) {
+  for (const Nanos dark : {10ms, 50ms, 250ms}) {
+    Fibres fibres;
+    fibres.run(3s, 1ms);
+    fibres.run(dark, 0ns);
+    fibres.run(2s, 1ms);
+    EXPECT_EQ(fibres.tap.health_at(start + 3s + dark / 2), dark > 10ms ? "tap_silent" : "healthy");
+    EXPECT_TRUE(fibres.tap.vouches(start, start + 2990ms) && fibres.tap.vouches(start + 3010ms + dark, start + 4s));
+  }
+}
+
 TEST(SeveralInterfaces, RegularBurstsOnOneAreHealthyBesideASteadyOne) {
   Fibres fibres;
   for (int burst = 0; burst < 12; ++burst) {

@@ -37,6 +37,9 @@ constexpr Nanos least_blink = 5ms;
 constexpr int64_t frames_missing_each_way = 12;
 /// The hole must be beyond chance at the rate that follows it too, since one direction may just have stopped.
 constexpr double clumps_after_a_blink = 20;
+/// Only samples show a frame's direction. One that is sampled too seldom to tell in time is taken to go on.
+constexpr int64_t samples_missing_in_a_stop = 20;
+constexpr Nanos longest_wait_for_samples = 1s;
 constexpr Nanos least_brief_pause = 2ms;
 /// A tap of any rate is overdue after a few times its longest recent gap, and this long.
 constexpr Nanos least_overdue = 4s;
@@ -117,7 +120,7 @@ bool SilenceWatch::is_blink(Nanos silence) const {
   if (silence < least_blink || recent_time() < least_busy_time) return false;
   const int64_t missing = silence / std::max(recent_spacing(), 1ns);
   const bool both_ways = would_miss_many(std::ranges::min(recent_by_direction_), silence);
-  return missing >= (both_ways ? frames_missing_in_long : frames_missing_in_short) &&
+  return missing >= (both_ways || kind_.is_fibre ? frames_missing_in_long : frames_missing_in_short) &&
          silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
 }
 
@@ -160,22 +163,41 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   if (!after_burst || silence > most_tolerance) return;
   if (silence >= least_pause) pauses_.add(until, silence, suspect);
   const bool blink = !suspect && silence <= long_silence && is_blink(silence);
-  if (blink) {
-    const int64_t missing = silence / std::max(recent_spacing(), 1ns);
-    const auto enough = static_cast<int64_t>(clumps_after_a_blink * static_cast<double>(missing) / clumps_in(silence));
-    blinks_.push_back({last_frame_, until, until + silence, missing, std::max(enough, missing / 2)});
-  }
+  if (blink) blinks_.push_back(blink_until(until));
   brief_pauses_.add(until, silence, suspect || blink);
 }
 
+SilenceWatch::Blink SilenceWatch::blink_until(Nanos end) const {
+  const Nanos silence = end - last_frame_;
+  const int64_t missing = silence / std::max(recent_spacing(), 1ns);
+  const auto enough = static_cast<int64_t>(clumps_after_a_blink * static_cast<double>(missing) / clumps_in(silence));
+  Blink blink{last_frame_, end, end + silence, missing, std::max(enough, missing / 2)};
+  // So large a hole is suspect in one direction alone.
+  if (missing >= frames_missing_in_short) return blink;
+  for (size_t way = 0; way < 2; ++way) {
+    if (recent_sampled_[way] * longest_wait_for_samples < samples_missing_in_a_stop * recent_time()) continue;
+    blink.awaited[way] = true;
+    blink.wait = std::max(blink.wait, samples_missing_in_a_stop * recent_time() / recent_sampled_[way]);
+  }
+  return blink;
+}
+
+bool SilenceWatch::goes_on_as_before(const Blink& blink) const {
+  // One clump may hold enough frames, though the traffic has ebbed.
+  const bool is_as_dense = 3 * blink.millis_after * recent_time() >= 2 * recent_millis_ * (blink.end - blink.begin);
+  return is_as_dense && blink.frames_after >= blink.frames_expected &&
+         4 * blink.frames_after < 7 * blink.frames_missing;
+}
+
 void SilenceWatch::judge_blinks(Nanos now, std::vector<packet::Impairment>& out) {
+  for (Blink& blink : blinks_)
+    blink.is_as_before = blink.is_as_before || (blink.judged_at <= now && goes_on_as_before(blink));
   std::erase_if(blinks_, [&](const Blink& blink) {
-    if (blink.judged_at > now) return false;
-    // One clump may hold enough frames, though the traffic has ebbed.
-    const bool is_as_dense = 3 * blink.millis_after * recent_time() >= 2 * recent_millis_ * (blink.end - blink.begin);
-    const bool as_before =
-        is_as_dense && blink.frames_after >= blink.frames_expected && 4 * blink.frames_after < 7 * blink.frames_missing;
-    if (as_before) out.push_back({blink.begin + 1ns, blink.end - 1ns, Reason::tap_silent});
+    if (!blink.is_as_before) return blink.judged_at <= now;
+    // If one direction has stopped, the hole is the other's alone. A tap that goes dark again cannot show that.
+    const bool is_dark_again = now - last_frame_ > std::max(least_pause, blink.wait / 4);
+    if ((blink.awaited[0] || blink.awaited[1]) && !is_dark_again) return last_frame_ > blink.end + blink.wait;
+    out.push_back({blink.begin + 1ns, blink.end - 1ns, Reason::tap_silent});
     return true;
   });
 }
@@ -192,6 +214,7 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   for (Blink& blink : blinks_) {
     blink.frames_after += tick.frames;
     blink.millis_after += tick.stamp / 1ms != last_frame_ / 1ms ? 1 : 0;
+    for (size_t way = 0; way < 2; ++way) blink.awaited[way] = blink.awaited[way] && tick.by_direction[way] == 0;
   }
   last_frame_ = std::max(last_frame_, tick.last);
   ++ticks_seen_;
@@ -199,7 +222,10 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   if (return_ && last_frame_ - return_->at > rate_window) return_.reset();
   const auto count = [this](const Tick& counted, int64_t sign) {
     recent_frames_ += sign * counted.frames;
-    for (size_t way = 0; way < 2; ++way) recent_by_direction_[way] += sign * counted.by_direction[way];
+    for (size_t way = 0; way < 2; ++way) {
+      recent_by_direction_[way] += sign * counted.by_direction[way];
+      recent_sampled_[way] += counted.by_direction[way] > 0 ? sign : 0;
+    }
     recent_answers_ += sign * counted.answers;
     recent_new_senders_ += sign * counted.new_senders;
   };

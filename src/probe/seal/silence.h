@@ -22,6 +22,7 @@ struct Tick {
 struct TapKind {
   bool has_partner = false;  ///< It may have become the standby, so its frames are awaited only for a while.
   bool is_stream = false;    ///< A silence that no frame has ended yet may be its writer's.
+  bool is_fibre = false;     ///< One interface of several, which can go dark while the other direction goes on.
 };
 
 /// Silence is suspect once a tap has missed many frames at its recent rate, or a few beats of a slow rhythm, unless it
@@ -71,6 +72,9 @@ class SilenceWatch {
     int64_t frames_expected = 0;  ///< After it, at the least.
     int64_t frames_after = 0;     ///< In as long a time.
     int64_t millis_after = 0;     ///< Those of that time that had frames.
+    bool is_as_before = false;
+    std::array<bool, 2> awaited{};  ///< The directions that have had no sample since.
+    Nanos wait{};                   ///< One that has none for this long has stopped.
   };
 
   /// The end of a suspect silence. A mirror that flaps comes back too briefly to show its rate anew.
@@ -83,6 +87,8 @@ class SilenceWatch {
   void add(const Tick& tick, std::vector<packet::Impairment>& out);
   void judge_pause(Nanos until, std::vector<packet::Impairment>& out);
   void judge_blinks(Nanos now, std::vector<packet::Impairment>& out);
+  [[nodiscard]] Blink blink_until(Nanos end) const;
+  [[nodiscard]] bool goes_on_as_before(const Blink& blink) const;
   /// The time between frames lately, if the tap was busy.
   [[nodiscard]] std::optional<Nanos> busy_spacing() const;
   /// That of before the last suspect silence, if frames have come at about that pace since.
@@ -113,6 +119,7 @@ class SilenceWatch {
   uint64_t recent_frames_ = 0;
   int64_t recent_millis_ = 0;  // Those that had frames.
   std::array<int64_t, 2> recent_by_direction_{};
+  std::array<int64_t, 2> recent_sampled_{};  // The ticks that had a sample, by direction.
   int64_t recent_answers_ = 0;
   int64_t recent_new_senders_ = 0;
   Habit pauses_;
