@@ -54,11 +54,11 @@ A hub on both carriers may swap them. `wan` took that for taps that overlap and 
 
 Mixes with a wrong row, of those with a hub or a standby (`mix.py --routes 1`, one seed each):
 
-| Mixes | At 00fd169c | At 52d6d33f |
+| Mixes | At 00fd169c | At 2af919e3 |
 |---|---|---|
 | 194 among 5000 to 5299, not tuned to | 33 | 11 |
 
-Other changes lie between those commits too. The mixes that only fall short of their goals rose from 7 to 12. `tests/known/mixes` has examples of what is left:
+Other changes lie between those commits too. The mixes that only fall short of their goals rose from 7 to 12, and none that passed now fails. `tests/known/mixes` has examples of what is left:
 a host that moves while `wan` gives another reason, twins beside a hub's leaky or trailing taps, and swapped copies on a path whose other packets go direct.
 A lone sighting at a half-blind hub, with the source blind too, is a repeat in both `leg` and `transit`.
 
