@@ -57,7 +57,7 @@ This is one run of 19 s. No real firewall that renumbers was tried.
 
 ## Cost
 
-With no NAT, `bench/work/check.py` counted 0.2% and 0.0% more collector instructions than were recorded, and the same bytes.
+With no NAT, `bench/counts/check.py` counted 0.2% and 0.0% more collector instructions than were recorded, and the same bytes.
 
 These are CPU seconds of `sojourn scenarios`, emulator and checker included, for the case `nat` at 1 in 1 with every site translating. The runs alternated, on a busy machine.
 

@@ -1,4 +1,4 @@
-"""The work that probes and collectors do stays near what bench/work/recorded.json says."""
+"""The work that probes and collectors do stays near what bench/counts/recorded.json says."""
 
 import subprocess
 import sys
@@ -13,5 +13,5 @@ COUNT_WORK = Path(SOJOURN).with_name("count_work")
 
 @pytest.mark.skipif(not COUNT_WORK.exists(), reason="count_work is not built beside sojourn")
 def test_counted_work_is_as_recorded():
-    done = subprocess.run([sys.executable, ROOT / "bench/work/check.py", "--program", COUNT_WORK])
+    done = subprocess.run([sys.executable, ROOT / "bench/counts/check.py", "--program", COUNT_WORK])
     assert done.returncode == 0, "the captured output has the counts"

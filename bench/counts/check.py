@@ -82,7 +82,9 @@ def main() -> None:
     if options.renew:
         RECORDED.write_text(json.dumps(counted, indent=2, sort_keys=True) + "\n")
     elif moved:
-        sys.exit("Counted work has moved. If that is meant, run `bench/work/check.py --renew`, and commit the reason.")
+        sys.exit(
+            "Counted work has moved. If that is meant, run `bench/counts/check.py --renew`, and commit the reason."
+        )
 
 
 if __name__ == "__main__":
