@@ -9,9 +9,11 @@ from taps import MS, S, T0, World
 from test_odd_captures import totals
 from test_two_truths import by_a_relay, result_of_both, truly_lost
 
+OUTSIDE = ("198.51.100.1", "203.0.113.9")
 
-def encrypted(number):
-    return Packet("198.51.100.1", "203.0.113.9", 50, payload=number.to_bytes(8, "big") + bytes(40))
+
+def encrypted(number, ends=OUTSIDE):
+    return Packet(*ends, 50, payload=number.to_bytes(8, "big") + bytes(40))
 
 
 def answer_to(packet, **fields):
@@ -19,17 +21,17 @@ def answer_to(packet, **fields):
     return replace(packet, payload=b"re" + packet.payload, **ends | fields)
 
 
-def tunnelled_or_lost(packet_of, is_taken, answers=False, background=0):
+def tunnelled_or_lost(packet_of, is_taken, answers=False, background=0, ends=OUTSIDE):
     """Of 100 packets a second, some take a public tunnel. Or they are lost, and its frames are a VPN user's."""
     worlds = [World({"a": "h1", "b": "h1"}) for _ in range(2)]
     for world, is_lossy in zip(worlds, (False, True)):
         far = world.taps["b-h1"]
         for n in range(2000):
             time, packet, taken = T0 + n * 10 * MS, packet_of(world, n), is_taken(n)
-            far.rewrite = (lambda _: encrypted(n)) if taken else (lambda one: one)
+            far.rewrite = (lambda _: encrypted(n, ends)) if taken else (lambda one: one)
             world.send(time, "a", "b", packet, reach=2 - (taken and is_lossy))
-            far.hear(time + 20 * MS, plain(encrypted(n)) * (taken and is_lossy))
-            far.hear(time + 25 * MS, plain(encrypted(10_000 + n)) * background)
+            far.hear(time + 20 * MS, plain(encrypted(n, ends)) * (taken and is_lossy))
+            far.hear(time + 25 * MS, plain(encrypted(10_000 + n, ends)) * background)
             far.rewrite = lambda one: one
             if answers:
                 world.send(time + 22 * MS, "b", "a", answer_to(packet))
@@ -44,6 +46,11 @@ def of_four_flows(world, n):
 def test_a_few_packets_in_a_busy_tunnel_and_their_loss_give_the_same_captures(tmp_path):
     worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n % 200 == 100, background=1)
     assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 10, "unknown": 0}
+
+
+def test_a_flow_that_dips_into_the_lanes_busy_tunnel_and_its_loss_give_the_same_captures(tmp_path):
+    worlds = tunnelled_or_lost(of_four_flows, lambda n: n in (1000, 1004), background=1, ends=("10.1.0.1", "10.2.0.1"))
+    assert result_of_both(*worlds, tmp_path)["lost"] == 2
 
 
 def test_a_few_packets_in_a_tunnel_that_is_otherwise_idle_are_not_loss(tmp_path):
@@ -203,12 +210,12 @@ def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_
     assert totals(analyze(worlds[0], tmp_path))["lost"] == truly_lost(worlds[1]) == 201
 
 
-def test_one_packet_in_a_tunnel_at_each_hand_off_and_losses_beside_keepalives_give_the_same_captures(tmp_path):
+def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepalives_give_the_same_captures(tmp_path):
     """The lane loses a tenth of its packets in both truths."""
     worlds = [World({"a": "h1", "b": "h1 h2"}) for _ in range(2)]
     for world, is_lossy in zip(worlds, (False, True)):
         for n in range(2000):
-            time, far, taken = T0 + n * 10 * MS, world.taps[f"b-h{1 + n % 2}"], n in (1002, 1103)
+            time, far, taken = T0 + n * 10 * MS, world.taps[f"b-h{1 + n % 2}"], n in (1002, 1003)
             far.rewrite = (lambda _: encrypted(n)) if taken else (lambda one: one)
             world.send(time, "a", "b", reach=2 - (n % 10 == 0 or taken and is_lossy), via=n)
             far.hear(time + 20 * MS, plain(encrypted(n)) * (taken and is_lossy))

@@ -81,7 +81,7 @@ class Weighing {
                            std::abs(spare - others.packets) <= 2 * noise_in(spare) + spare / like_numbers;
     // Repeats are in no sum, and may be all that the lane's tunnel took.
     const bool is_enough = open.count == 0 ? kind_ == Kind::lane_tunnel : could_hold(cover_.total(), open);
-    if (!takes_any && !is_enough) return {};
+    if (!takes_any && !is_enough) return held_apart();
 
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
     const size_t exposed = exposed_matches();
@@ -141,6 +141,21 @@ class Weighing {
   [[nodiscard]] bool could_hold(double frames, Sum missing) const {
     const auto count = static_cast<double>(missing.count);
     return most_lost_for_each_ * frames >= std::max(count, missing.packets * (1 - more_than_strays / count));
+  }
+
+  /// The lane's own outside tunnel may be too thin for a burst of loss, and still hold what went missing apart from it.
+  [[nodiscard]] std::vector<Suspect*> held_apart() const {
+    std::vector<Suspect*> held;
+    if (kind_ != Kind::lane_tunnel || cover_.blur == 0) return held;
+    Volume missing;
+    for (const Suspect& one : suspects_) missing.add(one.at, ledger_.weight_of(one));
+    for (Suspect& one : suspects_) {
+      const Time from = one.at - one_second / 2;
+      const double frames = cover_.within(from + delay_, from + delay_ + one_second);
+      if (!one.in_outage && is_open(one) && most_lost_for_each_ * frames >= missing.within(from, from + one_second))
+        held.push_back(&one);
+    }
+    return held;
   }
 
   /// Most sites have a VPN or other lanes' tunnels, and any lane has strays. So those count only if ordinary loss would

@@ -59,9 +59,13 @@ bool fits(const Window& window, const Ledger& ledger, const Series& frames, cons
   return false;
 }
 
-/// A lone frame is far more often a keepalive or a scan than all that a failover brought.
-bool is_lone(const Tunnel& tunnel, const Ledger& ledger) {
-  return tunnel.most_at_a_probe <= std::llround(ledger.frames_for_each());
+/// A lone frame is far more often a keepalive or a scan than all that a failover brought. Several probes may see
+/// it, but only at about the same time.
+bool is_lone(const Window& window, const Tunnel& tunnel, const Ledger& ledger) {
+  SlotRange rest = window.witness_slots();
+  while (rest.begin < rest.end && tunnel.frames[rest.begin] == 0) ++rest.begin;
+  rest.begin += slots_per_second;
+  return tunnel.most_at_a_probe <= std::llround(ledger.frames_for_each()) && tunnel.frames.sum(rest) == 0;
 }
 
 /// A probe cannot call a tunnel new as its capture begins, and says nothing of one that is about to end. One that
@@ -134,7 +138,7 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots), Series(slots)};
   for (const auto& [ends, tunnel] : tunnels_at(window, track, window.to, slots)) {
     const Series& frames = tunnel.frames;
-    const auto is_explained = [&, are_several = !is_lone(tunnel, ledger)] {
+    const auto is_explained = [&, are_several = !is_lone(window, tunnel, ledger)] {
       return are_several && fits(window, ledger, frames, room);
     };
     if (tunnel.is_new && ends != 0 && near.contains(ends)) {
