@@ -8,7 +8,7 @@ Printing why each falsely lost packet had been called lost gave these classes.
 | The flow had an alibi from a match that was a twin's. Within a site, the clocks' error let the twin seem to arrive before it left. | Such matches are dropped. Close matches are no alibi for a flow that has lost a run of packets beside cover. |
 | A new tunnel took no more packets than chance would lose | No test of chance, if the lane lacks a packet for each of its frames (`whose_tunnel.h`) |
 | A slower tunnel met an outage at another time than its packets left | An outage is no alibi while the lane's own tunnel brings frames |
-| The reports cannot tell | Six mixes, listed below |
+| The reports cannot tell | Six mixes were thought so. [Five were not](#a-second-reading). |
 
 Each tunnel is now judged alone, where all new ones were summed. The reports needed no new field.
 
@@ -43,20 +43,46 @@ The price is `inconclusive` on a lossy lane, when a third site's new tunnel brin
 - **Letting any thin tunnel on the lane lift an outage's alibi.** Two of the first 320 mixes fell short. A tunnel between the sites' addresses must bring half as many frames as are missing.
 - **Frames' exact times and sizes** were not built. Carriers and queues blur the delay, and records have no sizes. Times might tell a third site's tunnel on a lane that lists every packet.
 
+## A second reading
+
+Any tunnel's frames could be a VPN user's, so two truths with the same captures are easy to build. They do not show that a mix is such a case.
+Printing each tunnel's frames beside the lane's missing packets, slot by slot, showed that the reports held a sign in all but one.
+
+| Mixes | The sign that was passed over |
+|---|---|
+| 120000709, 120001219, 160000075 | A flow's answers came in the clear, but a steady tunnel had just as many frames as the absent flows had packets |
+| 120000003, 160000032 | The tunnel fitted the missing packets, and was refused only for beginning with the lane |
+| 160000105, 160000311 | A thin tunnel's frames came only in slots in which a missing packet was due. Summing all tunnels, or a longer delay, had blurred that. |
+| 160000311, 170000146 | Two probes each saw one frame, a second or more apart, and that passed for a lone frame |
+| 170000122 | A burst of loss just before a new tunnel outweighed it |
+| 150015298 | The lane's tunnel brought frames just when the last packets of an outage were due |
+| 160000109 | A moved subnet had always answered in the tunnel, so the tunnel's earlier frames were not somebody else's |
+| 120001534, 120002690 | The tap was caught just before the outage or failover, in slots that a busy lane did not read |
+| 131000184 | A twin left unlisted, and its arrival gave a flow an alibi. And a clock stepped before its capture's first shared packet: those rows are as far off as before, but now state it in `time_error_ms`. |
+
+| Set | Mixes with false loss, before and after | Hidden losses |
+|---|---|---|
+| The 425 of the 3,000 with a public tunnel, before the last two rules | 5, then 1 | 8,239 both times |
+| The 107 with a tunnel on the lane and an outage, the same | 0 | 2,299 both times |
+| 200 from 170000000 with `--detours 1`, not seen | 3 at first sight, which were wrong before too. Two gave the last two rules. | 1,771 |
+
+The whole 3,000 were not run again, and no hidden loss was won back. Counting a tunnel that began one slot into the window as beginning with the lane took mix 120001158 from 22 untrue rows to 110, so it takes a second.
+
 ## What is left
 
-| Mixes, from 120000000 | Limit, built in `test_cover_limits.py` |
+| Mixes | End |
 |---|---|
-| 3, 1241 | A few packets in a tunnel as old as the capture, or one packet in a new one |
-| 709, 1219 | A steady tunnel takes one direction of a flow |
-| 1534, 2690 | A tap leaks while the WAN is down, or its site's packets leave in a tunnel |
-
-Mixes 744 and 2020 name healthy near probes as `inconclusive`, and were not traced. Of the five unseen mixes, 105 and 311 are the first limit. The others, 32, 75 and 109, were not traced.
+| 120001241 | A limit, built in `test_cover_limits.py`: one packet in a new tunnel |
+| 170000171 | The same: a flow that crosses beside the lane's steady tunnel loses a few packets to a tunnel |
+| 120001158, 120001335, 120001594, 120002769 | The same, the other way: by chance, real loss beside a steady VPN is beyond the odds or keeps time with it, and is `inconclusive` |
+| 120002597 | Open. A subnet's last packets before an outage are lost by chance, and the VPN passes for its answers, so part of the outage is `inconclusive`. |
+| 120000744, 120002020 | Open. Healthy hand-offs are named as `inconclusive`. Both need a tunnel that begins between the site's edges and its hand-offs. |
 
 ## Rules deleted
 
 Of the [ten that might be needless](cover-tail.md), six went: `are_slow`, `are_seen_to_end`, `fill_a_hole`, `answered_at_first`, `askers_hear_strangers` and `has_stopped`.
 Their removal gave no new wrong mix in the 3,000, or in 1,000 thin ones with moves or leaks. That is only 117 lines, and the new rules add more.
+`fill_a_hole` came back: without it, a tap that is blind for 200 ms is only `inconclusive`.
 
 | Kept | Without it |
 |---|---|
