@@ -30,10 +30,40 @@ At 5 s, about 2% of the losses owed on other paths are still hidden.
 - **Scouts made false notices beside the liar**, since they read no reviews. They now note the lie beside its batches.
 - **A lie of about 50 ms passed for being on time**, because witnesses' times are rounded, and its last witness was then a stranger. We first blamed the audit within a site, and then the ledger's lead. Neither change did anything.
 
+## All of a site's clocks
+
+We took the last line above for clocks that agree with each other. They do not: the emulator draws an offset and a sign for each probe. So there were two bugs, and the first hid the second.
+
+- **Clocks that are each wrong bore each other out.** A hop that seemed to take seconds counted as a sound one. And a verdict that doubted only some of its near probes read no notice at all.
+- **Clocks that are wrong alike** show only between sites. Both sites now get a notice, and each lane [weighs it](../docs/clocks.md#sites-that-contradict-each-other) against its own packets.
+
+Wrong rows in seeds 1 to 4, as above. We tuned on these seeds.
+
+| Step | 700 ms | 2 s | 5 s | 12 s |
+|---|---|---|---|---|
+| 6f82b7fd | 0 | 59 | 668 | 5,144 |
+| A notice between sites, by a vote of whole stages | Not run | 51 | 647 | 3,075 |
+| By each pair of probes, and slow hops bear nobody out | Not run | 0 | 9 | 35 |
+| Leads that differ show a site to be divided, and ended captures are compared too | **67** | Not run | 9 | 35 |
+| Every loss is checked against the notices, and one third site cannot degrade a usual delay | 0 | Not run | 0 | 0 |
+
+Seeds 101 to 104, which we had not seen, had no wrong row and hid no owed loss at any of the four sizes.
+The 67 were good clocks, degraded on a satellite lane that was slower than the lie. Telling both sites and heeding it on every lane was not built: one liar would hide all loss at its hub.
+
+## A lie's first seconds
+
+| Option for live rows | Outcome |
+|---|---|
+| All wait the whole loss wait | Not built: every healthy row would be final 2 s later |
+| Wait if the lane's fastest delay has moved | Not built: a thin lane has nothing to compare, and would always wait |
+| **Wait only if the site's batches contradict the source, or some have not come** | Kept. The row still reads only its own probes' notices, so it is the same whichever way it settled. A dead edge now costs its site's `wan` rows the loss wait. |
+
+The vote of three in four took over 2 s to turn, so a hop's latest packets now count by themselves. In a backlog every row with a delay and a source waits for its review.
+
 ## Left
 
-- A whole site that is wrong by seconds, in files. Its probes agree with each other, and no collector's clock checks them. On one-way traffic that is a limit (`test_two_truths_a_lone_probe_*`). We did not check that all 9 rows above are of that kind. `tests/known/mixes/wrong-sources-*` is another seed, with 26.
-  The untrue reasons that we read are `not_capturing`, where the site's captures seem to end early, and `tap_missed_packets` before any packet has come back.
-- A live row with nothing missing settles before a new notice comes, and a backlog's does not wait for the review unless it seems very slow.
+- These are limits, each with a `test_two_truths_*`: a lie that no packet on any lane shows, captures that a lie parts wholly, and a small lie between two sites.
+- A lie of over 14 s is not measured. It gives no loss where a busy lane of the site shows it, but its reasons name no clock: a capture's ends are `not_capturing`, and a tap may be blamed.
+- A notice that does not reach a live probe within the loss wait comes too late, as a leak's does.
 
 **Tests.** `tests/system/test_wrong_sources.py`.

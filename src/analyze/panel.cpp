@@ -39,13 +39,16 @@ void Panel::forget(SlotRange slots) {
   for (Member& member : members_) member.matcher.forget(slots);
 }
 
-void Panel::scout(const std::set<config::Lane>& lanes, Second second) {
+std::vector<config::Lane> Panel::scout(const std::set<config::Lane>& lanes, Second second) {
   std::map<config::Lane, match::Scouting> found;
   for (const config::Lane lane : lanes) found.try_emplace(lane);
   share_out(lanes, [&](match::Matcher& matcher, config::Lane lane) { found.at(lane) = matcher.scout(lane, second); });
+  std::vector<config::Lane> agreeing;
   for (const auto& [lane, scouting] : found) {
+    if (scouting.clocks_agree) agreeing.push_back(lane);
     for (const match::TapNotice& one : scouting.notices) (*reviews_)[one.probe].add(one.notice);
   }
+  return agreeing;
 }
 
 std::map<config::Lane, match::Judgement> Panel::judge(const std::set<config::Lane>& lanes, Second second) {

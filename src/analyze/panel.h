@@ -19,8 +19,9 @@ class Panel {
   void add(const batch::Batch& batch);
   void add(const batch::Gap& gap);
   void forget(SlotRange slots);
-  /// Notes for later verdicts what these lanes show of their taps in that second.
-  void scout(const std::set<config::Lane>& lanes, Second second);
+  /// Notes for later verdicts what these lanes show of their taps in that second. Returns those whose clocks are seen
+  /// to agree.
+  std::vector<config::Lane> scout(const std::set<config::Lane>& lanes, Second second);
   [[nodiscard]] std::map<config::Lane, match::Judgement> judge(const std::set<config::Lane>& lanes, Second second);
 
  private:

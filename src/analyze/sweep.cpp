@@ -12,6 +12,8 @@ namespace {
 
 /// What passes a tap up to so many seconds after a second can put that in doubt.
 constexpr Second scouting_lead = 3;
+/// A clock that is seconds off shows only that much later. Scouts look no further back than this.
+constexpr Second longest_scouting_lead = 15;
 
 Slot first_slot(const batch::Report& report) {
   const auto* gap = std::get_if<batch::Gap>(&report);
@@ -30,14 +32,16 @@ class Sweep {
 
   Result<> run(std::span<const config::ProbeId> absent, Second& first_unjudged) {
     for (const config::ProbeId probe : absent) panel_.add(batch::Gap{probe, {earliest_slot, latest_slot}});
+    for (const config::Probe& probe : network_.probes) {
+      if (probe.clock.source == config::ClockSource::declared && std::ranges::count(absent, probe.id) == 0)
+        declared_.insert(probe.site);
+    }
     for (Second second = second_of(earliest_slot);; ++second) {
       const auto next = next_second_with_a_batch(second);
       SOJOURN_TRY(next);
       if (!*next) return {};
       second = **next;
-      // Feeding may raise the axis error, and the reach with it.
-      for (Slot fed = earliest_slot; fed < needed_until(second);) SOJOURN_TRY(feed_before(fed = needed_until(second)));
-      scout_ahead_of(second);
+      SOJOURN_TRY(scout_ahead_of(second));
       if (second >= first_unjudged) SOJOURN_TRY(judge(second));
       first_unjudged = std::max(first_unjudged, second + 1);
       // A later second's reach may grow backwards too.
@@ -50,17 +54,32 @@ class Sweep {
  private:
   [[nodiscard]] SlotRange reach(Second second) const { return match::reach(network_, second, axis_error_); }
 
-  [[nodiscard]] Slot needed_until(Second second) const {
+  [[nodiscard]] Slot needed_until(Second second, Second lead) const {
     // A packet may pass a hub in the second before the one in which, by a loose clock, it left.
-    if (has_hubs_) return match::reach(network_, second, 24h).end;
-    return std::max(reach(second).end, first_slot_of(second + scouting_lead + 1) + 1);
+    const Slot read = has_hubs_ ? match::reach(network_, second, 24h).end : reach(second).end;
+    return std::max(read, first_slot_of(second + lead + 1) + 1);
   }
 
-  void scout_ahead_of(Second second) {
-    for (auto next = unscouted_.begin(); next != unscouted_.end() && next->first <= second + scouting_lead;) {
-      panel_.scout(next->second, next->first);
-      next = unscouted_.erase(next);
+  Result<> scout_ahead_of(Second second) {
+    for (Second lead = scouting_lead; lead <= longest_scouting_lead; ++lead) {
+      // Feeding may raise the axis error, and the reach with it.
+      for (Slot fed = earliest_slot; fed < needed_until(second, lead);)
+        SOJOURN_TRY(feed_before(fed = needed_until(second, lead)));
+      for (auto next = unscouted_.begin(); next != unscouted_.end() && next->first <= second + lead;) {
+        for (const config::Lane lane : panel_.scout(next->second, next->first))
+          borne_out_.insert({lane.low, lane.high});
+        next = unscouted_.erase(next);
+      }
+      if (!has_an_untried_clock(second)) break;
     }
+    return {};
+  }
+
+  /// Whether a site with a declared clock has lately begun to have traffic, and none of it has borne that clock out.
+  [[nodiscard]] bool has_an_untried_clock(Second second) const {
+    return std::ranges::any_of(debuts_, [&](const auto& debut) {
+      return !borne_out_.contains(debut.first.first) && second < debut.second + longest_scouting_lead;
+    });
   }
 
   Result<> feed_before(Slot end) {
@@ -81,8 +100,16 @@ class Sweep {
     axis_error_ = std::max(axis_error_, batch.header.clock.axis_error);
     std::set<config::Lane>& lanes = lanes_by_second_[second_of(batch.header.slot)];
     std::set<config::Lane>& unscouted = unscouted_[second_of(batch.header.slot)];
-    for (const batch::EncodedSlice& slice : batch.slices)
-      unscouted.insert(*lanes.insert(batch::lane_of(batch.header.site, slice)).first);
+    for (const batch::EncodedSlice& slice : batch.slices) {
+      const config::Lane lane = batch::lane_of(batch.header.site, slice);
+      lanes.insert(lane);
+      unscouted.insert(lane);
+      if (!declared_.contains(lane.low) || !declared_.contains(lane.high)) continue;
+      for (const config::SiteId site : {lane.low, lane.high}) {
+        if (!borne_out_.contains(site))
+          debuts_.try_emplace({site, site == batch.header.site}, second_of(batch.header.slot));
+      }
+    }
     for (const batch::Passing& passing : batch.header.passing)
       unscouted.insert(config::Lane::between(batch.header.site, passing.dst));
   }
@@ -152,6 +179,10 @@ class Sweep {
   Panel panel_;
   std::map<Second, std::set<config::Lane>> lanes_by_second_;  // Has an entry for each held second with a batch.
   std::map<Second, std::set<config::Lane>> unscouted_;
+  std::set<config::SiteId> declared_;   // Those with a capture on a declared clock.
+  std::set<config::SiteId> borne_out_;  // Those whose clocks are seen to agree with another site's.
+  /// When each site's traffic was first seen: by other sites' probes, and by its own.
+  std::map<std::pair<config::SiteId, bool>, Second> debuts_;
   std::set<std::pair<config::Lane, size_t>> degraded_;
   std::set<std::tuple<std::string, std::string, std::string, match::Segment>> timed_;
   std::set<std::string> contradictions_;

@@ -231,6 +231,12 @@ std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, Second 
   return crossings;
 }
 
+std::vector<Crossing> unsifted_hop_crossings(std::span<const Timeline> site, size_t depth) {
+  boost::container::small_vector<const Timeline*, 8> timelines;
+  for (const Timeline& timeline : site) timelines.push_back(&timeline);
+  return join({timelines.data(), timelines.size()}, depth);
+}
+
 std::vector<Crossing> spot_check_hops(std::span<const Timeline> timelines, Second second) {
   return hop_crossings(timelines, second, spot_check);
 }

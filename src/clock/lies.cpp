@@ -13,6 +13,10 @@ constexpr size_t several = 3;
 constexpr size_t depth = 4;
 /// Only the packets that left so lately speak for the second.
 constexpr Slot recent_slots = 2 * slots_per_second;
+/// A hop that seems slower has a wrong clock itself, and bears nobody out.
+constexpr Us longest_hop = 100'000;
+/// The kernel now and then stamps a burst of frames late, but not for this long.
+constexpr Us shortest_new_lie = 100'000;
 
 /// How long before it left the packet surely arrived. Unset if either probe has no source.
 std::optional<Us> head_start_of(std::span<const Timeline> site, const Crossing& crossing) {
@@ -27,6 +31,19 @@ bool has_sourced_samples(const Timeline& timeline, Second second) {
     if (header != nullptr && header->clock.anchor && !header->hop_samples.empty()) return true;
   }
   return false;
+}
+
+struct HeadStart {
+  Us sent_at = 0;
+  Us size = 0;
+};
+
+/// A clock that has only just gone wrong moves every packet from then on. Returns by how much, or 0.
+Us new_lie(std::vector<HeadStart> hop) {
+  std::ranges::sort(hop, std::greater(), &HeadStart::sent_at);
+  hop.erase(std::ranges::find_if(hop, [](const HeadStart& one) { return one.size <= 0; }), hop.end());
+  const bool lasts = hop.size() >= several && hop.front().sent_at - hop.back().sent_at >= shortest_new_lie;
+  return lasts ? std::ranges::min(hop, {}, &HeadStart::size).size : 0;
 }
 
 }  // namespace
@@ -44,24 +61,30 @@ bool keep_step(std::span<const Timeline> site, Second second) {
 }
 
 std::vector<Us> lies_within(std::span<const Timeline> site, Second second) {
-  std::map<std::pair<Node, Node>, std::vector<Us>> hops;
-  for (const Crossing& crossing : hop_crossings(site, second, depth)) {
+  std::map<std::pair<Node, Node>, std::vector<HeadStart>> hops;
+  for (const Crossing& crossing : unsifted_hop_crossings(site, depth)) {
     const auto head_start = head_start_of(site, crossing);
-    if (head_start && crossing.sent.slot >= first_slot_of(second) - recent_slots)
-      hops[{crossing.from, crossing.to}].push_back(*head_start);
+    const Slot slot = crossing.sent.slot - first_slot_of(second);
+    if (head_start && slot >= -recent_slots)
+      hops[{crossing.from, crossing.to}].push_back({in_us(slot * slot_length) + crossing.sent.offset_us, *head_start});
   }
   std::erase_if(hops, [](const auto& hop) { return hop.second.size() < several; });
   // A sender that is borne out is not late, and such a receiver is not early.
   std::vector<bool> may_be_late(site.size(), true);
   std::vector<bool> may_be_early(site.size(), true);
+  std::map<std::pair<Node, Node>, Us> contradicted;
   for (auto& [ends, head_starts] : hops) {
-    std::ranges::sort(head_starts);
-    if (head_starts[head_starts.size() / 2] <= 0) may_be_late[ends.first] = may_be_early[ends.second] = false;
+    std::ranges::sort(head_starts, {}, &HeadStart::size);
+    // A wrong clock moves every packet, so three in four must show it.
+    const Us lie = std::max(head_starts[head_starts.size() / 4].size, new_lie(head_starts));
+    const Us usual_delay = -head_starts[head_starts.size() / 2].size;
+    if (lie > 0)
+      contradicted[ends] = lie;
+    else if (0 <= usual_delay && usual_delay <= longest_hop)
+      may_be_late[ends.first] = may_be_early[ends.second] = false;
   }
   std::vector<Us> lies(site.size());
-  for (const auto& [ends, head_starts] : hops) {
-    // A wrong clock moves every packet, so three in four must show it.
-    const Us lie = head_starts[head_starts.size() / 4];
+  for (const auto& [ends, lie] : contradicted) {
     const auto [from, to] = ends;
     if (may_be_late[from] || !may_be_early[to]) lies[from] = std::max(lies[from], lie);
     if (may_be_early[to] || !may_be_late[from]) lies[to] = std::max(lies[to], lie);

@@ -54,6 +54,7 @@ struct Judgement {
 struct Scouting {
   std::vector<TapNotice> notices;
   std::vector<std::pair<config::ProbeId, Slot>> awaited;  ///< With these, as in Judgement, it might find more.
+  bool clocks_agree = false;  ///< Its sources are unchecked, and packets show that none is seconds from the others.
 };
 
 /// The slots that a verdict on `second` can read, given the largest axis error of its probes around that second.

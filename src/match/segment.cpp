@@ -174,6 +174,7 @@ class SegmentJudge {
     if (segment_ == Segment::egress) find_unseen(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
     blame_wrong_sources(*window_, blind_, followed_.packets);
+    if (window_->must_join_deep) return false;
     // Reading far back is dear, and after an outage it waits for the probes' backlog. So it must be able to matter.
     // But no tap is blamed until it is sure that the packets it lacks were not merely slow.
     using enum Reason;
@@ -234,8 +235,12 @@ class SegmentJudge {
     route_.reverse->join(second_, window.deep_slots(memory_[1]));
     window.require(ends_.from);
     window.require(ends_.to);
+    const bool held = window.lacking() == 0;
+    // Timing would find this out too, but only after the packets have been followed.
+    if (held && records_in(route_.track->blocks(ends_.from, window.own_slots)) > 0)
+      await_new_notices(window, route_.stages[ends_.from] | route_.stages[ends_.to]);
     if (!is_pointless()) translations_.emplace(window);
-    return window.lacking() == 0;
+    return held;
   }
 
   /// Without provisional rows, it is enough to know that the horizon lies beyond the input.

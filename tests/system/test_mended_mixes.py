@@ -1,5 +1,6 @@
 """Mixes that once gave a wrong row, through `analyze`, against the emulator's truth."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -7,12 +8,26 @@ from harness import sojourn
 
 FOLDER = Path(__file__).with_name("mended_mixes")
 MIXES = sorted(FOLDER.glob("*.toml"))
+# These must also say enough: at most so many of their paths may fall short of their goals.
+MOST_SHORT_PATHS = {
+    "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
+    "each-of-a-sites-clocks-is-seconds-off": 0,
+    "k16-a-fast-beat-hides-a-thin-taps-habit": 3,
+    "k16-a-leak-among-runs-breaks-a-bound-52007811": 0,
+    "k16-a-leak-among-twins-degrades-good-clocks-52002009": 0,
+    "k16-a-lost-beat-takes-the-next-ones-slow-copy": 0,
+    "k16-untrue-reason-8800191": 0,
+    "k17-a-leak-among-lone-flows-beside-an-outage-71000632": 4,
+    "k17-false-loss-at-a-leak-beside-two-carriers-52005315": 0,
+}
 
 
 @pytest.mark.parametrize("mix", MIXES, ids=lambda mix: mix.stem)
 def test_no_row_is_wrong(mix):
     table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, "--strict-seconds", check=False).stdout
     assert "1 runs: 0 with a wrong row" in table and " 0 refused" in table, table
+    if mix.stem in MOST_SHORT_PATHS:
+        assert int(re.search(r"\((\d+) of \d+ paths\)", table)[1]) <= MOST_SHORT_PATHS[mix.stem], table
 
 
 @pytest.mark.parametrize("mix", sorted(FOLDER.glob("decided/*.toml")), ids=lambda mix: mix.stem)

@@ -1,4 +1,4 @@
-"""A clock source that its site's other probes contradict is believed on none of its lanes (docs/clocks.md)."""
+"""A clock source that packets contradict is believed on none of its lanes (docs/clocks.md)."""
 
 import pytest
 from harness import ROOT, sojourn
@@ -41,22 +41,84 @@ def test_a_lie_of_seconds_gives_no_loss(tmp_path):
     assert (sum(row["lost"] for row in rows), sum(row["unknown"] for row in own)) == (0, 1000)
 
 
-def test_a_replay_waits_for_the_review_of_a_path_that_seems_very_slow(start_cluster):
-    world = sending_one_way("a-h1", 700 * MS)
+@pytest.mark.parametrize("lie_ms", [20, 700])
+def test_a_replay_waits_for_the_review_of_its_clocks(start_cluster, lie_ms):
+    world = sending_one_way("a-h1", lie_ms * MS)
     cluster = start_cluster(world.network(), 1)
     replay(cluster, world)
     found = delays(final_rows(cluster, T0 - S, T0 + 10 * S), "wan")
     assert len(found) >= 10 and all(map(is_true, found))
 
 
-def test_a_live_probe_passes_on_that_its_source_is_wrong(start_cluster):
+@pytest.mark.parametrize("wrong_from_ms", [-5000, 3600])
+def test_live_rows_do_not_believe_the_first_seconds_of_a_lie(start_cluster, wrong_from_ms):
     start = soon()
-    world = sending_one_way("a-h1", 20 * MS, start, seconds=8)
+    world = sending_one_way("a-h1", 0, start, seconds=8)
+    world.taps["a-h1"].stamp = lambda time: time - 8 * MS * (time > start + wrong_from_ms * MS)
     cluster = start_cluster(world.network(), 1)
     for stream in stream_all(cluster, world).values():
         stream.finish()
-    found = delays(final_rows(cluster, start + 5 * S, start + 7 * S), "wan")
-    assert len(found) == 3 and all(map(is_true, found))
+    found = delays(final_rows(cluster, start, start + 7 * S), "wan")
+    assert len(found) == 8 and all(map(is_true, found))
+
+
+def with_a_wrong_site(liar, early_by, idle=20 * S):
+    """Only a and b answer each other. The thin lanes lead from each of them to c and from d to each of them."""
+    world = World({"a": "e1 h1", "b": "e1 h1", "c": "h1", "d": "h1"})
+    for kind in "e1", "h1":
+        world.taps[f"{liar}-{kind}"].stamp = lambda time: time - early_by
+    for time in range(T0, T0 + 30 * S, 50 * MS):
+        world.send(time, "a", "b")
+        world.send(time, "b", "a")
+    for n in range(30):
+        for src, dst in "ac", "bc", "da", "db":
+            world.send(T0 + n * S + 500 * MS, src, dst, reach=len(world.stages(src)) if n == 10 else 4)
+    world.chatter(T0 - idle, T0 + 30 * S + idle)
+    return world
+
+
+def lost_between(rows, src, dst):
+    own = (src, dst, "wan", None)
+    return sum(row["lost"] for row in rows if (row["src_site"], row["dst_site"], row["segment"], row["flow"]) == own)
+
+
+def assert_only_a_is_doubted(rows):
+    assert [lost_between(rows, *lane) for lane in ("ab", "ba", "ac", "da", "bc", "db")] == [0, 0, 0, 0, 1, 1]
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"clock_uncertain"}
+    assert all(is_true(delay) for src in "abd" for delay in delays(rows, "wan", src))
+    good = [row for row in rows if "a" not in (row["src_site"], row["dst_site"])]
+    assert not any(row["unknown"] or (row["delay_us"] or {}).get("degraded") for row in good)
+
+
+@pytest.mark.parametrize("early_by_ms", [1500, -1500, 5000, -5000, 11000, -11000])
+def test_a_sites_busy_lane_tells_its_thin_ones_that_all_its_clocks_are_wrong(tmp_path, early_by_ms):
+    assert_only_a_is_doubted(analyze(with_a_wrong_site("a", early_by_ms * MS), tmp_path))
+
+
+@pytest.mark.parametrize("early_by_ms", [8000, -8000])
+def test_it_does_so_in_a_replay_too(start_cluster, early_by_ms):
+    world = with_a_wrong_site("a", early_by_ms * MS)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    assert_only_a_is_doubted(final_rows(cluster, T0 - 9 * S, T0 + 39 * S))
+
+
+@pytest.mark.parametrize("early_by_s", [18, -18])
+def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s):
+    world = with_a_wrong_site("a", early_by_s * S, idle=0)
+    world.send(T0 + (25 if early_by_s > 0 else 5) * S, "a", "d")
+    rows = analyze(world, tmp_path)
+    assert [lost_between(rows, *lane) for lane in ("ab", "ba", "ac", "ad", "da", "bc", "db")] == [0] * 5 + [1, 1]
+
+
+def test_a_long_outage_stays_loss_though_a_third_site_contradicts_one_end(tmp_path):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    world.taps["a-h1"].stamp = lambda time: time + 5 * S
+    for time in range(T0, T0 + 40 * S, 50 * MS):
+        world.send(time, "a", "b")
+        world.send(time, "b", "c", reach=1 if time >= T0 + 5 * S else 2)
+    world.chatter(T0 - 10 * S, T0 + 50 * S)
+    assert lost_between(analyze(world, tmp_path), "b", "c") == 700
 
 
 @pytest.mark.parametrize("lie_ms, seed", [(60, 12), (60, 15), (700, 1), (700, 2), (5000, 1), (5000, 2)])
@@ -70,6 +132,16 @@ def test_no_row_is_wrong_among_many_thin_lanes(tmp_path, lie_ms, seed):
     assert "1 runs: 0 with a wrong row" in table, table
 
 
+@pytest.mark.parametrize("lie_ms, seed", [(700, 3), (2000, 4), (5000, 3), (12000, 1)])
+def test_no_row_is_wrong_or_short_where_each_of_a_sites_clocks_is_wrong(tmp_path, lie_ms, seed):
+    scenario = tmp_path / "site.toml"
+    scenario.write_text(
+        "least_decided_share = 0\n[sites]\ncount = 16\n[traffic]\nloss_share = 0.01\n"
+        f'[[clock]]\nprobe = "ops-*"\noffset_ms = {lie_ms}\n'
+    )
+    sojourn("scenarios", scenario, "--seed", seed, "--seeds", 1, "--one-in", 16, "--strict-seconds")
+
+
 def test_two_truths_a_lone_probe_that_is_seconds_early_on_one_way_traffic_reads_as_late_packets(tmp_path):
     early, slow = World({"a": "h1", "b": "h1"}), World({"a": "h1", "b": "h1"})
     for n in range(300):
@@ -81,3 +153,37 @@ def test_two_truths_a_lone_probe_that_is_seconds_early_on_one_way_traffic_reads_
         world.chatter(T0 - 3 * S, T0 + 12 * S)
     assert captures(early) == captures(slow)
     assert sum(row["lost"] for row in analyze(early, tmp_path) if (row["segment"], row["flow"]) == ("wan", None)) == 300
+
+
+def test_two_truths_captures_that_a_wrong_clock_parts_wholly_read_as_made_at_different_times(tmp_path):
+    wrong, twice = World({"a": "h1", "b": "h1"}), World({"a": "h1", "b": "h1"})
+    wrong.taps["b-h1"].stamp = lambda time: time + 37 * S
+    twice.taps["a-h1"].blind = lambda time: time > T0 + 20 * S
+    twice.taps["b-h1"].blind = lambda time: time < T0 + 20 * S
+    for world, starts in (wrong, [T0]), (twice, [T0, T0 + 37 * S]):
+        packets = [world.packet("a", "b") for _ in range(300)]
+        for start in starts:
+            for n, packet in enumerate(packets):
+                world.send(start + n * 10 * MS, "a", "b", packet)
+    assert captures(wrong) == captures(twice)
+    rows = analyze(wrong, tmp_path)
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"not_capturing"}
+    assert not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("lie", [60 * MS, 600 * MS])
+def test_two_truths_a_small_lie_between_two_sites_is_not_held_against_their_other_lanes(tmp_path, lie):
+    def world_with(liar, late_by, start, to_c):
+        world = World({"a": "h1", "b": "h1", "c": "h1"})
+        for time in range(start, start + 3 * S, 10 * MS):
+            world.send(time, "a", "b")
+            world.send(time, "a", "c", wan=to_c)
+        tap = world.taps[liar]
+        tap.frames = [(time + late_by, frame) for time, frame in tap.frames]
+        world.chatter(T0 - 3 * S, T0 + 8 * S)
+        return world
+
+    a_is_late = world_with("a-h1", lie, T0 - lie, lie + 20 * MS)
+    assert captures(a_is_late) == captures(world_with("b-h1", -lie, T0, 20 * MS))
+    found = delays([row for row in analyze(a_is_late, tmp_path) if row["dst_site"] == "c"], "wan")
+    assert len(found) == 3 and all(is_true(delay) and not delay["degraded"] for delay in found)

@@ -55,10 +55,17 @@ std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::st
   return std::nullopt;
 }
 
-RangeSet within_reach_of(const RangeSet& slots) {
+/// The first second that the packets of `second` can put in doubt. A clock that is seconds behind shows only that much
+/// later, which the `recent` seconds cannot wait for.
+Second first_in_doubt(Second second, SlotRange recent) {
+  return second - (recent.contains(second) ? notice_reach : look_back);
+}
+
+RangeSet within_reach_of(const RangeSet& slots, SlotRange recent) {
   RangeSet seconds;
   for (const SlotRange range : slots)
-    seconds.add({second_of(range.begin) - notice_reach, second_of(range.end - 1) + look_back + notice_reach + 1});
+    seconds.add(
+        {first_in_doubt(second_of(range.begin), recent), second_of(range.end - 1) + look_back + notice_reach + 1});
   return seconds;
 }
 
@@ -136,7 +143,8 @@ RangeSet Reviewer::scouted_seconds() {
   const RangeSet wanted = wanted_for(0ns);
   if (wanted.empty() || parts_.agreement.held() == 0) return {};
   const SlotRange slots{first_slot_of(wanted.hull().begin - notice_reach - look_back),
-                        first_slot_of(wanted.hull().end + notice_reach)};
+                        first_slot_of(wanted.hull().end + look_back)};
+  const SlotRange young = younger_than(young_age);
   RangeSet coming;
   RangeSet unheard;
   const Coverage::Vantage vantage = parts_.coverage.vantage(std::countr_zero(parts_.agreement.held()));
@@ -147,7 +155,7 @@ RangeSet Reviewer::scouted_seconds() {
       if (!unreported.empty()) unreported -= acknowledged_slots(parts_, probe, usable.known);
       if (unreported.empty() || usable.may_resume || parts_.agreement.atlas()->newest()->probe(probe) == nullptr)
         continue;
-      (parts_.roll.origins_in_touch(probe).empty() ? unheard : coming) |= within_reach_of(unreported);
+      (parts_.roll.origins_in_touch(probe).empty() ? unheard : coming) |= within_reach_of(unreported, young);
     }
   }
   if (!(coming & wanted).empty()) stirred_at_ = now;
@@ -156,8 +164,8 @@ RangeSet Reviewer::scouted_seconds() {
     if (peer->reachable) unscouted = std::min(unscouted, peer->condition.unscouted_from);
   }
   RangeSet held_up = now - stirred_at_ < lull ? unheard - wanted_for(patience_with_silence) : RangeSet();
-  held_up.add({unscouted - notice_reach, latest_slot});
-  held_up -= younger_than(young_age);
+  held_up.add({first_in_doubt(unscouted, young), latest_slot});
+  held_up -= young;
   return wanted - coming - held_up;
 }
 

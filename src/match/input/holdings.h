@@ -38,9 +38,11 @@ struct Held {
   bool axis_assumed = false;
   bool disputes_collectors = false;
   bool troubled = false;  ///< It does not vouch for all of its slot.
-  // For scouts alone, so that one lane's compares the site's clocks for all.
+  // So that one lane compares the site's clocks for all (notices/contradictions.h). No row depends on these.
   mutable bool is_compared = false;
-  mutable bool is_out_of_step = false;
+  mutable bool keeps_step = true;
+  mutable bool has_notice = false;
+  mutable Time lie = 0;
   uint8_t one_in_log2 = 0;
   uint64_t fingerprint = 0;
   std::shared_ptr<const batch::Header> header;

@@ -1,10 +1,12 @@
 #include "match/notices/heed.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
 #include "match/notices/lacked_flows.h"
+#include "match/notices/sites_at_odds.h"
 
 namespace sojourn::match {
 namespace {
@@ -15,23 +17,33 @@ using Doubts = std::map<TapDoubt, NodeSet>;
 
 /// A tap that misses one packet in so many, or more, vouches for nothing. A smaller leak leaves an outage standing.
 constexpr uint8_t blinding_one_in_log2 = 6;
+/// A notice is in a live probe's batches within this time of the second whose packets gave it.
+constexpr Second notice_seconds = 2;
 
 bool is_missing(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
 
 bool is_of_misses(const TapDoubt& doubt) { return doubt.kind == Kind::misses || doubt.kind == Kind::seems_to_miss; }
 
+bool is_of_unknown_lead(const TapDoubt& doubt) {
+  return doubt.kind == Kind::wrong_source && std::abs(Contradiction::in(doubt.trait).lead) == unknown_lead;
+}
+
+bool was_out_of_touch(const Window& window, Node node) {
+  return std::ranges::any_of(window.route.taps[node].holdings->batches({window.own_slots.begin, window.slots.end}),
+                             [](const Held& held) { return held.header->out_of_touch; });
+}
+
 /// The verdict waits for the reviews of the `awaited` probes alone.
 Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}) {
   Doubts doubts;
   for_each_node(nodes, [&](Node node) {
-    bool was_out_of_touch = false;
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-      was_out_of_touch |= held.header->out_of_touch && held.slot >= window.own_slots.begin;
       for (const batch::Notice& notice : held.header->notices) {
         if (seconds_of(notice).contains(window.second)) doubts[doubt_of(notice)] |= only(node);
       }
     }
-    if (window.route.open_review != OpenReview::none && !(was_out_of_touch && awaited.contains(node))) return;
+    if (window.route.open_review != OpenReview::none && !(awaited.contains(node) && was_out_of_touch(window, node)))
+      return;
     for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
   });
   return doubts;
@@ -171,9 +183,11 @@ class Hearing {
 
 /// A clock that is off by much of the loss wait puts a packet's two sightings in different windows.
 void excuse_wrong_sources(Window& window, std::span<Packet> packets) {
+  const auto is_lost = [](const Packet& packet) { return packet.fate == Fate::lost; };
+  if (std::ranges::none_of(packets, is_lost)) return;
   const NodeSet far = window.route.stages[window.to];
   NodeSet unproved = 0;
-  for (const Packet& packet : packets) unproved |= is_missing(packet) ? only(packet.sent->node) : 0;
+  for (const Packet& packet : packets) unproved |= is_lost(packet) ? only(packet.sent->node) : 0;
   for_each_lone_crossing(forward_stretch(window, window.from, window.to), window.slots, ClockAgreement::most_witnesses,
                          [&](const Sighting& sent, const Sighting& seen) {
                            if (seen.at() - sent.at() < window.loss_wait / 2) unproved &= ~only(sent.node);
@@ -181,39 +195,147 @@ void excuse_wrong_sources(Window& window, std::span<Packet> packets) {
   const NodeSet wrong = wrong_sources(window, window.loss_wait / 2, far | unproved);
   for (Packet& packet : packets) {
     const NodeSet blamed = wrong & (far | only(packet.sent->node));
-    if (blamed != 0 && is_missing(packet)) packet.give_up(Reason::clock_uncertain, blamed);
+    if (blamed != 0 && is_lost(packet)) packet.give_up(Reason::clock_uncertain, blamed);
   }
+  const Doubts doubts = doubts_about(window, far | unproved);
+  if (std::ranges::none_of(doubts | std::views::keys, is_of_unknown_lead) || !may_be_far_apart(window)) return;
+  for (Packet& packet : packets) {
+    if (is_lost(packet)) packet.give_up(Reason::inconclusive, far);
+  }
+}
+
+NodeSet with_sources(const Window& window, const NodeSet& probes) {
+  NodeSet nodes = 0;
+  for_each_node(probes, [&](Node node) { nodes |= source_of(window, node) != Source::none ? only(node) : 0; });
+  return nodes;
+}
+
+/// Until where a live probe's batches have room for the notices that the second's own packets give.
+SlotRange slots_for_new_notices(const Window& window) {
+  return {window.slots.end, std::max(window.slots.end, full_window(window.second, window.loss_wait, window.slack).end)};
+}
+
+/// Of the probes whose own sites contradict them.
+NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet awaited) {
+  for_each_node(await_new_notices(window, awaited), [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(slots_for_new_notices(window))) {
+      for (const batch::Notice& notice : held.header->notices) {
+        // What only later packets show is left out, as it is by a verdict that had no need to wait.
+        if (notice.slots.begin <= Contradiction::in(notice.trait).found_in(window.second).slots.begin &&
+            seconds_of(notice).contains(window.second))
+          doubts[doubt_of(notice)] |= only(node);
+      }
+    }
+  });
+  NodeSet wrong = 0;
+  for (const auto& [doubt, nodes] : doubts) {
+    const Contradiction what = Contradiction::in(doubt.trait);
+    if (doubt.kind == Kind::wrong_source && what.site == 0 && what.lead >= least) wrong |= nodes;
+  }
+  return wrong;
+}
+
+std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& probes) {
+  std::vector<Contradiction> found;
+  for (const auto& [doubt, nodes] : doubts) {
+    const Contradiction what = Contradiction::in(doubt.trait);
+    if (doubt.kind == Kind::wrong_source && what.site != 0 && !is_of_unknown_lead(doubt) && (nodes & probes) != 0)
+      found.push_back(what);
+  }
+  return found;
+}
+
+NodeSet wrong_by(Window& window, const Doubts& doubts, Time least, NodeSet awaited) {
+  const NodeSet near = window.route.stages[window.from];
+  const NodeSet far = window.route.stages[window.to];
+  NodeSet wrong = wrong_within_sites(window, doubts, least, awaited & (near | far));
+  const std::vector<Contradiction> of_near = by_other_sites(doubts, near);
+  const std::vector<Contradiction> of_far = by_other_sites(doubts, far);
+  if (is_divided(of_near, least)) wrong |= near;
+  if (is_divided(of_far, least)) wrong |= far;
+  if (at_source(window.from) != at_source(window.to) && may_be_at_odds(window, of_near, of_far, least))
+    wrong |= (of_near.empty() ? 0 : near) | (of_far.empty() ? 0 : far);
+  return wrong;
+}
+
+/// The probes whose captures may truly have begun or ended at other times than their stamps say.
+NodeSet misplaced_captures(Window& window) {
+  const Route& route = window.route;
+  const NodeSet probes = route.stages[window.from] | route.stages[window.to];
+  Doubts doubts = doubts_about(window, probes, 0);
+  // A probe with no batch cannot say that it read a file, but the lane's others can.
+  bool is_backlog = false;
+  for (const NodeSet& stage : route.stages)
+    for_each_node(stage, [&](Node node) { is_backlog |= was_out_of_touch(window, node); });
+  for_each_node(is_backlog ? probes : 0, [&](Node node) {
+    if (source_of(window, node) != Source::unchecked) return;
+    for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
+  });
+  const bool is_within_site = at_source(window.from) == at_source(window.to);
+  return is_within_site && is_outvoted(window, by_other_sites(doubts, probes))
+             ? probes
+             : wrong_by(window, doubts, lie_tolerance, 0);
 }
 
 }  // namespace
 
+NodeSet await_new_notices(Window& window, NodeSet probes) {
+  const Route& route = window.route;
+  NodeSet awaited = 0;
+  if (route.open_review == OpenReview::none) return awaited;
+  const SlotRange compared{first_slot_of(window.second - notice_seconds), first_horizon(window.second)};
+  for_each_node(probes, [&](Node node) {
+    if (!has_hops(route, node) || route.taps[node].holdings->batches(window.own_slots).empty() ||
+        source_of(window, node) == Source::none || was_out_of_touch(window, node))
+      return;
+    bool may_get_one = false;
+    for_each_node(route.taps[node].site, [&](Node other) {
+      may_get_one |= route.taps[other].holdings->first_lacking(compared) < compared.end;
+    });
+    for (Second second = window.second - notice_seconds; !may_get_one && second <= window.second; ++second)
+      may_get_one = lie_within_site(route, node, second) > 0;
+    if (may_get_one) awaited |= only(node);
+  });
+  window.require(awaited, slots_for_new_notices(window));
+  return awaited;
+}
+
 NodeSet wrong_sources(Window& window, Time least, NodeSet awaited) {
-  return wrong_sources_among(window, window.route.stages[window.from] | window.route.stages[window.to], least, awaited);
+  const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
+  return wrong_by(window, doubts_about(window, probes, with_sources(window, awaited & probes)), least, awaited);
 }
 
 NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {
-  NodeSet wrong = 0;
-  for (const auto& [doubt, nodes] : doubts_about(window, probes, awaited))
-    wrong |= doubt.kind == Kind::wrong_source && time_of(doubt.trait) >= least ? nodes : 0;
+  const Doubts doubts = doubts_about(window, probes, with_sources(window, awaited & probes));
+  NodeSet wrong = wrong_within_sites(window, doubts, least, awaited & probes);
+  for_each_node(probes, [&](Node node) {
+    for (const Contradiction& one : by_other_sites(doubts, only(node)))
+      wrong |= std::abs(one.lead) >= least && one.is_by_a_site_of(window.route, probes) ? only(node) : 0;
+  });
   return wrong;
 }
 
 void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<Packet> packets) {
   std::optional<bool> is_any_wrong;
-  std::optional<NodeSet> wrong;
+  std::optional<bool> is_any_far_off;
+  std::optional<NodeSet> misplaced;
   const auto correct = [&](Reason& reason, const NodeSet& blamed) {
     if (reason == Reason::tap_missed_packets || reason == Reason::address_moved) {
       if (!is_any_wrong) is_any_wrong = wrong_sources(window, 0, ~NodeSet{0}) != 0;
       if (*is_any_wrong) reason = Reason::clock_uncertain;
+    } else if (reason == Reason::inconclusive) {
+      if (!is_any_far_off) is_any_far_off = wrong_sources(window, window.loss_wait / 2, ~NodeSet{0}) != 0;
+      if (*is_any_far_off) reason = Reason::clock_uncertain;
     } else if (reason == Reason::not_capturing) {
-      if (!wrong) wrong = wrong_sources(window, lie_tolerance);
-      if ((*wrong & blamed) != 0) reason = Reason::clock_uncertain;
+      if (!misplaced) misplaced = misplaced_captures(window);
+      if ((*misplaced & blamed) != 0) reason = Reason::clock_uncertain;
     }
   };
   for (Blindness& span : blind) correct(span.reason, span.nodes);
   for (Packet& packet : packets) {
     if (packet.fate == Fate::unknown) correct(packet.reason, packet.blamed);
   }
+  excuse_wrong_sources(window, packets);
 }
 
 std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
@@ -228,7 +350,6 @@ std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
-  excuse_wrong_sources(window, packets);
   Doubts doubts = doubts_about(window, window.route.stages[window.to]);
   if (back != nullptr) {
     const Stretch stretch = reverse_stretch(window, window.from, window.to);

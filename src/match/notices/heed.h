@@ -16,14 +16,18 @@ void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const
 /// held. This too waits for reviews, so ask only where the answer can change a row.
 [[nodiscard]] std::vector<Blindness> noticed_leaks(Window& window, Stage stage);
 
-/// The segment's probes whose clock sources their own sites contradict, by `least` or more. If one of the `awaited`
-/// probes was out of touch, the verdict waits for its review.
+/// A notice takes a while to reach a live probe's batches. So the whole loss wait is required of each of these probes,
+/// unless all of its site have reported and do not contradict its source. Returns those of which it is required.
+NodeSet await_new_notices(Window& window, NodeSet probes);
+
+/// The segment's probes whose clock sources are contradicted by `least` or more: by their own sites, or by others if
+/// that may concern this lane. For the `awaited` probes, the verdict waits for their reviews or new notices.
 [[nodiscard]] NodeSet wrong_sources(Window& window, Time least, NodeSet awaited = 0);
-/// The same for any probes that are held.
+/// The same for any probes that are held, but only by their own sites and each other's.
 [[nodiscard]] NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited = 0);
 
 /// Beside such a source, packets seem to come from nowhere, and its capture seems to begin and end at other times.
-/// Makes those reasons `clock_uncertain`.
+/// Makes those reasons `clock_uncertain`, and takes back the losses that it may have feigned.
 void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<Packet> packets);
 
 }  // namespace sojourn::match

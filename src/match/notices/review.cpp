@@ -23,7 +23,9 @@ RangeSet coarser(RangeSet seconds) {
 }
 
 TapDoubt as_kept(TapDoubt doubt, const Review& review) {
-  const bool has_room = review.doubts.size() < most_doubts || doubt.trait == 0 || review.doubts.contains(doubt);
+  // A site is contradicted by each other site in a few ways at most, and no coarser doubt could stand for that.
+  const bool has_room = review.doubts.size() < most_doubts || doubt.trait == 0 || review.doubts.contains(doubt) ||
+                        doubt.kind == batch::Notice::Kind::wrong_source;
   return has_room ? doubt : TapDoubt{batch::Notice::Kind::lacks_flows};
 }
 

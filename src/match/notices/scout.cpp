@@ -1,11 +1,10 @@
 #include "match/notices/scout.h"
 
-#include "clock/lies.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/twins/leaks.h"
+#include "match/notices/contradictions.h"
 #include "match/notices/lacked_flows.h"
-#include "match/rows/timing.h"
 
 namespace sojourn::match {
 namespace {
@@ -110,7 +109,8 @@ bool may_be_stamped_early(Window& window, const Stretch& stretch, std::span<cons
 bool has_a_clock_out_of_step(const Window& window) {
   bool found = false;
   for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
-    found |= std::ranges::any_of(window.route.taps[node].holdings->batches(window.deep_slots()), &Held::is_out_of_step);
+    found |= std::ranges::any_of(window.route.taps[node].holdings->batches(window.deep_slots()),
+                                 [](const Held& held) { return held.lie > copy_spacing; });
   });
   return found;
 }
@@ -139,6 +139,22 @@ std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   return finds;
 }
 
+NodeSet site_at(const Route& route, Stage stage) { return route.taps[first_of(route.stages[stage])].site; }
+
+/// Tells every probe of both sites, unless a collector's clock has checked its source.
+void note_lead(const Window& window, Time lead, Scouting& found) {
+  const Route& route = window.route;
+  const auto tell = [&](Stage stage, Stage other, Time own_lead) {
+    const Contradiction what{Contradiction::tag_of(route.taps[first_of(route.stages[other])].probe->site), own_lead};
+    for_each_node(site_at(route, stage), [&](Node node) {
+      if (source_of(window, node) == Source::unchecked)
+        address(route, {only(node), what.found_in(window.second)}, found);
+    });
+  };
+  tell(window.from, window.to, lead);
+  tell(window.to, window.from, -lead);
+}
+
 enum class Look : uint8_t { lacks_input, cheap, dear };
 
 /// No tap is doubted until the longest look back has shown that the packets it lacks were not merely slow.
@@ -148,15 +164,19 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     Window window(route, from, to, second, horizon);
     if (looks_far_back) window.memory = window.longest_memory();
     std::vector<Find> finds;
+    std::vector<Time> leads;
+    bool may_have_strangers = false;
     window.require(from);
     window.require(to);
     if (window.lacking() == 0) {
       route.track->join(second, window.deep_slots(joined[0]));
+      if (at_source(from) != at_source(to) && has_unchecked_sources(window)) leads = leads_between_sites(window);
       const Stretch stretch = forward_stretch(window, from, to);
-      if (!Ledger::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack))
-        return Look::cheap;
-      route.reverse->join(second, window.deep_slots(joined[1]));
-      finds = inspect(window, stretch);
+      may_have_strangers = Ledger::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack);
+      if (may_have_strangers) {
+        route.reverse->join(second, window.deep_slots(joined[1]));
+        finds = inspect(window, stretch);
+      }
     }
     for_each_node(window.lacking(), [&](Node node) {
       found.awaited.emplace_back(route.taps[node].probe->id, window.first_lacking(node));
@@ -165,7 +185,13 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     for (const size_t track : {0, 1}) joined[track] = std::max(joined[track], window.memory_required[track]);
     if (window.must_join_deep || (!finds.empty() && !std::exchange(looks_far_back, true))) continue;
     for (const Find& find : finds) address(route, find, found);
-    return records_in(route.track->blocks(to, window.slots)) > records_of_a_busy_stage ? Look::dear : Look::cheap;
+    for (const Time lead : leads) {
+      if (lead > 0) note_lead(window, lead, found);
+    }
+    found.clocks_agree |= !leads.empty() && std::ranges::max(leads) == 0 &&
+                          keeps_step(route, site_at(route, from) | site_at(route, to), second);
+    const bool is_busy = records_in(route.track->blocks(to, window.slots)) > records_of_a_busy_stage;
+    return may_have_strangers && is_busy ? Look::dear : Look::cheap;
   }
 }
 
@@ -180,36 +206,13 @@ bool may_be_forwarded(const Route& route, batch::Passing passing, SlotRange slot
   return handoffs > 1;
 }
 
-std::vector<clock::Timeline> timelines_of(const Route& route, NodeSet nodes, Second second, SlotRange slots) {
-  std::vector<clock::Timeline> timelines;
-  for_each_node(nodes, [&](Node node) { timelines.emplace_back(clock_of(route.taps[node], slots), second); });
-  return timelines;
-}
-
 /// Finds the sources that a site's other probes contradict. A verdict on `wan` does not read those probes.
-void scout_clocks(const Route& route, Stage edges, Second second, Scouting& found) {
-  const SlotRange whole{first_slot_of(second), first_horizon(second)};
-  NodeSet nodes = 0;
-  bool is_new = false;
-  for_each_node(route.stages[edges] | route.stages[sibling_of(edges)], [&](Node node) {
-    for (const Held& last : route.taps[node].holdings->batches({whole.end - 1, whole.end})) {
-      nodes |= only(node);
-      is_new |= !std::exchange(last.is_compared, true);
-    }
-  });
-  if (!is_new || (nodes & route.stages[edges]) == 0 || (nodes & ~route.stages[edges]) == 0 ||
-      clock::keep_step(timelines_of(route, nodes, second, whole), second))
-    return;
-  const std::vector<clock::Us> lies = clock::lies_within(
-      timelines_of(route, nodes, second, {earliest_read(*route.network, second), whole.end}), second);
-  auto lie = lies.begin();
+void scout_clocks(const Route& route, NodeSet nodes, Second second, Scouting& found) {
   for_each_node(nodes, [&](Node node) {
-    const auto size = static_cast<uint32_t>(*lie / slot_time);
-    route.taps[node].holdings->batches(whole).back().is_out_of_step = *lie > copy_spacing;
-    // The packets that show it lie that far apart on the axis, and either end may be the wrong one.
-    const Slot room = size + doubt_before / slot_time + slots_per_second;
-    if (*lie++ > 0)
-      address(route, {only(node), {{whole.begin - room, whole.end + room}, Kind::wrong_source, size}}, found);
+    const Time lie = lie_within_site(route, node, second);
+    const SlotRange whole{first_slot_of(second), first_horizon(second)};
+    if (lie > 0 && !std::exchange(route.taps[node].holdings->batches(whole).back().has_notice, true))
+      address(route, {only(node), Contradiction{.lead = lie}.found_in(second)}, found);
   });
 }
 
@@ -217,7 +220,7 @@ void scout_clocks(const Route& route, Stage edges, Second second, Scouting& foun
 
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
-  for (const Stage edges : {source_edges, destination_edges}) scout_clocks(route, edges, second, found);
+  for (const NodeSet& stage : route.stages) scout_clocks(route, stage, second, found);
   for (Stage from = 0, to = 1; to < stage_count; ++to) {
     if (route.stages[to] == 0) continue;
     const Stage stage = std::exchange(from, to);

@@ -69,17 +69,6 @@ void forget_arrival(Packet& packet) {
   packet.arrival = nullptr;
 }
 
-/// Over such a path a wrong source is likely enough to be worth waiting for a review.
-bool is_unusually_slow(const Followed& followed) {
-  const std::vector<PlainPacket>& extremes = followed.plain.extremes();
-  for (size_t fastest = 0; fastest < extremes.size(); fastest += 2) {
-    if (delay_of(extremes[fastest]) > usual_longest_delay) return true;
-  }
-  return extremes.empty() && std::ranges::all_of(followed.packets, [](const Packet& packet) {
-           return packet.arrival == nullptr || delay_of(packet) > usual_longest_delay;
-         });
-}
-
 }  // namespace
 
 clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
@@ -98,7 +87,7 @@ clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
 Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(window), memo_(memo) {
   const auto has_arrival = [](const Packet& packet) { return packet.arrival != nullptr; };
   if (followed.plain.size() == 0 && std::ranges::none_of(followed.packets, has_arrival)) return;
-  wrong_sources_ = wrong_sources(window, 0, is_unusually_slow(followed) ? ~NodeSet{0} : 0);
+  wrong_sources_ = wrong_sources(window, 0, ~NodeSet{0});
   include(window.from);
   include(window.to);
   is_anchored_ = std::ranges::all_of(timelines_, &clock::Timeline::stands_alone);
@@ -134,7 +123,7 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<
   }
   if (nodes == 0) return;
   for (const PlainPacket& witness : witnesses) nodes |= only(witness.sent.node) | only(witness.arrival.node);
-  wrong_sources_ = wrong_sources_among(window, nodes, 0);
+  wrong_sources_ = wrong_sources_among(window, nodes, 0, nodes);
   include_nodes(nodes);
   for (const PlainPacket& witness : witnesses) add_crossing(witness.sent, witness.arrival);
   solve(followed.packets);
