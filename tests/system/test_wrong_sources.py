@@ -68,8 +68,8 @@ def with_a_wrong_site(liar, early_by, idle=20 * S):
     for kind in "e1", "h1":
         world.taps[f"{liar}-{kind}"].stamp = lambda time: time - early_by
     for time in range(T0, T0 + 30 * S, 50 * MS):
-        world.send(time, "a", "b")
-        world.send(time, "b", "a")
+        for src, dst in "ab", "ba":
+            world.send(time, src, dst, world.packet(src, dst, src_port=9000))
     for n in range(30):
         for src, dst in "ac", "bc", "da", "db":
             world.send(T0 + n * S + 500 * MS, src, dst, reach=len(world.stages(src)) if n == 10 else 4)

@@ -197,11 +197,6 @@ void excuse_wrong_sources(Window& window, std::span<Packet> packets) {
     const NodeSet blamed = wrong & (far | only(packet.sent->node));
     if (blamed != 0 && is_lost(packet)) packet.give_up(Reason::clock_uncertain, blamed);
   }
-  const Doubts doubts = doubts_about(window, far | unproved);
-  if (std::ranges::none_of(doubts | std::views::keys, is_of_unknown_lead) || !may_be_far_apart(window)) return;
-  for (Packet& packet : packets) {
-    if (is_lost(packet)) packet.give_up(Reason::inconclusive, far);
-  }
 }
 
 NodeSet with_sources(const Window& window, const NodeSet& probes) {
@@ -277,6 +272,13 @@ NodeSet misplaced_captures(Window& window) {
              : wrong_by(window, doubts, lie_tolerance, 0);
 }
 
+/// Whether a lead beyond what scouts read may lie between the segment's ends.
+bool may_have_an_unknown_lead(Window& window) {
+  const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
+  const Doubts doubts = doubts_about(window, probes, with_sources(window, probes));
+  return std::ranges::any_of(doubts | std::views::keys, is_of_unknown_lead) && may_be_far_apart(window);
+}
+
 }  // namespace
 
 NodeSet await_new_notices(Window& window, NodeSet probes) {
@@ -319,6 +321,9 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
   std::optional<bool> is_any_wrong;
   std::optional<bool> is_any_far_off;
   std::optional<NodeSet> misplaced;
+  auto is_unknown = [&window, known = std::optional<bool>()]() mutable {
+    return known ? *known : known.emplace(may_have_an_unknown_lead(window));
+  };
   const auto correct = [&](Reason& reason, const NodeSet& blamed) {
     if (reason == Reason::tap_missed_packets || reason == Reason::address_moved) {
       if (!is_any_wrong) is_any_wrong = wrong_sources(window, 0, ~NodeSet{0}) != 0;
@@ -330,12 +335,18 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
       if (!misplaced) misplaced = misplaced_captures(window);
       if ((*misplaced & blamed) != 0) reason = Reason::clock_uncertain;
     }
+    const bool names_a_cause =
+        reason == Reason::packets_rewritten || reason == Reason::tap_missed_packets || reason == Reason::address_moved;
+    if (names_a_cause && is_unknown()) reason = Reason::inconclusive;
   };
   for (Blindness& span : blind) correct(span.reason, span.nodes);
   for (Packet& packet : packets) {
     if (packet.fate == Fate::unknown) correct(packet.reason, packet.blamed);
   }
   excuse_wrong_sources(window, packets);
+  for (Packet& packet : packets) {
+    if (packet.fate == Fate::lost && is_unknown()) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
 }
 
 std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
