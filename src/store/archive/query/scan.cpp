@@ -77,6 +77,18 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
+std::array<State, match::segment_count> states_of(unsigned final_segments) {
+  std::array<State, match::segment_count> states{};
+  for (size_t segment = 0; segment < states.size(); ++segment)
+    states[segment] = (final_segments >> segment & 1) != 0 ? State::final : State::provisional;
+  return states;
+}
+
+/// A reader of episodes must learn of tunnels, and of time that has no trace, or it would take them for no trouble.
+bool may_hide_trouble(const Figures& figures, Second end) {
+  return figures.extras.unseen != 0 || figures.timeline.availability(end, 1).unrecorded != 0;
+}
+
 }  // namespace
 
 bool wants_flow(const Query& query, const FlowKey& flow) {
@@ -164,15 +176,11 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
   if (refs.empty()) return {};
   const Query& asked = query();
   const Range interval = walk.interval();
-  const bool rolls_up = plan_.grid().rolls_up();
   const Waits waits = waits_in(refs);
   // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
   const bool may_lack_rows = plan_.standing(refs.front().direction).doubtful.overlaps(interval);
-  if (rolls_up && may_lack_rows) return {};
-  const unsigned final = selection.final_segments & final_segments(walk, refs.front().direction);
-  std::array<State, match::segment_count> states{};
-  for (size_t segment = 0; segment < states.size(); ++segment)
-    states[segment] = (final >> segment & 1) != 0 ? State::final : State::provisional;
+  if (plan_.grid().rolls_up() && may_lack_rows) return {};
+  const auto states = states_of(selection.final_segments & final_segments(walk, refs.front().direction));
 
   const Direction& direction = direction_of(refs.front());
   results::MergeRules rules = rules_for(selection);
@@ -209,11 +217,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     if (selection.filter && !selection.filter(flow, figures)) return true;
     std::vector<results::Episode> episodes;
     if (asked.episodes) episodes = results::find_episodes(figures.trace, figures.timeline);
-    // The reader must learn of time that has no trace, or it would take it for time with no trouble. It must learn of
-    // tunnels too.
-    if (asked.episodes && episodes.empty() && figures.extras.unseen == 0 &&
-        figures.timeline.availability(interval.end, 1).unrecorded == 0)
-      return true;
+    if (asked.episodes && episodes.empty() && !may_hide_trouble(figures, interval.end)) return true;
     Row row = row_of(flow, figures, false);
     row.dscp = dscp;
     if (asked.episodes) row.episodes = std::move(episodes);
