@@ -17,9 +17,31 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 - [Each second records whether its packets got through](second-states.md)
 - [A maintenance window takes a path whole, not at all, or in doubt](windows-in-doubt.md)
 - [A path through a third site is no one carrier's](third-sites.md)
-- [Zones](zones.md)
-- [Showing a spent margin](margin.md)
+- [Whose tunnel is it?](whose-tunnel.md)
+- [A source that its site contradicts](wrong-sources.md)
+- [The last listed mixes with twins, strays and moved subnets](untrue-reasons.md)
+- [A blink, or one direction that stops](one-direction-stops.md)
 - [What they gained and cost together](closing-wrong-answers.md)
+
+## Designs for growth
+
+- [Legs: `wan` says whether, and the journey says where](legs.md)
+- [Multicast: one report, many receivers](multicast.md)
+- [Pairing packets across a NAT](pairing-across-nat.md)
+- [Automatic rates](automatic-rates.md)
+- [A path's classes](classes-of-a-path.md)
+- [Several interfaces as one tap](several-interfaces.md)
+- [Zones](zones.md)
+- [Zones on real processes, and one quorum](zones-on-processes.md)
+- [Showing a spent margin](margin.md)
+- [Levels: upgrades with no stop](levels.md)
+- [Yardsticks for the collectors, and where their time goes](yardsticks.md)
+- [One scheduler, and thinning in overload](one-scheduler.md)
+- [One memory budget](memory-budget.md)
+- [Disks that fill while sites catch up](filling-disks.md)
+- [The first thinning is sized by the lag](first-thinning.md)
+- [Probes made slow collectors slower](redialling.md)
+- [Reviews are read by key, and expire](bounded-reviews.md)
 
 ## Open
 
@@ -27,7 +49,6 @@ The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
-| [added-collector](added-collector.md) | a probe that is cut off while a collector is added in a site has its loss unknown | `test_added_collector_a_probe_that_has_not_heard_of_it_hides_no_loss` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
@@ -49,12 +70,19 @@ The tests are in `tests/known`.
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [clock-contradicted](twins-tail.md) | At 16 sites a lying clock breaks bounds, and gives untrue reasons | `clock-contradicted-at-16-sites.toml` |
+| [automatic-rates](automatic-rates.md) | `auto` misses a fast flow that differs only in its IP IDs | `test_automatic_rates_measure_a_fast_flow_that_differs_only_in_its_ip_ids` |
+| [legs](legs.md) | Some mixes with a hub or standby have a wrong row | `hub-*.toml`, `standby-*.toml`, `test_seeds.py` |
+| [memory-budget](memory-budget.md) | A strained collector may find a leak too late | None: found by reading |
+| [multicast](multicast.md) | Two hubs on one carrier, and leaves in an earlier file | `test_seeds.py` |
+| [several-interfaces](several-interfaces.md) | A fibre that misses a few frames reads as loss | None |
+| [wrong-sources](wrong-sources.md) | A lie of over 14 s in files gives untrue reasons | None |
 
 ## Fixed
 
 | Bug | What |
 |---|---|
+| [added-collector](added-collector.md) | a probe that was cut off while a collector was added in a site had its loss unknown |
+| [clock-contradicted](wrong-sources.md) | At 16 sites a lying clock broke bounds, and gave untrue reasons |
 | [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
 | [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
 | [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
