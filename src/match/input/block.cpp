@@ -8,6 +8,8 @@ std::pair<Slot, Node> order_of(const Block& block) { return {block.slot, block.n
 }  // namespace
 
 bool BlockList::add(Block block) {
+  // A list soon reaches the length that it keeps, so doubling would leave much of it unused for good.
+  if (blocks_.size() == blocks_.capacity()) blocks_.reserve(blocks_.size() + blocks_.size() / 8 + slots_per_second);
   auto place = blocks_.begin() + static_cast<ptrdiff_t>(first_from(block.slot + 1));
   while (place != blocks_.begin() && order_of(block) <= order_of(place[-1])) --place;
   if (place != blocks_.end() && order_of(*place) == order_of(block)) return false;

@@ -1,6 +1,7 @@
 // One probe's slice of one slot, and a stage's list of them.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
@@ -11,24 +12,25 @@ namespace sojourn::match {
 class Track;
 
 /// What one probe's batch holds for the track. Only its slot, node and bytes are set until it is joined.
+/// A collector holds some hundred thousand, so every byte here counts.
 struct Block {
   Slot slot = 0;
   Node node = 0;
   bool joined = false;
-  const Track* track = nullptr;
-  Stage stage = 0;
   bool damaged = false;
   bool has_copies = false;
   bool repeats_a_core = false;  ///< In two records in a row.
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
   uint8_t most_thinned = 0;  ///< The most shed bits in `thinned`.
-  uint16_t largest_segment = 0;
   bool has_large_datagram = false;
+  uint16_t largest_segment = 0;
+  Stage stage = 0;
+  const Track* track = nullptr;
   GroupList groups;  ///< Each once.
   SharedBytes encoded;
   batch::Evidence evidence;
-  std::array<batch::ThinnedFlows, 2> thinned;
+  std::unique_ptr<const std::array<batch::ThinnedFlows, 2>> thinned;  ///< Null if no flow is, as is usual.
   Remarks remarks;
   mutable GroupList rare_groups;  ///< Kept by groups_with().
 

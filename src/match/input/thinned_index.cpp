@@ -11,8 +11,9 @@ uint64_t key_of(uint32_t tag, unsigned width, bool is_watched) {
 
 ThinnedIndex::ThinnedIndex(std::span<const Block> blocks) {
   for (const Block& block : blocks) {
+    if (!block.thinned) continue;
     for (const bool is_watched : {false, true}) {
-      const batch::ThinnedFlows& list = block.thinned[is_watched ? 1 : 0];
+      const batch::ThinnedFlows& list = (*block.thinned)[is_watched ? 1 : 0];
       if (!list.flows.empty()) widths_ |= uint64_t{1} << list.tag_bits;
       for (const auto [tag, shed_bits] : list.flows) {
         uint8_t& most = by_tag_[key_of(tag, list.tag_bits, is_watched)];

@@ -110,8 +110,8 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.has_large_datagram = slice->has_large_datagram;
   block.evidence = slice->evidence;
   block.remarks = Remarks(*slice);
-  block.thinned = slice->thinned;
-  block.most_thinned = std::max(block.thinned[0].most_shed(), block.thinned[1].most_shed());
+  block.most_thinned = std::max(slice->thinned[0].most_shed(), slice->thinned[1].most_shed());
+  if (block.most_thinned > 0) block.thinned = std::make_unique<std::array<batch::ThinnedFlows, 2>>(slice->thinned);
   may_be_shed_ |= (block.shed_bits | block.watch_shed_bits | block.most_thinned) != 0;
   thinned_.clear();
   for (const batch::Flood& flood : slice->floods) {
@@ -158,7 +158,7 @@ void Track::release_before(Second second) {
     for (Block& block : blocks.within({kept_from_, slot})) {
       block.groups = GroupList();
       block.rare_groups = GroupList();
-      block.thinned = {};
+      block.thinned = nullptr;
     }
   }
   kept_from_ = slot;
