@@ -15,6 +15,8 @@ extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* 
 namespace sojourn::io {
 namespace {
 
+constexpr size_t room_for_huge_pages = 32 << 20;
+
 class ProcessMemory final : public MemoryGauge {
  public:
   ProcessMemory(int statm, size_t tight_bytes) : statm_(statm), tight_bytes_(tight_bytes) {}
@@ -28,7 +30,7 @@ class ProcessMemory final : public MemoryGauge {
     size_t pages = 0;
     std::from_chars(resident.begin(), resident.end(), pages);
     const size_t bytes = pages * getpagesize();
-    if (bytes < tight_bytes_ / 8 * 7) set_tight(false);
+    if (bytes + room_for_huge_pages < tight_bytes_) set_tight(false);
     return bytes;
   }
 

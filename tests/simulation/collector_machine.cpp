@@ -102,7 +102,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
 
   /// Enough to have joins dropped, and not enough to count as overload.
   [[nodiscard]] size_t resident_bytes() const override {
-    return stage_.world.now() % 36s < 24s ? size_t{900} << 20 : 0;
+    return stage_.world.now() % 36s < 24s ? size_t{962} << 20 : 0;
   }
   void give_back() override {
     if (collector_->self().shards_without_memory > 0) stage_.outcome.counts["runs in which shards had no memory"] = 1;

@@ -7,7 +7,7 @@ namespace sojourn::cluster {
 namespace {
 
 struct FullMemory final : MemoryGauge {
-  [[nodiscard]] size_t resident_bytes() const override { return size_t{900} << 20; }
+  [[nodiscard]] size_t resident_bytes() const override { return size_t{962} << 20; }
   void give_back() override {}
 };
 

@@ -42,7 +42,8 @@ constexpr Nanos longest_wait_for_streams = 1s;
 /// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
 constexpr size_t most_backlog_runs = 2;
 
-// These are in 1,024ths of the budget. What lies above them all is for what has started and cannot be stopped.
+// These are marks, for bytes_at(). What lies above them all is for what has started and cannot be stopped.
+constexpr size_t whole_budget = 1024;
 /// By Work.
 constexpr std::array<size_t, 6> ceilings{930, 920, 910, 880, 870, 860};
 /// Above the first, joins are dropped down to the second, which leaves every kind of work some room.
@@ -50,9 +51,16 @@ constexpr size_t most_kept = 890;
 constexpr size_t most_after_dropping = 850;
 /// Above this the allocator keeps no freed pages, which costs page faults.
 constexpr size_t most_with_spare_pages = 840;
-constexpr size_t least_join_worth_thinning = 256;
 constexpr size_t most_after_taking_back = 800;
+
 constexpr Nanos calm_before_taking_back = 10s;
+
+/// Marks count down from the budget in 1,024ths of it, or of its half from 1 GiB on. A job or a query is no smaller
+/// under a small budget, so that must leave a larger part free. A large one that did so would drop joins that fit.
+size_t bytes_at(size_t mark, MemoryBudget budget) {
+  const MemoryBudget scale{std::clamp(size_t{512} << 20, budget.bytes / 2, budget.bytes)};
+  return budget.bytes - scale.share(whole_budget - mark);
+}
 
 std::string_view advice_on(Shortage shortage) {
   if (shortage == Shortage::memory)
@@ -66,7 +74,9 @@ double share(Nanos part, Nanos whole) { return std::chrono::duration<double>(par
 
 }  // namespace
 
-size_t memory_ceiling(Work work, MemoryBudget budget) { return budget.share(ceilings.at(static_cast<size_t>(work))); }
+size_t memory_ceiling(Work work, MemoryBudget budget) {
+  return bytes_at(ceilings.at(static_cast<size_t>(work)), budget);
+}
 
 Scheduler::Scheduler(Loop& loop, const Resources& resources)
     : loop_(loop), resources_(resources), ticked_at_(now()), weighed_at_(now()) {}
@@ -117,7 +127,11 @@ void Scheduler::note_strain(const std::string& why) {
 void Scheduler::watch_memory() {
   if (resources_.gauge == nullptr) return;
   resident_bytes_ = resources_.gauge->resident_bytes();
-  if (resident_bytes_ <= budget().share(most_with_spare_pages) || std::exchange(giving_back_, true)) return;
+  // Turns free pages all the time, and those must not hide the room that would end them.
+  const bool seeks_room = shards_without_memory_ > 0 && now() - gave_back_at_ >= 1s;
+  if (resident_bytes_ <= bytes_at(most_with_spare_pages, budget()) && !seeks_room) return;
+  if (std::exchange(giving_back_, true)) return;
+  gave_back_at_ = now();
   loop_.compute(
       Pool::disk,
       [gauge = resources_.gauge] {
@@ -127,12 +141,12 @@ void Scheduler::watch_memory() {
       [this](size_t in_use) {
         giving_back_ = false;
         can_make_room_ = true;
-        if (in_use <= budget().share(most_kept)) return;
+        if (in_use <= bytes_at(most_kept, budget())) return;
         made_room_at_ = now();
-        const size_t dropped = make_room(in_use - budget().share(most_after_dropping));
-        can_make_room_ = in_use <= budget().share(most_kept) + dropped;
+        const size_t dropped = make_room(in_use - bytes_at(most_after_dropping, budget()));
+        can_make_room_ = in_use <= bytes_at(most_kept, budget()) + dropped;
         // No reader and no backlog may cost the probes their samples.
-        lacked_memory_ |= largest_join_bytes_ > budget().share(least_join_worth_thinning) &&
+        lacked_memory_ |= largest_join_bytes_ > budget().bytes / 4 &&
                           in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
       });
 }
@@ -153,7 +167,7 @@ MemoryBudget Scheduler::budget_for_caches() const {
 
 bool Scheduler::has_lasting_room_for(size_t bytes) const {
   return now() - made_room_at_ >= calm_before_taking_back &&
-         resident_bytes_ + bytes <= budget().share(most_after_taking_back);
+         resident_bytes_ + bytes <= bytes_at(most_after_taking_back, budget());
 }
 
 void Scheduler::weigh_overload() {
@@ -256,7 +270,8 @@ bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const
 }
 
 uint32_t Scheduler::rows_for_a_page() const {
-  const size_t ceiling = memory_ceiling(Work::live, budget());
+  // Pages that begin together each count on the same room, so they leave more of it than other work does.
+  const size_t ceiling = budget().share(ceilings.front());
   const size_t room = ceiling - std::min(ceiling, resident_bytes_ + bytes_promised_to_queries());
   return std::clamp<size_t>(room / bytes_for_a_row, least_rows_for_a_page, UINT32_MAX);
 }

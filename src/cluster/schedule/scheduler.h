@@ -156,6 +156,7 @@ class Scheduler {
   size_t largest_join_bytes_ = 0;
   bool giving_back_ = false;
   bool can_make_room_ = true;
+  Nanos gave_back_at_{};
   Nanos made_room_at_{};
   uint32_t shards_without_memory_ = 0;
 

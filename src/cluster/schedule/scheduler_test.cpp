@@ -159,23 +159,40 @@ TEST_F(SchedulerTest, MemoryIsDeniedInOrderAndFreedPagesGoBeforeJoins) {
     used_mib -= bytes >> 20;
     return bytes;
   };
-  used_mib = 875;
+  used_mib = 949;
   freed_mib = 100;
   run_for(200ms);
-  EXPECT_EQ(used_mib + freed_mib, 875);
+  EXPECT_EQ(used_mib + freed_mib, 949);
   EXPECT_TRUE(scheduler.gives_way(Work::queries));
   EXPECT_TRUE(scheduler.gives_way(Work::repair));
   EXPECT_FALSE(scheduler.gives_way(Work::backlog));
   used_mib = 1000;
   run_for(10s);
-  EXPECT_EQ(used_mib, 850);
+  EXPECT_EQ(used_mib, 937);
   EXPECT_FALSE(scheduler.gives_way(Work::queries));
   EXPECT_EQ(scheduler.allowance().thinning.steps, 0);
 }
 
+TEST_F(SchedulerTest, NothingGivesWayAtNineTenthsOfTheDefaultBudgetButASmallOneLeavesMoreFree) {
+  used_mib = 900;
+  freed_mib = 25;
+  run_for(2s);
+  EXPECT_EQ(freed_mib, 25);
+  EXPECT_FALSE(scheduler.gives_way(Work::queries));
+  EXPECT_EQ(memory_ceiling(Work::live, {MemoryBudget::least_bytes}) >> 20, 232);
+}
+
+TEST_F(SchedulerTest, FreedPagesDoNotKeepShardsTakingTurns) {
+  used_mib = 800;
+  freed_mib = 125;
+  scheduler.note_joins(5, 50 << 20);
+  run_for(11s);
+  EXPECT_TRUE(scheduler.has_lasting_room_for(20 << 20));
+}
+
 TEST_F(SchedulerTest, ProbesThinForMemoryThatCannotBeDroppedUnlessReadersHoldIt) {
   EXPECT_GT(scheduler.rows_for_a_page(), 50'000);
-  used_mib = 950;
+  used_mib = 987;
   run_for(20s);
   EXPECT_EQ(scheduler.rows_for_a_page(), 2000);
   scheduler.note_joins(0, 500 << 20);
