@@ -33,7 +33,7 @@ The backlog then waited for calm, and took 50 s. So:
 
 In the later runs nothing thinned, no answer was wrong, and those paths were final within 6 s. Huge pages save [a tenth of the CPU](allocator.md#huge-pages), so they go only when memory is short.
 
-**The goal is missed** for greedy readers, by a tenth at this size. The reference load with 1 GiB has not been run. A row's 128 MiB of open sheets, a scan's 24 MiB of stretches and the stream's 24 MiB are still fixed caps.
+**The goal is missed** for greedy readers, by a tenth at this size. A row's 128 MiB of open sheets, a scan's 24 MiB of stretches and the stream's 24 MiB are still fixed caps.
 
 ## Turns must be quick enough for notices
 
@@ -49,3 +49,45 @@ The last two columns are of `bench --sites 12 --fraction 0.3 --duration 25 --rea
 
 We expected quicker turns to cost twice as much. They did not at this size, and we did not find out why. The table of memory above is from the slower turns.
 Making every probe's losses wait for a review instead was not built: that can take 7 s, to which turns would add 3.
+
+## The budget must carry a lost collector
+
+**Problem.** The first runs at the reference load showed that the budget gave way where 0.6.0 had simply fitted.
+`sojourn bench --duration 60 --flow-seconds 1 --seed 9127 --kill-collector-at 35` on a quiet 32-core machine, three runs each:
+
+| | 0.6.0 | 060d1528 |
+|---|---|---|
+| Collectors' steady cores | 5.3 to 5.9 | 7.9 to 8.2 |
+| Time to final after the kill, p99, s | 2.4 to 2.6 | 4.8 to 5.0 |
+| Largest collector before the kill, MiB | About 705 | About 790 |
+| At its peak | 962 to 986 | 901 to 906 |
+| Stored bytes a record ([classes](classes-of-a-path.md#what-they-cost)) | 3.04 | 3.64 |
+
+Joins were dropped from 890 MiB on, and the peak was only 16 MiB above that. So 118 MiB were never used.
+
+**What had grown.** We expected verdicts, which now hold a path's delays a second time, by class. In calm they are under 2% of the heap.
+Heap profiles at `--sites 14 --fraction 0.33`, whose lanes are as busy as the reference load's, averaged 85 MiB at c1abcd0a and 93 at b7819950.
+The largest rise was in the lists of blocks, from 10.2 to 12.9 MiB, against 16 for the groups themselves. Each block had gained room for thinned flows, and the lists doubled as they grew.
+No other holder gained over 1.1 MiB. The allocator's own figures showed 29 to 37 MB more, idle in thread caches, whose settings had not changed.
+
+| Option | Outcome |
+|---|---|
+| Blocks keep thinned flows apart, and their lists grow by an eighth (kept) | A peak of 275 MiB against 297, in one pair of runs that were both starved of CPU |
+| Thread caches take nothing over 5 KiB (kept) | They hold 9 to 12 MB, and the peak is 167 MiB against 187. Steady cores were 1.19 against 1.13 in that pair, and 1.83 against 1.94 in a starved one. |
+| From 1 GiB on, the marks leave half as much free (kept) | Pages are purged from 932 MiB, not 840, and joins dropped from 957, not 890. That leaves four times the overshoot seen above. Not measured alone. |
+| Raise the marks of all budgets | Not built. One of 256 MiB is passed already. |
+| Purge once a second while shards take turns (kept) | Freed pages were kept up to 840 MiB, but joins were taken back only below 800, so turns could outlast their cause. Found by reading, and held by a unit test. |
+| Huge pages return 32 MiB below their mark, not an eighth below (kept) | Two survivors would otherwise go without them after one peak. Not measured. |
+
+With `--duration 30 --kill-collector-at 18`, side by side at a load average of 120 to 185, one run each. These sizes reach no mark, so they show only the first two changes:
+
+| Size | Build | Largest collector before the kill, MiB | Peak | Steady cores | p99 after the kill, s |
+|---|---|---|---|---|---|
+| `--sites 14 --fraction 0.33` | 0.6.0 | 174 | 213 | 0.83 | 2.28 |
+| | b7819950 | 186 | 275 | 1.08 | 2.99 |
+| | With the changes | 158 | 196 | 1.02 | 2.28 |
+| `--sites 24 --fraction 0.59` | 0.6.0 | 335 | 423 | 1.96 | 2.51 |
+| | With the changes | 314 | 427 | 2.37 | 2.67 |
+
+So the peak is about 0.6.0's again, which at the reference load is close to the new marks. **A fifth more CPU remains**, and is not the budget's:
+in calm at 14 sites, 0.6.0 took 1.13 cores, c1abcd0a 1.19 and b7819950 1.39.
