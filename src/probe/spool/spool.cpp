@@ -367,7 +367,8 @@ Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
     if (found.begin >= slots.end) return false;
     if (found.begin > next) reports.emplace_back(lose({next, found.begin}));
     if (auto* gap = std::get_if<batch::Gap>(&report)) {
-      gap->slots = {std::max(found.begin, next), std::min(found.end, slots.end)};
+      const Slot begin = found.begin == earliest_slot ? earliest_slot : std::max(found.begin, next);
+      gap->slots = {begin, std::min(found.end, slots.end)};
     }
     next = std::min(found.end, slots.end);
     bytes += batch::bytes_held_by(report);

@@ -75,7 +75,8 @@ class Spool {
   [[nodiscard]] std::vector<batch::Report> give_up_unsaved();
 
   /// Reports that tile the start of `slots`, which must have been returned and still be owed. Stops once it has about
-  /// `enough_bytes`. A failure concerns only the file that holds the first slot.
+  /// `enough_bytes`. A failure concerns only the file that holds the first slot. The gap before a probe's first
+  /// batch always comes from its start, since collectors would take its end alone for an outage.
   [[nodiscard]] Result<std::vector<batch::Report>> read(SlotRange slots, size_t enough_bytes);
   /// Where the file that holds `slot` ends.
   [[nodiscard]] Slot end_of_file_at(Slot slot) const;

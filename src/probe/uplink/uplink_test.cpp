@@ -128,6 +128,21 @@ TEST_F(UplinkTest, AfterAnOutageReportsRightBehindItsHelloFromWhereTheNewestSeco
   EXPECT_THAT(world.now() - start_of(first_slot_of(newest)), testing::AllOf(testing::Gt(0s), testing::Lt(1500ms)));
 }
 
+// Collectors would take its last slots, sent alone, for an outage of a probe that had already begun.
+TEST_F(UplinkTest, TheGapBeforeTheFirstBatchGoesWholeThoughTheBacklogGoesBackwards) {
+  TestProbe& probe = add_probe();
+  set_cut(probe, true);
+  probe.boot();
+  world.run_for(12s);
+  world.heal_all();
+  world.run_for(10s);
+  ASSERT_TRUE(current(probe));
+  const Slot first = from(probe).batches.begin()->first;
+  EXPECT_GT(from(probe).arrivals.at(first), from(probe).arrivals.at(first + 6 * slots_per_second));
+  ASSERT_EQ(from(probe).gaps.size(), 1);
+  EXPECT_EQ(from(probe).gaps.front().slots, SlotRange(earliest_slot, first));
+}
+
 TEST_F(UplinkTest, DialsInTurnWhileNoneAnswers) {
   settled_probe();
   for (const auto& [name, collector] : collectors) world.link(name, "p0").cut = true;
