@@ -116,3 +116,16 @@ The fixes took false loss from 11 mixes to 4 on the 400 that they were tuned to,
 | `delay_outside_bound` | 2799 (2) |
 
 0.6.0 gets these right: 310, 428, 627, 726, 744, 892, 909, 1158, 1594, 1859, 1956, 2020, 2207, 2306, 2469, 2556, 2641, 2667, 2956.
+
+## The same mixes at 71679a4c
+
+These mixes guided the fixes in [whose-tunnel.md](whose-tunnel.md) and [untrue-reasons.md](untrue-reasons.md), so they are no longer fresh. The checker now also demands packets behind a NAT.
+
+| | 0.6.0 | 91d03b3b | 71679a4c |
+|---|---|---|---|
+| Mixes with false loss; with any wrong row | 390; 409 | 50; 79 | 1; 26 |
+| Rows with false loss; with an untrue reason | 61,529; 162 | 1,116; 1,333 | 4; **779** |
+| Hidden losses (from rounded shares) | About 31,200 | About 13,500 | About 18,000 |
+| Mixes with a path short of its goals; such paths | 196; 416 | 185; 441 | 196; **511** |
+
+The last column counts each mix's rows under the kind of its first fault. The false loss is mix 1241, a limit. The other 25 mixes say `inconclusive`, which names no cause.

@@ -91,3 +91,6 @@ With `--duration 30 --kill-collector-at 18`, side by side at a load average of 1
 
 So the peak is about 0.6.0's again, which at the reference load is close to the new marks. **A fifth more CPU remains**, and is not the budget's:
 in calm at 14 sites, 0.6.0 took 1.13 cores, c1abcd0a 1.19 and b7819950 1.39.
+
+At 71679a4c, with these changes, three runs at the reference load had a p99 of 2.38 to 2.40 s after a kill, and peaks of 937 to 941 MiB. The survivors took 6.9 to 7.1 cores, against 5.0 to 5.2 for 0.6.0.
+Those runs lasted 45 s, with the kill at 20. Whether any shard took turns was not read.
