@@ -64,7 +64,7 @@ The vote of three in four took over 2 s to turn, so a hop's latest packets now c
 
 - These are limits, each with a `test_two_truths_*`: a lie that no packet on any lane shows, captures that a lie parts wholly, and a small lie between two sites.
 - A lie of over 14 s is not measured. It gives no loss where a busy lane of the site shows it, but its reasons name no clock: they are `inconclusive`, or `not_capturing` beyond a capture's stamps.
-  If none of that lane's flows lasts as long as the lie, the lane still says `packets_rewritten`.
+  Asking for the same flows at both ends missed lanes of short flows, which said `packets_rewritten`. One end of a flow is now enough, and strangers prove no edit between files while nothing crosses.
 - A notice that does not reach a live probe within the loss wait comes too late, as a leak's does.
 
 **Tests.** `tests/system/test_wrong_sources.py`.

@@ -62,14 +62,14 @@ def test_live_rows_do_not_believe_the_first_seconds_of_a_lie(start_cluster, wron
     assert len(found) == 8 and all(map(is_true, found))
 
 
-def with_a_wrong_site(liar, early_by, idle=20 * S):
+def with_a_wrong_site(liar, early_by, idle=20 * S, has_short_flows=False):
     """Only a and b answer each other. The thin lanes lead from each of them to c and from d to each of them."""
     world = World({"a": "e1 h1", "b": "e1 h1", "c": "h1", "d": "h1"})
     for kind in "e1", "h1":
         world.taps[f"{liar}-{kind}"].stamp = lambda time: time - early_by
     for time in range(T0, T0 + 30 * S, 50 * MS):
         for src, dst in "ab", "ba":
-            world.send(time, src, dst, world.packet(src, dst, src_port=9000))
+            world.send(time, src, dst, None if has_short_flows else world.packet(src, dst, src_port=9000))
     for n in range(30):
         for src, dst in "ac", "bc", "da", "db":
             world.send(T0 + n * S + 500 * MS, src, dst, reach=len(world.stages(src)) if n == 10 else 4)
@@ -104,11 +104,26 @@ def test_it_does_so_in_a_replay_too(start_cluster, early_by_ms):
 
 
 @pytest.mark.parametrize("early_by_s", [18, -18])
-def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s):
-    world = with_a_wrong_site("a", early_by_s * S, idle=0)
+@pytest.mark.parametrize("has_short_flows", [False, True])
+def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s, has_short_flows):
+    world = with_a_wrong_site("a", early_by_s * S, 0, has_short_flows)
     world.send(T0 + (25 if early_by_s > 0 else 5) * S, "a", "d")
     rows = analyze(world, tmp_path)
     assert [lost_between(rows, *lane) for lane in ("ab", "ba", "ac", "ad", "da", "bc", "db")] == [0] * 5 + [1, 1]
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"inconclusive", "not_capturing"}
+
+
+@pytest.mark.parametrize("early_by_s", [18, -18])
+@pytest.mark.parametrize("gap_ms", [10, 50, 300])
+def test_such_a_lie_is_not_taken_for_a_device_that_rewrites_short_flows(tmp_path, early_by_s, gap_ms):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["a-h1"].stamp = lambda time: time - early_by_s * S
+    for n, time in enumerate(range(T0, T0 + 60 * S, gap_ms * MS)):
+        world.send(time, "a", "b", world.packet("a", "b", src_port=20000 + n // 3, dst_port=53))
+        world.send(time + 21 * MS, "b", "a", world.packet("b", "a", src_port=53, dst_port=20000 + n // 3))
+    rows = analyze(world, tmp_path)
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"inconclusive", "not_capturing"}
+    assert not any(row["lost"] for row in rows)
 
 
 def test_a_long_outage_stays_loss_though_a_third_site_contradicts_one_end(tmp_path):

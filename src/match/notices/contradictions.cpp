@@ -8,6 +8,7 @@
 #include "clock/lies.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/ledger.h"
+#include "match/fate/loss/outside.h"
 #include "match/matcher.h"
 #include "match/rows/timing.h"
 
@@ -41,8 +42,9 @@ HeadStarts head_starts_in(const Window& window, SlotRange slots) {
   return head_starts;
 }
 
-/// Whether both stages are busy with some of the same flows in the second, and yet no packet has a core in common.
-bool shares_flows_but_no_packet(const Window& window) {
+/// Whether both stages are busy in the second with flows that have an end in common, and yet no packet has a core in
+/// common. A flow may be over sooner than a lie is long, but its server stays.
+bool shares_ends_but_no_packet(const Window& window) {
   const Route& route = window.route;
   const Track& track = *route.track;
   const auto is_busy = [&](Stage stage) {
@@ -54,23 +56,27 @@ bool shares_flows_but_no_packet(const Window& window) {
   const auto core_at = [&](const Group& group, const Block& block) {
     return packet::core_of(track.groups().digest_of(group, group.within(block.stage, window.slots).front()));
   };
-  boost::unordered_flat_set<FlowId> flows;
+  const auto ends_of = [&](const Group& group) {
+    const FlowKey& flow = track.flow(group.flow);
+    return std::array{end_of(flow, packet::Side::source), end_of(flow, packet::Side::destination)};
+  };
+  boost::unordered_flat_set<uint32_t> ends;
   boost::unordered_flat_set<uint32_t> cores;
   for (const Block& block : track.blocks(window.to, window.own_slots)) {
     for (const Group* group : block.groups | std::views::take(ClockAgreement::most_witnesses)) {
-      flows.insert(group->flow);
+      for (const uint32_t end : ends_of(*group)) ends.insert(end);
       cores.insert(core_at(*group, block));
     }
   }
-  bool shares_flows = false;
+  bool shares_ends = false;
   for (const Block& block : track.blocks(window.from, window.slots)) {
     for (const Group* group : block.groups) {
-      if (!flows.contains(group->flow)) continue;
+      if (std::ranges::none_of(ends_of(*group), [&](uint32_t end) { return ends.contains(end); })) continue;
       if (cores.contains(core_at(*group, block))) return false;
-      shares_flows = true;
+      shares_ends = true;
     }
   }
-  return shares_flows;
+  return shares_ends;
 }
 
 Time known_lie(const Window& window, Node node) {
@@ -178,7 +184,7 @@ std::vector<Time> leads_between_sites(Window& window) {
     pairs = head_starts_in(window, window.deep_slots(memory));
   }
   std::vector<Time> leads;
-  if (pairs.empty() && shares_flows_but_no_packet(window)) leads.push_back(unknown_lead);
+  if (pairs.empty() && shares_ends_but_no_packet(window)) leads.push_back(unknown_lead);
   for (auto& [ends, head_starts] : pairs) {
     std::ranges::sort(head_starts);
     // A wrong clock moves every packet, so three in four must show it.

@@ -10,6 +10,7 @@
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/proxied.h"
 #include "match/fate/loss/whose_tunnel.h"
+#include "match/notices/contradictions.h"
 
 namespace sojourn::match {
 namespace {
@@ -415,7 +416,12 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
     const Reason reason = is_proved ? Reason::packets_rewritten : Reason::inconclusive;
     one.give_up(clocks_may_lie ? Reason::clock_uncertain : reason, only(stranger.node));
   };
-  excuse_edited(window, ledger, strangers, suspects, excuse);
+  // If nothing crosses between two files, their clocks may be far apart, and the strangers of another time.
+  const bool may_be_apart = ledger.matched() == 0 && back.matched() == 0 &&
+                            at_source(window.from) != at_source(window.to) && has_unchecked_sources(window);
+  excuse_edited(window, ledger, strangers, suspects, [&](const Suspect& one, const Loose& stranger, bool is_proved) {
+    excuse(one, stranger, is_proved && !may_be_apart);
+  });
   for (const Kind kind : {Kind::lane_tunnel, Kind::strangers}) {
     std::vector<const Loose*> some;
     Volume cover;
