@@ -184,7 +184,14 @@ class Node final : public Collector {
 
   void tell_here(const ProbeNotice& addressed) {
     if (const config::Probe* probe = agreement_->atlas()->probe(addressed.probe))
-      gateway_.tell(probe->name, addressed.notice);
+      return gateway_.tell(probe->name, addressed.notice);
+    // Many collectors may say the same at once.
+    const Slot until = addressed.notice.slots.end;
+    if (addressed.probe != NoticeDesk::every_probe || !agreement_->founded() ||
+        std::exchange(all_told_until_, until) == until)
+      return;
+    for (const config::Probe& probe : agreement_->atlas()->newest()->probes)
+      gateway_.tell(probe.name, addressed.notice);
   }
 
   /// Whether any network file that has the probe reads this slot or a later one.
@@ -300,6 +307,7 @@ class Node final : public Collector {
   std::shared_ptr<const batch::Directory> directory_;
   std::shared_ptr<const Welcome> welcome_;
   Task on_final_;
+  Slot all_told_until_ = earliest_slot;  // By the last notice for every probe.
   ProbeGateway gateway_;
 };
 

@@ -53,6 +53,10 @@ void Dispatcher::tick() {
   if (context_.agreement.synced() ||
       std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->condition.synced; }))
     context_.heads_known_from = earliest_slot;
+  Slot unscouted = latest_slot;
+  for (const Worker& worker : workers_)
+    unscouted = std::min(unscouted, worker.overdue_to_scout().value_or(latest_slot));
+  if (unscouted != latest_slot) context_.notices->post_late_scouts(unscouted);
   context_.notices->reviewer().tick();
   keep_joins_again();
   review_.request();

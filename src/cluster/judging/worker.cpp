@@ -16,6 +16,10 @@ constexpr int most_counted_failures = 8;
 constexpr Nanos thrifty_job_spacing = 400ms;
 /// From the start of a slot until its batches can be read.
 constexpr Nanos usual_input_lag = 500ms;
+/// Word that scouting is late must itself reach probes within the loss wait.
+constexpr Nanos longest_scouting_pause = 1s;
+/// A shard's last collector may have been silent for this long before another stepped in.
+constexpr Nanos time_to_step_in = 700ms;
 /// A turn reads about 5 s of input besides the seconds that it judges. Rarer ones would be cheaper, but their notices
 /// would not reach a leaky tap's other lanes within the loss wait.
 constexpr Nanos turn_period = 1s;
@@ -43,6 +47,7 @@ Worker::Worker(WorkerContext& context, Shard shard) : context_(context), shard_(
 
 void Worker::set_acting(bool acting) {
   if (std::exchange(acting_, acting) == acting) return;
+  scouted_until_ = context_.wall_now() - usual_input_lag - time_to_step_in;
   start_afresh();
   context_.on_room();
 }
@@ -137,7 +142,8 @@ void Worker::carry_on() {
   resume_reviewed();
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
   if (!is_in_turn() || live_.busy) return;
-  const bool presses = can_judge_pressing() && context_.scheduler.has_thread_for(Work::backlog);
+  const bool scouts = can_scout() && scouted_at_ < *next_turn_;
+  const bool presses = (scouts || can_judge_pressing()) && context_.scheduler.has_thread_for(Work::backlog);
   // Each turn also tries the fresh seconds. Other lanes need their notices, and if input stops they are never overdue.
   const bool owes_a_job = fresh_job_at_ < *next_turn_ && agenda_->next_live();
   if (!can_judge() || (agenda_->lag() <= 0 && !presses && !owes_a_job)) end_turn();
@@ -205,8 +211,24 @@ void Worker::judge_live() {
 }
 
 bool Worker::can_scout() const {
-  return !context_.scheduler.is_thrifty() && context_.loop.steady_now() - scouted_at_ >= slot_length &&
-         can_judge_live();
+  const Nanos pause = context_.loop.steady_now() - scouted_at_;
+  if (!can_judge_live() || pause < slot_length) return false;
+  // A slow job would hold up the seconds that fall due meanwhile. Losses then wait for their reviews instead.
+  return !context_.scheduler.is_thrifty() || (pause >= 2 * slot_length && live_.took < slot_length);
+}
+
+std::optional<Slot> Worker::overdue_to_scout() const {
+  const Nanos due =
+      context_.wall_now() - usual_input_lag - longest_scouting_pause - (takes_turns() ? slot_length : 0ns);
+  if (!acting_ || scouted_until_ >= due) return std::nullopt;
+  // A shard that has only just had input owes nothing for the time before.
+  const SlotRange seconds{whole_second(scouted_until_), whole_second(due) + 1};
+  Second first = seconds.end;
+  for (size_t index = 0; index < agenda_->lanes().size() && first > seconds.begin; ++index) {
+    if (agenda_->open(index).overlaps(seconds)) first = std::min(first, (agenda_->open(index) & seconds).hull().begin);
+  }
+  if (first == seconds.end) return std::nullopt;
+  return std::max(first_slot_of(first), slot_at(scouted_until_));
 }
 
 void Worker::scout() {
@@ -217,6 +239,7 @@ void Worker::scout() {
     if (agenda_->open(index).contains(second)) seconds[index].add(second);
   }
   std::optional<Docket> docket = agenda_->docket(seconds, final());
+  if (!docket) scouted_until_ = context_.wall_now() - usual_input_lag;
   // The live judge holds one era's input, and must not be pulled back and forth between two.
   if (!docket || docket->era.seconds.begin > agenda_->live_from()) return;
   for (Question& question : docket->questions) question = {second, question.lane_index, question.lane, 0, false};
@@ -248,7 +271,9 @@ void Worker::judge_backlog() {
 
 Second Worker::oldest_unscouted() const {
   if (!acting_) return latest_slot;
-  return std::min(agenda_->oldest_unread(), backlog_.busy ? backlog_.first_second : latest_slot);
+  const std::optional<Slot> live = overdue_to_scout();
+  return std::min({agenda_->oldest_unread(), backlog_.busy ? backlog_.first_second : latest_slot,
+                   live ? second_of(*live) : latest_slot});
 }
 
 void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
@@ -270,6 +295,8 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   const Work work = &bench == &live_ ? Work::live : Work::backlog;
   context_.scheduler.begin_job(work);
   running_[++jobs_] = bench.started_at;
+  const Nanos scouts_until =
+      std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(taken.questions.back().second + 1));
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   context_.loop.compute(
       Pool::compute,
@@ -279,7 +306,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         findings.bytes_held = judge->bytes();
         return findings;
       },
-      [this, &bench, docket, work, job = jobs_](Findings findings) {
+      [this, &bench, docket, work, scouts_until, job = jobs_](Findings findings) {
         // One that comes back late was only slow, and the next must be let finish.
         const Nanos took = context_.loop.steady_now() - running_.extract(job).mapped();
         context_.scheduler.end_job(work, shard_, took);
@@ -290,6 +317,8 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         context_.on_room();
         if (job < first_valid_job_) return;
         bench.busy = false;
+        bench.took = took;
+        scouted_until_ = std::max(std::min(scouted_until_, context_.wall_now()), scouts_until);
         bench.bytes = findings.bytes_held;
         if (&bench == &backlog_) backlog_seconds_.note(context_.loop.steady_now() - bench.started_at);
         // Another shard gets its turn when a run is over.

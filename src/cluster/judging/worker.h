@@ -89,6 +89,8 @@ class Worker {
   /// A notice must reach its probe within the loss wait, so the newest slots are scouted before their second is over.
   [[nodiscard]] bool can_scout() const;
   void scout();
+  /// The first live slot that it has yet to scout, if that has waited so long that its notices may come too late.
+  [[nodiscard]] std::optional<Slot> overdue_to_scout() const;
   [[nodiscard]] bool can_judge_pressing() const;
   void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
@@ -96,7 +98,7 @@ class Worker {
   /// The oldest second that waits for judge_backlog(), if it can start.
   [[nodiscard]] std::optional<Second> next_backlog() const;
   void judge_backlog();
-  /// The oldest second of the backlog that may yet yield a notice, or `latest_slot`.
+  /// The oldest overdue second that may yet yield a notice, or `latest_slot`.
   [[nodiscard]] Second oldest_unscouted() const;
 
   // With no room for its live joins, a shard takes turns: once a second it reads its input again, judges the
@@ -126,6 +128,7 @@ class Worker {
     bool busy = false;
     size_t bytes = 0;  ///< That the judge held after its last job.
     Nanos started_at{};
+    Nanos took{};             ///< Its last job.
     Second first_second = 0;  ///< Of its job.
   };
 
@@ -162,6 +165,7 @@ class Worker {
   Nanos free_at_{};                   // When no urgent second was last due.
   Nanos fresh_job_at_{};              // When seconds that were not urgent were last judged.
   Nanos scouted_at_{};
+  Nanos scouted_until_{};  // The Unix time up to which live input has been scouted.
   std::optional<Nanos> next_turn_;
   bool proposing_ = false;
   std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.

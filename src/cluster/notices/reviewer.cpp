@@ -14,7 +14,7 @@ constexpr Nanos retry_period = 500ms;
 constexpr Nanos logging_period = 10s;
 /// Input that has just come shows in every collector's condition within this time.
 constexpr Nanos news_time = 400ms;
-/// A second this young can still be final on time, or nearly, so it waits for no silent probe and no older backlog.
+/// A second this young can still be final on time, or nearly, so it waits for no silent probe.
 constexpr Nanos young_age = 13s;
 /// A probe that is not heard may be about to return too, or to be replayed next. It is waited for until no old input
 /// has come for `lull`, and no longer than `patience_with_silence`.
@@ -32,6 +32,8 @@ constexpr Nanos live_deadline = 7s;
 constexpr Nanos lag_check_period = 250ms;
 /// What passes a tap this many seconds before or after a second can put that in doubt.
 constexpr Second notice_reach = 3;
+/// The same, for a notice that reaches a live probe within the loss wait.
+constexpr Second live_notice_reach = 1;
 /// Scouting reads this far back, to tell slow packets from missed ones.
 constexpr Second look_back = 15;
 /// A review keeps what lies this close to the seconds that are being written, which is far more than a spool holds.
@@ -132,8 +134,24 @@ void Reviewer::note_backlogs() {
   }
 }
 
+Second Reviewer::first_awaiting_late_scouts() const {
+  Second first = latest_slot;
+  const auto include = [&](const Condition& condition) {
+    // A calm collector scouts young seconds ahead of its backlog. One that was overloaded leaves what it shed for
+    // later.
+    const SlotRange owed = younger_than(condition.load.thinning.steps > 0 ? patience : longest_live_lag);
+    if (condition.load.strained || owed.contains(condition.unscouted_from))
+      first = std::min(first, condition.unscouted_from - live_notice_reach);
+  };
+  include(parts_.peers.condition());
+  for (const Peer* peer : parts_.peers.all()) {
+    if (peer->reachable) include(peer->condition);
+  }
+  return first;
+}
+
 RangeSet Reviewer::closable_for(config::ProbeId probe) const {
-  SlotRange due{younger_than(young_age).begin, younger_than(live_deadline).begin};
+  SlotRange due{younger_than(young_age).begin, std::min(younger_than(live_deadline).begin, awaits_late_scouts_from_)};
   if (backlog_ends_.contains(probe)) due.begin = std::max(due.begin, backlog_ends_.at(probe));
   return wanted_.contains(probe) ? wanted_.at(probe) & (closable_ | due) : RangeSet();
 }
@@ -164,8 +182,8 @@ RangeSet Reviewer::scouted_seconds() {
     if (peer->reachable) unscouted = std::min(unscouted, peer->condition.unscouted_from);
   }
   RangeSet held_up = now - stirred_at_ < lull ? unheard - wanted_for(patience_with_silence) : RangeSet();
-  held_up.add({first_in_doubt(unscouted, young), latest_slot});
   held_up -= young;
+  held_up.add({first_in_doubt(unscouted, young), latest_slot});
   return wanted - coming - held_up;
 }
 
@@ -186,6 +204,7 @@ void Reviewer::tick() {
   const bool has_upkeep = !lost_.empty() || now - surveyed_at_ >= idle_survey_period;
   if ((wanted_.empty() && unfiled_.empty() && !has_upkeep) || now < next_look_) return;
   next_look_ = now + look_period;
+  awaits_late_scouts_from_ = first_awaiting_late_scouts();
   RangeSet scouted = scouted_seconds();
   scouted_ &= scouted;
   if (scouted_.empty() || now - scouted_since_ >= news_time) {
@@ -194,7 +213,7 @@ void Reviewer::tick() {
   }
   // Input is deleted only once it is final, so full disks can wait for nothing.
   closable_ |= wanted_for(parts_.intake.is_short_of_disks() ? 0ns : patience);
-  closable_ |= wanted_for(patience_of_recent) & younger_than(recent_age);
+  closable_ |= wanted_for(patience_of_recent) & SlotRange{younger_than(recent_age).begin, awaits_late_scouts_from_};
   if (calling_ || now < next_call_ || !parts_.agreement.can_commit()) return;
   const auto must_wait = [this](const auto& entry) { return closable_for(entry.first).empty(); };
   if (has_upkeep || !unfiled_.empty() || !std::ranges::all_of(wanted_, must_wait)) read(next_turns());

@@ -52,6 +52,8 @@ class Reviewer {
   /// The seconds that ended less than `age` ago, or have yet to.
   [[nodiscard]] SlotRange younger_than(Nanos age) const;
   void note_backlogs();
+  /// The first second that a collector which lacks time may yet put in doubt.
+  [[nodiscard]] Second first_awaiting_late_scouts() const;
   [[nodiscard]] RangeSet closable_for(config::ProbeId probe) const;
   /// Those of the wanted seconds for which no more input is worth waiting for, and all input has been scouted.
   [[nodiscard]] RangeSet scouted_seconds();
@@ -80,6 +82,7 @@ class Reviewer {
   Nanos scouted_since_{};
   RangeSet closable_;                               // In any probe's review.
   std::map<config::ProbeId, Second> backlog_ends_;  // Each probe has been live since.
+  Second awaits_late_scouts_from_ = latest_slot;
   Nanos next_lag_check_{};
   config::ProbeId last_turn_ = 0;
   Nanos surveyed_at_ = parts_.loop.steady_now();

@@ -121,6 +121,8 @@ Shortage Overload::lasting_shortage() const {
 }
 
 bool Overload::is_acute() const {
+  // With so much time to spare, a job of the backlog does live work no harm.
+  if (calm_seconds_ >= calm_before_relaxing / 2 && use_ < roomy_use) return false;
   return !relaxed_from_ && thinning_.steps > 0 && calm_seconds_ < calm_before_backlog && since_step_ < trial;
 }
 

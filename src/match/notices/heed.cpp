@@ -6,6 +6,7 @@
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
 #include "match/notices/lacked_flows.h"
+#include "match/notices/late_scouts.h"
 #include "match/notices/sites_at_odds.h"
 
 namespace sojourn::match {
@@ -39,7 +40,8 @@ Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
       for (const batch::Notice& notice : held.header->notices) {
-        if (seconds_of(notice).contains(window.second)) doubts[doubt_of(notice)] |= only(node);
+        if (seconds_of(notice).contains(window.second) && !is_of_late_scouts(notice))
+          doubts[doubt_of(notice)] |= only(node);
       }
     }
     if (window.route.open_review != OpenReview::none && !(awaited.contains(node) && was_out_of_touch(window, node)))
@@ -47,6 +49,24 @@ Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}
     for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
   });
   return doubts;
+}
+
+/// Waits for the reviews of the probes that were told of late scouts, and adds what those found.
+Doubts with_late_finds(Window& window, NodeSet nodes, Doubts doubts) {
+  const auto concerns_it = [&](const batch::Notice& notice) {
+    return is_of_late_scouts(notice) && seconds_of(notice).contains(window.second);
+  };
+  const auto was_told = [&](const Held& held) { return std::ranges::any_of(held.header->notices, concerns_it); };
+  for_each_node(nodes, [&](Node node) {
+    if (std::ranges::none_of(window.route.taps[node].holdings->batches(window.slots), was_told)) return;
+    for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
+  });
+  return doubts;
+}
+
+Doubts doubts_about_taps(Window& window, Stage stage) {
+  const NodeSet nodes = window.route.stages[stage];
+  return with_late_finds(window, nodes, doubts_about(window, nodes));
 }
 
 /// Ordinary loss takes the last packets of flows no more often than the others.
@@ -212,7 +232,9 @@ SlotRange slots_for_new_notices(const Window& window) {
 
 /// Of the probes whose own sites contradict them.
 NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet awaited) {
-  for_each_node(await_new_notices(window, awaited), [&](Node node) {
+  const NodeSet suspected = await_new_notices(window, awaited);
+  doubts = with_late_finds(window, suspected, std::move(doubts));
+  for_each_node(suspected, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(slots_for_new_notices(window))) {
       for (const batch::Notice& notice : held.header->notices) {
         // What only later packets show is left out, as it is by a verdict that had no need to wait.
@@ -351,7 +373,7 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
 
 std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
   std::vector<Blindness> leaks;
-  for (const auto& [doubt, nodes] : doubts_about(window, window.route.stages[stage])) {
+  for (const auto& [doubt, nodes] : doubts_about_taps(window, stage)) {
     if (is_of_misses(doubt) && doubt.one_in_log2 <= blinding_one_in_log2)
       leaks.push_back({window.begin(), window.end(), Reason::inconclusive, nodes});
   }
@@ -361,7 +383,7 @@ std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
-  Doubts doubts = doubts_about(window, window.route.stages[window.to]);
+  Doubts doubts = doubts_about_taps(window, window.to);
   if (back != nullptr) {
     const Stretch stretch = reverse_stretch(window, window.from, window.to);
     for (const TapDoubt& doubt : lacked_flows(window, stretch, *back, Audience::this_lane)) {

@@ -5,6 +5,7 @@
 #include "match/fate/twins/leaks.h"
 #include "match/notices/contradictions.h"
 #include "match/notices/lacked_flows.h"
+#include "match/notices/late_scouts.h"
 
 namespace sojourn::match {
 namespace {
@@ -28,13 +29,16 @@ struct Find {
   batch::Notice notice;
 };
 
+bool is_under_review(const Held& held) {
+  return held.header->out_of_touch || std::ranges::any_of(held.header->notices, is_of_late_scouts);
+}
+
 void address(const Route& route, const Find& find, Scouting& found) {
   for_each_node(find.nodes, [&](Node node) {
     const Tap& tap = route.taps[node];
     const Slot wait = in_micros(route.network->loss_wait) / slot_time + slots_per_second;
     const auto batches = tap.holdings->batches({find.notice.slots.begin - wait, find.notice.slots.end + wait});
-    found.notices.push_back({tap.probe->id, find.notice,
-                             std::ranges::any_of(batches, [](const Held& held) { return held.header->out_of_touch; })});
+    found.notices.push_back({tap.probe->id, find.notice, std::ranges::any_of(batches, is_under_review)});
   });
 }
 

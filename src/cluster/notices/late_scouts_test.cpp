@@ -1,0 +1,124 @@
+// A leak that only a slow collector can find gives no loss on the tap's other lanes.
+#include <gtest/gtest.h>
+
+#include "batch/link/report_client.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+/// The parameter names the slow collector. Once it leaks, s1-h lacks a third of what leaves for s2. That explains what
+/// it lacks from s0, though the lane of s0 and s1 cannot show it.
+class LateScouts : public testing::TestWithParam<const char*> {
+ protected:
+  LateScouts() {
+    rig.all_go_live();
+    rig.probes[tap].live = false;
+    seal(slot_at(rig.world.now()) - 1);
+    fakes::Host& host = rig.world.boot({Role::probe, tap});
+    const auto ignore = [](const auto&...) {};
+    const auto hear = [this](const batch::Notice& notice) { notices.push_back(notice); };
+    link.emplace(host, host.connect({quick, {"host", 1}}), batch::Hello{rig.probes[tap].incarnation, 1'000'000},
+                 batch::ProbeStatus{.levels = levels_of_this_release()},
+                 batch::ReportClient::Events{ignore, ignore, ignore, ignore, hear, ignore, ignore, ignore});
+    rig.keep_reading();
+    rig.world.run_for(20s);
+  }
+
+  void seal(Slot slot) {
+    batch::Batch batch = rig.batch_of(tap, slot);
+    for (batch::EncodedSlice& encoded : batch.slices) {
+      if (second_of(slot) < leaks_from || encoded.peer != config::id_of("s2") ||
+          encoded.direction != batch::Direction::outbound)
+        continue;
+      batch::Slice slice;
+      ASSERT_TRUE(batch::decode_slice(encoded.bytes.view(), slice));
+      slice.records.pop_back();
+      slice.runs = {{slice.runs[0].flow, 0, 2}};
+      encoded = {encoded.peer, encoded.direction, batch::encode_slice(slice)};
+      batch.header.frames = --batch.header.records;
+    }
+    std::erase_if(notices, [&](const batch::Notice& notice) { return notice.slots.end + slots_per_second < slot; });
+    batch.header.notices = notices;
+    batch.header.out_of_touch = is_out_of_touch;
+    if (is_out_of_touch) batch.header.notices.clear();
+    rig.offer(tap, std::move(batch));
+    if (link && link->open()) link->ping(std::nullopt);
+    rig.world.schedule(start_of(slot + 2) - rig.world.now(), [this, slot] { seal(slot + 1); });
+  }
+
+  [[nodiscard]] bool lacks_one_from_s0(Slot slot) const {
+    return std::ranges::any_of(rig.batch_of(tap, slot).slices, [](const batch::EncodedSlice& encoded) {
+      batch::Slice slice;
+      return encoded.peer == config::id_of("s0") && batch::decode_slice(encoded.bytes.view(), slice) &&
+             slice.records.size() < 3;
+    });
+  }
+
+  void strain(const std::string& name) {
+    rig.servers[name].host->pause(200ms);
+    rig.world.schedule(1700ms, [this, name] { strain(name); });
+  }
+
+  /// Each of the slow collector's jobs takes up to `longest`, for `lasting`.
+  uint64_t lost_in_a_leak(Nanos longest, Nanos lasting) {
+    fakes::Host& slow = *rig.servers[GetParam()].host;
+    for (leaks_from = rig.now() + 2; !lacks_one_from_s0(first_slot_of(leaks_from));) ++leaks_from;
+    rig.world.run_for(std::chrono::seconds(leaks_from) - rig.world.now());
+    slow.set_pool_delay(Pool::compute, longest);
+    rig.world.run_for(lasting);
+    slow.set_pool_delay(Pool::compute, 2ms);
+    rig.world.run_for(25s);
+    uint64_t lost = 0;
+    uint64_t unknown = 0;
+    for (const results::Row& row : rig.paths(quick, leaks_from, leaks_from + 10).rows) {
+      EXPECT_EQ(row.state, results::State::final);
+      if (row.src_site != "s0" || row.dst_site != "s1") continue;
+      lost += row.lost;
+      unknown += row.unknown;
+    }
+    EXPECT_GT(lost + unknown, 0);
+    return lost;
+  }
+
+  const std::string tap = "s1-h";
+  const std::string quick = GetParam() == std::string("c1") ? "c2" : "c1";
+  Rig rig{1, 3, 3};
+  std::optional<batch::ReportClient> link;
+  std::vector<batch::Notice> notices;
+  Second leaks_from = latest_slot;
+  bool is_out_of_touch = false;
+};
+
+TEST_P(LateScouts, AreNotSpokenOfInACalmCluster) {
+  notices.clear();
+  EXPECT_FALSE(rig.world.run_until([&] { return !notices.empty(); }, 10s));
+  EXPECT_EQ(lost_in_a_leak(2ms, 0s), 0);
+}
+
+TEST_P(LateScouts, GiveNoLossAtALiveProbe) {
+  for (const auto& [name, server] : rig.servers) strain(name);
+  rig.servers[GetParam()].host->set_pool_delay(Pool::compute, 4s);
+  EXPECT_EQ(lost_in_a_leak(8s, 10s), 0);
+}
+
+TEST_P(LateScouts, AreNotMadeByAnEventLoopThatIsNowAndThenLate) {
+  strain(GetParam());
+  rig.world.run_for(3s);
+  leaks_from = rig.now() + 1;
+  ASSERT_TRUE(rig.world.run_until([&] { return !notices.empty(); }, 5s));
+  EXPECT_EQ(notices[0].kind, batch::Notice::Kind::seems_to_miss);
+  EXPECT_LT((rig.world.now() - std::chrono::seconds(leaks_from)) / 1ms, 1200);
+}
+
+TEST_P(LateScouts, KeepTheReviewOfAYoungSecondOpen) {
+  is_out_of_touch = true;
+  // So that none takes the slow one's shards.
+  for (const auto& [name, server] : rig.servers) strain(name);
+  EXPECT_EQ(lost_in_a_leak(16s, 10s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateScouts, testing::Values("c1", "c2", "c3"));
+
+}  // namespace
+}  // namespace sojourn::cluster
