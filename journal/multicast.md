@@ -61,6 +61,8 @@ A model that had written none of this tried captures of its own, and taught the 
 | The probe that saw a leave is killed for 4 s | 20 packets lost, since it dates the leave to its restart | The leave is dated back over the gap |
 | Another site joins this one's source, after this one left | 200 of 300 unknown packets read as lost | None |
 | Another site prunes this one's source, or a host changes source | 240, or all, of 300 losses hidden | None |
+| The leave is in an earlier file than the one being read | 140 of 240 unknown packets read as lost | None |
+| A spoke prunes, and its hub is then cut off | The hub's loss is `left_group` | Lost with a `circuit`, and otherwise `inconclusive` |
 | A receiver is cut off for 45 s beside a VPN | 900 of 911 losses hidden | Within the goals |
 
 Leaving a group unknown beside any VPN hides the very case that receivers are declared for. The probe's signs already say whether a group comes in the clear, so such a group is now not weighed against old tunnels.

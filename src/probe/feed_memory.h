@@ -19,6 +19,8 @@ class FeedMemory {
   [[nodiscard]] packet::Feeds feeds() const;
   /// Call often: what cannot be saved now is saved by a later call.
   void note(const packet::Feeds& feeds);
+  /// It is saving, and ignores note() meanwhile.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
 
  private:
   Loop& loop_;

@@ -77,6 +77,8 @@ class Probe::State {
                 settings_.levels.newest),
         own_traffic_(loop, disk, settings_.resolve, orders_.own_traffic()),
         feed_(loop, disk),
+        feeds_at_start_(feed_.feeds()),
+        may_be_an_older_file_(settings_.capture == CaptureKind::file && spool->ledger().resume_at == earliest_slot),
         sampling_(sampler_settings()),
         handover_(sealer_settings(spool->ledger().resume_at)),
         outbox_(loop, std::move(spool), settings_.capture != CaptureKind::file, outbox_hooks()),
@@ -143,7 +145,18 @@ class Probe::State {
   [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
     packet::SamplerSettings sampling = sampling_;
     if (settings_.capture != CaptureKind::file) sampling.feeds = feed_.feeds();
+    if (!may_be_an_older_file_) sampling.feeds.left_groups = feed_.feeds().left_groups;
     return {sampling, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
+  }
+
+  /// A file changes only the groups that were left, and cannot take back what a later file said of them.
+  void remember_feeds() {
+    packet::Feeds seen = handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); });
+    if (settings_.capture != CaptureKind::file) return feed_.note(seen);
+    packet::Feeds feeds = feeds_at_start_;
+    if (!may_be_an_older_file_) feeds.left_groups.clear();
+    std::ranges::copy(seen.left_groups, std::back_inserter(feeds.left_groups));
+    feed_.note(feeds);
   }
 
   std::vector<Sealed> collect_sealed() {
@@ -258,8 +271,8 @@ class Probe::State {
       gather_warnings();
       note_skipping();
       if (loop_.steady_now() - thinning_heard_at_ > thinning_lasts) thin({});
+      remember_feeds();
       if (settings_.capture != CaptureKind::file) {
-        feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); }));
         size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
         if (network().is_auto && outbox_.unacknowledged_batches() > most_batches_in_flight)
           most_bytes = std::min(most_bytes, batch::budget_when_behind(budget().batch_bytes));
@@ -390,7 +403,8 @@ class Probe::State {
     }
     if (end_timer_) return;
     gather_warnings();
-    if (!uplink_.send_last_status(!out_of_time_)) {
+    if (!feed_.is_busy() && !std::exchange(has_noted_last_feeds_, true)) remember_feeds();
+    if ((feed_.is_busy() && !out_of_time_) || !uplink_.send_last_status(!out_of_time_)) {
       last_status_timer_ = loop_.after(budget_window, [this] { notice_progress(); });
       return;
     }
@@ -473,6 +487,9 @@ class Probe::State {
   Orders orders_;
   OwnTraffic own_traffic_;
   FeedMemory feed_;
+  packet::Feeds feeds_at_start_;
+  bool may_be_an_older_file_;  // Than those that the folder has had.
+  bool has_noted_last_feeds_ = false;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   config::NetworkPtr digested_;
   std::pair<uint32_t, uint32_t> digests_;  // Of its addresses, and of this site's probes.

@@ -164,6 +164,46 @@ def test_a_leave_in_a_probes_first_batch_stands_for_the_gap_before_it(tmp_path):
     assert fates(analyze(world, tmp_path), "b") == {"unknown": 400}
 
 
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2)])
+def test_a_probe_that_reads_files_remembers_a_leave_for_the_later_ones(start_cluster, tmp_path, order):
+    """B loses one packet in ten, and leaves in the second of its edge's three files."""
+    world = Feed().run(lambda tick: way("b", "c") if tick % 10 and tick < 160 else way("c"))
+    world.say("b-e1", T0 + 8 * S, joins=False)
+    cluster = start_cluster(world.network(), 1)
+    edge = world.taps["b-e1"]
+    frames, cuts = edge.frames, [0, T0 + 6 * S, T0 + 10 * S, T0 + 99 * S]
+    for part in order:
+        edge.frames = [frame for frame in frames if cuts[part] <= frame[0] < cuts[part + 1]]
+        world.write(tmp_path)
+        assert cluster.run("b-e1", "--read", tmp_path / "b-e1.pcap").wait(60) == 0
+    others = [cluster.run(name, "--read", tmp_path / f"{name}.pcap") for name in world.taps if name != "b-e1"]
+    assert not any(probe.wait(60) for probe in others)
+    rows = final_rows(cluster, T0, T0 + 19 * S)
+    assert fates(rows, "b", seconds=range(4)) == {"delivered": 72, "lost": 8}
+    assert fates(rows, "b", seconds=range(8, 20)) == {"unknown": 240}
+
+
+@pytest.mark.parametrize(
+    "with_circuits, hub_leaves, reasons",
+    [(True, False, set()), (False, False, {"inconclusive"}), (False, True, {"left_group"})],
+)
+def test_a_spokes_prune_is_not_its_hubs_leave(tmp_path, with_circuits, hub_leaves, reasons):
+    """C is behind the hub b, and prunes from an address of the carrier's. The group then stops reaching b."""
+    world = Feed(b="e1 h1 h2", c="e1 h2")
+    for name in world.keys if with_circuits else ():
+        world.keys[name] += f'\ncircuit = "{name[-1]}"'
+    world.keys["c"] = 'via = ["b"]'
+    world.run(lambda tick: way("b") | {"b-h2": 5, "c-h2": 8, "c-e1": 9} if tick < 100 else way())
+    prune = bytes.fromhex("23000000 0100 ac100002 0001 00d2 01000020 ef010101 0000 0001 01000720 c0000201")
+    for tap in world.taps["c-h2"], world.taps["b-h2"]:
+        tap.hear(T0 + 5 * S, tap.wire(Packet("172.16.0.1", "224.0.0.13", proto=103, payload=prune, ttl=1)))
+    if hub_leaves:
+        world.say("b-e1", T0 + 4 * S, joins=False)
+    rows = [row for row in analyze(world, tmp_path) if row["dst_site"] == "b"]
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == reasons
+    assert fates(rows, "b", "end_to_end") == {"delivered": 100, "unknown" if reasons else "lost": 300}
+
+
 def test_a_cluster_serves_each_receivers_rows_reports_and_incidents(start_cluster, tmp_path):
     world = Feed().run(lambda tick: way("c") if 100 <= tick < 340 else way("b", "c"))
     for tick in range(20):

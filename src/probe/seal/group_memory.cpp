@@ -41,8 +41,11 @@ void GroupMemory::note(const GroupSign& sign) {
 
 void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
   const Nanos end = header.clock.start + header.clock.length;
-  for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = header.clock.start;
-  for (const GroupSign& sign : signs_.take_before(end)) note(sign);
+  const auto signs = signs_.take_before(end);
+  // A file that is read again has signs from before its first batch, and a join among them must stand.
+  const Nanos begin = signs.empty() ? header.clock.start : std::min(header.clock.start, signs.front().stamp - 1ms);
+  for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = begin;
+  for (const GroupSign& sign : signs) note(sign);
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;
   for (const auto& [tag, group] : groups_) {

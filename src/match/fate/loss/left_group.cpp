@@ -82,6 +82,21 @@ std::optional<Blindness> absentee(const Window& window) {
   return found;
 }
 
+/// Whether a receiver of the group lies behind the destination, whose hand-offs then see that one's prunes too.
+bool has_spokes(const Window& window, const Address& group) {
+  const config::Network& network = *window.route.network;
+  const config::SiteId hub = window.route.taps[first_of(window.route.stages[window.to])].probe->site;
+  const auto is_spoke = [&](config::SiteId id) { return std::ranges::count(network.site(id)->via, hub) > 0; };
+  std::pair<int, bool> longest{-1, false};
+  for (const config::Multicast& table : network.multicast) {
+    for (const Prefix& prefix : table.groups) {
+      if (prefix.contains(group) && prefix.length > longest.first)
+        longest = {prefix.length, std::ranges::any_of(table.receivers, is_spoke)};
+    }
+  }
+  return longest.second;
+}
+
 }  // namespace
 
 NodeSet taps_that_take(const Window& window, FlowId flow) {
@@ -123,6 +138,7 @@ void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vec
 void excuse_left_groups(Window& window, std::span<Packet> packets) {
   if (window.route.network->multicast.empty() || window.to < destination_handoffs) return;
   std::map<Address, Signs> by_group;
+  std::map<Address, Signs> at_a_hubs_edges;
   std::optional<Blindness> absent;
   for (Packet& packet : packets) {
     if (packet.fate != Fate::missing) continue;
@@ -134,9 +150,17 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
       absent = absentee(window);
     }
     const auto [signs, is_new] = by_group.try_emplace(group);
-    if (is_new) signs->second = signs_of(window, batch::group_tag(group));
+    if (is_new) {
+      const bool is_hub = has_spokes(window, group);
+      const uint32_t tag = batch::group_tag(group);
+      // A hub's own prunes go towards the source, so those on any other circuit are its spokes'.
+      signs->second = signs_of(window, tag, ~(is_hub ? window.route.unusable : NodeSet{0}));
+      if (is_hub) at_a_hubs_edges[group] = signs_of(window, tag, window.route.stages[destination_edges]);
+    }
     if (had_left(signs->second, packet.sent->at(), window.slack)) {
-      packet.give_up(Reason::left_group, window.route.stages[window.to]);
+      const auto own = at_a_hubs_edges.find(group);
+      const bool is_its_own = own == at_a_hubs_edges.end() || had_left(own->second, packet.sent->at(), window.slack);
+      packet.give_up(is_its_own ? Reason::left_group : Reason::inconclusive, window.route.stages[window.to]);
     } else if (absent && std::ranges::none_of(signs->second[GroupSign::arrived],
                                               [&](Time at) { return at > packet.sent->at(); })) {
       packet.give_up(absent->reason, absent->nodes);
