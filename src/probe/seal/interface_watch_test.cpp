@@ -23,7 +23,9 @@ struct Fibres {
       for (const Nanos block_end = now + 10ms; now < block_end; now += 1ms) {
         if (const packet::Frame outbound = tap.frame(now); sends) frames.push_back(outbound);
         const packet::Frame inbound = tap.frame(now + 300us);
-        if (inbound_gap > 0ns && now % inbound_gap == 0ns) frames.emplace_back(inbound).interface = last;
+        const bool arrives = inbound_gap > 0ns && now % inbound_gap == 0ns;
+        arrived += arrives ? 1 : 0;
+        if (arrives && !is_dark) frames.emplace_back(inbound).interface = last;
         if (has_lldp) frames.push_back({.stamp = now + 600us, .bytes = lldp, .wire_length = 16, .interface = last});
       }
       tap.sealer.consume({.frames = frames, .read_through = now - 25ms, .caught_up = true, .interfaces = interfaces},
@@ -37,6 +39,8 @@ struct Fibres {
   Nanos now = start;
   bool has_lldp = false;
   bool sends = true;
+  bool is_dark = false;  ///< The inbound fibre is, though it keeps its link.
+  int arrived = 0;       ///< At the site, whether or not the tap saw them.
 };
 
 TEST(SeveralInterfaces, GiveTheReportsOfOneWithTheSameFrames) {
@@ -99,6 +103,25 @@ TEST(SeveralInterfaces, ABlinkOfOneBlindsTheTapIfManyFramesAreMissing) {
     EXPECT_EQ(fibres.tap.health_at(start + 3s + dark / 2), dark > 10ms ? "tap_silent" : "healthy");
     EXPECT_TRUE(fibres.tap.vouches(start, start + 2990ms) && fibres.tap.vouches(start + 3010ms + dark, start + 4s));
   }
+}
+
+TEST(SeveralInterfaces, TwoTruthsAFibreThatMissesAFewFramesReadsAsABurstOfLoss) {
+  Fibres blinking;
+  Fibres losing;
+  std::array<std::vector<Bytes>, 2> reports;
+  for (Fibres* fibres : {&blinking, &losing}) {
+    const bool blinks = fibres == &blinking;
+    fibres->run(3s, 1ms);
+    fibres->is_dark = blinks;
+    fibres->run(20ms, blinks ? 1ms : 0ms);
+    fibres->is_dark = false;
+    fibres->run(2s, 1ms);
+    for (const batch::Report& report : fibres->tap.reports)
+      reports.at(blinks ? 0 : 1).push_back(pack({"a report", 1}, report));
+  }
+  EXPECT_EQ(blinking.arrived - losing.arrived, 20);
+  EXPECT_EQ(reports[0], reports[1]);
+  EXPECT_TRUE(blinking.tap.vouches(start, start + 4s));
 }
 
 TEST(SeveralInterfaces, RegularBurstsOnOneAreHealthyBesideASteadyOne) {
