@@ -149,6 +149,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     if (std::ranges::none_of(captures_, is_declared) && alignments[i] == Alignment{Stretch{}}) continue;
     TimeError& stated = guessed_[probe_of(captures_[i]).name];
     stated.most_ms = static_cast<uint32_t>(std::min<int64_t>(error / 1ms, UINT32_MAX));
+    stated.is_idle = !surveys_[i].has_samples && std::ranges::count(adrift, i) > 0;
     for (const Stretch& stretch : alignments[i]) stated.shifts.push_back(stretch.shift);
   }
   for (size_t i = 0; i < captures_.size(); ++i) warn_of_moves(captures_[i], alignments[i]);

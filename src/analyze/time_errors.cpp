@@ -12,6 +12,7 @@ void mark_guessed_seconds(match::Verdict& verdict, const TimeErrors& guessed) {
       const match::Cause cause{Reason::clock_uncertain, entry.from};
       for (match::Circumstances& circumstances : entry.circumstances) {
         std::vector<match::Cause>& causes = circumstances.unknown_because;
+        if (guessed.at(entry.from).is_idle) std::erase(causes, match::Cause{Reason::not_capturing, entry.from});
         if (!std::ranges::binary_search(causes, cause)) causes.insert(std::ranges::lower_bound(causes, cause), cause);
       }
     }

@@ -10,6 +10,7 @@ namespace sojourn::analyze {
 struct TimeError {
   uint32_t most_ms = 0;       ///< How far a probe's seconds may be off.
   std::vector<Nanos> shifts;  ///< The guess itself: what is added to the stamps of each stretch of its capture.
+  bool is_idle = false;       ///< It has no sampled packet, so nothing shows when it began or ended.
 };
 
 /// For each probe that only a guess places in time.

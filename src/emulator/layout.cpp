@@ -128,7 +128,10 @@ void lay_out_stages(const Scenario& scenario, std::span<const Site> sites, std::
   for (const size_t site : on_route) {
     for (const size_t tap : sites[site].taps) {
       const bool is_edge = taps[tap].position == config::Position::edge;
-      if (!is_edge && out_of_reach.contains(taps[tap].ordinal)) continue;
+      // A standby's tap that sees its siblings' frames is on their routes, wherever its own circuit leads.
+      if (!is_edge && out_of_reach.contains(taps[tap].ordinal) &&
+          std::ranges::none_of(taps[tap].rules, &TapRule::sees_siblings))
+        continue;
       if (site == route.src) {
         route.stages[is_edge ? 0 : 1].push_back(tap);
       } else if (site == route.dst) {
