@@ -58,9 +58,30 @@ Mixes with a wrong row, of those with a hub or a standby (`mix.py --routes 1`, o
 |---|---|---|
 | 194 among 5000 to 5299, not tuned to | 33 | 11 |
 
-Other changes lie between those commits too. The mixes that only fall short of their goals rose from 7 to 12, and none that passed now fails. `tests/known/mixes` has examples of what is left:
-a host that moves while `wan` gives another reason, twins beside a hub's leaky or trailing taps, and swapped copies on a path whose other packets go direct.
+Other changes lie between those commits too. The mixes that only fall short of their goals rose from 7 to 12, and none that passed now fails.
 A lone sighting at a half-blind hub, with the source blind too, is a repeat in both `leg` and `transit`.
+
+## A second pass
+
+| What went wrong | Remedy |
+|---|---|
+| A host moved to the hub while `wan` gave another reason | The hub's own taps show it: one side only of the packets to it, and of its answers |
+| Its flow had crossed earlier, so beside a blind source the hub seemed to lose it | Only a later crossing vouches for a step |
+| A twin or a second copy left while the source was blind | An unusual delay to the hub, or two probes on one side of it, makes the step unknown |
+| An earlier twin's sighting was taken for a wrong clock | The packets around it must run backwards too |
+| Two records in one microsecond got one hop limit | Each has its own remark |
+| Direct packets vouched for copies that a hub swapped: false loss in `wan` | They no longer do. The price: one more mix of 194 falls short, and mix 2020 hides 142 of 778 losses in `wan`, though only 8 on its legs. |
+| A group's onward copy counted in `ingress` where the way in was missed | Its flow's other packets show which hop limit leaves |
+| Two hubs sent a group over one carrier: 3 of 5 seeds had wrong rows | The hub from which the delay is steadier feeds the receiver: 0 of 30, with less unicast |
+
+At first a delay that was 10% steadier counted as clear. On groups of 10 packets a second that is chance, and it gave wrong rows in 5 of 100 simulated seeds. The margin now shrinks with the root of the packets' number.
+
+| Mixes with a wrong row | At 83f5814b | After the first half | After all |
+|---|---|---|---|
+| 194 among 5000 to 5299 | 11 | 5 | 4 |
+| 208 among 6000 to 6299 | 17 | 10, not yet tuned to | 3 |
+
+Those seven have only an untrue reason. Both sets were tuned to in the end, and the second showed new faults at once, so a third is likely to.
 
 ## Circuits
 

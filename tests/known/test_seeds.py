@@ -18,7 +18,6 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("mixed", "83221943"),
         ("expiring", "84000252"),
         ("routes", "14"),
-        ("routes", "44"),
         ("routes", "73"),
         ("routes", "83"),
         ("routes", "88"),

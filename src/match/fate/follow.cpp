@@ -28,14 +28,16 @@ class Follower {
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
     const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_arrive_twice();
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
-    if (!copied.empty() || may_have_thinned_a_run(blocks)) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    if (followed_.onward.has_lone_ones(window_, others_) || !copied.empty() || may_have_thinned_a_run(blocks))
+      pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     for (const Group* group : others_) follow(inbound(group));
     doubt_unseen_copies(blind || leaks);
-    if (!copied.empty()) doubt_first_arrivals(copied, far_blind);
+    if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
+    followed_.onward.discount_lone_ones(followed_.packets);
     followed_.open = patience_.open();
     return std::move(followed_);
   }
@@ -93,12 +95,20 @@ class Follower {
   }
 
   /// In such a flow, a packet's only arrival may be its second, if the far stage was blind while it was under way.
+  /// So may that of a packet whose second copy has meanwhile entered by another hand-off.
   void doubt_first_arrivals(const FlowSet& copied, const Spells& far_blind) {
     for (Packet& packet : followed_.packets) {
-      if (packet.fate == Fate::delivered && packet.arrival != nullptr && copied.contains(packet.group->flow) &&
-          packet.group->within(window_.to, window_.slots).size() == 1 &&
-          far_blind.find(packet.sent->at() - window_.slack, packet.arrival->at(), only(packet.arrival->node)) !=
-              nullptr)
+      if (packet.fate != Fate::delivered || packet.arrival == nullptr) continue;
+      const auto is_second_copy = [&](const Sighting& seen) {
+        return seen.node != packet.sent->node && seen.at() - packet.sent->at() > in_micros(batch::fold_window) &&
+               seen.at() <= packet.arrival->at() + window_.slack;
+      };
+      const bool may_be_second =
+          (copied.contains(packet.group->flow) && packet.group->within(window_.to, window_.slots).size() == 1) ||
+          (window_.segment == Segment::ingress &&
+           std::ranges::any_of(packet.group->within(window_.from, window_.slots), is_second_copy));
+      if (may_be_second && far_blind.find(packet.sent->at() - window_.slack, packet.arrival->at(),
+                                          only(packet.arrival->node)) != nullptr)
         packet.arrival = nullptr;
     }
   }

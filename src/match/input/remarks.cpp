@@ -9,6 +9,17 @@ namespace {
 
 std::pair<uint64_t, uint32_t> order_of(const Remark& remark) { return {remark.group_key, remark.offset_us}; }
 
+/// A probe may record the same bytes twice in one microsecond, with different hop limits.
+ptrdiff_t ties_before(const Group& group, const Sighting& sighting) {
+  const auto is_tied = [&](const Sighting& one) { return bits_of<Place>(one) == bits_of<Place>(sighting); };
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    const auto all = group.within(stage, {sighting.slot, sighting.slot + 1});
+    const auto own = std::ranges::find_if(all, [&](const Sighting& one) { return &one == &sighting; });
+    if (own != all.end()) return std::count_if(all.begin(), own, is_tied);
+  }
+  return 0;
+}
+
 }  // namespace
 
 Remarks::Remarks(const batch::SliceView& slice) {
@@ -37,18 +48,20 @@ Remarks::Remarks(const batch::SliceView& slice) {
       remarks_.push_back(remark);
     }
   }
-  std::ranges::sort(remarks_, {}, order_of);
+  std::ranges::stable_sort(remarks_, {}, order_of);
 }
 
 void Remarks::rekey(const std::function<uint64_t(uint64_t)>& new_key) {
   for (Remark& remark : remarks_) remark.group_key = new_key(remark.group_key);
-  std::ranges::sort(remarks_, {}, order_of);
+  std::ranges::stable_sort(remarks_, {}, order_of);
 }
 
 const Remark* Remarks::on(const Group& group, const Sighting& sighting) const {
   const std::pair<uint64_t, uint32_t> wanted(group.key, +sighting.offset_us);
   const auto found = std::ranges::lower_bound(remarks_, wanted, {}, order_of);
-  return found != remarks_.end() && order_of(*found) == wanted ? &*found : nullptr;
+  const auto end = std::find_if(found, remarks_.end(), [&](const Remark& one) { return order_of(one) != wanted; });
+  if (found == end) return nullptr;
+  return &found[end - found > 1 ? std::min(ties_before(group, sighting), end - found - 1) : 0];
 }
 
 }  // namespace sojourn::match

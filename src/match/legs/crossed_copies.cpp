@@ -16,18 +16,6 @@ NodeSet hubs_after(const Route& route, Node from) {
   return hubs;
 }
 
-bool keeps_to_carriers(const Route& route, const Followed& followed, const Shares& shares) {
-  bool keeps = false;
-  bool changes = false;
-  const auto see = [&](Node from, Node to) { (affinity(route, from, to) > 0 ? keeps : changes) = true; };
-  for (const PlainPacket& packet : followed.plain.extremes()) see(packet.sent.node, packet.arrival.node);
-  for (const Packet& packet : followed.packets) {
-    if (packet.arrival != nullptr && packet.left_once && packet.duplicates == 0 && !shares.contains(packet.group))
-      see(packet.sent->node, packet.arrival->node);
-  }
-  return keeps && !changes;
-}
-
 void doubt(Packet& packet, bool fare_alike) {
   packet.arrival = nullptr;
   packet.delay_us.reset();
@@ -43,7 +31,7 @@ void doubt_crossed_copies(const Window& window, Followed& followed) {
   const Route& route = window.route;
   Shares shares;
   for (const Share& share : followed.shares) shares.emplace(&share.group, &share);
-  if (shares.empty() || keeps_to_carriers(route, followed, shares)) return;
+  if (shares.empty()) return;
   for (Packet& packet : followed.packets) {
     const auto found = shares.find(packet.group);
     if (found == shares.end() || is_multicast(route, packet.group->flow)) continue;

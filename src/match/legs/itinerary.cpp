@@ -2,11 +2,14 @@
 
 #include "match/fate/lone.h"
 #include "match/fate/loss/ledger.h"
+#include "match/legs/copies.h"
 
 namespace sojourn::match {
 namespace {
 
 constexpr size_t most_surveyed = 192;
+/// A leaky tap may miss one side of a few packets in a row, but not of so many each way.
+constexpr ptrdiff_t more_than_a_leak = 4;
 
 Route way_of(const Route& route) {
   Route way = route;
@@ -46,7 +49,7 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
       shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots) {
   way_window_.slots = slots;
   shedding_.include(*route.through, passing_stage);
-  customs_ = Customs(Spells(find_blindness()));
+  customs_ = Customs(Spells(find_blindness()), find_feeders());
   if (route.track->has_aliases()) renamed_.emplace(route, second, slots, slack);
   survey();
 }
@@ -107,10 +110,52 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
   return burst;
 }
 
+Feeders Itinerary::find_feeders() {
+  Feeders feeders;
+  if (route_.network->multicast.empty() || route_.on_the_way == 0 ||
+      (route_.on_the_way & ~route_.taps[first_of(route_.on_the_way)].site) == 0)
+    return feeders;
+  std::map<Address, std::vector<std::pair<Time, const Group*>>> by_group;
+  for (const Block& block : route_.track->blocks(route_.departure_stage(), slots_)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto sent = group.within(route_.departure_stage(), slots_);
+      if (is_multicast(route_, group.flow) && block.holds(sent.front()) && shedding_.keeps(group, sent.front()))
+        by_group[route_.track->flow(group.flow).dst].emplace_back(sent.front().at(), &group);
+    });
+  }
+  for (auto& [address, packets] : by_group) {
+    std::ranges::sort(packets, {}, [](const auto& one) { return std::pair(one.first, +one.second->key); });
+    for (size_t index = 0; index < packets.size(); index += std::max<size_t>(1, packets.size() / most_surveyed)) {
+      const Group* group = packets[index].second;
+      const Burst burst = gather(group, route_.through->groups().find(group->key));
+      std::vector<const Sighting*> firsts;
+      NodeSet seers = 0;
+      for (const Journey* visits : {&burst.sent, &burst.on_the_way, &burst.arrived}) {
+        for (const Visit& visit : *visits) {
+          if (!seers.contains(visit.node())) firsts.push_back(visit.seen);
+          seers |= visit.nodes;
+        }
+      }
+      feeders.add(address, firsts);
+    }
+  }
+  return feeders;
+}
+
+/// A flow that is always sent over two carriers has no plain journey to show the second copy's roles.
+void Itinerary::learn_from_copies(const Burst& burst) {
+  const std::vector<CopyStep> steps = trace_copies(route_, slack_, burst.sent, burst.on_the_way, burst.arrived);
+  for (const CopyStep& step : steps) {
+    if (route_.on_the_way.contains(step.from.node()) && step.end != CopyStep::End::missing)
+      customs_.learn_role(burst.group->flow, step.from);
+  }
+}
+
 /// Traces a sample of the packets that have no twin.
 void Itinerary::survey() {
   const auto look = [&](const Group* at_ends, const Group* passing) {
     Burst burst = gather(at_ends, passing);
+    if (burst.sent.size() > 1) learn_from_copies(burst);
     const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
     const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
     if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;
@@ -121,6 +166,8 @@ void Itinerary::survey() {
     for (size_t index = 0; index + 1 < journey.size(); ++index) {
       const Visit& near = journey[index];
       const Visit& far = journey[index + 1];
+      // They may be of different copies.
+      if (affinity(route_, near.node(), far.node()) < 0 && passes_abreast(route_, burst.on_the_way)) continue;
       if (same_bytes(*near.seen, *far.seen) && !near.is_guess && !far.is_guess)
         witnesses_.push_back({*near.seen, *far.seen});
     }
@@ -134,6 +181,56 @@ void Itinerary::survey() {
     if (renamed_ && renamed_->has(group)) return;
     if (at_ends != nullptr && at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
   });
+  std::vector<PlainPacket> sound;
+  std::ranges::copy_if(witnesses_, std::back_inserter(sound), [&](const PlainPacket& one) {
+    // Such a sighting may be of a twin that left before the window.
+    if (delay_of(one) < -slack_ && one.arrival.at() < time_of(slots_.begin) + usual_longest_delay) return false;
+    return !is_an_earlier_twin(one.arrival, one.sent);
+  });
+  witnesses_ = std::move(sound);
+}
+
+/// For a sighting that comes before the packet left. A wrong clock would do the same to the packets around either.
+bool Itinerary::is_an_earlier_twin(const Place& seen, const Place& sent) const {
+  const auto keeps_time = [&](const Place& place, Place PlainPacket::*end) {
+    int lead = 0;
+    int lead_nearby = 0;
+    for (const PlainPacket& one : witnesses_) {
+      const Time distance = std::abs((one.*end).at() - place.at());
+      if ((one.*end).node != place.node || one.sent.node == one.arrival.node || distance == 0) continue;
+      const int vote = delay_of(one) >= -slack_ ? 1 : -2;
+      lead += vote;
+      lead_nearby += distance <= usual_longest_delay ? vote : 0;
+    }
+    return (lead_nearby != 0 ? lead_nearby : lead) > 0;
+  };
+  return seen.at() < sent.at() - slack_ && keeps_time(seen, &PlainPacket::arrival) &&
+         keeps_time(sent, &PlainPacket::sent);
+}
+
+bool Itinerary::is_unusual(const Visit& from, const Visit& to) {
+  if (delays_.empty()) {
+    for (const PlainPacket& one : witnesses_) delays_[{+one.sent.node, +one.arrival.node}].push_back(delay_of(one));
+    for (auto& [ends, delays] : delays_) std::ranges::sort(delays);
+  }
+  const auto found = delays_.find({from.node(), to.node()});
+  if (found == delays_.end() || found->second.size() < 3) return true;
+  const std::vector<Time>& delays = found->second;
+  // The witnesses may include it, and a few like it.
+  const size_t few = (delays.size() + 7) / 10;
+  const Time least = delays[few];
+  const Time most = delays[delays.size() - 1 - few];
+  const Time margin = 2 * (most - least) + std::min(slack_, in_micros(batch::fold_window));
+  return to.at() - from.at() < least - margin || to.at() - from.at() > most + margin;
+}
+
+bool Itinerary::lives_there(FlowId flow, const Visit& visit, Role role) {
+  std::optional<Residents>& residents = residents_[static_cast<size_t>(role)];
+  if (!residents)
+    residents.emplace(role == Role::comes ? route_ : route_.reversed(), way_window_.second, slots_, blindness());
+  const FlowKey& key = route_.track->flow(flow);
+  return residents->has(role == Role::comes ? key.dst : key.src, *visit.seen,
+                        (leaky() & route_.taps[visit.node()].site) != 0 ? more_than_a_leak : 1);
 }
 
 Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
@@ -163,8 +260,10 @@ bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {
 bool Itinerary::began_at_a_hub(FlowId flow, const Journey& journey) {
   if (journey.empty() || !route_.on_the_way.contains(journey.front().node())) return false;
   const Visit& first = journey.front();
+  const bool crosses = journey.size() > 1 && route_.taps[first.node()].site.contains(journey[1].node());
+  if (!crosses && lives_there(flow, first, Role::goes)) return true;
   if (!would_see_it_leave(*first.seen, usual_longest_delay + slack_)) return false;
-  source_leaks_ |= journey.size() > 1 && route_.taps[first.node()].site.contains(journey[1].node());
+  source_leaks_ |= crosses;
   return !source_leaks_ && customs_.role_of(flow, first) != Role::comes;
 }
 
@@ -240,7 +339,9 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
     const Sighting& first = *left.front().first->seen;
     // What is seen before the only sender has a wrong clock, unless a twin can have left unseen.
     const bool is_one_packet =
-        all.sent.size() == 1 && (left.front().second == &Burst::sent || would_see_it_leave(first, apart));
+        all.sent.size() == 1 &&
+        (left.front().second == &Burst::sent ||
+         (would_see_it_leave(first, apart) && !is_an_earlier_twin(first, *all.sent.front().seen)));
     Time last = first.at();
     auto* kept = left.data();
     for (const auto& next : left) {

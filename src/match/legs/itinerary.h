@@ -9,6 +9,7 @@
 #include "match/input/own_traffic.h"
 #include "match/legs/journey.h"
 #include "match/legs/renamed.h"
+#include "match/legs/residents.h"
 
 namespace sojourn::match {
 
@@ -33,6 +34,10 @@ class Itinerary {
 
   /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
+  /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.
+  [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
+  /// Whether its delay lies well outside those of the other packets between the two probes, or there are too few.
+  [[nodiscard]] bool is_unusual(const Visit& from, const Visit& to);
   /// One of these probes should have seen a packet between the two visits.
   void note_gap(const Visit& near, const Visit& far, NodeSet missed_by);
   /// Whether a site on the way saw the first fragment of a datagram, and not all the others.
@@ -54,7 +59,10 @@ class Itinerary {
  private:
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
+  [[nodiscard]] Feeders find_feeders();
   void survey();
+  void learn_from_copies(const Burst& burst);
+  [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
   [[nodiscard]] bool began_at_a_hub(FlowId flow, const Journey& journey);
   void note_gaps(const Journey& journey);
@@ -72,6 +80,8 @@ class Itinerary {
   std::optional<std::array<Spells, 2>> ends_blind_;
   Time slowest_ = 0;  // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;
+  std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
+  std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.
   std::deque<Group> stand_ins_;
   std::optional<RenamedOnTheWay> renamed_;  // Once there is a sign of any.
   std::optional<Fragments> fragments_;

@@ -46,7 +46,11 @@ class Tracer {
       for (const Visit& one : left_) {
         const std::pair fit(affinity(route_, one.node(), next->node()), was_routed(one));
         // A wrong clock must not hide a site without which the packet could not have come.
-        const bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
+        bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
+        if (fit.first == best_fit.first && fit.second) {
+          const int lean = compare_feeders(one, best != nullptr ? *best : journey_.back(), *next);
+          if (lean != 0) is_better = lean > 0;
+        }
         if (sites.contains(one.node()) || one.hop_limit < next->hop_limit || !is_better || is_routed_later(one))
           continue;
         best = &one;
@@ -57,6 +61,12 @@ class Tracer {
       sites |= site;
       next = &*std::ranges::find_if(left_, [&](const Visit& one) { return site.contains(one.node()); });
     }
+  }
+
+  [[nodiscard]] int compare_feeders(const Visit& one, const Visit& other, const Visit& next) const {
+    const bool are_abreast = one.hop_limit == other.hop_limit && std::max(one.at(), other.at()) <= next.at() + slack_;
+    return customs_.feeders().compare(route_.track->flow(flow_).dst, one.node(), other.node(), next.node(),
+                                      are_abreast);
   }
 
   [[nodiscard]] bool was_routed(const Visit& visit) const {
@@ -130,8 +140,9 @@ class Tracer {
   /// A site that bridges leaves the hop limit alone. A second sighting at the same probe is then a copy, unless the
   /// site sends packets back out by it.
   [[nodiscard]] Journey take_bridged(const Visit& coming, Journey& alike, bool goes_on) const {
-    if (customs_.role_of(flow_, coming) == Role::goes && !customs_.mates_of(coming.node()).contains(coming.node()))
-      return {};
+    const bool may_bridge_back =
+        customs_.mates_of(coming.node()).contains(coming.node()) && customs_.before_the_router(coming.node()) == 0;
+    if (customs_.role_of(flow_, coming) == Role::goes && !may_bridge_back) return {};
     auto others = std::stable_partition(alike.begin(), alike.end(),
                                         [&](const Visit& one) { return one.node() == coming.node(); });
     if (others == alike.end() && (goes_on || customs_.mates_of(coming.node()).contains(coming.node())))
@@ -218,6 +229,19 @@ bool runs_forwards(const Journey& journey, Time slack) {
          std::ranges::adjacent_find(journey, runs_back) == journey.end();
 }
 
+bool passes_abreast(const Route& route, const Journey& on_the_way) {
+  return on_the_way.size() > 2 && std::ranges::any_of(on_the_way, [&](const Visit& one) {
+           bool is_routed = false;
+           bool has_company = false;
+           for (const Visit& other : on_the_way) {
+             if (!route.taps[one.node()].site.contains(other.node())) continue;
+             is_routed |= other.hop_limit != one.hop_limit;
+             has_company |= other.hop_limit == one.hop_limit && other.node() != one.node();
+           }
+           return is_routed && has_company;
+         });
+}
+
 int affinity(const Route& route, Node from, Node to) {
   if (!route.taps[from].partners.contains(to)) return -2;
   const config::Probe& near = *route.taps[from].probe;
@@ -246,15 +270,17 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
     if (visit.role == next.role || visit.is_guess || next.is_guess) continue;
     const bool is_transit = route.taps[visit.node()].site.contains(next.node());
     if (is_transit != (visit.role == Role::comes)) continue;
-    onward_[key_of(flow, visit.node(), static_cast<uint8_t>(visit.role))] = true;
+    Time& latest =
+        onward_.try_emplace(key_of(flow, visit.node(), static_cast<uint8_t>(visit.role)), INT64_MIN).first->second;
+    latest = std::max(latest, visit.at());
     if (!is_transit) {
       exits_ |= visit.nodes;
-      roles_.try_emplace(key_of(flow, visit.node(), visit.hop_limit), Role::goes);
+      learn_role(flow, visit);
       continue;
     }
     if (next.hop_limit < visit.hop_limit) routed_[visit.node()] |= visit.nodes;
     for (const auto& [one, other] : {std::pair(&visit, &next), std::pair(&next, &visit)}) {
-      roles_.try_emplace(key_of(flow, one->node(), one->hop_limit), one->role);
+      learn_role(flow, *one);
       std::optional<Role>& usual =
           usual_roles_.try_emplace(key_of(0, one->node(), one->hop_limit), one->role).first->second;
       if (usual != one->role) usual.reset();
@@ -262,6 +288,10 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
       mates_[one->node()] |= other->nodes;
     }
   }
+}
+
+void Customs::learn_role(FlowId flow, const Visit& visit) {
+  roles_.try_emplace(key_of(flow, visit.node(), visit.hop_limit), visit.role);
 }
 
 std::optional<Role> Customs::role_of(FlowId flow, const Visit& visit) const {
@@ -286,7 +316,8 @@ std::optional<NodeSet> Customs::way_of(FlowId flow) const {
 }
 
 bool Customs::goes_on(FlowId flow, const Visit& visit) const {
-  return onward_.contains(key_of(flow, visit.node(), static_cast<uint8_t>(visit.role)));
+  const auto latest = onward_.find(key_of(flow, visit.node(), static_cast<uint8_t>(visit.role)));
+  return latest != onward_.end() && latest->second > visit.at();
 }
 
 Journey trace_journey(const Route& route, const Customs& customs, FlowId flow, Time slack, const Visit* sent,

@@ -9,6 +9,7 @@
 
 #include "match/fate/packet.h"
 #include "match/fate/spells.h"
+#include "match/legs/feeders.h"
 
 namespace sojourn::match {
 
@@ -49,6 +50,9 @@ void sort_by_hops(Journey& on_the_way);
 /// copies, that is for the clocks to explain.
 [[nodiscard]] bool runs_forwards(const Journey& journey, Time slack);
 
+/// Whether two of a site's probes saw it on the same side of the router, as they do copies over two carriers.
+[[nodiscard]] bool passes_abreast(const Route& route, const Journey& on_the_way);
+
 /// How well the network file fits a packet that leaves by one probe and next comes to the other: below 0 badly, and
 /// above 0 well.
 [[nodiscard]] int affinity(const Route& route, Node from, Node to);
@@ -60,10 +64,11 @@ void sort_by_hops(Journey& on_the_way);
 /// What the plain journeys of a window show of the route, by which the others are read.
 class Customs {
  public:
-  /// With the times when probes on the way were blind.
-  explicit Customs(Spells blind = {}) : blind_(std::move(blind)) {}
+  /// `blind` is of the probes on the way.
+  explicit Customs(Spells blind = {}, Feeders feeders = {}) : blind_(std::move(blind)), feeders_(std::move(feeders)) {}
 
   void learn(const Route& route, FlowId flow, const Journey& journey);
+  void learn_role(FlowId flow, const Visit& visit);
   void add_leaky(NodeSet nodes) { leaky_ |= nodes; }
 
   [[nodiscard]] std::optional<Role> role_of(FlowId flow, const Visit& visit) const;
@@ -71,7 +76,7 @@ class Customs {
   [[nodiscard]] std::optional<Role> usual_role_of(const Visit& visit) const;
   /// Unset if the probe has had both roles, or neither.
   [[nodiscard]] std::optional<Role> role_of(Node node) const;
-  /// Whether a packet of the flow went on from such a visit.
+  /// Whether a later packet of the flow went on from such a visit. Since an earlier one, its host may have moved.
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
   /// For multicast: the probes of the sites that its packets passed, if any arrived.
   [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
@@ -82,15 +87,17 @@ class Customs {
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
   [[nodiscard]] NodeSet before_the_router(Node node) const { return routed_[node]; }
   [[nodiscard]] const Spells& blind() const { return blind_; }
+  [[nodiscard]] const Feeders& feeders() const { return feeders_; }
   /// The probes on the way that missed a packet and did not say so.
   [[nodiscard]] NodeSet leaky() const { return leaky_; }
   [[nodiscard]] NodeSet exits() const { return exits_; }
 
  private:
   Spells blind_;
+  Feeders feeders_;
   NodeSet leaky_ = 0;
   boost::unordered_flat_map<uint64_t, Role> roles_;                       // By flow, node and hop limit.
-  boost::unordered_flat_map<uint64_t, bool> onward_;                      // By flow, node and role.
+  boost::unordered_flat_map<uint64_t, Time> onward_;                      // The latest, by flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   boost::unordered_flat_map<FlowId, NodeSet> ways_;
   boost::unordered_flat_set<FlowId> direct_;

@@ -169,6 +169,40 @@ TEST(Legs, TheWanDoesNotGuessWhichCopyAHubPassedOn) {
   }
 }
 
+TEST(Legs, PacketsThatGoDirectDoNotVouchForCopiesThatAHubSwaps) {
+  Lab lab = lab_with_crossing_copies();
+  for (uint64_t id = 0; id < 400; ++id)
+    send(lab, {{"ah-red", 0ms}, {"bh-red", 35ms}}, id * 10ms, {.id = id, .src_port = 7});
+  auto rows = rows_of(lab.matcher(), Segment::wan);
+  EXPECT_EQ(rows["ah-red"].counts, (Counts{.delivered = 788, .unknown = 12}));
+  EXPECT_EQ(rows["ah-teal"].counts, (Counts{.delivered = 388, .unknown = 12}));
+}
+
+TEST(Legs, AHostThatAnswersFromTheHubHasNoTransitThoughTheFarEndIsBlind) {
+  // One that does not answer gives the same reports as one whose packets the hub drops.
+  for (const bool answers : {false, true}) {
+    Lab lab = lab_of({by_hub});
+    send_lossy(lab, by_hub);
+    for (uint64_t id = 0; id < 100; ++id) {
+      send(lab, by_hub, id * 40ms, {.id = id, .server = 9}, 2);
+      if (answers)
+        send(lab, {{"hh-red", 11ms}, {"ah-red", 10ms}}, id * 40ms, {.id = id, .backwards = true, .server = 9});
+    }
+    EXPECT_EQ(rows_of(without(lab, "bh-blue", true), Segment::transit).at("hh-red").counts.sent(), answers ? 396 : 496);
+  }
+}
+
+TEST(Legs, ATwinThatLeftUnseenDoesNotEndALostPacketsLeg) {
+  Lab lab = lab_of({by_hub});
+  for (uint64_t id = 1; id < 100; ++id) send(lab, by_hub, id * 5ms, {.id = id});
+  send(lab, by_hub, 500ms, {}, 1);
+  lab.blind("ah-red", 550ms, 650ms);
+  lab.see("hh-red", 610ms, {});
+  const Step leg = rows_of(lab.matcher(), Segment::leg).at("ah-red");
+  EXPECT_EQ(leg.counts, (Counts{.delivered = 99, .unknown = 1}));
+  EXPECT_EQ(leg.delays_us, std::vector(99, 10'000));
+}
+
 TEST(Legs, TheWanOfAPathWithLegsIsNoCarriers) {
   Lab lab = lab_of({by_hub});
   send_lossy(lab, by_hub);

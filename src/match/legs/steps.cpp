@@ -32,7 +32,12 @@ class StepFollower {
       : route_(route), window_(window), itinerary_(itinerary), outcomes_(outcomes) {}
 
   Steps run() {
-    itinerary_.for_each_burst(window_.own_slots, [&](Burst& burst) { follow(burst); });
+    // At a leaky hub, only the whole journeys of a lone sighting's flow show which side of the hub it is.
+    std::vector<Burst> lone;
+    itinerary_.for_each_burst(window_.own_slots, [&](Burst& burst) {
+      burst.on_the_way.size() == 1 && itinerary_.leaky() != 0 ? lone.push_back(burst) : follow(burst);
+    });
+    for (Burst& burst : lone) follow(burst);
     // These need all that the second's journeys show of the taps.
     for (Followed& followed : steps_.by_role) {
       followed.shedding = itinerary_.shedding();
@@ -206,7 +211,8 @@ class StepFollower {
   [[nodiscard]] bool has_twins_on_the_way(const Burst& burst, const Journey& journey) const {
     return std::ranges::any_of(burst.on_the_way, [&](const Visit& one) {
       return !is_for_others(burst, journey, one) && std::ranges::none_of(journey, [&](const Visit& visit) {
-        return visit.nodes.contains(one.node()) && std::abs(one.at() - visit.at()) <= in_micros(batch::fold_window);
+        return visit.nodes.contains(one.node()) && one.hop_limit <= visit.hop_limit &&
+               std::abs(one.at() - visit.at()) <= in_micros(batch::fold_window);
       });
     });
   }
@@ -227,6 +233,27 @@ class StepFollower {
            std::ranges::none_of(burst.on_the_way, [&](const Visit& one) { return makes_copies(one.node()); });
   }
 
+  /// Whether a copy on another carrier may have left while that carrier's tap was blind.
+  bool has_an_unseen_copy(const Burst& burst) {
+    return passes_abreast(route_, burst.on_the_way) && !is_multicast(route_, burst.group->flow) &&
+           itinerary_.ends_blind()[0].find(burst.on_the_way.front().at() - usual_longest_delay,
+                                           burst.on_the_way.back().at()) != nullptr;
+  }
+
+  const Blindness* hiding_a_twin(const Visit& sent, const Visit& next) {
+    const Blindness* blind =
+        itinerary_.ends_blind()[0].find(std::min(sent.at(), next.at() - usual_longest_delay), next.at());
+    return blind != nullptr && itinerary_.is_unusual(sent, next) ? blind : nullptr;
+  }
+
+  /// Whether the last site saw only one side of it, and has its host.
+  bool ends_at_a_hub(const Burst& burst, const Journey& journey) {
+    const Visit& last = journey.back();
+    return route_.on_the_way.contains(last.node()) &&
+           (journey.size() < 2 || !route_.taps[last.node()].site.contains(journey[journey.size() - 2].node())) &&
+           itinerary_.lives_there(burst.group->flow, last, Role::comes);
+  }
+
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
@@ -235,7 +262,9 @@ class StepFollower {
       arrival = &burst.arrived.front();
     Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
     // Its host has moved to the hub where it was last seen, so it has no transit there.
-    if (ruling.fate == Fate::unknown && ruling.reason == Reason::address_moved && journey.back().role == Role::comes) {
+    if (ruling.fate == Fate::unknown &&
+        ((ruling.reason == Reason::address_moved && journey.back().role == Role::comes) ||
+         ends_at_a_hub(burst, journey))) {
       journey.pop_back();
       return add_steps(burst, journey, &got_across);
     }
@@ -248,8 +277,17 @@ class StepFollower {
       return add_steps(burst, journey, &unsure);
     }
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
-    if (passes_a_hub && has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender))
+    if (passes_a_hub &&
+        ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) || has_an_unseen_copy(burst)))
       return follow_twins(burst, {sender});
+    // A twin may have left while the source was blind, and be what the hub saw.
+    if (const Blindness* blind = passes_a_hub && arrival == nullptr ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
+      Packet unsure;
+      unsure.give_up(blind->reason, blind->nodes);
+      add_steps(burst, {journey.front()}, &unsure);
+      journey.erase(journey.begin());
+      return add_steps(burst, journey, &unsure);
+    }
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
     add_steps(burst, journey, &ruling);
   }
@@ -320,9 +358,11 @@ class StepFollower {
     const Journey journey =
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
+    if (ends_at_a_hub(burst, journey)) return add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
     // It may be a slow packet, or a late copy of one that has been counted.
-    if (burst.has_twins || has_copies_apart(burst.arrived, in_micros(batch::fold_window)) ||
-        has_twins_on_the_way(burst, journey)) {
+    const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
+                               !(is_single(arrival->nodes) && makes_copies(arrival->node()));
+    if (burst.has_twins || arrives_twice || has_an_unseen_copy(burst) || has_twins_on_the_way(burst, journey)) {
       for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
     } else if (is_torn) {
       Packet unsure;
@@ -372,7 +412,12 @@ class StepFollower {
       const bool is_one_row = std::ranges::all_of(side, [&](const Visit& one) {
         return one.node() == side.front().node() && is_own(one) == is_own(side.front());
       });
-      add_frames(burst, side, packets, all_arrived && (is_one_row || sure == std::ssize(senders)));
+      // And the one that arrived must not be one that the site missed.
+      const bool sees_all = (itinerary_.leaky() & site) == 0 &&
+                            itinerary_.blindness().find(burst.sent.front().at(), journey.back().at(), site) == nullptr;
+      add_frames(
+          burst, side, packets,
+          all_arrived && !has_an_unseen_copy(burst) && ((is_one_row && sees_all) || sure == std::ssize(senders)));
     }
   }
 

@@ -244,7 +244,7 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
   // Without copies, twins that a hub passed to each other's carriers must be followed whole.
-  if (votes.apart == 0) votes.astray += votes.crossed;
+  if (votes.apart == 0 && std::ranges::min(votes.shared) == 0) votes.astray += votes.crossed;
   hub_crosses_ = votes.crossed > 0;
   // A few packets may take the same delay on two carriers by chance.
   if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)

@@ -14,17 +14,19 @@ bool is_multicast(const Window& window, const Group& group) {
 struct Seers {
   NodeSet all = 0;
   NodeSet first = 0;  ///< With the highest hop limit.
+  int highest = 0;
+  int lowest = UINT8_MAX;
 };
 
 Seers seers_of(const Window& window, const Group& group) {
   Seers seers;
-  int highest = 0;
   for (const Sighting& seen : group.within(handoffs, window.slots)) {
     const Remark* remark = remark_on(window.route.track->blocks(handoffs, {seen.slot, seen.slot + 1}), group, seen);
     const int limit = remark != nullptr && remark->hop_limit != 0 ? remark->hop_limit : UINT8_MAX;
-    if (limit > highest) seers.first = 0;
-    if (limit >= highest) seers.first |= only(seen.node);
-    highest = std::max(highest, limit);
+    if (limit > seers.highest) seers.first = 0;
+    if (limit >= seers.highest) seers.first |= only(seen.node);
+    seers.highest = std::max(seers.highest, limit);
+    seers.lowest = std::min(seers.lowest, limit);
     seers.all |= only(seen.node);
   }
   return seers;
@@ -69,6 +71,44 @@ std::optional<NodeSet> OnwardCopies::ways_in(const Window& window, FlowId flow) 
   }
   const Ways& ways = ways_[flow];
   return ways.in | (ways.alone & ~ways.out);
+}
+
+bool OnwardCopies::has_lone_ones(const Window& window, std::span<const Group* const> unusual) {
+  if (!ends_at_a_hub(window) || is_single(window.route.stages[handoffs])) return false;
+  if (window.blindness(handoffs, window.slots).empty() &&
+      std::ranges::none_of(unusual, [&](const Group* group) { return is_multicast(window, *group); }))
+    return false;
+  std::map<std::pair<FlowId, int>, Ways> ways;  // By hop limit too.
+  std::vector<std::pair<const Group*, Seers>> alone;
+  for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
+    for (const Group* group : block.groups) {
+      if (!is_multicast(window, *group)) continue;
+      const Seers seers = seers_of(window, *group);
+      if (seers.first == seers.all) {
+        alone.emplace_back(group, seers);
+      } else {
+        ways[{group->flow, seers.highest}].in |= seers.first;
+        ways[{group->flow, seers.lowest}].out |= seers.all & ~seers.first;
+      }
+    }
+  }
+  for (const auto& [group, seers] : alone) {
+    const Ways& usual = ways[{group->flow, seers.highest}];
+    if ((seers.all & usual.out & ~usual.in) != seers.all) continue;
+    for (const Sighting& seen : group->within(handoffs, window.slots)) lone_.insert(&seen);
+  }
+  return !lone_.empty();
+}
+
+void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
+  if (lone_.empty()) return;
+  std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::delivered || !lone_.contains(packet.arrival)) continue;
+    packet.arrival = nullptr;
+    packet.to = 0;
+    packet.seen_later = true;
+  }
 }
 
 }  // namespace sojourn::match

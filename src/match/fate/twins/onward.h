@@ -3,8 +3,9 @@
 #pragma once
 
 #include <list>
+#include <set>
 
-#include "match/input/window.h"
+#include "match/fate/packet.h"
 
 namespace sojourn::match {
 
@@ -14,6 +15,10 @@ class OnwardCopies {
   [[nodiscard]] const Group* leave_out(const Window& window, const Group& group);
   /// The hand-offs by which the window shows this multicast flow to come. Nothing unless the destination is a hub.
   [[nodiscard]] std::optional<NodeSet> ways_in(const Window& window, FlowId flow);
+  /// Whether the hand-off that brought some packet missed it, so that only its way out was seen.
+  [[nodiscard]] bool has_lone_ones(const Window& window, std::span<const Group* const> unusual);
+  /// Such a packet did not enter by that hand-off. It did arrive, but at a time that nothing shows.
+  void discount_lone_ones(std::vector<Packet>& packets) const;
 
  private:
   struct Ways {
@@ -26,6 +31,7 @@ class OnwardCopies {
 
   std::optional<bool> ends_at_a_hub_;
   std::map<FlowId, Ways> ways_;
+  std::set<const Sighting*> lone_;
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 

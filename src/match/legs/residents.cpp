@@ -1,0 +1,66 @@
+#include "match/legs/residents.h"
+
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+
+Residents::Residents(const Route& route, Second second, SlotRange slots, const Spells& blind) : taps_(route.taps) {
+  read(route, true, second, slots, blind);
+  read(route.reversed(), false, second, slots, blind);
+}
+
+void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind) {
+  Shedding shedding(*route.track, {route.departure_stage(), route.arrival_stage()}, slots);
+  shedding.include(*route.through, passing_stage);
+  const Window ends(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
+  const Spells source_blind(ends.blindness(ends.from, slots));
+  const auto blocks = route.through->blocks(passing_stage, slots);
+  for (const Block& block : blocks) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto all = group.within(passing_stage, slots);
+      const Sighting& seen = all.front();
+      if (!block.holds(seen) || !shedding.keeps(group, seen)) return;
+      const auto side_of = [&](const Sighting& one) {
+        const Remark* remark = remark_on(blocks, group, one);
+        return std::pair<Node, int>(+one.node, remark != nullptr ? remark->hop_limit : 0);
+      };
+      const Group* at_ends = route.track->groups().find(group.key);
+      const auto passed = [&](Stage stage) { return at_ends != nullptr && !at_ends->within(stage, slots).empty(); };
+      const FlowKey& flow = route.through->flow(group.flow);
+      Trail& trail = is_to_hosts ? hosts_[flow.dst][0] : hosts_[flow.src][1];
+      if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) ||
+          std::ranges::any_of(all.subspan(1), [&](const Sighting& one) { return side_of(one) != side_of(seen); })) {
+        trail.first_crossing = std::min(trail.first_crossing, seen.at());
+        trail.last_crossing = std::max(trail.last_crossing, seen.at());
+        return;
+      }
+      // An answer that never arrived may have come from a blind far site, and been lost inside the hub.
+      if (!is_to_hosts && !passed(route.arrival_stage()) &&
+          source_blind.find(seen.at() - usual_longest_delay, seen.at()) != nullptr)
+        return;
+      const Time from = seen.at() - copy_spacing;
+      const Time to = seen.at() + copy_spacing;
+      if (from >= time_of(slots.begin) && to < time_of(slots.end) &&
+          blind.find(from, to, taps_[seen.node].site) == nullptr)
+        trail.one_sided.push_back(&seen);
+    });
+  }
+}
+
+bool Residents::has(const Address& host, const Sighting& seen, ptrdiff_t fewest) const {
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return false;
+  return std::ranges::all_of(found->second, [&](const Trail& trail) {
+    // Packets by the old way are still under way when the first come by the new.
+    const bool is_after = seen.at() + usual_longest_delay > trail.last_crossing;
+    const bool is_before = seen.at() - usual_longest_delay < trail.first_crossing;
+    ptrdiff_t signs = 0;
+    return std::ranges::any_of(trail.one_sided, [&](const Sighting* one) {
+      return taps_[seen.node].site.contains(one->node) &&
+             ((is_after && one->at() > trail.last_crossing) || (is_before && one->at() < trail.first_crossing)) &&
+             ++signs >= fewest;
+    });
+  });
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,36 @@
+// Hosts that have moved to a hub, as the hub's own taps show. `wan` cannot say so while one of its ends is in doubt.
+//
+// Packets to such a host come to the hub and do not leave, and its answers leave without having come. An outage inside
+// the hub looks the same in one direction, but then nothing answers.
+#pragma once
+
+#include <map>
+
+#include "match/fate/spells.h"
+
+namespace sojourn::match {
+
+class Residents {
+ public:
+  /// Looks for those that the network file puts at the route's destination. All its tracks must be joined.
+  /// `blind` is of the probes on the way.
+  Residents(const Route& route, Second second, SlotRange slots, const Spells& blind);
+
+  /// Whether the host lived at the sighting's site then, by at least so many packets each way.
+  [[nodiscard]] bool has(const Address& host, const Sighting& seen, ptrdiff_t fewest) const;
+
+ private:
+  /// One direction's packets, by when a hub saw them.
+  struct Trail {
+    std::vector<const Sighting*> one_sided;
+    Time first_crossing = INT64_MAX;
+    Time last_crossing = INT64_MIN;
+  };
+
+  void read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind);
+
+  std::span<const Tap> taps_;
+  std::map<Address, std::array<Trail, 2>> hosts_;  // To it, and from it.
+};
+
+}  // namespace sojourn::match

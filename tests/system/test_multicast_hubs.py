@@ -1,0 +1,43 @@
+"""Multicast through hubs whose taps alone do not show where a packet came from, or went."""
+
+from pathlib import Path
+
+from harness import sojourn
+from players import analyze
+from test_multicast import Feed, fates, way
+
+
+def test_each_receiver_has_its_legs_at_the_hub_that_feeds_it():
+    sojourn("scenarios", Path(__file__).with_name("two_hubs.toml"), "--seed", 3, "--seeds", 3, "--one-in", 1)
+
+
+def test_a_copy_that_leaves_a_hub_does_not_enter_it_where_the_way_in_was_missed(tmp_path):
+    """The hub b gets the group at h1, which misses one packet in ten, and sends it on by h2."""
+    world = Feed(b="e1 h1 h2", c="e1 h2")
+    world.keys["c"] = 'via = ["b"]'
+
+    def way_of(tick):
+        taps = way("b") | {"b-h2": 5, "c-h2": 8, "c-e1": 9}
+        return {name: hops for name, hops in taps.items() if name != "b-h1" or tick % 10}
+
+    rows = analyze(world.run(way_of), tmp_path)
+    assert fates(rows, "b", "ingress") == {"delivered": 360}
+    assert fates(rows, "b") == {"delivered": 400}
+    wan = [row for row in rows if (row["dst_site"], row["segment"]) == ("b", "wan") and row["delay_us"]]
+    assert {row["delay_us"]["max"] for row in wan} == {9000}
+
+
+def test_with_no_jitter_or_loss_nothing_shows_which_hub_feeds_a_receiver(tmp_path):
+    """Both hubs send the group on over Green. D gets it 12 ms after b sent it, or 6 ms after c did."""
+    hubs = {"a-e1": 0, "a-h1": 1, "b-h1": 3, "b-h2": 4, "c-h1": 5, "c-h2": 6}
+    captures = []
+    for feeder, hops in (("b-h2", 4), ("c-h2", 2)):
+        world = Feed(b="e1 h1 h2", c="e1 h1 h2", d="h2")
+        world.extra_settings = '[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["d"]\n'
+        world.keys["d"] = 'via = ["b", "c"]'
+        folder = tmp_path / feeder
+        folder.mkdir()
+        rows = analyze(world.run(lambda _: hubs | {"d-h2": hubs[feeder] + hops}), folder)
+        captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
+        assert fates(rows, "d", "leg", **{"from": "c-h2"}) == {"delivered": 400}
+    assert captures[0] and captures[0] == captures[1]
