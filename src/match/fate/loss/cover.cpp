@@ -333,12 +333,12 @@ class Weighing {
       // ample.
       const double lost_for_each = cover_.blur > 0 ? most_lost_for_each_ : 2;
       // On a thin lane, the tunnel may take the first few packets after an outage, or the last few before it.
-      const Time room = copy_spacing + window_.slack;
-      const bool has_its_frame = cover_.blur == 0 && !is_sampled_ &&
-                                 like_numbers * cover_.within(one.at + delay_ - room, one.at + delay_ + room) >
-                                     missing.within(one.at - room, one.at + room);
-      if (kind_ == Kind::lane_tunnel &&
-          (has_its_frame || lost_for_each * frames >= missing.most_in_a_second_beside(one.at))) {
+      const Time room = cover_.blur + copy_spacing + window_.slack;
+      const bool has_its_frame =
+          !is_sampled_ && like_numbers * cover_.within(one.at + delay_ - room, one.at + delay_ + room) >
+                              missing.within(one.at - room, one.at + room);
+      const bool is_ample = lost_for_each * frames >= missing.most_in_a_second_beside(one.at);
+      if (kind_ == Kind::lane_tunnel ? has_its_frame || is_ample : has_its_frame && kind_ == Kind::new_tunnel) {
         one.in_outage = one.outnumbers_cover = false;
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
