@@ -22,6 +22,8 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("routes", "83"),
         ("routes", "88"),
         ("routes", "94"),
+        ("routes", "119"),
+        ("routes", "144"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):
