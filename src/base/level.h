@@ -18,7 +18,6 @@ struct Levels {
   Level newest = first_level;
 
   [[nodiscard]] bool has(Level level) const { return oldest <= level && level <= newest; }
-  [[nodiscard]] bool meets(Levels other) const { return oldest <= other.newest && other.oldest <= newest; }
   bool operator==(const Levels&) const = default;
 };
 

@@ -129,7 +129,7 @@ struct Tunnel {
 
 /// What one lane found out about this tap. The probe writes it down for all the others (docs/leaky-taps.md).
 struct Notice {
-  /// For `wrong_source`, the site's other probes contradict its clock source, by `trait` whole slots or more.
+  /// For `wrong_source`, `trait` says who contradicts its clock, and how far (match/notices/contradictions.h).
   enum class Kind : uint8_t { seems_to_miss, misses, seems_to_lack_flows, lacks_flows, wrong_source, host_elsewhere };
 
   SlotRange slots;  ///< Packets that left then are in doubt. They may lie before or after the batch's own.

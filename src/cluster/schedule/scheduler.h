@@ -70,7 +70,7 @@ class Scheduler {
   void begin_job(Work work);
   /// `line` numbers the live jobs that can only run one after another.
   void end_job(Work work, size_t line, Nanos took);
-  /// Whether live work must do without what only makes rows sooner: scouting, early tries and provisional rows.
+  /// Whether live work must do without what only makes rows sooner: early tries and provisional rows.
   [[nodiscard]] bool is_thrifty() const { return now() < strained_until_; }
   /// Whether it has had time to spare for long enough to take a shard off a peer.
   [[nodiscard]] bool can_take_more() const;
