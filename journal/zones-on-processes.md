@@ -41,3 +41,9 @@ Five replicas need more than a new `replicas_per_shard`:
 - `Coverage` and `Puller` each find slots that this disk shares with any one other. Both have a `static_assert`.
 - `Quorum::met_by` knows shards in one zone and shards with one replica, but not two of either.
 - `Puller::leave_out_safe_input` looks at pairs of peers, trios are of three, and `Planner::second_the_survivor` makes up for one loss.
+
+## A zone killed at the reference load
+
+Three runs at 229dcaac, on 32 cores, of `sojourn bench --duration 35 --flow-seconds 1 --seed 5521 --collectors 6 --zones 3 --kill-zone-at 15`.
+None had a wrong answer. The p99 to final was 2.37, 2.45 and 8.85 s against a goal of 5, and the longest wait was 9.5 s. The third run's host was contended.
+The collectors took 6.7 to 8.2 cores.
