@@ -68,7 +68,7 @@ Result<> check(const Batch& batch) {
   }
   SOJOURN_TRY(Traces::decode(header.traces));
   for (const Notice& notice : header.notices) {
-    if (!on_axis(notice.slots) || notice.kind > Notice::Kind::host_elsewhere || notice.one_in_log2 > most_one_in_log2)
+    if (!on_axis(notice.slots) || notice.kind > Notice::Kind::late_scouts || notice.one_in_log2 > most_one_in_log2)
       return fail("a batch has a notice that is out of range");
   }
   for (const Unhealthy& range : header.unhealthy) {

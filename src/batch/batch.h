@@ -130,7 +130,15 @@ struct Tunnel {
 /// What one lane found out about this tap. The probe writes it down for all the others (docs/leaky-taps.md).
 struct Notice {
   /// For `wrong_source`, `trait` says who contradicts its clock, and how far (match/notices/contradictions.h).
-  enum class Kind : uint8_t { seems_to_miss, misses, seems_to_lack_flows, lacks_flows, wrong_source, host_elsewhere };
+  enum class Kind : uint8_t {
+    seems_to_miss,
+    misses,
+    seems_to_lack_flows,
+    lacks_flows,
+    wrong_source,
+    host_elsewhere,
+    late_scouts,  ///< It doubts no packet, but other notices may come too late (match/notices/late_scouts.h).
+  };
 
   SlotRange slots;  ///< Packets that left then are in doubt. They may lie before or after the batch's own.
   Kind kind = Kind::seems_to_miss;

@@ -6,13 +6,12 @@
 
 namespace sojourn::match {
 
-/// It travels as a notice that names no host, and so doubts no packet. Probes do not prolong that kind.
 [[nodiscard]] inline batch::Notice word_of_late_scouts(SlotRange slots) {
-  return {slots, batch::Notice::Kind::host_elsewhere};
+  return {slots, batch::Notice::Kind::late_scouts};
 }
 
 [[nodiscard]] inline bool is_of_late_scouts(const batch::Notice& notice) {
-  return notice == word_of_late_scouts(notice.slots);
+  return notice.kind == batch::Notice::Kind::late_scouts;
 }
 
 }  // namespace sojourn::match

@@ -18,6 +18,10 @@ constexpr Nanos longest_lag = 5s;
 constexpr Nanos most_haste = 1s;
 constexpr int fastest_calm_pace = 2;
 
+bool is_of_a_fault(const batch::Notice& notice) {
+  return notice.kind != batch::Notice::Kind::host_elsewhere && notice.kind != batch::Notice::Kind::late_scouts;
+}
+
 }  // namespace
 
 void NoticePad::add(const batch::Notice& notice, Slot present) {
@@ -34,7 +38,7 @@ void NoticePad::add(const batch::Notice& notice, Slot present) {
   SlotRange& doubted = known->notice.slots;
   if (doubted.end < slots.begin) doubted.begin = slots.begin;
   // Real faults last, and a notice can be late or lost. So the doubt goes on for as long again.
-  const Slot lasted = notice.kind == batch::Notice::Kind::host_elsewhere ? 0 : present - known->first_told;
+  const Slot lasted = is_of_a_fault(notice) ? present - known->first_told : 0;
   doubted.end = std::max({doubted.end, slots.end, present + std::min(lasted, memory_slots)});
   known->last_told = present;
 }
