@@ -72,7 +72,9 @@ class Weighing {
   [[nodiscard]] std::vector<Suspect*> covered() const {
     Sum open;
     Sum others;
+    Sum open_in_outage;
     for (const Suspect& one : suspects_) {
+      if (one.in_outage && is_open(one)) open_in_outage.add(ledger_.weight_of(one));
       if (!one.in_outage) (is_open(one) ? open : others).add(ledger_.weight_of(one));
     }
     const double spare = cover_.total() - open.packets;
@@ -80,8 +82,12 @@ class Weighing {
     const bool takes_any = kind_ <= Kind::strangers && cover_.blur == 0 &&
                            spare >= 2 * noise_in(cover_.total()) + more_than_strays * cover_.grain() &&
                            std::abs(spare - others.packets) <= 2 * noise_in(spare) + spare / like_numbers;
+    // In an outage any few frames pass for the lane's tunnel, since it lacks a packet for each.
+    const bool are_strays = cover_.blur > 0 && cover_.total() < more_than_strays && open_in_outage.count > 0 &&
+                            !could_hold(cover_.total(), open_in_outage);
     // Repeats are in no sum, and may be all that the lane's tunnel took.
-    const bool is_enough = open.count == 0 ? kind_ == Kind::lane_tunnel : could_hold(cover_.total(), open);
+    const bool is_enough =
+        open.count == 0 ? kind_ == Kind::lane_tunnel && !are_strays : could_hold(cover_.total(), open);
     if (!takes_any && !is_enough) return held_apart();
 
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
