@@ -9,9 +9,11 @@ from harness import sojourn
 FOLDER = Path(__file__).with_name("mended_mixes")
 MIXES = sorted(FOLDER.glob("*.toml"))
 # These must also say enough: at most so many of their paths may fall short of their goals.
+# tests/known/test_mixes.py demands none of those that still have some.
 MOST_SHORT_PATHS = {
     "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
     "each-of-a-sites-clocks-is-seconds-off": 0,
+    "hub-twins-two-carriers-and-leaky-taps-760": 1,
     "k16-a-fast-beat-hides-a-thin-taps-habit": 3,
     "k16-a-leak-among-runs-breaks-a-bound-52007811": 0,
     "k16-a-leak-among-twins-degrades-good-clocks-52002009": 0,
