@@ -60,10 +60,21 @@ The 67 were good clocks, degraded on a satellite lane that was slower than the l
 
 The vote of three in four took over 2 s to turn, so a hop's latest packets now count by themselves. In a backlog every row with a delay and a source waits for its review.
 
-## Left
+## Lies of over 14 s
 
-- These are limits, each with a `test_two_truths_*`: a lie that no packet on any lane shows, captures that a lie parts wholly, and a small lie between two sites.
-- A lie of over 14 s is not measured. It gives no loss where a busy lane of the site shows it, but its reasons name no clock: they are `inconclusive`, or `not_capturing` beyond a capture's stamps.
+Time beyond such a capture's stamps read as `not_capturing`, though the probe was capturing.
+
+| Option | Outcome |
+|---|---|
+| Say `inconclusive` beyond every file's stamps | Not built: captures that were merely started apart would lose their true reason |
+| Scouts read further back | Not built: memory grows with the lie, and some lie is always larger |
+| A replay's early seconds wait until all of it is scouted | Not built: nothing would be final until then, or for 5 minutes |
+| **`analyze` compares whole captures, and gives the usual notices** | Kept. It costs one more reading, only where no chain of lanes bears two clocks out. |
+| **In a replay, an unknown lead casts doubt on captures' ends for a day** | Kept. It has its own trait, since the usual notice would hide that day's long outages. |
+
+
+- These are limits, each with a `test_two_truths_*`: a lie that no packet on any lane shows, captures that a lie parts wholly, a small lie between two sites, and a replay's seconds that are over 15 s before the captures meet.
+- A cluster does not measure a lie of over 14 s. It gives no loss where a busy lane of the site shows it, but its reason is `inconclusive`, which names no clock.
   Asking for the same flows at both ends missed lanes of short flows, which said `packets_rewritten`. One end of a flow is now enough, and strangers prove no edit between files while nothing crosses.
 - A notice that does not reach a live probe within the loss wait comes too late, as a leak's does.
 

@@ -65,8 +65,7 @@ class Analysis {
       absent.push_back(probe.id);
       warn(fmt::format("probe {} has no capture, so whatever depends on it is unknown", probe.name));
     }
-    return sweep(
-        sampling_.network, feeds, absent, once, [&] { return placement.refuse_swaps(); }, first_unjudged_);
+    return sweep(sampling_.network, feeds, absent, once, placement, first_unjudged_);
   }
 
   void warn(const std::string& warning) {

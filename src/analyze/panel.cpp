@@ -46,7 +46,7 @@ std::vector<config::Lane> Panel::scout(const std::set<config::Lane>& lanes, Seco
   std::vector<config::Lane> agreeing;
   for (const auto& [lane, scouting] : found) {
     if (scouting.clocks_agree) agreeing.push_back(lane);
-    for (const match::TapNotice& one : scouting.notices) (*reviews_)[one.probe].add(one.notice);
+    for (const match::TapNotice& one : scouting.notices) add(one);
   }
   return agreeing;
 }

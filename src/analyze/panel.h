@@ -18,6 +18,7 @@ class Panel {
 
   void add(const batch::Batch& batch);
   void add(const batch::Gap& gap);
+  void add(const match::TapNotice& found) { (*reviews_)[found.probe].add(found.notice); }
   void forget(SlotRange slots);
   /// Notes for later verdicts what these lanes show of their taps in that second. Returns those whose clocks are seen
   /// to agree.

@@ -7,6 +7,7 @@
 
 #include "analyze/rhythm.h"
 #include "analyze/swaps.h"
+#include "match/notices/contradictions.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t most_landmarks_in_all = 2'000'000;
 constexpr Nanos together = 1s;
 /// Landmarks that are further apart than this, on average, can leave too few on one side of a step.
 constexpr Nanos thin_spacing = 20ms;
+/// Scouts measure a smaller offset between two declared clocks themselves.
+constexpr Nanos beyond_scouts = 12s;
 
 /// Identical packets that took different carriers pass each hand-off once, and would meet each other. A tap that saw
 /// both knows.
@@ -199,6 +202,37 @@ Result<> Placement::refuse_swaps() {
       "the captures seem to be swapped: between {} (given for {}) and {} (given for {}), packets arrive before they "
       "leave. Check each --capture, and the sites' prefixes and the probes' positions",
       one.label, probe_of(one).name, other.label, probe_of(other).name);
+}
+
+Result<std::vector<match::TapNotice>> Placement::expose_far_clocks() {
+  SOJOURN_TRY(refuse_swaps());
+  std::vector<match::TapNotice> notices;
+  const auto tell = [&](const config::Probe& own, const config::Probe& other, match::Time lead) {
+    const bool is_one_site = own.site == other.site;
+    const auto what = is_one_site ? match::Contradiction{.lead = std::abs(lead)}
+                                  : match::Contradiction{match::Contradiction::tag_of(other.site), lead};
+    for (const Capture& capture : captures_) {
+      if (is_one_site ? capture.probe == own.id : probe_of(capture).site == own.site)
+        notices.push_back(
+            {capture.probe, {{earliest_slot, latest_slot}, batch::Notice::Kind::wrong_source, what.trait()}});
+    }
+  };
+  std::set<config::Lane> named;
+  for (const auto& [i, j, by] : find_far_apart(timelines(), beyond_scouts)) {
+    // Captures that miss each other wholly may hold two runs of the same test traffic.
+    if (surveys_[i].first > surveys_[j].last) continue;
+    const config::Probe& ahead = probe_of(captures_[i]);
+    const config::Probe& behind = probe_of(captures_[j]);
+    const match::Time lead = std::min<match::Time>(by / 1us, match::largest_lead);
+    tell(ahead, behind, lead);
+    tell(behind, ahead, -lead);
+    if (!named.insert(config::Lane::between(ahead.site, behind.site)).second) continue;
+    listener_.on_warning(fmt::format(
+        "the declared clock of {} is about {:.0f} s ahead of that of {}. Correct the wrong one's stamps with "
+        "`editcap -t`, or do not declare it",
+        ahead.name, std::chrono::duration<double>(by).count(), behind.name));
+  }
+  return notices;
 }
 
 std::vector<Timeline> Placement::timelines() const {

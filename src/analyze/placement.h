@@ -3,6 +3,7 @@
 
 #include "analyze/alignment.h"
 #include "analyze/time_errors.h"
+#include "match/notices/review.h"
 
 namespace sojourn::analyze {
 
@@ -21,6 +22,8 @@ class Placement {
   [[nodiscard]] const TimeErrors& time_errors() const { return guessed_; }
   /// Fails if two captures are each other's. It surveys them, unless that has been done.
   [[nodiscard]] Result<> refuse_swaps();
+  /// Notices, for all time, about the declared clocks that are further apart than scouts read. It surveys too.
+  [[nodiscard]] Result<std::vector<match::TapNotice>> expose_far_clocks();
 
  private:
   [[nodiscard]] const config::Probe& probe_of(const Capture& capture) const {

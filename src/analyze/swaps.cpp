@@ -113,4 +113,21 @@ std::optional<std::pair<size_t, size_t>> find_swapped(std::span<const Timeline> 
   return swapped;
 }
 
+std::vector<Disagreement> find_far_apart(std::span<const Timeline> timelines, Nanos least) {
+  std::vector<Disagreement> found;
+  for (const auto& [pair, trips] : trips_between(timelines)) {
+    if (!timelines[pair.first].declared || !timelines[pair.second].declared) continue;
+    std::vector<Nanos> leads;
+    for (const Trip& trip : trips[0]) leads.push_back(-trip.delay);
+    for (const Trip& trip : trips[1]) leads.push_back(trip.delay);
+    if (leads.size() < fewest_witnesses) continue;
+    std::ranges::sort(leads);
+    const size_t twins = leads.size() / 100;
+    const Nanos median = leads[leads.size() / 2];
+    if (leads[twins] > least) found.push_back({pair.first, pair.second, median});
+    if (leads[leads.size() - 1 - twins] < -least) found.push_back({pair.second, pair.first, -median});
+  }
+  return found;
+}
+
 }  // namespace sojourn::analyze

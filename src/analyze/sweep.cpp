@@ -1,6 +1,7 @@
 #include "analyze/sweep.h"
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "analyze/panel.h"
@@ -22,12 +23,12 @@ Slot first_slot(const batch::Report& report) {
 
 class Sweep {
  public:
-  Sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, const Listener& listener,
-        const std::function<Result<>()>& on_contradiction, size_t slice_bytes_a_second)
+  Sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, const Listener& listener, Placement& placement,
+        size_t slice_bytes_a_second)
       : network_(*network),
         feeds_(feeds),
         listener_(listener),
-        on_contradiction_(on_contradiction),
+        placement_(placement),
         panel_(network, slice_bytes_a_second) {}
 
   Result<> run(std::span<const config::ProbeId> absent, Second& first_unjudged) {
@@ -66,12 +67,32 @@ class Sweep {
       for (Slot fed = earliest_slot; fed < needed_until(second, lead);)
         SOJOURN_TRY(feed_before(fed = needed_until(second, lead)));
       for (auto next = unscouted_.begin(); next != unscouted_.end() && next->first <= second + lead;) {
-        for (const config::Lane lane : panel_.scout(next->second, next->first))
-          borne_out_.insert({lane.low, lane.high});
+        for (const config::Lane lane : panel_.scout(next->second, next->first)) note_agreement(lane);
         next = unscouted_.erase(next);
       }
       if (!has_an_untried_clock(second)) break;
     }
+    return {};
+  }
+
+  void note_agreement(config::Lane lane) {
+    const config::SiteId kept = borne_out_.try_emplace(lane.low, lane.low).first->second;
+    const config::SiteId merged = borne_out_.try_emplace(lane.high, kept).first->second;
+    if (merged != kept) std::ranges::replace(borne_out_ | std::views::values, merged, kept);
+  }
+
+  /// That costs another reading, so it waits for traffic between declared clocks that no chain of lanes shows to agree.
+  Result<> compare_captures_if_needed(const std::set<config::Lane>& lanes) {
+    const auto is_in_doubt = [&](config::Lane lane) {
+      return declared_.contains(lane.low) && declared_.contains(lane.high) &&
+             (!borne_out_.contains(lane.low) || !borne_out_.contains(lane.high) ||
+              borne_out_.at(lane.low) != borne_out_.at(lane.high));
+    };
+    if (has_compared_captures_ || std::ranges::none_of(lanes, is_in_doubt)) return {};
+    has_compared_captures_ = true;
+    const auto notices = placement_.expose_far_clocks();
+    SOJOURN_TRY(notices);
+    for (const match::TapNotice& notice : *notices) panel_.add(notice);
     return {};
   }
 
@@ -136,12 +157,14 @@ class Sweep {
          held != lanes_by_second_.end() && first_slot_of(held->first) < slots.end; ++held) {
       lanes.insert(held->second.begin(), held->second.end());
     }
+    SOJOURN_TRY(compare_captures_if_needed(lanes));
     for (auto& [lane, judgement] : panel_.judge(lanes, second)) {
       if (judgement.settled != match::all_segments) return fail("second {} stayed open with all input given", second);
       for (size_t direction = 0; direction < 2; ++direction) {
         match::Verdict& verdict = judgement.verdicts.at(direction);
         const std::string& blame = judgement.clock_blame.at(direction);
-        if (resists_timing(verdict) || blame.starts_with(clock::contradiction_blamed)) SOJOURN_TRY(on_contradiction_());
+        if (resists_timing(verdict) || blame.starts_with(clock::contradiction_blamed))
+          SOJOURN_TRY(placement_.refuse_swaps());
         if (!blame.empty() && degraded_.emplace(lane, direction).second) {
           listener_.on_warning(
               fmt::format("delay from {} to {} is degraded: {}", verdict.src_site, verdict.dst_site, blame));
@@ -175,12 +198,14 @@ class Sweep {
       std::ranges::any_of(network_.sites, [](const config::Site& site) { return !site.via.empty(); });
   std::deque<Feed>& feeds_;
   const Listener& listener_;
-  const std::function<Result<>()>& on_contradiction_;
+  Placement& placement_;
   Panel panel_;
   std::map<Second, std::set<config::Lane>> lanes_by_second_;  // Has an entry for each held second with a batch.
   std::map<Second, std::set<config::Lane>> unscouted_;
-  std::set<config::SiteId> declared_;   // Those with a capture on a declared clock.
-  std::set<config::SiteId> borne_out_;  // Those whose clocks are seen to agree with another site's.
+  std::set<config::SiteId> declared_;  // Those with a capture on a declared clock.
+  /// Those whose clocks are seen to agree with another site's. All that agree map to the same one of them.
+  std::map<config::SiteId, config::SiteId> borne_out_;
+  bool has_compared_captures_ = false;
   /// When each site's traffic was first seen: by other sites' probes, and by its own.
   std::map<std::pair<config::SiteId, bool>, Second> debuts_;
   std::set<std::pair<config::Lane, size_t>> degraded_;
@@ -193,13 +218,13 @@ class Sweep {
 }  // namespace
 
 Result<> sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, std::span<const config::ProbeId> absent,
-               const Listener& listener, const std::function<Result<>()>& on_contradiction, Second& first_unjudged) {
+               const Listener& listener, Placement& placement, Second& first_unjudged) {
   size_t slice_bytes_a_second = 0;
   for (Feed& feed : feeds) {
     SOJOURN_TRY(feed.peek());
     slice_bytes_a_second += feed.slice_bytes_a_second();
   }
-  return Sweep(network, feeds, listener, on_contradiction, slice_bytes_a_second).run(absent, first_unjudged);
+  return Sweep(network, feeds, listener, placement, slice_bytes_a_second).run(absent, first_unjudged);
 }
 
 }  // namespace sojourn::analyze

@@ -103,6 +103,10 @@ def test_it_does_so_in_a_replay_too(start_cluster, early_by_ms):
     assert_only_a_is_doubted(final_rows(cluster, T0 - 9 * S, T0 + 39 * S))
 
 
+def reasons_in(rows):
+    return {cause["reason"] for row in rows for cause in row["unknown_because"]}
+
+
 @pytest.mark.parametrize("early_by_s", [18, -18])
 @pytest.mark.parametrize("has_short_flows", [False, True])
 def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s, has_short_flows):
@@ -110,20 +114,55 @@ def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s, has_s
     world.send(T0 + (25 if early_by_s > 0 else 5) * S, "a", "d")
     rows = analyze(world, tmp_path)
     assert [lost_between(rows, *lane) for lane in ("ab", "ba", "ac", "ad", "da", "bc", "db")] == [0] * 5 + [1, 1]
-    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"inconclusive", "not_capturing"}
+    of_a = [row for row in rows if "a" in (row["src_site"], row["dst_site"]) and row["segment"] == "wan"]
+    assert reasons_in(of_a) == {"clock_uncertain"}
 
 
-@pytest.mark.parametrize("early_by_s", [18, -18])
-@pytest.mark.parametrize("gap_ms", [10, 50, 300])
-def test_such_a_lie_is_not_taken_for_a_device_that_rewrites_short_flows(tmp_path, early_by_s, gap_ms):
+def with_short_flows(early_by_s, gap_ms, seconds=60):
     world = World({"a": "h1", "b": "h1"})
     world.taps["a-h1"].stamp = lambda time: time - early_by_s * S
-    for n, time in enumerate(range(T0, T0 + 60 * S, gap_ms * MS)):
+    for n, time in enumerate(range(T0, T0 + seconds * S, gap_ms * MS)):
         world.send(time, "a", "b", world.packet("a", "b", src_port=20000 + n // 3, dst_port=53))
         world.send(time + 21 * MS, "b", "a", world.packet("b", "a", src_port=53, dst_port=20000 + n // 3))
-    rows = analyze(world, tmp_path)
-    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} == {"inconclusive", "not_capturing"}
+    return world
+
+
+@pytest.mark.parametrize("early_by_s", [13, 18, -18, 50, -50])
+@pytest.mark.parametrize("gap_ms", [10, 50, 300, 1500])
+def test_such_a_lie_is_taken_for_no_rewriting_and_no_stopped_capture(tmp_path, early_by_s, gap_ms):
+    rows = analyze(with_short_flows(early_by_s, gap_ms), tmp_path)
+    assert reasons_in(rows) == {"clock_uncertain"}
     assert not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("early_by_s", [20, -20])
+def test_one_such_clock_at_a_site_is_named_with_its_offset(tmp_path, early_by_s):
+    world = sending_one_way("a-h1", early_by_s * S, seconds=30)
+    rows = analyze(world, tmp_path)
+    assert reasons_in(rows) == {"clock_uncertain"} and not any(row["lost"] for row in rows)
+    ahead, behind = ("b-h1", "a-h1") if early_by_s > 0 else ("a-h1", "b-h1")
+    assert (
+        f"clock of {ahead} is about 20 s ahead of that of {behind}" in sojourn("analyze", *world.write(tmp_path)).stderr
+    )
+
+
+def test_two_truths_a_replay_takes_stamps_at_their_word_until_15_s_before_the_captures_meet(start_cluster):
+    """A collector makes a second final by the reports up to 15 s after it. Here those end before b's first stamp."""
+    wrong, staggered = with_short_flows(0, 50), with_short_flows(0, 50, seconds=110)
+    tap = wrong.taps["b-h1"]
+    tap.frames = [(time + 50 * S, frame) for time, frame in tap.frames]
+    tap = staggered.taps["b-h1"]
+    tap.frames = [(time, frame) for time, frame in tap.frames if time >= T0 + 50 * S]
+
+    def before_they_meet(world):
+        return {name: [one for one in tap.records() if one[0] < T0 + 50 * S] for name, tap in world.taps.items()}
+
+    assert before_they_meet(wrong) == before_they_meet(staggered)
+    cluster = start_cluster(wrong.network(), 1)
+    replay(cluster, wrong)
+    early, later = final_rows(cluster, T0, T0 + 10 * S), final_rows(cluster, T0 + 37 * S, T0 + 109 * S)
+    assert (reasons_in(early), reasons_in(later)) == ({"not_capturing"}, {"inconclusive"})
+    assert not any(row["lost"] for row in early + later)
 
 
 def test_a_long_outage_stays_loss_though_a_third_site_contradicts_one_end(tmp_path):

@@ -7,6 +7,10 @@ namespace sojourn::match {
 
 /// Stands for a lead, either way, that is beyond what scouts read. A device that changes every packet looks the same.
 inline constexpr Time unknown_lead = INT8_MAX * slot_time;
+/// Stands for an unknown_lead in the last day. A capture that has ended by its stamps may truly have run for longer.
+inline constexpr Time earlier_unknown_lead = INT8_MIN * slot_time;
+/// Stands for any measured lead that is as large, or larger.
+inline constexpr Time largest_lead = unknown_lead - slot_time;
 
 /// What a `wrong_source` notice says in its trait.
 struct Contradiction {

@@ -29,6 +29,10 @@ bool is_of_unknown_lead(const TapDoubt& doubt) {
   return doubt.kind == Kind::wrong_source && std::abs(Contradiction::in(doubt.trait).lead) == unknown_lead;
 }
 
+bool is_of_earlier_unknown_lead(const TapDoubt& doubt) {
+  return doubt.kind == Kind::wrong_source && Contradiction::in(doubt.trait).lead == earlier_unknown_lead;
+}
+
 bool was_out_of_touch(const Window& window, Node node) {
   return std::ranges::any_of(window.route.taps[node].holdings->batches({window.own_slots.begin, window.slots.end}),
                              [](const Held& held) { return held.header->out_of_touch; });
@@ -256,7 +260,8 @@ std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& p
   std::vector<Contradiction> found;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt.trait);
-    if (doubt.kind == Kind::wrong_source && what.site != 0 && !is_of_unknown_lead(doubt) && (nodes & probes) != 0)
+    if (doubt.kind == Kind::wrong_source && what.site != 0 && std::abs(what.lead) <= largest_lead &&
+        (nodes & probes) != 0)
       found.push_back(what);
   }
   return found;
@@ -275,8 +280,8 @@ NodeSet wrong_by(Window& window, const Doubts& doubts, Time least, NodeSet await
   return wrong;
 }
 
-/// The probes whose captures may truly have begun or ended at other times than their stamps say.
-NodeSet misplaced_captures(Window& window) {
+/// Those about the segment's probes, including the ones that have no batch in the window.
+Doubts doubts_about_captures(Window& window) {
   const Route& route = window.route;
   const NodeSet probes = route.stages[window.from] | route.stages[window.to];
   Doubts doubts = doubts_about(window, probes, 0);
@@ -288,6 +293,12 @@ NodeSet misplaced_captures(Window& window) {
     if (source_of(window, node) != Source::unchecked) return;
     for (const TapDoubt& doubt : window.require_review(node)) doubts[doubt] |= only(node);
   });
+  return doubts;
+}
+
+/// The probes whose captures may truly have begun or ended at other times than their stamps say.
+NodeSet misplaced_captures(Window& window, const Doubts& doubts) {
+  const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
   const bool is_within_site = at_source(window.from) == at_source(window.to);
   return is_within_site && is_outvoted(window, by_other_sites(doubts, probes))
              ? probes
@@ -343,6 +354,7 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
   std::optional<bool> is_any_wrong;
   std::optional<bool> is_any_far_off;
   std::optional<NodeSet> misplaced;
+  bool may_be_misplaced = false;
   auto is_unknown = [&window, known = std::optional<bool>()]() mutable {
     return known ? *known : known.emplace(may_have_an_unknown_lead(window));
   };
@@ -354,7 +366,14 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
       if (!is_any_far_off) is_any_far_off = wrong_sources(window, window.loss_wait / 2, ~NodeSet{0}) != 0;
       if (*is_any_far_off) reason = Reason::clock_uncertain;
     } else if (reason == Reason::not_capturing) {
-      if (!misplaced) misplaced = misplaced_captures(window);
+      if (!misplaced) {
+        const Doubts doubts = doubts_about_captures(window);
+        misplaced = misplaced_captures(window, doubts);
+        may_be_misplaced = at_source(window.from) != at_source(window.to) &&
+                           std::ranges::any_of(doubts | std::views::keys, is_of_earlier_unknown_lead) &&
+                           may_be_far_apart(window);
+      }
+      if (may_be_misplaced) reason = Reason::inconclusive;
       if ((*misplaced & blamed) != 0) reason = Reason::clock_uncertain;
     }
     const bool names_a_cause =

@@ -151,8 +151,13 @@ void note_lead(const Window& window, Time lead, Scouting& found) {
   const auto tell = [&](Stage stage, Stage other, Time own_lead) {
     const Contradiction what{Contradiction::tag_of(route.taps[first_of(route.stages[other])].probe->site), own_lead};
     for_each_node(site_at(route, stage), [&](Node node) {
-      if (source_of(window, node) == Source::unchecked)
-        address(route, {only(node), what.found_in(window.second)}, found);
+      if (source_of(window, node) != Source::unchecked) return;
+      address(route, {only(node), what.found_in(window.second)}, found);
+      if (lead != unknown_lead || !found.notices.back().for_review) return;
+      TapNotice lasting = found.notices.back();
+      lasting.notice.trait = Contradiction{what.site, earlier_unknown_lead}.trait();
+      lasting.notice.slots.end += 24h / slot_length;
+      found.notices.push_back(lasting);
     });
   };
   tell(window.from, window.to, lead);

@@ -42,7 +42,7 @@ size_t packets_due(const Window& window, SlotRange slots, Time lead) {
   const Slot shift = (std::abs(lead) + window.loss_wait) / slot_time;
   const SlotRange left =
       lead > 0 ? SlotRange{slots.begin, slots.end - shift} : SlotRange{slots.begin + shift, slots.end};
-  return records_in(window.route.track->blocks(window.from, left));
+  return left.begin < left.end ? records_in(window.route.track->blocks(window.from, left)) : 0;
 }
 
 /// Both directions, at both stages.
@@ -85,7 +85,7 @@ bool may_be_at_odds(Window& window, std::span<const Contradiction> near, std::sp
   // Two sites that a third contradicts alike agree with each other.
   const auto are_alike = [](const Contradiction& one, const Contradiction& other) {
     return one.site == other.site && (one.lead > 0) == (other.lead > 0) &&
-           std::abs(one.lead - other.lead) <= lead_error;
+           std::abs(one.lead - other.lead) <= lead_error && std::abs(one.lead) < largest_lead;
   };
   if (std::ranges::find_first_of(near, far, are_alike) != near.end()) return false;
   std::vector<Time> leads;
