@@ -9,6 +9,7 @@
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
+#include "results/omission_json.h"
 #include "results/row_text.h"
 
 namespace sojourn::api {
@@ -151,7 +152,7 @@ Result<Page> parse_page(std::string_view body) {
   try {
     json::monotonic_resource arena(body.size() * 3);
     const json::value answer = json::parse(body, &arena);
-    Page page{.unavailable = json::value_to<std::vector<std::string>>(answer.at("unavailable"))};
+    Page page{.unavailable = results::read_omissions(answer.as_object())};
     if (!answer.at("next").is_null()) page.next = json::value_to<std::string>(answer.at("next"));
     if (const json::value* unseen = answer.as_object().if_contains("unseen")) {
       for (const json::value& path : unseen->as_array())

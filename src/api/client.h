@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "results/omission.h"
 #include "results/row.h"
 
 namespace sojourn::api {
@@ -25,7 +26,7 @@ class Target {
 struct Page {
   std::vector<results::Row> rows;
   std::optional<std::string> next;
-  std::vector<std::string> unavailable;
+  results::Omissions unavailable;
   std::vector<std::pair<std::string, std::string>> unseen;  ///< The paths on which `wan` does not see all packets.
 };
 

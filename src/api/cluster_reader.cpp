@@ -164,7 +164,7 @@ void ClusterReader::start(Queue& queue, Waiting waiting) {
 void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline,
                                     Answered done, results::Answer so_far) {
   if (is_past(deadline)) {
-    so_far.unavailable.push_back(too_slow_note(query));
+    so_far.unavailable.push_back({too_slow_note(query), results::Omission::Kind::unfinished});
     return done(std::move(so_far));
   }
   Answered on_page = [this, query = query, reader, deadline, done = std::move(done),

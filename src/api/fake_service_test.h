@@ -75,16 +75,16 @@ class FakeService final : public cluster::Service {
     results::Answer found{.heights = *query.after};
     for (size_t shard = 0; shard < chains.size(); ++shard) {
       if (unreachable == shard) {
-        found.unavailable.emplace_back("a shard");
+        found.unavailable.push_back({"a shard", results::Omission::Kind::unreachable});
         continue;
       }
       if (found.heights[shard] > chains[shard].size()) {
-        found.unavailable.emplace_back(results::foreign_cursor);
+        found.unavailable.push_back(results::foreign_cursor());
         continue;
       }
       if (shard == 0 && found.heights[0] < expired_blocks) {
         found.heights[0] = expired_blocks;
-        if (query.start < query.end) found.unavailable.emplace_back("expired");
+        if (query.start < query.end) found.unavailable.push_back({"expired", results::Omission::Kind::expired});
       }
       const bool capped = query.through && query.through->contains(shard);
       const uint64_t last = std::min<uint64_t>(capped ? query.through->at(shard) : UINT64_MAX, chains[shard].size());

@@ -22,18 +22,19 @@ std::optional<uint32_t> id_of(const std::optional<std::string>& name) {
 
 }  // namespace
 
-std::vector<std::string> FinalStream::Reader::notes() const {
-  std::set<std::string> all = passed;
-  all.insert(unavailable.begin(), unavailable.end());
-  return {all.begin(), all.end()};
+results::Omissions FinalStream::Reader::notes() const {
+  results::Omissions all = passed;
+  add_omissions(all, unavailable);
+  std::ranges::sort(all, {}, &results::Omission::text);
+  return all;
 }
 
-void FinalStream::read(results::Query query, Nanos wait, std::optional<Unseen> unseen,
-                       const std::vector<std::string>& gaps, Reply reply) {
+void FinalStream::read(results::Query query, Nanos wait, std::optional<Unseen> unseen, const results::Omissions& gaps,
+                       Reply reply) {
   Place place = place_at(*std::exchange(query.after, std::nullopt));
   const auto reader = std::make_shared<Reader>(
       Reader{std::move(query), std::move(place), std::move(reply), unseen.has_value(), unseen.value_or(Unseen())});
-  reader->passed.insert(gaps.begin(), gaps.end());
+  add_omissions(reader->passed, gaps);
   reader->deadline = loop_.after(wait, [this, weak = std::weak_ptr(reader)] {
     const ReaderPtr late = weak.lock();
     late->overdue = true;
@@ -83,7 +84,7 @@ bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
   PageWriter page;
   auto piece = std::prev(found.base());
   for (; piece != pieces_.end() && page.rows() < query.limit; ++piece) {
-    reader->passed.insert(piece->unavailable.begin(), piece->unavailable.end());
+    add_omissions(reader->passed, piece->unavailable);
     size_t json_begin = 0;
     for (const Piece::Item& item : piece->items) {
       if (item.time >= query.start && item.time < query.end && src_site.value_or(item.src_site) == item.src_site &&
@@ -111,7 +112,7 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
   auto respond = [this, reader, advances = advances_](results::Answer answer, std::function<void(Response)> send) {
     const bool moved = *std::exchange(reader->place, place_at(answer.heights)) != answer.heights;
     reader->unavailable = answer.unavailable;
-    if (moved) reader->passed.insert(answer.unavailable.begin(), answer.unavailable.end());
+    if (moved) add_omissions(reader->passed, answer.unavailable);
     if (answer.rows.empty())
       return !reader->overdue && (moved || advances != advances_) ? advance(reader) : park(reader);
     answer.unseen = reader->unseen;
@@ -202,7 +203,7 @@ void FinalStream::follow() {
 
 void FinalStream::on_followed(Piece piece, results::Answer answer) {
   // The cluster has disowned blocks that were followed here. This place would bound every reader for good.
-  if (std::ranges::count(answer.unavailable, results::foreign_cursor) > 0) {
+  if (has_any(answer.unavailable, {results::Omission::Kind::foreign_cursor})) {
     forget();
     return follow();
   }

@@ -24,7 +24,7 @@ class FinalStream {
 
   /// Replies once the query, which must have `after`, has a row, or with none after `wait`. It names `gaps` too.
   /// `unseen` is that of the newest seconds, and is unset if the query's rows can lack nothing.
-  void read(results::Query query, Nanos wait, std::optional<Unseen> unseen, const std::vector<std::string>& gaps,
+  void read(results::Query query, Nanos wait, std::optional<Unseen> unseen, const results::Omissions& gaps,
             Reply reply);
   /// Some shard may have a new block.
   void wake();
@@ -50,7 +50,7 @@ class FinalStream {
     Nanos made{};
     std::vector<Item> items;
     std::string json;
-    std::vector<std::string> unavailable;
+    results::Omissions unavailable;
   };
 
   struct Reader {
@@ -59,12 +59,12 @@ class FinalStream {
     Reply reply;
     bool may_miss = false;
     Unseen unseen;
-    std::vector<std::string> unavailable;
+    results::Omissions unavailable;
     Timer deadline;
     bool overdue = false;
-    std::set<std::string> passed;  ///< What was named as its place moved on, and will not be named again.
+    results::Omissions passed;  ///< What was named as its place moved on, and will not be named again.
 
-    [[nodiscard]] std::vector<std::string> notes() const;
+    [[nodiscard]] results::Omissions notes() const;
     [[nodiscard]] Cursor cursor() const { return {query.start, query.end, {}, *place}; }
   };
   using ReaderPtr = std::shared_ptr<Reader>;
@@ -92,7 +92,7 @@ class FinalStream {
   Place place_;  ///< Where the newest piece ends. Null until every shard has been reached.
   std::deque<Piece> pieces_;
   size_t json_bytes_ = 0;
-  std::vector<std::string> unavailable_;
+  results::Omissions unavailable_;
   uint64_t advances_ = 0;
   bool following_ = false;
   bool woken_ = false;

@@ -5,6 +5,7 @@
 
 #include "api/json_values.h"
 #include "base/codec.h"
+#include "results/omission_json.h"
 #include "results/row_text.h"
 
 namespace sojourn::api {
@@ -45,10 +46,10 @@ void PageWriter::add_json(std::string_view row) {
   body_ += row;
 }
 
-std::string PageWriter::finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable,
+std::string PageWriter::finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
                                const std::map<results::Direction, double>& unseen) && {
-  body_ += fmt::format(R"(],"next":{},"unavailable":{})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
-                       boost::json::serialize(boost::json::value_from(unavailable)));
+  body_ += fmt::format(R"(],"next":{},{})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
+                       omission_members(unavailable));
   boost::json::array paths;
   for (const auto& [direction, share] : unseen)
     paths.push_back({{"src_site", direction.first}, {"dst_site", direction.second}, {"share", share}});

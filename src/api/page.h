@@ -29,7 +29,7 @@ class PageWriter {
   void add(const results::Row& row);
   void add_json(std::string_view row);
   [[nodiscard]] size_t rows() const { return rows_; }
-  [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable,
+  [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
                                    const std::map<results::Direction, double>& unseen = {}) &&;
 
  private:

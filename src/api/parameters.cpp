@@ -228,13 +228,14 @@ Result<> check_names(const results::Query& query, const config::History& history
   return {};
 }
 
-std::vector<std::string> renamings(const results::Query& query, const config::History& history) {
-  std::vector<std::string> notes;
+results::Omissions renamings(const results::Query& query, const config::History& history) {
+  results::Omissions notes;
   for (const auto& site : {query.src_site, query.dst_site}) {
     if (!site) continue;
     for (const std::string& name : config::other_names(history, *site, query.start, query.end))
       notes.push_back(
-          fmt::format(R"(site "{}" was named "{}" in this period; its rows of that time keep that name)", *site, name));
+          {fmt::format(R"(site "{}" was named "{}" in this period; its rows of that time keep that name)", *site, name),
+           results::Omission::Kind::renamed});
   }
   return notes;
 }

@@ -65,6 +65,6 @@ void read_grouping(Parameters& parameters, results::Query& query);
 [[nodiscard]] Result<> check_names(const results::Query& query, const config::History& history,
                                    const std::optional<std::string>& carrier = {});
 /// For `unavailable`: the other names under which the query's sites have rows in its window.
-[[nodiscard]] std::vector<std::string> renamings(const results::Query& query, const config::History& history);
+[[nodiscard]] results::Omissions renamings(const results::Query& query, const config::History& history);
 
 }  // namespace sojourn::api

@@ -10,7 +10,7 @@ constexpr Second most_ranked_seconds = 3600;
 
 bool lacks_open_sums(const results::Query& query, const results::Answer& answer) {
   return query.step == 0 && query.order != results::Order::time && !query.state &&
-         std::ranges::any_of(answer.unavailable, [](const auto& gap) { return gap.starts_with(results::open_rows); });
+         has_any(answer.unavailable, {results::Omission::Kind::provisional});
 }
 
 /// The first `whole` rows are sums of the whole period, and stay.

@@ -9,6 +9,7 @@
 #include "openapi.h"
 #include "packet/unmeasured.h"
 #include "results/evidence.h"
+#include "results/omission_json.h"
 
 namespace sojourn::api {
 namespace {
@@ -71,22 +72,22 @@ bool read_cursor(Parameters& parameters, results::Query& query, Window& window) 
 }
 
 /// What an answer cannot cover, as far as the question alone shows.
-std::vector<std::string> foreseen_gaps(const results::Query& query, const config::History& history) {
-  std::vector<std::string> gaps = renamings(query, history);
+results::Omissions foreseen_gaps(const results::Query& query, const config::History& history) {
+  results::Omissions gaps = renamings(query, history);
   const auto is_for_a_group = [&](const config::FlowFilter& one) {
     return one.dst && packet::is_undeclared_multicast(*history.back().network, *one.dst);
   };
-  if (std::ranges::any_of(query.flows, is_for_a_group)) gaps.emplace_back("multicast, which is not measured");
+  if (std::ranges::any_of(query.flows, is_for_a_group))
+    gaps.push_back({"multicast, which is not measured", results::Omission::Kind::unmeasured});
   return gaps;
 }
 
 std::string incidents_json(const results::Query& period, const IncidentList& list) {
   json::array incidents;
   for (const Incident& incident : list.incidents) incidents.emplace_back(json_of(incident));
-  return write_json(json::object{{"start", period.start},
-                                 {"end", period.end},
-                                 {"incidents", std::move(incidents)},
-                                 {"unavailable", json::value_from(list.unavailable)}});
+  json::object answer{{"start", period.start}, {"end", period.end}, {"incidents", std::move(incidents)}};
+  write_omissions(answer, list.unavailable);
+  return write_json(answer);
 }
 
 std::optional<Response> fixed_file(const std::string& path) {
@@ -228,8 +229,9 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
           if (!names && answer.rows.empty() && answer.next.empty())
             return send(error_response(400, names.error().message));
           if (may_be_renamed && answer.rows.empty() && answer.next.empty())
-            answer.unavailable.emplace_back(
-                "rows under a site's former name: this period's network file is no longer kept");
+            answer.unavailable.push_back(
+                {"rows under a site's former name: this period's network file is no longer kept",
+                 results::Omission::Kind::forgotten});
           const auto next =
               answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
           const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
@@ -252,8 +254,9 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
               }
               all.unseen = std::move(found.unseen);
               if (all.unavailable.empty() && !(found.expired.seconds | found.expired.minutes).empty())
-                all.unavailable.emplace_back(
-                    "the share of packets that pass no hand-off: some of its rows have expired");
+                all.unavailable.push_back({"the share of packets that pass no hand-off: some of its rows have expired",
+                                           results::Omission::Kind::expired,
+                                           found.expired.seconds | found.expired.minutes});
               finish(std::move(all));
             });
           });
@@ -277,7 +280,7 @@ Result<> Routes::stream(const Call& call) {
   with_window(window, std::move(query),
               [this, window, wait, may_miss, history = call.history, reply = call.reply](results::Query query) {
                 if (window.last) query.end = last_second;
-                const std::vector<std::string> gaps = foreseen_gaps(query, *history);
+                const results::Omissions gaps = foreseen_gaps(query, *history);
                 if (!may_miss) return stream_.read(std::move(query), wait, std::nullopt, gaps, reply);
                 lately_unseen_.get([this, query, wait, gaps, reply](const Unseen& all) {
                   stream_.read(query, wait, part_for(query, all), gaps, reply);
@@ -301,7 +304,7 @@ Result<> Routes::evidence(const Call& call) {
   with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
     cluster_.queue_query(query, reply, [this, query](results::Answer answer, auto send) {
       const bool finished = answer.evidence.empty() && answer.heights == query.after;
-      results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
+      results::EvidencePage page{std::move(answer.evidence), texts_of(answer.unavailable),
                                  finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
       auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
       render("application/octet-stream", std::move(write), std::move(send));

@@ -112,7 +112,8 @@ TEST(Routes, ReportNoBreachOfADeadPathWhoseWayCannotBeRead) {
     dead.lost = std::exchange(dead.delivered, 0) * 100;
     rig.service.answer_to = [&](const results::Query& query) {
       if (query.start == 600 || can_be_read) return results::Answer{{dead}};
-      return results::Answer{.unavailable = {fmt::format("ops <-> north: {}", results::none_can_answer)}};
+      return results::Answer{
+          .unavailable = {{"ops <-> north: no collector in reach can answer", results::Omission::Kind::unreachable}}};
     };
     const auto report = boost::json::parse(*rig.get("/api/v1/report?start=600&end=900&src_site=ops").body);
     EXPECT_EQ(report.at("lines").at(0).at("outcome"), can_be_read ? "breached" : "inconclusive");
@@ -160,7 +161,8 @@ TEST(Routes, RecountEndToEndThoughAnotherPathIsSilent) {
   results::Row row = path_row(705);
   row.segment = results::Segment::end_to_end;
   row.lost = 10;
-  rig.service.answer = {.rows = {row}, .unavailable = {fmt::format("{} ops > north", results::silent_seconds)}};
+  rig.service.answer = {.rows = {row},
+                        .unavailable = {{"some seconds of ops > north", results::Omission::Kind::awaited}}};
   rig.service.answer.silences[{config::id_of("ops"), config::id_of("north")}].awaited = SlotRange{800, 810};
   std::ignore = rig.get("/metrics");
   std::ignore = rig.world.run_until([] { return false; }, 2s);
@@ -231,7 +233,8 @@ TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   std::string body;
   const auto sink = rig.send("/api/v1/incidents?start=0&end=1900&carrier=Blue&flows=0",
                              [&](const Response& response) { body = *response.body; });
-  results::Answer expired{.unavailable = {"minutes past their retention have expired"}};
+  results::Answer expired{
+      .unavailable = {{"minutes past their retention have expired", results::Omission::Kind::expired}}};
   expired.expired.minutes = SlotRange{0, 3600};
   for (size_t asked = 1; const results::Answer& answer : {expired, results::Answer{{own}}}) {
     ++asked;
@@ -246,7 +249,8 @@ TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
 TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
   Rig rig;
   rig.service.state.oldest_unfinished = 900;
-  rig.service.answer = {.unavailable = {"some provisional rows of north <-> ops"}};
+  rig.service.answer = {
+      .unavailable = {{"some provisional rows of north <-> ops", results::Omission::Kind::provisional}}};
   std::string body;
   const auto sink = rig.send("/api/v1/paths?start=400&end=1000&step=all&order=loss",
                              [&](const Response& response) { body = *response.body; });
@@ -270,7 +274,8 @@ TEST(Routes, RankByPartsOnlyTheLanesThatWait) {
   Rig rig;
   rig.service.state.oldest_unfinished = 900;
   rig.service.state.holdups = {{"north", "ops", 900}};
-  rig.service.answer = {.unavailable = {"some provisional rows of north <-> ops"}};
+  rig.service.answer = {
+      .unavailable = {{"some provisional rows of north <-> ops", results::Omission::Kind::provisional}}};
   const auto sink = rig.send("/api/v1/flows?start=400&end=1000&step=all&order=loss", [](const Response&) {});
   ASSERT_TRUE(rig.world.run_until([&] { return rig.service.queries.size() == 3; }, 1s));
   const results::SitePair out{config::id_of("north"), config::id_of("ops")};
@@ -433,10 +438,10 @@ TEST(Routes, EndARelativeWindowAtTheLastRowOfACaptureThatHasEnded) {
 
 TEST(Routes, ServeTheHistoryOfASiteThatHasLeftTheFile) {
   Rig rig;
-  rig.service.answer = {.rows = {path_row(5)}, .unavailable = {"shard 3"}};
+  rig.service.answer = {.rows = {path_row(5)}, .unavailable = {{"shard 3"}}};
   const Page page = rig.page("/api/v1/paths?src_site=closed");
   EXPECT_EQ(page.rows, rig.service.answer.rows);
-  EXPECT_THAT(page.unavailable, ElementsAre("shard 3"));
+  EXPECT_THAT(texts_of(page.unavailable), ElementsAre("shard 3"));
 }
 
 TEST(Routes, CombineFlowFilters) {
@@ -720,7 +725,7 @@ TEST(Stream, ServesThoseWhoStartAgainAfterTheClusterHasDisownedWhatItFollowed) {
   rig.service.chains[0].resize(1);
   rig.service.commit(0, {path_row(10)});
   rig.world.run_for(1s);
-  const std::string foreign(results::foreign_cursor);
+  const results::Omission foreign = results::foreign_cursor();
   EXPECT_THAT(rig.page("/api/v1/stream?start=0&wait=1&cursor=" + old_cursor).unavailable, ElementsAre(foreign));
   const Follower follower(rig, "start=0", 1ms);
   for (Second time = 11; time < 13; ++time) {
@@ -737,7 +742,7 @@ TEST(Stream, StopsAskingOnceNobodyReads) {
   rig.service.unreachable = 2;
   const Page page = rig.page("/api/v1/stream?wait=1");
   EXPECT_TRUE(page.next);
-  EXPECT_THAT(page.unavailable, ElementsAre("a shard"));
+  EXPECT_THAT(texts_of(page.unavailable), ElementsAre("a shard"));
   rig.world.run_for(15s);
   rig.service.queries.clear();
   rig.service.commit(0, {path_row(1)});
@@ -753,7 +758,7 @@ TEST(Routes, AReportDoubtsOnlyTheEndsOfMaintenanceWhoseFinerRowsHaveExpired) {
                                      "{start = 2026-01-01T05:00:05Z, end = 2026-01-01T05:10:05Z}]\n" +
                                          test_network()->text,
                                      "test")));
-  rig.service.answer = {.unavailable = {"seconds have expired"},
+  rig.service.answer = {.unavailable = {{"seconds have expired", results::Omission::Kind::expired}},
                         .expired = {SlotRange{day, day + 9000}, SlotRange{day, day + 3600}}};
   rig.get(fmt::format("/api/v1/report?start={}&end={}", day, day + 86'400));
   std::vector<SlotRange> windows;
@@ -769,7 +774,7 @@ TEST(Routes, TheStreamNamesWhatItPassedOverThoughThePageHasNoRows) {
   rig.service.expired_blocks = 1;
   const Page page = rig.page("/api/v1/stream?start=0&wait=1");
   EXPECT_TRUE(page.rows.empty());
-  EXPECT_THAT(page.unavailable, ElementsAre("expired"));
+  EXPECT_THAT(texts_of(page.unavailable), ElementsAre("expired"));
 }
 
 }  // namespace

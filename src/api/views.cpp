@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/json_values.h"
+#include "results/omission_json.h"
 #include "results/row_sum.h"
 #include "results/variation.h"
 
@@ -329,15 +330,15 @@ std::string matrix_json(const results::Query& query, const results::Answer& answ
 
   const auto [loss, low, high] = loss_figures(total);
   std::string body = fmt::format(
-      R"({{"start":{},"end":{},"segment":"{}","sites":{},"unavailable":{},"total":{{"sent":{},"lost":{},"unknown":{},)"
+      R"({{"start":{},"end":{},"segment":"{}","sites":{},{},"total":{{"sent":{},"lost":{},"unknown":{},)"
       R"("pending":{},"repeats":{},"loss":{},"loss_low":{},"loss_high":{}}},)"
       R"("columns":["src","dst","sent","lost","unknown",)"
       R"("pending","delay_p50_us","delay_p99_us","variation_p99_us","error_bound_us","flags","loss","loss_low",)"
       R"("loss_high","estimated","estimated_decided","unseen","percentile_error_us","variation_error_us",)"
       R"("repeats"],"cells":[)",
       query.start, query.end, results::name_of(*query.segment), json::serialize(sites),
-      json::serialize(json::value_from(answer.unavailable)), total.sent(), total.lost, total.unknown, total.pending,
-      total.repeats, loss, low, high);
+      omission_members(answer.unavailable), total.sent(), total.lost, total.unknown, total.pending, total.repeats, loss,
+      low, high);
   const auto figure = [](std::optional<double> value) { return value ? fmt::format("{:.12g}", *value) : "null"; };
   for (const auto& [path, cell] : cells) {
     const results::RowSum& sum = cell.sum;

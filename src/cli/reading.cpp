@@ -156,13 +156,11 @@ api::Page Collectors::get_page(const api::Target& target, size_t most_rows, bool
   const auto limited = [&] {
     return api::Target(target).add("limit", static_cast<int64_t>(ranked ? most_rows : std::min(most_rows, page_rows_)));
   };
-  const auto is_its_fault = [](const std::string& note) {
-    return note.ends_with(results::is_cut_off) || note.ends_with(results::none_can_answer);
-  };
+  using enum results::Omission::Kind;
   std::optional<api::Page> best;
   for (size_t tries = 0; tries < clients_.size(); ++tries, current_ = (current_ + 1) % clients_.size()) {
     api::Page page = or_throw(api::parse_page(get(limited)));
-    if (std::ranges::none_of(page.unavailable, is_its_fault)) return page;
+    if (!has_any(page.unavailable, {cut_off, unreachable})) return page;
     if (!best || page.rows.size() > best->rows.size()) best = std::move(page);
   }
   return std::move(best).value();
@@ -261,8 +259,8 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
       continue;
     }
     wanted -= std::min(wanted, rows.size());
-    for (const std::string& gap : page.unavailable) {
-      if (gaps.insert(gap).second) spdlog::warn("unavailable: {}", gap);
+    for (const results::Omission& gap : page.unavailable) {
+      if (gaps.insert(gap.text).second) spdlog::warn("unavailable: {}", gap);
     }
     for (const auto& path : page.unseen) {
       if (!unseen.insert(path).second) continue;

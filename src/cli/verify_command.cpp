@@ -63,11 +63,9 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
   if (audit.rows() == 0) throw std::runtime_error(name + " holds no rows");
 }
 
-bool hides_provisional_rows(const std::string& gap) {
-  const auto is_named = [&](std::string_view cause) { return gap.find(cause) != std::string::npos; };
-  return std::ranges::any_of(
-      std::array{results::open_rows, results::is_cut_off, results::has_just_started, results::none_can_answer},
-      is_named);
+bool hides_provisional_rows(const results::Omission& gap) {
+  using enum results::Omission::Kind;
+  return results::has_any({&gap, 1}, {provisional, cut_off, starting, unreachable, unreadable});
 }
 
 void fetch_unfinished(const ApiOptions& api, Audit& audit) {
@@ -82,7 +80,7 @@ void fetch_unfinished(const ApiOptions& api, Audit& audit) {
     do {
       const api::Page page = collectors.get_page(target_of("/api/v1/paths", parameters), query.limit, false);
       for (const results::Row& row : page.rows) audit.note_unfinished(row);
-      for (const std::string& gap : page.unavailable) {
+      for (const results::Omission& gap : page.unavailable) {
         if (hides_provisional_rows(gap))
           throw std::runtime_error(fmt::format("cannot tell whether the sums' periods are final, for lack of {}", gap));
       }
@@ -156,7 +154,7 @@ std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audi
       results::Answer answer = archive->answer(query, archive->shards(), {});
       cluster::name_lost_time(answer, query, archive->shards(), *atlas, *archive);
       moved = std::exchange(query.after, answer.heights) != answer.heights;
-      pages.emplace_back(results::encode_evidence({std::move(answer.evidence), std::move(answer.unavailable)}));
+      pages.emplace_back(results::encode_evidence({std::move(answer.evidence), texts_of(answer.unavailable)}));
     }
   }
   return pages;

@@ -135,7 +135,8 @@ class Node final : public Collector {
   void query(results::Query query, std::function<void(results::Answer)> done) override {
     if (query.start <= agreement_->charter().reign.founded_at && succession_.hears_of_a_former_cluster()) {
       done = [done = std::move(done)](results::Answer answer) {
-        answer.unavailable.emplace_back("any results of the cluster to which the probes reported before this one");
+        answer.unavailable.push_back({"any results of the cluster to which the probes reported before this one",
+                                      results::Omission::Kind::former_cluster});
         done(std::move(answer));
       };
     }

@@ -61,7 +61,7 @@ class Follower {
       }
       cursor = page->next;
       if (!page->rows.empty()) take(page->rows);
-      if (!page->unavailable.empty()) reader_.note({"unavailable: " + page->unavailable.front()});
+      if (!page->unavailable.empty()) reader_.note({"unavailable: " + page->unavailable.front().text});
     }
   }
 

@@ -160,11 +160,12 @@ TEST(Sketch, AStrayPacketCostsNoResolution) {
 
 TEST(Merge, APageEndsWhereAnyPartStoppedShort) {
   const auto at = [](Second time) { return Row{.time = time}; };
-  const Answer merged = merge({.limit = 3}, {{.rows = {at(1), at(6)}, .unavailable = {"x"}},
-                                             {.rows = {at(2)}, .next = cursor_at({.time = 5}), .unavailable = {"x"}}});
+  const Answer merged =
+      merge({.limit = 3}, {{.rows = {at(1), at(6)}, .unavailable = {{"x"}}},
+                           {.rows = {at(2)}, .next = cursor_at({.time = 5}), .unavailable = {{"x"}}}});
   EXPECT_EQ(merged.rows, std::vector({at(1), at(2)}));
   EXPECT_EQ(merged.next, cursor_at({.time = 5}));
-  EXPECT_EQ(merged.unavailable, std::vector<std::string>{"x"});
+  EXPECT_EQ(texts_of(merged.unavailable), std::vector<std::string>{"x"});
   EXPECT_EQ(merge({.limit = 1}, {{.rows = {at(2)}}, {.rows = {at(1)}}}).next, cursor_at({.time = 2}));
   EXPECT_FALSE(page_start({.cursor = {1, 2}}));
 }

@@ -182,9 +182,7 @@ bool comes_first(Order order, const Row& a, const Row& b) {
 void append_page(Answer& all, Answer page) {
   move_onto(all.rows, page.rows);
   add_gaps(all, page);
-  for (std::string& gap : page.unavailable) {
-    if (std::ranges::count(all.unavailable, gap) == 0) all.unavailable.push_back(std::move(gap));
-  }
+  add_omissions(all.unavailable, std::move(page.unavailable));
 }
 
 Answer merge(const Query& query, std::vector<Answer> parts) {
@@ -205,9 +203,8 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
   }
   for (Answer& part : parts) merged.unseen.merge(part.unseen);
   for (const Answer& part : parts) add_gaps(merged, part);
-  for (Answer& part : parts) move_onto(merged.unavailable, part.unavailable);
-  std::ranges::sort(merged.unavailable);
-  merged.unavailable.erase(std::ranges::unique(merged.unavailable).begin(), merged.unavailable.end());
+  for (Answer& part : parts) add_omissions(merged.unavailable, std::move(part.unavailable));
+  std::ranges::sort(merged.unavailable, {}, &Omission::text);
   return merged;
 }
 

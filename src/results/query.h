@@ -4,6 +4,7 @@
 #include <map>
 
 #include "results/block.h"
+#include "results/omission.h"
 #include "results/row.h"
 
 namespace sojourn::results {
@@ -112,19 +113,10 @@ struct Query {
   bool by_dscp = false;  ///< In place of each path row, one for each of its classes.
 };
 
-/// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.
-inline constexpr std::string_view open_rows = "some provisional rows";
-
-inline constexpr std::string_view foreign_cursor =
-    "the rows up to this cursor, which is from another cluster or from before a loss; start again without it";
-
 /// A collector that cannot learn the newest heads may not know the newest network file either.
 inline constexpr std::string_view unheard_sites = "any site that it has yet to hear of";
 
-/// How the entries end that are the fault of the collector that was asked, so that another may do better.
-inline constexpr std::string_view is_cut_off = "reaches neither etcd nor every other collector";
 inline constexpr std::string_view has_just_started = "has just started, and waits a moment for the probes";
-inline constexpr std::string_view none_can_answer = "no collector in reach can answer";
 
 /// A row that is among the worst. The higher its score, the worse.
 struct Leader {
@@ -143,9 +135,6 @@ struct Silence {
 };
 using Silences = std::map<SitePair, Silence>;
 
-/// How the entries of `unavailable` begin that name an answer's `silences`.
-inline constexpr std::string_view silent_seconds = "some seconds of";
-
 /// The times for which a query needed seconds, or minutes, that have expired.
 struct Expiry {
   RangeSet seconds;
@@ -157,7 +146,7 @@ struct Answer {
   /// Empty on the last page. A page that cost too much to fill may be short, or empty, and still have a next.
   Bytes next;
   Heights heights;  ///< If the query had `after`: what to send as `after` next.
-  std::vector<std::string> unavailable;
+  Omissions unavailable;
   std::vector<Evidence> evidence;  ///< Each shard's in order of height.
   /// In order of time: the final segments of those intervals and directions that also have others.
   std::map<Position, Segments> partly_final;

@@ -148,7 +148,7 @@ class Run {
         }
         rows_.push_back(std::move(row));
       }
-      if (!answer->unavailable.empty()) return "lacks " + answer->unavailable.front();
+      if (!answer->unavailable.empty()) return "lacks " + answer->unavailable.front().text;
     }
     return {};
   }

@@ -231,11 +231,11 @@ def test_a_period_whose_seconds_have_expired_is_shown_in_minutes(api, page):
     """Seconds take many minutes to expire, so the page is given the answer that it would get then."""
     page.open(api, "fleet")
     page.driver.execute_script(
-        """const realFetch = fetch, unavailable = ["seconds past their retention have expired"];
+        """const realFetch = fetch, omissions = [{kind: "expired", text: "seconds have expired"}];
         const needsSeconds = (url) =>
             ["start", "end"].some((name) => new URL(url, location).searchParams.get(name) % 60);
         window.fetch = async (url, options) =>
-            needsSeconds(url) ? Response.json({rows: [], next: null, unavailable}) : realFetch(url, options);
+            needsSeconds(url) ? Response.json({rows: [], next: null, omissions}) : realFetch(url, options);
         location.hash = arguments[0]""",
         f"#/flows?port=7001&range=10&end={START + 15}",
     )

@@ -42,9 +42,9 @@ results::Answer in_doubt(std::vector<results::Answer> readings) {
 
 /// As against rows that are gone for good, or never were.
 bool is_out_of_reach(const results::Answer& answer) {
-  return std::ranges::any_of(answer.unavailable, [](const std::string& note) {
-    const auto says = [&](std::string_view cause) { return note.find(cause) != std::string::npos; };
-    return !note.starts_with(results::silent_seconds) && !says("have expired") && !says(" has lost the results ");
+  using enum results::Omission::Kind;
+  return std::ranges::any_of(answer.unavailable, [](const results::Omission& one) {
+    return !one.is_silence() && one.kind != expired && one.kind != lost;
   });
 }
 
@@ -229,11 +229,12 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void ask_for_incidents() {
     if (lacks_ways_)
-      input_.paths.unavailable.emplace_back(
-          "the carriers that some dead paths crossed: the time around was out of reach");
+      input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
+                                          results::Omission::Kind::unattributed});
     if (!request_.carrier) return ask_for_watch(input_.watches.begin());
     if (cluster_.is_past(deadline_)) {
-      input_.incidents_unavailable = {"there was no time left to read them; ask for a shorter period"};
+      input_.incidents_unavailable = {
+          {"there was no time left to read them; ask for a shorter period", results::Omission::Kind::unfinished}};
       return ask_for_watch(input_.watches.begin());
     }
     const results::Query& asked = request_.query;

@@ -9,6 +9,7 @@
 #include "api/export/sla_report.h"
 #include "api/json_values.h"
 #include "api/views.h"
+#include "results/omission_json.h"
 #include "results/row_text.h"
 
 namespace sojourn::api {
@@ -236,8 +237,8 @@ std::string report_json(const SlaReport& report) {
                      {"end", report.end},
                      {"segment", results::name_of(report.segment)},
                      {"lines", std::move(lines)},
-                     {"unavailable", json::value_from(report.unavailable)},
                      {"unmeasured", json::value_from(report.unmeasured)}};
+  write_omissions(whole, report.unavailable);
   json::array& windows = whole["maintenance"].emplace_array();
   for (const config::Maintenance& window : report.maintenance) windows.emplace_back(maintenance_json(window));
   if (!report.total) return write_json(whole);
@@ -289,8 +290,8 @@ std::string report_html(const SlaReport& report) {
       "Breached: {4}. Inconclusive: {5}. Met: {6}. Without thresholds: {7}.</p>\n",
       utc(report.start), utc(report.end), page_style, results::name_of(report.segment), count(Outcome::breached),
       count(Outcome::inconclusive), count(Outcome::met), count(Outcome::no_threshold));
-  for (const std::string& gap : report.unavailable) {
-    page += fmt::format("<p class=\"warning\">This report is incomplete: {}</p>\n", escape(gap));
+  for (const results::Omission& gap : report.unavailable) {
+    page += fmt::format("<p class=\"warning\">This report is incomplete: {}</p>\n", escape(gap.text));
   }
   for (const std::string& kind : report.unmeasured)
     page += fmt::format("<p class=\"warning\">The network carries {}, which is not measured and is in no line.</p>\n",

@@ -36,10 +36,7 @@ constexpr double negligible_blindness = 0.05;
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
-bool lacks_rows(const results::Answer& answer) {
-  return !std::ranges::all_of(answer.unavailable,
-                              [](const std::string& note) { return note.starts_with(results::silent_seconds); });
-}
+bool lacks_rows(const results::Answer& answer) { return results::lacks_rows(answer.unavailable); }
 
 /// Leaves out the incidents that lie wholly in maintenance. Incidents are made from a longer time than the period, so
 /// the period's own lines say which paths are the carrier's.
@@ -85,9 +82,11 @@ class Reporter {
                      .end = query_.end,
                      .segment = query_.segment.value(),
                      .maintenance = request_.maintenance};
-    const auto add_notes = [&](const Names& notes, const std::string& about) {
-      for (const std::string& note : notes) {
-        if (!has(report.unavailable, note)) report.unavailable.push_back(about + note);
+    const auto add_notes = [&](const results::Omissions& notes, const std::string& about) {
+      for (results::Omission note : notes) {
+        if (std::ranges::count(report.unavailable, note.text, &results::Omission::text) == 0)
+          note.text.insert(0, about);
+        add_omission(report.unavailable, std::move(note));
       }
     };
     add_rows(input_.paths, "");
@@ -118,9 +117,11 @@ class Reporter {
     }
     const auto is_forgotten = [this](const ReportLine& line) { return has_forgotten(line); };
     if (std::ranges::any_of(report.lines, is_forgotten) || std::ranges::any_of(shared, is_forgotten)) {
-      report.unavailable.emplace_back(
-          "the thresholds of paths that have left the network file, and the flows that watches had: this period's file "
-          "is no longer kept");
+      report.unavailable.push_back(
+          {"the thresholds of paths that have left the network file, and the flows that watches had: this period's "
+           "file "
+           "is no longer kept",
+           results::Omission::Kind::forgotten});
     }
     if (request_.carrier) report.total = total_of(report.lines, shared, all);
     if (request_.carrier) add_outage_time(report, all, shared_rows);

@@ -63,7 +63,7 @@ struct SlaReport {
   Second end = 0;
   results::Segment segment{};
   std::vector<ReportLine> lines;  ///< In order of sites and carrier.
-  std::vector<std::string> unavailable;
+  results::Omissions unavailable;
   std::optional<ReportLine> total;  ///< In a report for one carrier.
   size_t shared_paths = 0;          ///< Lines that such a report leaves out, since they cross another carrier too.
   std::vector<Incident> incidents;  ///< The carrier's, outside maintenance.
@@ -90,7 +90,7 @@ struct ReportInput {
   results::Answer paths;
   std::map<std::string, results::Answer> watches;
   std::vector<Incident> incidents;
-  std::vector<std::string> incidents_unavailable;
+  results::Omissions incidents_unavailable;
   /// What the rows of `paths` leave out. Unset if that is just what the network file shows.
   std::optional<std::vector<results::Exclusion>> exclusions;
   bool has_unfinished_seconds = false;  ///< On any path, up to the period's end, before the rows were read.

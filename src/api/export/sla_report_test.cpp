@@ -127,7 +127,7 @@ TEST(SlaReport, JoinsACarriersProbesWithoutInventingAPercentile) {
 }
 
 TEST(SlaReport, NeverPassesAPathThatItCouldNotSee) {
-  const SlaReport report = report_of({.rows = {good_row()}, .unavailable = {"shard 3"}});
+  const SlaReport report = report_of({.rows = {good_row()}, .unavailable = {{"shard 3"}}});
   EXPECT_EQ(report.lines.at(0).loss_percent, std::nullopt);
   for (const ReportLine& line : report.lines) EXPECT_EQ(line.outcome, Outcome::inconclusive);
   EXPECT_THAT(report_csv(report), HasSubstr(",shard 3\n"));
@@ -135,7 +135,7 @@ TEST(SlaReport, NeverPassesAPathThatItCouldNotSee) {
 }
 
 TEST(SlaReport, WithNoLineTheCsvStillNamesWhatWasOutOfReach) {
-  SlaReport report = report_of({.unavailable = {"shard 3"}});
+  SlaReport report = report_of({.unavailable = {{"shard 3"}}});
   report.lines.clear();
   const std::string text = report_csv(report);
   const size_t second_line = text.find('\n') + 1;
@@ -241,8 +241,9 @@ const results::SitePair northbound{southbound.second, southbound.first};
 
 TEST(SlaReport, TimeWithNoProbeCountsAgainstItsOwnPathsCoverage) {
   const auto total = [](results::SitePair path, results::Silence silence) {
-    const results::Answer paths{
-        .rows = {blue_row()}, .unavailable = {"some seconds of it"}, .silences = {{path, silence}}};
+    const results::Answer paths{.rows = {blue_row()},
+                                .unavailable = {{"some seconds of it", results::Omission::Kind::awaited}},
+                                .silences = {{path, silence}}};
     return make_report(request_for("Blue"), {paths}).total.value();
   };
   EXPECT_EQ(total(southbound, {.unwatched = SlotRange{0, 10}}).outcome, Outcome::met);
@@ -523,7 +524,9 @@ TEST(SlaReport, AWatchOnASharedPathIsHeldToTheFarCarriersThresholdsToo) {
 TEST(SlaReport, AWatchWhoseRowsAreWithheldDoesNotClearItsCarrier) {
   ReportRequest request = request_for("Blue");
   request.history = {{0, two_sites(on_blue, on_blue, watched)}};
-  const SlaReport report = make_report(request, {{{blue_row()}}, {{"w", {.unavailable = {"minutes have expired"}}}}});
+  const SlaReport report = make_report(
+      request,
+      {{{blue_row()}}, {{"w", {.unavailable = {{"minutes have expired", results::Omission::Kind::expired}}}}}});
   EXPECT_EQ(report.lines.size(), 2);
   EXPECT_EQ(report.total.value().outcome, Outcome::inconclusive);
 }
@@ -636,7 +639,7 @@ TEST(SlaReport, ATotalIsProvisionalWhileAnySecondOfItsPeriodMayBeUnfinished) {
 
 TEST(SlaReport, ItsOutageMinutesNeedNoIncident) {
   const ReportInput input{.paths = {{troubled("north", outage(100, 103)), troubled("south", outage(102, 106))}},
-                          .incidents_unavailable = {"no time"}};
+                          .incidents_unavailable = {{"no time"}}};
   EXPECT_THAT(report_json(make_report(request_for("Blue"), input)),
               HasSubstr(R"("outage_minutes":0.1,"outage_high_minutes":0.1)"));
 }

@@ -67,8 +67,7 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
     looking.doubts[{time_around({doubt.episode.start, doubt.episode.end}, 3600), row.segment}].push_back(
         {doubt.row, doubt.episode, 3600});
   } else if (sum == then.rows.end()) {
-    looking.is_short |= !std::ranges::all_of(
-        then.unavailable, [](const std::string& note) { return note.starts_with(results::silent_seconds); });
+    looking.is_short |= lacks_rows(then.unavailable);
   } else if (sum->delivered > 0 && sum->other_carriers.empty()) {
     std::erase(row.episodes, doubt.episode);
     looking.answer.rows.emplace_back(*sum).episodes = {doubt.episode};
@@ -80,9 +79,11 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
 void look_on(ClusterReader& cluster, const std::shared_ptr<Looking>& looking) {
   if (looking->doubts.empty() || cluster.is_past(looking->deadline)) {
     if (looking->is_short || !looking->doubts.empty()) {
-      looking->answer.unavailable.emplace_back(
-          "the carrier of some incidents on paths that crossed two: the minutes around them were gone, out of reach or "
-          "too many to read in time");
+      looking->answer.unavailable.push_back(
+          {"the carrier of some incidents on paths that crossed two: the minutes around them were gone, out of reach "
+           "or "
+           "too many to read in time",
+           results::Omission::Kind::unattributed});
     }
     return looking->done(std::move(looking->answer));
   }

@@ -142,7 +142,8 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   context.end = std::clamp<Second>(context.end, context.start, last_second);
   if (!make_room_for(context)) {
     if (waited >= longest_wait_for_room)
-      return done({.unavailable = {"too many different periods are being asked for; try again in a few seconds"}});
+      return done({.unavailable = {{"too many different periods are being asked for; try again in a few seconds",
+                                    results::Omission::Kind::busy}}});
     constexpr Nanos pause = 50ms;
     return loop_.schedule(pause, [=, this] { look(query, context, widenings, done, waited + pause); });
   }
@@ -163,8 +164,9 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
       if (incident.end + results::longest_silence >= context.end && !incident.ongoing) wider.end = context.end + more;
     }
     if (wider != context && loop_.steady_now() - began > longest_look_to_widen) {
-      wanted.unavailable.emplace_back(
-          "the true start or end of incidents that reach far beyond the period: there was too much to read in time");
+      wanted.unavailable.push_back(
+          {"the true start or end of incidents that reach far beyond the period: there was too much to read in time",
+           results::Omission::Kind::unfinished});
       wider = context;
     }
     // The shared answer is still in use, and the next look may discard it.
@@ -213,7 +215,8 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
     std::ranges::stable_sort(list.incidents, std::greater(), &Incident::start);
     const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
     if (std::ranges::any_of(rows->rows, is_old))
-      list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
+      list.unavailable.push_back({"time that a release up to 0.3.0 rolled up, in or just before this period",
+                                  results::Omission::Kind::unrecorded});
     for (Incident& incident : list.incidents)
       incident.ongoing = incident.end >= lately || is_cut_short(incident, *overview);
     return std::make_shared<const IncidentList>(std::move(list));

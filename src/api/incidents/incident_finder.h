@@ -36,7 +36,7 @@ struct IncidentQuery {
 
 struct IncidentList {
   std::vector<Incident> incidents;  ///< The newest first.
-  std::vector<std::string> unavailable;
+  results::Omissions unavailable;
 };
 
 /// Use only on the loop's thread.

@@ -396,8 +396,7 @@ void Recount::read(const config::NetworkPtr& network, const Readings& readings, 
   readings->pop_back();
   auto judge = [=, this](results::Answer answer) mutable {
     // It would answer for the loss of the segments that are missing.
-    const bool may_lack_any = !std::ranges::all_of(
-        answer.unavailable, [](const std::string& note) { return note.starts_with(results::silent_seconds); });
+    const bool may_lack_any = lacks_rows(answer.unavailable);
     std::erase_if(answer.rows, [&](const Row& row) {
       return reading.watch.empty() && row.segment == Segment::end_to_end &&
              (may_lack_any || answer.silences.contains({config::id_of(row.src_site), config::id_of(row.dst_site)}));

@@ -307,7 +307,7 @@ std::vector<std::string> named_after_a_restore(const std::function<void(Saved&)>
   rig.world.run_for(20s);
   const results::Answer answer = rig.ask("c1", measured);
   EXPECT_FALSE(answer.rows.empty());
-  return answer.unavailable;
+  return texts_of(answer.unavailable);
 }
 
 TEST(Restore, NamesNoMeasuredTimeOnceItsVersionIsForgotten) {

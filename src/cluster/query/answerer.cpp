@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/query/lost_time.h"
+#include "cluster/query/omissions.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -68,26 +69,6 @@ size_t judge_dockets(store::InputStore& store, Provisional& provisional, size_t 
   return bytes_read;
 }
 
-constexpr size_t most_named = 40;
-
-std::string describe_pairs(const Atlas& atlas, const auto& pairs, std::string_view arrow) {
-  std::vector<std::string> names;
-  for (const auto& [one, other] : std::span(pairs).first(std::min(pairs.size(), most_named)))
-    names.push_back(fmt::format("{} {} {}", atlas.site_name(one), arrow, atlas.site_name(other)));
-  if (pairs.size() > most_named) names.push_back(fmt::format("and {} more site pairs", pairs.size() - most_named));
-  return fmt::to_string(fmt::join(names, ", "));
-}
-
-/// A network may have millions of lanes, so those beyond the list are named by their shards.
-std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, const results::Query& query) {
-  std::ranges::stable_partition(lanes, results::lane_filter(query));
-  if (lanes.empty()) return "sites that have left the network file";
-  std::set<unsigned> shards;
-  for (size_t index = most_named; index < lanes.size(); ++index) shards.insert(store::shard_of(lanes[index]));
-  return describe_pairs(atlas, lanes, "<->") +
-         (shards.empty() ? "" : fmt::format(" (in shards {})", fmt::join(shards, ", ")));
-}
-
 /// Those that no provisional row fills, in lanes that are not named anyway.
 results::Silences silences_left(Provisional& provisional, const results::Query& query) {
   results::Silences silences = std::move(provisional.silences);
@@ -115,19 +96,6 @@ results::Silences silences_left(Provisional& provisional, const results::Query& 
   return silences;
 }
 
-void name_silences(results::Answer& answer, const Atlas& atlas) {
-  for (const auto& [kind, why] : {std::pair(&results::Silence::awaited, "their records have yet to come or be matched"),
-                                  std::pair(&results::Silence::unwatched, "no probe of either site was capturing")}) {
-    std::vector<results::SitePair> paths;
-    for (const auto& [path, silence] : answer.silences) {
-      if (!(silence.*kind).empty()) paths.push_back(path);
-    }
-    if (paths.empty()) continue;
-    answer.unavailable.push_back(
-        fmt::format("{} {}: {}", results::silent_seconds, describe_pairs(atlas, paths, "->"), why));
-  }
-}
-
 std::map<config::SiteId, RangeSet> lives_in(const Atlas& atlas) {
   std::map<config::SiteId, RangeSet> lives;
   for (const Era& era : atlas.eras()) {
@@ -141,13 +109,6 @@ std::map<config::SiteId, RangeSet> lives_in(const Atlas& atlas) {
 void fit_page(results::Query& query, const Scheduler& scheduler) {
   if (query.order == results::Order::time && query.limit != results::no_limit && !query.after)
     query.limit = std::min(query.limit, scheduler.rows_for_a_page());
-}
-
-std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query) {
-  std::vector<config::Lane> lanes;
-  for (const Shard shard : each(shards))
-    std::ranges::transform(atlas.lanes(shard), std::back_inserter(lanes), &LaneLife::lane);
-  return describe_lanes(atlas, std::move(lanes), query);
 }
 
 Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement, Peers& peers, Chains& chains,
@@ -343,13 +304,16 @@ Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional 
   if (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better))
     return {.declined = shards};
   name_lost_time(found.answer, request.query, {listed.data(), listed.size()}, atlas, archive_);
+  name_lanes_of_shards(found.answer.unavailable, atlas, request.query);
   found.answer.silences = silences_left(provisional, request.query);
   name_silences(found.answer, atlas);
   const std::set<config::Lane>& incomplete = provisional.incomplete;
   if (incomplete.empty()) return found;
   leave_out_short_rows(found.answer, provisional);
-  found.answer.unavailable.push_back("some provisional rows of " +
-                                     describe_lanes(atlas, {incomplete.begin(), incomplete.end()}, request.query));
+  results::Omission open_rows =
+      omit_lanes(results::Omission::Kind::provisional, atlas, {incomplete.begin(), incomplete.end()}, request.query);
+  open_rows.text.insert(0, "some provisional rows of ");
+  found.answer.unavailable.push_back(std::move(open_rows));
   return found;
 }
 

@@ -92,7 +92,4 @@ inline constexpr Format answer_format{"another collector's answer", 4};
 /// Shortens a page that there is no room for. Its reader must follow `next` in any case.
 void fit_page(results::Query& query, const Scheduler& scheduler);
 
-/// Names shards in an answer's `unavailable` by the paths that they hold, first those that the query asks about.
-[[nodiscard]] std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query);
-
 }  // namespace sojourn::cluster

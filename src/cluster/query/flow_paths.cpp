@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/query/omissions.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -30,9 +32,7 @@ std::set<config::SiteId> sites_with(const Atlas& atlas, const std::optional<Pref
 
 std::optional<std::vector<results::SitePair>> directions_of_flows(const Atlas& atlas, const results::Query& query) {
   const std::vector<Era>& eras = atlas.eras();
-  // Rolled-up rows are whole, so they may begin up to a step before the window.
-  const bool remembered = eras.front().version == 1 || query.start - query.step >= eras.front().seconds.end;
-  if (query.kind != results::RowKind::flow || query.flows.empty() || !remembered ||
+  if (query.kind != results::RowKind::flow || query.flows.empty() || !remembers_time_of(atlas, query) ||
       query.flows.size() * eras.size() * atlas.sites().size() > most_site_checks) {
     return std::nullopt;
   }

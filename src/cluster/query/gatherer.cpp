@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cluster/query/flow_paths.h"
+#include "cluster/query/omissions.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -25,13 +26,22 @@ bool is_beyond_a_head(const results::Query& query, const ShardRecords& records) 
          });
 }
 
-std::string describe_doubted(const Atlas& atlas, ShardSet shards, const results::Query& query) {
+/// For a collector that cannot learn the newest heads.
+results::Omission newest_rows(const Agreement& agreement, ShardSet shards, const results::Query& query) {
+  using enum results::Omission::Kind;
+  const Atlas& atlas = *agreement.atlas();
   const auto is_known = [&](const std::string& site) { return atlas.sites().contains(config::id_of(site)); };
-  if (query.src_site && query.dst_site) {
-    return is_known(*query.src_site) && is_known(*query.dst_site) ? describe_shards(atlas, shards, query)
-                                                                  : std::string(results::unheard_sites);
+  results::Omission rows =
+      omit_lanes(agreement.awaits_witnesses() ? starting : cut_off, atlas, lanes_of(atlas, shards), query);
+  if (!query.src_site || !query.dst_site) {
+    rows = {fmt::format("{}, and of {}", rows.text, results::unheard_sites), rows.kind};
+  } else if (!is_known(*query.src_site) || !is_known(*query.dst_site)) {
+    rows = {std::string(results::unheard_sites), rows.kind};
   }
-  return fmt::format("{}, and of {}", describe_shards(atlas, shards, query), results::unheard_sites);
+  rows.text =
+      fmt::format("the newest rows of {}: {} {}", rows.text, agreement.self(),
+                  rows.kind == starting ? results::has_just_started : "reaches neither etcd nor every other collector");
+  return rows;
 }
 
 }  // namespace
@@ -48,7 +58,7 @@ struct Gatherer::Gathering {
   size_t outstanding = 0;
   std::vector<results::Answer> parts;
   std::vector<SharedBytes> packed_parts;
-  std::vector<std::string> unavailable;
+  results::Omissions unavailable;
 };
 
 Gatherer::Gatherer(Loop& loop, Agreement& agreement, Peers& peers, Answerer& answerer)
@@ -121,11 +131,9 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
   confirm([this, gathering](bool confirmed) {
     const ShardSet shards = shards_of(gathering->query);
     if (confirmed && is_beyond_a_head(gathering->query, agreement_.records()))
-      gathering->unavailable.emplace_back(results::foreign_cursor);
+      gathering->unavailable.push_back(results::foreign_cursor());
     if (!confirmed) {
-      gathering->unavailable.push_back(fmt::format(
-          "the newest rows of {}: {} {}", describe_doubted(*agreement_.atlas(), shards, gathering->query),
-          agreement_.self(), agreement_.awaits_witnesses() ? results::has_just_started : results::is_cut_off));
+      gathering->unavailable.push_back(newest_rows(agreement_, shards, gathering->query));
       // The majority may have gone on without us, and made final what is provisional here.
       // Even a majority may not know the newest blocks, and a sum without them could take a loss back.
       const auto reached = std::ranges::count_if(peers_.all(), &Peer::reachable);
@@ -291,20 +299,20 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
 void Gatherer::finish(const GatheringPtr& gathering) {
   if (gathering->unreached != 0) {
     if (gathering->is_hedge) return;
-    gathering->unavailable.push_back(describe_shards(*agreement_.atlas(), gathering->unreached, gathering->query) +
-                                     ": " + std::string(results::none_can_answer));
+    const Atlas& atlas = *agreement_.atlas();
+    gathering->unavailable.push_back(omit_lanes(results::Omission::Kind::unreachable, atlas,
+                                                lanes_of(atlas, gathering->unreached), gathering->query));
+    gathering->unavailable.back().text += ": no collector in reach can answer";
   }
   const auto deliver = [gathering](results::Answer answer) {
-    for (std::string& gap : gathering->unavailable) {
-      if (std::ranges::count(answer.unavailable, gap) == 0) answer.unavailable.push_back(std::move(gap));
-    }
+    add_omissions(answer.unavailable, std::move(gathering->unavailable));
     gathering->done(std::move(answer));
   };
   if (gathering->parts.size() == 1 && gathering->packed_parts.empty()) return deliver(std::move(gathering->parts[0]));
   const auto merge = [gathering] {
     for (const SharedBytes& packed : std::exchange(gathering->packed_parts, {})) {
       auto part = unpack<results::Answer>(answer_format, packed);
-      gathering->parts.push_back(part ? std::move(*part) : results::Answer{.unavailable = {part.error().message}});
+      gathering->parts.push_back(part ? std::move(*part) : results::Answer{.unavailable = {{part.error().message}}});
     }
     return results::merge(gathering->query, std::move(gathering->parts));
   };

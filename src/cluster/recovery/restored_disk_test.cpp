@@ -382,7 +382,7 @@ TEST(EmptyDisks, TellAFollowerOfTheFormerClusterToStartAgain) {
   FoundedAnew rig;
   rig.world.run_for(3s);
   or_throw(rig.order(rig.recover));
-  EXPECT_THAT(rig.ask("c1", rig.rest).unavailable, Contains(results::foreign_cursor));
+  EXPECT_THAT(rig.ask("c1", rig.rest).unavailable, Contains(results::foreign_cursor()));
 }
 
 TEST(EmptyDisks, LetTheirOwnFollowerPassTheFormerClustersHole) {
@@ -395,7 +395,7 @@ TEST(EmptyDisks, LetTheirOwnFollowerPassTheFormerClustersHole) {
   for (int page = 0; page < 2; ++page) {
     rig.world.run_for(2s);
     const results::Answer answer = rig.ask("c1", own);
-    EXPECT_THAT(answer.unavailable, Not(Contains(results::foreign_cursor)));
+    EXPECT_THAT(answer.unavailable, Not(Contains(results::foreign_cursor())));
     EXPECT_FALSE(answer.rows.empty());
     own.after = answer.heights;
   }

@@ -133,7 +133,7 @@ TEST(Rollback, WithNoWitnessOnlyAFollowerCanTellAndItIsTold) {
     EXPECT_THAT(rig.status("c1").problems, IsEmpty());
     const results::Answer answer = rig.ask("c2", stream_after(place));
     EXPECT_EQ(answer.rows.empty(), has_run);
-    EXPECT_EQ(std::ranges::count(answer.unavailable, results::foreign_cursor), has_run ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(answer.unavailable, results::foreign_cursor()), has_run ? 1 : 0);
   }
 }
 
@@ -247,7 +247,7 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
       };
       EXPECT_TRUE(by_lane(followed.rows) == by_lane(rows));
     }
-    EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor), witness == prompt ? 0 : 1);
+    EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor()), witness == prompt ? 0 : 1);
   }
 }
 

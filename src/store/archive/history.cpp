@@ -138,8 +138,11 @@ std::string describe_period(const RangeSet& seconds) {
   return fmt::format("{} UTC", fmt::join(periods, " and "));
 }
 
-std::string lost_results(Shard shard, const RangeSet& seconds) {
-  return fmt::format("shard {} has lost the results that it had {}", shard, describe_period(seconds));
+results::Omission lost_results(Shard shard, const RangeSet& seconds) {
+  return {.text = fmt::format("shard {} has lost the results that it had {}", shard, describe_period(seconds)),
+          .kind = results::Omission::Kind::lost,
+          .seconds = seconds,
+          .shard = shard};
 }
 
 bool History::outruns_tip() const {

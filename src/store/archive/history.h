@@ -5,6 +5,7 @@
 // and readers add the parts up.
 #pragma once
 
+#include "results/omission.h"
 #include "store/archive/archive.h"
 #include "store/archive/page.h"
 
@@ -82,7 +83,7 @@ struct History {
 /// Such as "from 2027-01-06 11:00:00 until 2027-01-06 11:05:00 UTC". The set is not empty.
 [[nodiscard]] std::string describe_period(const RangeSet& seconds);
 /// For an answer's `unavailable`.
-[[nodiscard]] std::string lost_results(Shard shard, const RangeSet& seconds);
+[[nodiscard]] results::Omission lost_results(Shard shard, const RangeSet& seconds);
 
 using HistoryPtr = std::shared_ptr<const History>;
 

@@ -59,7 +59,8 @@ class Follower {
     }
     if (expired.heights.contains(height)) {
       if (expired.times.overlaps(period()))
-        answer_.unavailable.emplace_back("seconds past their retention have expired");
+        answer_.unavailable.push_back(
+            {"seconds past their retention have expired", results::Omission::Kind::expired, expired.times & period()});
       done = std::min(last, (expired.heights & Range{height, last + 1}).begin()->end - 1);
       return true;
     }
@@ -246,7 +247,7 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
     const int64_t last = query.evidence ? end_of_evidence(reader, *history, heights) : history->height();
     lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
     if (given && is_of_another_chain(reader, *history, query.after->at(history->shard))) {
-      answer.unavailable.emplace_back(results::foreign_cursor);
+      answer.unavailable.push_back(results::foreign_cursor());
       lasts.back() = *given;
     }
   }

@@ -32,7 +32,7 @@ TEST(Follower, IsToldOfAPlaceOnAnotherChainAndStaysThere) {
     for (const size_t one : {0, 1}) replicas[one].commit(chains[one].finalize({midnight + second}));
     EXPECT_TRUE(replicas[0].archive->answer(query, both_shards, {}).unavailable.empty());
     const results::Answer answer = replicas[1].archive->answer(query, both_shards, {});
-    EXPECT_EQ(answer.unavailable, std::vector{std::string(results::foreign_cursor)});
+    EXPECT_EQ(answer.unavailable, std::vector{results::foreign_cursor()});
     EXPECT_EQ(answer.heights, query.after);
   }
 }

@@ -53,15 +53,15 @@ Result<Answer> Inquiry::read(Plan& plan) {
 
 /// A shard that cannot be read is treated as if it lacked all its blocks, and the others still answer.
 Answer Inquiry::answer_in_part(std::vector<HistoryPtr> histories, Verdicts provisional) {
-  std::vector<std::string> causes;
+  results::Omissions causes;
   for (HistoryPtr& history : histories) {
     if (const auto alone = attempt({&history, 1}, {}, true); !alone) {
-      causes.push_back(alone.error().message);
+      causes.push_back({.text = alone.error().message, .shard = history->shard});
       history = std::make_shared<const History>(History{.shard = history->shard, .tip = history->tip});
     }
   }
   auto rest = attempt(histories, provisional, true);
-  if (!rest) causes.push_back(rest.error().message);
+  if (!rest) causes.push_back({rest.error().message});
   std::vector<Answer> parts(1, {.unavailable = std::move(causes)});
   if (rest) parts.push_back(std::move(*rest));
   return results::merge(query_, std::move(parts));
@@ -94,7 +94,7 @@ bool Inquiry::meets_a_hole(Shard shard) {
   const auto is_whole = [&](Tier tier) { return history->lacking(tier).empty(); };
   if (std::ranges::all_of(all_tiers, is_whole) && !history->outruns_tip()) return false;
   const Plan plan(library_.reader(), query_, {&history, 1}, {}, provisional_sheets_, false);
-  return std::ranges::count(plan.unavailable(), lacking_results(shard)) > 0;
+  return has_any(plan.unavailable(), {results::Omission::Kind::lacking});
 }
 
 }  // namespace sojourn::store

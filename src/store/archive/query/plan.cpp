@@ -125,8 +125,10 @@ Second end_of_times_in(Reader& reader, const History& history, Range hole) {
   return child ? child->end() : history.tip->final_ranges.end();
 }
 
-std::string lacking_results(Shard shard) {
-  return fmt::format("shard {} lacks results, which it copies from another collector if any has them", shard);
+results::Omission lacking_results(Shard shard) {
+  return {.text = fmt::format("shard {} lacks results, which it copies from another collector if any has them", shard),
+          .kind = results::Omission::Kind::lacking,
+          .shard = shard};
 }
 
 Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
@@ -189,11 +191,11 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
     const bool has_coarser = coarser < all_tiers.size();
     const RangeSet needed_here = served_[index_of(tier)] - (has_coarser ? served_[coarser] : RangeSet());
     if (const RangeSet gone = shelves.expired[index_of(tier)].times & needed_here; !gone.empty()) {
-      unavailable_.push_back(fmt::format("{} past their retention have expired{}", name_of(tier),
-                                         tier == Tier::seconds ? "; a step of whole minutes reaches further back"
-                                         : tier == Tier::minutes
-                                             ? "; path rows with a step of whole hours reach further back"
-                                             : ""));
+      const char* remedy = tier == Tier::seconds   ? "; a step of whole minutes reaches further back"
+                           : tier == Tier::minutes ? "; path rows with a step of whole hours reach further back"
+                                                   : "";
+      unavailable_.push_back({fmt::format("{} past their retention have expired{}", name_of(tier), remedy),
+                              results::Omission::Kind::expired, gone});
       doubtful |= gone;
       if (has_coarser) (tier == Tier::seconds ? expired_.seconds : expired_.minutes) |= gone;
     }
@@ -208,7 +210,7 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
       lacking |= times;
     }
   }
-  if (!lacking.empty()) unavailable_.push_back(lacking_results(history.shard));
+  if (!lacking.empty()) unavailable_.emplace_back(lacking_results(history.shard)).seconds = lacking;
   if (const RangeSet lost = history.named_seconds() & grid_.window(); !lost.empty()) {
     unavailable_.push_back(lost_results(history.shard, lost));
     // A period's summary still gives what is left of it, or one hole would void a month's report for good.

@@ -62,7 +62,7 @@ class ProvisionalSheets {
 /// No block in `hole`, a range of lacking heights, has a row at or after this time.
 [[nodiscard]] Second end_of_times_in(Reader& reader, const History& history, Range hole);
 /// For `unavailable`.
-[[nodiscard]] std::string lacking_results(Shard shard);
+[[nodiscard]] results::Omission lacking_results(Shard shard);
 
 /// What is known about one direction's seconds.
 struct Standing {
@@ -83,7 +83,7 @@ class Plan {
   [[nodiscard]] const Grid& grid() const { return grid_; }
   /// Sets of sources that share no direction, and that can thus be answered one after the other.
   [[nodiscard]] const std::vector<std::vector<Source>>& parts() const { return parts_; }
-  [[nodiscard]] const std::vector<std::string>& unavailable() const { return unavailable_; }
+  [[nodiscard]] const results::Omissions& unavailable() const { return unavailable_; }
   [[nodiscard]] const results::Expiry& expired() const { return expired_; }
   [[nodiscard]] Directions& directions() { return directions_; }
   /// Valid for the life of the plan.
@@ -111,7 +111,7 @@ class Plan {
   std::span<const HistoryPtr> histories_;
   std::vector<RangeSet> doubtful_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;
-  std::vector<std::string> unavailable_;
+  results::Omissions unavailable_;
   results::Expiry expired_;
   Directions directions_;
   std::unordered_map<uint32_t, Standing> standings_;

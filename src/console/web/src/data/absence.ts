@@ -1,5 +1,5 @@
 // What it means that an answer has no row: "no samples", "not yet" and "not known" are three different things.
-import type { Row, Status } from "./api";
+import type { Omission, Row, Status } from "./api";
 import { some } from "./figures";
 import { type Clock, finishedOf } from "./period";
 
@@ -45,11 +45,11 @@ function laggardsOf({ probes, newest_final }: Status) {
 }
 
 /** `clock` must be from before the answer was asked for: what it calls final was then final in the answer. */
-export function absenceOf(clock: Clock, unavailable: string[]): AbsenceAt {
+export function absenceOf(clock: Clock, omissions: Omission[]): AbsenceAt {
   const { status } = clock;
   const finished = finishedOf(clock);
   const byLane = new Map(status.holdups.map((holdup) => [[holdup.site, holdup.other_site].sort().join("\n"), holdup]));
-  const gap = unavailable.find((part) => !part.startsWith("some provisional rows"));
+  const gap = omissions.some(({ kind }) => kind !== "provisional");
   const laggards = laggardsOf(status);
   const [anyHoldup] = status.holdups;
   return (end, src, dst) => {
@@ -67,6 +67,6 @@ export function absenceOf(clock: Clock, unavailable: string[]): AbsenceAt {
     }
     if (gap) return notKnown("the answer does not cover everything");
     // The newest second or two of a long period do not make all of it doubtful.
-    return end > finished + 2 || (isOpen && unavailable.length > 0) ? notYet("not final") : noSamples;
+    return end > finished + 2 || (isOpen && omissions.length > 0) ? notYet("not final") : noSamples;
   };
 }

@@ -81,10 +81,16 @@ export interface Row extends Losses {
   waiting_for: string[];
 }
 
+/** Something that an answer could not cover. docs/api.md lists the kinds. */
+export interface Omission {
+  kind: string;
+  text: string;
+}
+
 export interface Page {
   rows: Row[];
   next: string | null;
-  unavailable: string[];
+  omissions: Omission[];
   /** The paths on which the WAN's rows lack packets that passed no hand-off. */
   unseen?: { src_site: string; dst_site: string; share: number }[];
 }
@@ -96,7 +102,7 @@ export interface Matrix {
   columns: string[];
   cells: Figure[][];
   total: Losses;
-  unavailable: string[];
+  omissions: Omission[];
 }
 
 export interface Incident {
@@ -133,7 +139,7 @@ export interface Incidents {
   start: number;
   end: number;
   incidents: Incident[];
-  unavailable: string[];
+  omissions: Omission[];
 }
 
 export interface Network {
@@ -237,7 +243,7 @@ export async function getRows(route: "paths" | "flows", parameters: Parameters, 
 }
 
 export function joinPages(pages: Page[]): Page {
-  const unavailable = new Set(pages.flatMap((page) => page.unavailable));
+  const omissions = new Map(pages.flatMap((page) => page.omissions).map((one) => [one.text, one]));
   const unseen = pages.flatMap((page) => page.unseen ?? []);
-  return { rows: pages.flatMap((page) => page.rows), next: null, unavailable: [...unavailable], unseen };
+  return { rows: pages.flatMap((page) => page.rows), next: null, omissions: [...omissions.values()], unseen };
 }

@@ -1,5 +1,5 @@
 // Which time a view covers. `range` and `end` in the URL give it, and with no `end` it follows the present.
-import { type Network, type Page, type Parameters, type Status, getRows, joinPages } from "./api";
+import { type Network, type Omission, type Page, type Parameters, type Status, getRows, joinPages } from "./api";
 import { dateTime } from "./figures";
 import type { Settings } from "./place";
 
@@ -119,11 +119,11 @@ export async function getSteps(
 }
 
 /** Seconds expire before minutes, and minutes before hours. Gives the answer in the finest rows that are still kept. */
-export async function inKeptSteps<Answer extends { unavailable: string[] }>(
+export async function inKeptSteps<Answer extends { omissions: Omission[] }>(
   period: Period,
   load: (period: Period) => Promise<Answer>,
 ): Promise<Answer & { period: Period }> {
-  const hasExpired = ({ unavailable }: Answer) => unavailable.some((part) => part.includes("have expired"));
+  const hasExpired = ({ omissions }: Answer) => omissions.some(({ kind }) => kind === "expired");
   const finest = await load(period);
   for (const unit of hasExpired(finest) ? [60, 3600] : []) {
     const coarser = inUnits(period, unit);

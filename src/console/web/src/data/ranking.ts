@@ -48,8 +48,8 @@ async function worstOn(
     const page = await get<Page>("flows", { ...question, limit }, cancel);
     const rows = page.rows.filter((row) => !carrier || row.carrier === carrier);
     if (rows.length >= wanted || page.rows.length < limit) return { ...page, rows };
-    if (limit === mostRanked)
-      return { ...page, rows, unavailable: [...page.unavailable, `flows beyond all carriers' worst ${limit}`] };
+    const beyond = { kind: "unfinished", text: `flows beyond all carriers' worst ${limit}` };
+    if (limit === mostRanked) return { ...page, rows, omissions: [...page.omissions, beyond] };
   }
 }
 

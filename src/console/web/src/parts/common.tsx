@@ -1,6 +1,6 @@
 // Small pieces that every view uses.
 import type { ComponentChildren } from "preact";
-import { type Losses, Refusal } from "../data/api";
+import { type Losses, type Omission, Refusal } from "../data/api";
 import {
   type Measure,
   clockTime,
@@ -81,13 +81,13 @@ export function Advice({ text }: { text: string }) {
 }
 
 /** Says why what is on screen may be old or incomplete. */
-export function Caveats({ live }: { live: Live<{ unavailable?: string[] }> }) {
+export function Caveats({ live }: { live: Live<{ omissions?: Omission[] }> }) {
   if (live.error instanceof Refusal) return <p class="notice">{live.error.message}</p>;
   if (live.error) {
     const age = live.received ? `Stale since ${clockTime(live.received)} UTC` : "No answer";
     return <p class="notice">{`${age}: ${live.error.message}. Trying again.`}</p>;
   }
-  const unavailable = live.data?.unavailable ?? [];
+  const unavailable = live.data?.omissions?.map(({ text }) => text) ?? [];
   if (unavailable.length === 0) return null;
   const [first = "", ...others] = unavailable;
   if (others.length === 0 && first.length < 160) return <p class="notice">Not covered: {first}</p>;

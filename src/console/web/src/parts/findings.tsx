@@ -91,7 +91,7 @@ async function sharpened(spell: Spell, period: Period, ends: number[], cancel: A
   const inside = ends.filter((time) => start < time && time < end);
   const rows = await decidedRows(page.rows, filtersOf(spell), step, inside, cancel);
   // Seconds that have no final rows yet hide none of the others.
-  const isWhole = page.unavailable.every((part) => /^some (provisional rows|seconds of)/.test(part));
+  const isWhole = page.omissions.every(({ kind }) => ["provisional", "awaited", "unwatched"].includes(kind));
   const finer = isWhole ? spellsIn(rows).sort(worstFirst) : [];
   if (finer.length === 0) return [spell];
   const sharpest = await Promise.all(

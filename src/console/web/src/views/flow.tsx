@@ -37,15 +37,15 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
     getRows("flows", { ...flow, start, end, step: "all" }, cancel),
     getSteps("paths", sites, period, cancel),
   ]);
-  const { unavailable } = joinPages([page, sums, paths]);
+  const { omissions } = joinPages([page, sums, paths]);
   const absenceIn = (gaps: string[], isOn: (path: Row) => boolean) =>
     absenceAmong(paths.rows.filter(isOn), absenceOf(view, gaps), sites.src_site, sites.dst_site);
   const name = (row: Row) => `by ${entryName(row)}, ${dscpName(row.flow?.dscp ?? 0)}`;
   const tracks = groupBy(page.rows, name).map(([name, rows]) => {
-    const absence = absenceIn(page.unavailable, (path) => path.segment === segment && path.from === rows[0]?.from);
+    const absence = absenceIn(page.omissions, (path) => path.segment === segment && path.from === rows[0]?.from);
     return { name, rows, absenceAt: (time: number) => absence(time, Math.min(time + step, end)) };
   });
-  const absences = segments.map((stage) => absenceIn(unavailable, (path) => path.segment === stage)(start, end).text);
+  const absences = segments.map((stage) => absenceIn(omissions, (path) => path.segment === stage)(start, end).text);
   const isEntry = (path: Row) =>
     path.segment === segment && (!tracks.length || page.rows.some((row) => row.from === path.from));
   return {
@@ -53,7 +53,7 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
     rows: page.rows,
     blind: blindAmong(paths.rows).filter(isEntry),
     sums: sums.rows,
-    unavailable,
+    omissions,
     tracks,
     absences,
   };

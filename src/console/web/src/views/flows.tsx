@@ -80,7 +80,7 @@ async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: 
 /** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
 async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
   const { src_site, dst_site } = view.place.settings;
-  let absence = absenceOf(view, page.unavailable)(Number(question.end), src_site, dst_site);
+  let absence = absenceOf(view, page.omissions)(Number(question.end), src_site, dst_site);
   if (absence.kind === "none") {
     const { segment, from, start, end, step } = question;
     const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
@@ -89,7 +89,7 @@ async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel
       absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
     else if (segment === "wan" && paths.unseen?.length)
       absence = notKnown("some packets pass no hand-off, as in a tunnel. End to end has them");
-    else if (paths.unavailable.length > 0) absence = notKnown("the answer does not cover everything");
+    else if (paths.omissions.length > 0) absence = notKnown("the answer does not cover everything");
   }
   if (absence.kind !== "none")
     return `Nothing to show, and that is ${absence.text.replace("not yet:", "not final yet:")}.`;
@@ -119,8 +119,8 @@ function Export({ search }: { search: Search }) {
   const save = async () => {
     setProgress("Fetching…");
     const { signal } = new AbortController();
-    const { rows, unavailable } = await getWorst(search, mostRanked, signal);
-    const gaps = unavailable.length > 0 ? { not_covered: unavailable.join("; ") } : {};
+    const { rows, omissions } = await getWorst(search, mostRanked, signal);
+    const gaps = omissions.length > 0 ? { not_covered: omissions.map(({ text }) => text).join("; ") } : {};
     saveCsv(
       `flows-${isoTime(Number(search.common.start)).replaceAll(":", "")}.csv`,
       rows.map((row) => ({ ...row, ...gaps })),

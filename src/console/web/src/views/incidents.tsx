@@ -17,7 +17,7 @@ const recentRange = 3600;
 const everyMs = (range: number) => (range > recentRange ? 30_000 : 10_000);
 
 function noneText(answer: Incidents): string {
-  return answer.unavailable.length > 0 ? "None in the part that could be read." : "None in the final results.";
+  return answer.omissions.length > 0 ? "None in the part that could be read." : "None in the final results.";
 }
 
 /** For the overview: the hour up to the end of its period, or all of a longer one. */

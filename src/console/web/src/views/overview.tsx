@@ -161,7 +161,7 @@ export function Overview(view: ViewProps) {
     const matrix = await inKeptSteps(period, ({ start, end }) =>
       get<Matrix>("matrix", { segment, start, end }, cancel),
     );
-    const absenceAt = absenceOf(view, matrix.unavailable);
+    const absenceAt = absenceOf(view, matrix.omissions);
     return {
       ...matrix,
       paths: pathsOf(matrix),

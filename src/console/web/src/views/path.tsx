@@ -63,12 +63,12 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
     findings(outward, 3),
     findings(inward, 1),
   ]);
-  const { unavailable } = joinPages([page, sums, classes]);
-  const absenceAt = absenceOf(view, page.unavailable);
+  const { omissions } = joinPages([page, sums, classes]);
+  const absenceAt = absenceOf(view, page.omissions);
   const tracks = new Map(
     Object.keys(segmentNames).map((segment) => [segment, tracksOf(page.rows, segment, period, absenceAt)]),
   );
-  const absence = absenceOf(view, unavailable)(period.end, src, dst).text;
+  const absence = absenceOf(view, omissions)(period.end, src, dst).text;
   return {
     period,
     rows: page.rows,
@@ -77,7 +77,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
     unseen: sums.unseen,
     there,
     back,
-    unavailable,
+    omissions,
     tracks,
     absence,
   };

@@ -1,0 +1,17 @@
+// An answer's `unavailable` and `omissions` (docs/api.md).
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "results/omission.h"
+
+namespace sojourn::results {
+
+/// Sets both fields.
+void write_omissions(boost::json::object& answer, std::span<const Omission> all);
+/// The same, as the text of two members of an object.
+[[nodiscard]] std::string omission_members(std::span<const Omission> all);
+/// Throws if `answer` has another shape. Collectors up to 0.6.0 give only the texts.
+[[nodiscard]] Omissions read_omissions(const boost::json::object& answer);
+
+}  // namespace sojourn::results
