@@ -2,10 +2,10 @@
 
 #include <benchmark/benchmark.h>
 
-#include "api/export/sla_report.h"
 #include "api/metrics/metrics.h"
 #include "api/page.h"
 #include "api/views.h"
+#include "reports/sla/sla_report.h"
 
 namespace sojourn::api {
 namespace {
@@ -47,7 +47,9 @@ struct Mesh {
                  *overview.network);
   }
 
-  [[nodiscard]] SlaReport report() const { return make_report({query, {}, {{0, overview.network}}}, {answer}); }
+  [[nodiscard]] reports::SlaReport report() const {
+    return reports::make_report({query, {}, {{0, overview.network}}}, {answer});
+  }
 
   results::Query query{.segment = results::Segment::wan};
   results::Answer answer;
@@ -66,8 +68,8 @@ const bool registered = [] {
       {"matrix", [](const Mesh& mesh) { return matrix_json(mesh.query, mesh.answer, *mesh.overview.network); }},
       {"status", [](const Mesh& mesh) { return status_json(mesh.overview.status); }},
       {"metrics", [](const Mesh& mesh) { return metrics_text(mesh.overview, mesh.counters.series(), 1s); }},
-      {"report_csv", [](const Mesh& mesh) { return report_csv(mesh.report()); }},
-      {"report_html", [](const Mesh& mesh) { return report_html(mesh.report()); }}};
+      {"report_csv", [](const Mesh& mesh) { return reports::report_csv(mesh.report()); }},
+      {"report_html", [](const Mesh& mesh) { return reports::report_html(mesh.report()); }}};
   for (const auto& [name, write] : answers) {
     benchmark::RegisterBenchmark(name.c_str(), answer, write)
         ->Arg(40)

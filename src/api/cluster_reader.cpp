@@ -11,7 +11,6 @@ constexpr size_t most_rows_of_a_kind = 60'000;
 constexpr uint32_t rows_of_a_sum = 25'000;
 /// An answer this short fits in its socket, so even every connection can have one.
 constexpr uint32_t short_page_rows = 200;
-constexpr Second oldest_live_end = 30;
 
 size_t rows_of(const results::Query& query) { return query.limit == results::no_limit ? rows_of_a_sum : query.limit; }
 
@@ -37,22 +36,6 @@ std::string too_slow_note(const results::Query& query) {
 }
 
 }  // namespace
-
-Second Overview::newest() const {
-  const Second usual_lag = std::chrono::ceil<std::chrono::seconds>(network->loss_wait).count() + 1;
-  std::optional<Second> newest;
-  if (status.newest_final) newest = *status.newest_final + 1;
-  for (const cluster::ProbeView& probe : status.probes) {
-    if (probe.reported_through)
-      newest = std::max(newest, std::optional(second_of(*probe.reported_through) - usual_lag));
-  }
-  const Second end = std::min(newest.value_or(INT64_MAX), status.now / 1s + 1);
-  // A capture's end is followed by some final seconds that have no rows.
-  const bool has_ended = end < status.now / 1s - oldest_live_end;
-  if (has_ended && status.newest_row && *status.newest_row < end) return *status.newest_row + 1;
-  // Paths with loss turn final a loss wait after the others, and should not look late for it.
-  return std::clamp(status.oldest_unfinished.value_or(end), end - usual_lag, end);
-}
 
 template <typename T>
 std::function<void(T)> ClusterReader::back_here(std::function<void(T)> done) {

@@ -6,27 +6,17 @@
 #include <set>
 
 #include "api/http/message.h"
-#include "api/shared_answer.h"
-#include "cluster/service.h"
+#include "base/shared_answer.h"
+#include "reports/source.h"
 
 namespace sojourn::api {
 
-using HistoryPtr = std::shared_ptr<const config::History>;
-
-struct Overview {
-  cluster::Status status;
-  cluster::CollectorView self;
-  config::NetworkPtr network;
-
-  /// The end of the newest second that is, or should by now be, final on every path. It follows the probes' time, not
-  /// this machine's, so it also suits captures that are played back.
-  [[nodiscard]] Second newest() const;
-};
+using reports::HistoryPtr;
+using reports::Overview;
 
 /// Use only on `loop`'s thread, where every callback runs. It calls `service` on `service_loop`.
-class ClusterReader {
+class ClusterReader final : public reports::Source {
  public:
-  using Answered = std::function<void(results::Answer)>;
   /// Makes the response to an answer, and hands it on.
   using Respond = std::function<void(results::Answer, std::function<void(Response)>)>;
 
@@ -37,8 +27,7 @@ class ClusterReader {
 
   [[nodiscard]] bool has_room() const { return has_room_(); }
 
-  /// Starts at once, so it is for queries that readers share.
-  void query(results::Query query, Answered done);
+  void query(results::Query query, Answered done) override;
   /// Waits its turn among queries of its kind, and is dropped if `reader` has gone by then. The turn lasts until the
   /// function that `respond` is given has been destroyed, so answers cannot pile up before they are rendered.
   /// While there is no room, a page is cut short, and a large answer that cannot be waits.
@@ -52,15 +41,15 @@ class ClusterReader {
   /// reader. No page is begun after `deadline`, and the rest is then named as unavailable.
   void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline, Answered done,
                        results::Answer so_far = {});
-  /// For a request that begins now. It leaves time to answer before the listener gives up.
-  [[nodiscard]] Nanos deadline(Nanos within = 45s) const { return loop_.steady_now() + within; }
-  [[nodiscard]] bool is_past(Nanos deadline) const { return loop_.steady_now() >= deadline; }
+  void query_all_pages(const results::Query& query, Nanos deadline, Answered done) override {
+    query_all_pages(query, std::nullopt, deadline, std::move(done));
+  }
+  [[nodiscard]] Nanos steady_now() const override { return loop_.steady_now(); }
 
   void self(std::function<void(cluster::CollectorView)> done);
-  void history(SharedAnswer<HistoryPtr>::Done done) { history_.get(std::move(done)); }
-  void overview(SharedAnswer<std::shared_ptr<const Overview>>::Done done) { overview_.get(std::move(done)); }
-  /// Made after this call, where overview() may give one from a moment ago.
-  void fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done);
+  void history(SharedAnswer<HistoryPtr>::Done done) override { history_.get(std::move(done)); }
+  void overview(SharedAnswer<std::shared_ptr<const Overview>>::Done done) override { overview_.get(std::move(done)); }
+  void fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done) override;
 
  private:
   struct Waiting {

@@ -3,8 +3,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
-#include "api/json_values.h"
 #include "base/codec.h"
+#include "reports/json_values.h"
 #include "results/omission_json.h"
 #include "results/row_text.h"
 
@@ -53,7 +53,7 @@ std::string PageWriter::finish(const std::optional<Cursor>& next, const results:
   boost::json::array paths;
   for (const auto& [direction, share] : unseen)
     paths.push_back({{"src_site", direction.first}, {"dst_site", direction.second}, {"share", share}});
-  if (!paths.empty()) body_ += R"(,"unseen":)" + write_json(paths);
+  if (!paths.empty()) body_ += R"(,"unseen":)" + reports::write_json(paths);
   body_ += '}';
   return std::move(body_);
 }

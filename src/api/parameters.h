@@ -4,12 +4,11 @@
 #include <set>
 
 #include "api/http/message.h"
-#include "results/query.h"
+#include "reports/source.h"
 
 namespace sojourn::api {
 
-/// Rows can be no later than this, so a later `end` means the same.
-inline constexpr Second last_second = UINT32_MAX;
+using reports::last_second;
 
 /// A bad value reads as absent and is kept for check(), so a route reads all that it takes and then checks once.
 class Parameters {

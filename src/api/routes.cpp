@@ -1,6 +1,5 @@
 #include "api/routes.h"
 
-#include "api/export/report_job.h"
 #include "api/page.h"
 #include "api/ranking.h"
 #include "api/views.h"
@@ -8,11 +7,14 @@
 #include "console/assets.h"
 #include "openapi.h"
 #include "packet/unmeasured.h"
+#include "reports/sla/report_job.h"
 #include "results/evidence.h"
 #include "results/omission_json.h"
 
 namespace sojourn::api {
 namespace {
+
+namespace json = boost::json;
 
 constexpr uint32_t most_rows = 50'000;
 constexpr uint32_t evidence_blocks = 1000;
@@ -27,10 +29,11 @@ constexpr size_t small_page_rows = 2000;
 
 struct ReportForm {
   std::string_view content_type;
-  std::string (*write)(const SlaReport&);
+  std::string (*write)(const reports::SlaReport&);
 };
-constexpr std::array<ReportForm, 3> report_forms{
-    {{json_type, report_json}, {"text/csv; charset=utf-8", report_csv}, {"text/html; charset=utf-8", report_html}}};
+constexpr std::array<ReportForm, 3> report_forms{{{json_type, reports::report_json},
+                                                  {"text/csv; charset=utf-8", reports::report_csv},
+                                                  {"text/html; charset=utf-8", reports::report_html}}};
 
 Result<> check_one_row(const Window& window) {
   if (window.end - window.start > last_second) return fail("start must be 0 or later for a row over the whole time");
@@ -82,12 +85,12 @@ results::Omissions foreseen_gaps(const results::Query& query, const config::Hist
   return gaps;
 }
 
-std::string incidents_json(const results::Query& period, const IncidentList& list) {
+std::string incidents_json(const results::Query& period, const reports::IncidentList& list) {
   json::array incidents;
-  for (const Incident& incident : list.incidents) incidents.emplace_back(json_of(incident));
+  for (const reports::Incident& incident : list.incidents) incidents.emplace_back(json_of(incident));
   json::object answer{{"start", period.start}, {"end", period.end}, {"incidents", std::move(incidents)}};
   write_omissions(answer, list.unavailable);
-  return write_json(answer);
+  return reports::write_json(answer);
 }
 
 std::optional<Response> fixed_file(const std::string& path) {
@@ -363,18 +366,22 @@ Result<> Routes::report(const Call& call) {
     reply(std::move(response));
   };
   with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
-    gather_report(
-        cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s}, reply,
-        [this, form, send](ReportRequest request, ReportInput input) {
-          auto write = [form, request = std::move(request), input = std::move(input)] {
-            const SlaReport report = make_report(request, input);
-            const Result<> names = check_names(request.query, request.history, request.carrier);
-            if (!names && std::ranges::all_of(report.lines, [](const ReportLine& line) { return line.from.empty(); }))
-              return error_response(400, names.error().message);
-            return make_response(form.content_type, form.write(report));
-          };
-          loop_.compute(Pool::read, std::move(write), send);
-        });
+    const auto read_all = [this, reply](const results::Query& query, Nanos deadline, ClusterReader::Answered done) {
+      cluster_.query_all_pages(query, reply, deadline, std::move(done));
+    };
+    reports::gather_report(cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s},
+                           read_all, [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
+                             auto write = [form, request = std::move(request), input = std::move(input)] {
+                               const reports::SlaReport report = reports::make_report(request, input);
+                               const Result<> names = check_names(request.query, request.history, request.carrier);
+                               if (!names && std::ranges::all_of(report.lines, [](const reports::ReportLine& line) {
+                                     return line.from.empty();
+                                   }))
+                                 return error_response(400, names.error().message);
+                               return make_response(form.content_type, form.write(report));
+                             };
+                             loop_.compute(Pool::read, std::move(write), send);
+                           });
   });
   return {};
 }
@@ -384,10 +391,11 @@ Result<> Routes::incidents(const Call& call) {
   const Window window = read_window(parameters, usual_report_window);
   const results::Query ends{.src_site = parameters.text("src_site"), .dst_site = parameters.text("dst_site")};
   const auto site = parameters.text("site");
-  const IncidentQuery wanted{
+  const reports::IncidentQuery wanted{
       .carrier = parameters.text("carrier"),
       .segment = read_segment(parameters),
-      .kind = parameters.choice<Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock", "moved"}),
+      .kind =
+          parameters.choice<results::Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock", "moved"}),
       .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows))};
   SOJOURN_TRY(parameters.check());
   Result<> names = check_names(ends, *call.history, wanted.carrier);
@@ -401,7 +409,7 @@ Result<> Routes::incidents(const Call& call) {
                 wanted.src_site = config::all_names(*history, period.src_site, period.start, period.end);
                 wanted.dst_site = config::all_names(*history, period.dst_site, period.start, period.end);
                 wanted.site = config::all_names(*history, site, period.start, period.end);
-                finder_.find(wanted, [this, period, names, reply](IncidentList list) {
+                finder_.find(wanted, [this, period, names, reply](reports::IncidentList list) {
                   if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
                   render(
                       json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "api/final_stream.h"
-#include "api/incidents/incident_finder.h"
 #include "api/metrics/inherited_ways.h"
 #include "api/metrics/metrics.h"
 #include "api/metrics/watch_counters.h"
 #include "api/parameters.h"
 #include "api/unseen.h"
 #include "cluster/events.h"
+#include "reports/incidents/incident_finder.h"
 
 namespace sojourn::api {
 
@@ -57,7 +57,7 @@ class Routes {
   Nanos started_;
   ClusterReader cluster_;
   FinalStream stream_;
-  IncidentFinder finder_;
+  reports::IncidentFinder finder_;
   PathCounters counters_;
   WatchCounters watch_counters_;
   InheritedWays ways_{cluster_};

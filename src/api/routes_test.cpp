@@ -184,7 +184,7 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
     text.insert(text.find(R"({name = "ops-h1")"), R"({name = "ops-e1", site = "ops", position = "edge"}, )");
     rig.service.use(or_throw(config::parse_network(text, "test")));
     rig.service.answer = {{path_row(0)}};
-    rig.service.answer.rows[0].episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+    rig.service.answer.rows[0].episodes = {{results::Trouble::outage, 1200, 1320, 1320, 240, 240}};
     return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;
   };
   EXPECT_TRUE(is_ongoing(1320, {}));
@@ -213,7 +213,7 @@ probe = [{name = "north-e1", site = "north", position = "edge"}, {name = "ops-e1
     rig.service.state.oldest_unfinished = 1320;
     rig.service.state.holdups = {{"ops", "north", 1320, {awaited}}};
     rig.service.answer = {{path_row(0)}};
-    rig.service.answer.rows[0].episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+    rig.service.answer.rows[0].episodes = {{results::Trouble::outage, 1200, 1320, 1320, 240, 240}};
     return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;
   };
   EXPECT_FALSE(is_ongoing("north-e1", 1900, true));
@@ -226,7 +226,7 @@ TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   Rig rig;
   results::Row own = path_row(0);
   own.carrier = "Blue";
-  own.episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+  own.episodes = {{results::Trouble::outage, 1200, 1320, 1320, 240, 240}};
   results::Row crossing = own;
   crossing.other_carriers = {"Red"};
   rig.service.answer = {{crossing}};

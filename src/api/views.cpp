@@ -6,13 +6,17 @@
 #include <boost/describe/enum_to_string.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "api/json_values.h"
+#include "reports/json_values.h"
+#include "reports/sla/sla_report.h"
 #include "results/omission_json.h"
 #include "results/row_sum.h"
 #include "results/variation.h"
 
 namespace sojourn::api {
 namespace {
+
+namespace json = boost::json;
+using reports::or_null;
 
 /// A probe sends its status every second.
 constexpr Nanos silent_after = 5s;
@@ -50,7 +54,7 @@ json::object probe_json(const cluster::ProbeView& probe) {
           {"site", probe.site},
           {"state", state_of(probe)},
           {"collector", or_null(probe.collector)},
-          {"silent_seconds", or_null(probe.silent_for, in_seconds)},
+          {"silent_seconds", or_null(probe.silent_for, reports::in_seconds)},
           {"reported_through", or_null(probe.reported_through, start_in_seconds)},
           {"network_version", status.network_version},
           {"version", or_null(status.release)},
@@ -68,8 +72,8 @@ json::object probe_json(const cluster::ProbeView& probe) {
             {"later_fragments", frames.later_fragments},
             {"off_lane", frames.off_lane}}},
           {"clock",
-           {{"error_us", or_null(status.clock_error, in_micros)},
-            {"axis_error_us", in_micros(status.axis_error)},
+           {{"error_us", or_null(status.clock_error, reports::in_micros)},
+            {"axis_error_us", reports::in_micros(status.axis_error)},
             {"problem", or_null(status.clock_problem)}}},
           {"spool",
            {{"bytes", status.spool_bytes},
@@ -207,7 +211,7 @@ std::string_view state_of(const cluster::ProbeView& probe) {
 
 std::optional<double> lag_seconds(const cluster::Status& status) {
   if (!status.oldest_unfinished) return std::nullopt;
-  return std::max(0.0, in_seconds(status.now) - static_cast<double>(*status.oldest_unfinished + 1));
+  return std::max(0.0, reports::in_seconds(status.now) - static_cast<double>(*status.oldest_unfinished + 1));
 }
 
 std::string status_json(const cluster::Status& status) {
@@ -221,32 +225,25 @@ std::string status_json(const cluster::Status& status) {
   const auto degraded_json = [](const cluster::DegradedPath& path) {
     return json::object{{"src_site", path.src_site}, {"dst_site", path.dst_site}, {"blame", path.blame}};
   };
-  return write_json(json::object{{"answered_by", status.answered_by},
-                                 {"version", SOJOURN_VERSION},
-                                 {"time", in_seconds(status.now)},
-                                 {"network_version", status.network_version},
-                                 {"newest_final", or_null(status.newest_final)},
-                                 {"newest_row", or_null(status.newest_row)},
-                                 {"oldest_unfinished", or_null(status.oldest_unfinished)},
-                                 {"lag_seconds", or_null(lag_seconds(status))},
-                                 {"probes", array_of(by_name(status.probes), probe_json)},
-                                 {"collectors", array_of(by_name(status.collectors), collector_json)},
-                                 {"etcd_members", array_of(status.etcd_members, etcd_member_json)},
-                                 {"margin", margin_json(status.margin)},
-                                 {"level", level_json(status.level)},
-                                 {"overload", overload_json(status.thinning)},
-                                 {"holdups", array_of(status.holdups, holdup_json)},
-                                 {"degraded", array_of(status.degraded, degraded_json)},
-                                 {"unlisted_holdups", status.unlisted_holdups},
-                                 {"unlisted_degraded", status.unlisted_degraded},
-                                 {"problems", json::value_from(status.problems)}});
-}
-
-json::object maintenance_json(const config::Maintenance& window) {
-  return {{"start", window.start},
-          {"end", window.end},
-          {"carrier", or_null(window.carrier)},
-          {"site", or_null(window.site)}};
+  return reports::write_json(json::object{{"answered_by", status.answered_by},
+                                          {"version", SOJOURN_VERSION},
+                                          {"time", reports::in_seconds(status.now)},
+                                          {"network_version", status.network_version},
+                                          {"newest_final", or_null(status.newest_final)},
+                                          {"newest_row", or_null(status.newest_row)},
+                                          {"oldest_unfinished", or_null(status.oldest_unfinished)},
+                                          {"lag_seconds", or_null(lag_seconds(status))},
+                                          {"probes", array_of(by_name(status.probes), probe_json)},
+                                          {"collectors", array_of(by_name(status.collectors), collector_json)},
+                                          {"etcd_members", array_of(status.etcd_members, etcd_member_json)},
+                                          {"margin", margin_json(status.margin)},
+                                          {"level", level_json(status.level)},
+                                          {"overload", overload_json(status.thinning)},
+                                          {"holdups", array_of(status.holdups, holdup_json)},
+                                          {"degraded", array_of(status.degraded, degraded_json)},
+                                          {"unlisted_holdups", status.unlisted_holdups},
+                                          {"unlisted_degraded", status.unlisted_degraded},
+                                          {"problems", json::value_from(status.problems)}});
 }
 
 std::string network_json(const config::Network& network) {
@@ -288,21 +285,21 @@ std::string network_json(const config::Network& network) {
                         {"dst_site", or_null(sla.dst_site, site_name)},
                         {"carrier", or_null(sla.carrier)},
                         {"max_loss_percent", or_null(sla.max_loss_percent)},
-                        {"max_p99_delay_ms", or_null(sla.max_p99_delay, in_millis)},
+                        {"max_p99_delay_ms", or_null(sla.max_p99_delay, reports::in_millis)},
                         {"min_coverage_percent", or_null(sla.min_coverage_percent)},
                         {"min_availability_percent", or_null(sla.min_availability_percent)},
-                        {"max_p99_variation_ms", or_null(sla.max_p99_variation, in_millis)},
+                        {"max_p99_variation_ms", or_null(sla.max_p99_variation, reports::in_millis)},
                         {"watch", or_null(sla.watch)}};
   };
-  return write_json(json::object{{"one_in", network.one_in},
-                                 {"automatic", network.is_auto},
-                                 {"loss_wait_ms", network.loss_wait / 1ms},
-                                 {"sites", array_of(by_name(network.sites), site_json)},
-                                 {"probes", array_of(by_name(network.probes), tap_json)},
-                                 {"multicast", array_of(network.multicast, multicast_json)},
-                                 {"watches", array_of(network.watches, watch_json)},
-                                 {"slas", array_of(network.slas, sla_json)},
-                                 {"maintenance", array_of(network.maintenance, maintenance_json)}});
+  return reports::write_json(json::object{{"one_in", network.one_in},
+                                          {"automatic", network.is_auto},
+                                          {"loss_wait_ms", network.loss_wait / 1ms},
+                                          {"sites", array_of(by_name(network.sites), site_json)},
+                                          {"probes", array_of(by_name(network.probes), tap_json)},
+                                          {"multicast", array_of(network.multicast, multicast_json)},
+                                          {"watches", array_of(network.watches, watch_json)},
+                                          {"slas", array_of(network.slas, sla_json)},
+                                          {"maintenance", array_of(network.maintenance, reports::maintenance_json)}});
 }
 
 std::string matrix_json(const results::Query& query, const results::Answer& answer, const config::Network& network) {

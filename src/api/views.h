@@ -2,7 +2,6 @@
 #pragma once
 
 #include "api/cluster_reader.h"
-#include "api/json_values.h"
 
 namespace sojourn::api {
 
@@ -12,7 +11,6 @@ namespace sojourn::api {
 [[nodiscard]] std::optional<double> lag_seconds(const cluster::Status& status);
 
 [[nodiscard]] std::string status_json(const cluster::Status& status);
-[[nodiscard]] json::object maintenance_json(const config::Maintenance& window);
 [[nodiscard]] std::string network_json(const config::Network& network);
 /// `answer` has one row for each path and probe over the query's whole window.
 [[nodiscard]] std::string matrix_json(const results::Query& query, const results::Answer& answer,

@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "api/json_values.h"
 #include "cli/reading.h"
+#include "reports/json_values.h"
 
 namespace sojourn::cli {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 
 std::string text_of(const json::value& value) {
-  return value.is_string() ? std::string(value.get_string()) : value.is_null() ? "" : api::write_json(value);
+  return value.is_string() ? std::string(value.get_string()) : value.is_null() ? "" : reports::write_json(value);
 }
 
 std::string table_of(const json::array& incidents) {
@@ -51,7 +51,7 @@ std::string csv_of(const json::array& incidents) {
 
 std::string lines_of(const json::array& incidents) {
   std::string text;
-  for (const json::value& incident : incidents) text += api::write_json(incident) + '\n';
+  for (const json::value& incident : incidents) text += reports::write_json(incident) + '\n';
   return text;
 }
 

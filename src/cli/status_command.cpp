@@ -5,8 +5,8 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "api/json_values.h"
 #include "cli/reading.h"
+#include "reports/json_values.h"
 
 namespace sojourn::cli {
 namespace {
@@ -57,7 +57,7 @@ std::string text_of(const json::value& value, double unit = 0) {
   if (value.is_null()) return "-";
   if (value.is_bool()) return value.get_bool() ? "yes" : "no";
   if (value.is_string()) return std::string(value.get_string());
-  return unit == 0 ? api::write_json(value) : fmt::format("{:.1f}", value.to_number<double>() / unit);
+  return unit == 0 ? reports::write_json(value) : fmt::format("{:.1f}", value.to_number<double>() / unit);
 }
 
 std::string utc(const json::value& time) {

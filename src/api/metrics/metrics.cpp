@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <boost/describe/enum_to_string.hpp>
 
-#include "api/json_values.h"
 #include "api/views.h"
+#include "reports/json_values.h"
 
 namespace sojourn::api {
 namespace {
@@ -122,7 +122,8 @@ void add_probe(Exposition& out, const cluster::ProbeView& probe) {
   add("cluster_probe_capture_healthy", "1 if the probe vouches for its capture.", !status.unhealthy);
   add("cluster_probe_clock_trusted", "0 if the probe distrusts its clock source.", status.clock_problem.empty());
   if (status.clock_error) {
-    add("cluster_probe_clock_error_seconds", "The bound on its clock's error.", in_seconds(*status.clock_error));
+    add("cluster_probe_clock_error_seconds", "The bound on its clock's error.",
+        reports::in_seconds(*status.clock_error));
   }
   add("cluster_probe_spool_bytes", "The size of its spool.", status.spool_bytes);
   add("cluster_probe_spool_cap_bytes", "The limit on its spool.", status.spool_cap_bytes);
@@ -198,7 +199,7 @@ std::string metrics_text(const Overview& overview, std::vector<Series> paths, Na
                          std::span<const Breach> recounted) {
   Exposition out;
   out.add("collector_uptime_seconds", "For how long its counters have run.", {{"collector", overview.self.name}},
-          in_seconds(uptime));
+          reports::in_seconds(uptime));
   add_collector(out, overview.self);
   add_cluster(out, overview.status);
   add_margin(out, overview.status);

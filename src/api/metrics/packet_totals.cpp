@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "api/json_values.h"
 #include "clock/solver.h"
+#include "reports/json_values.h"
 
 namespace sojourn::api {
 namespace {
@@ -60,7 +60,7 @@ void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Ta
   if (!error || sum < 0) return;
   totals.bounded += timed;
   totals.delay_us += static_cast<double>(sum) * given.one_in;
-  totals.error_us += static_cast<double>(timed) * in_micros(*error);
+  totals.error_us += static_cast<double>(timed) * reports::in_micros(*error);
   if (sla != nullptr && sla->max_p99_delay) totals.slow += count_above(*sla->max_p99_delay + *error);
 }
 
@@ -91,7 +91,7 @@ std::optional<DelayPercentiles> RecentDelays::percentiles(Second now) const {
   if (delays.count() == 0) return std::nullopt;
   delays.settle(results::most_sketch_buckets);
   return DelayPercentiles{static_cast<double>(delays.percentile(50)), static_cast<double>(delays.percentile(99)),
-                          in_micros(both.error) + static_cast<double>(delays.error())};
+                          reports::in_micros(both.error) + static_cast<double>(delays.error())};
 }
 
 }  // namespace sojourn::api

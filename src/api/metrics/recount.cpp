@@ -4,13 +4,15 @@
 #include <cmath>
 #include <map>
 
-#include "api/export/sla_report.h"
-#include "api/json_values.h"
 #include "api/metrics/packet_totals.h"
+#include "reports/json_values.h"
+#include "reports/sla/report_queries.h"
 #include "results/sketch.h"
 
 namespace sojourn::api {
 namespace {
+
+using reports::in_micros;
 
 using results::Row;
 using results::Segment;
@@ -349,7 +351,8 @@ void Recount::read_all(const config::NetworkPtr& network, const results::Query& 
   std::vector<Reading> readings{{"", outages}, {"", paths}};
   std::set<std::string> watches;
   for (const config::Watch& watch : network->watches) {
-    if (watches.insert(watch.name).second) readings.push_back({watch.name, for_watch(paths, *network, watch.name)});
+    if (watches.insert(watch.name).second)
+      readings.push_back({watch.name, reports::for_watch(paths, *network, watch.name)});
   }
   seldom_crossing_.clear();
   looking_left_ = longest_looking;
@@ -360,7 +363,7 @@ void Recount::split_crossings(const Reading& reading, results::Answer sums, Clus
   std::set<results::SitePair> directions;
   for (Row& row : sums.rows) {
     // Episodes do not come by the minute.
-    if (reading.query.episodes && seldom_crossing_.contains(crossing_key(row))) row.other_carriers.clear();
+    if (reading.query.episodes && seldom_crossing_.contains(reports::crossing_key(row))) row.other_carriers.clear();
     if (is_shared(row)) directions.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
   }
   if (directions.empty() || reading.query.episodes) return done(std::move(sums));
@@ -369,16 +372,16 @@ void Recount::split_crossings(const Reading& reading, results::Answer sums, Clus
   const bool is_of_paths = reading.watch.empty();
   read_minutes(cluster_, query, {}, [=, this](const results::Answer& answer) mutable {
     std::map<std::pair<std::array<std::string, 4>, Segment>, std::vector<Row>> by_path;
-    for (const Row& minute : answer.rows) by_path[{crossing_key(minute), minute.segment}].push_back(minute);
+    for (const Row& minute : answer.rows) by_path[{reports::crossing_key(minute), minute.segment}].push_back(minute);
     for (Row& sum : std::exchange(sums.rows, {})) {
-      const std::vector<Row>& minutes = by_path[{crossing_key(sum), sum.segment}];
+      const std::vector<Row>& minutes = by_path[{reports::crossing_key(sum), sum.segment}];
       const auto shared = std::ranges::count_if(minutes, is_shared);
       if (!is_shared(sum) || shared == std::ssize(minutes)) {
         sums.rows.push_back(std::move(sum));
         continue;
       }
       if (is_of_paths && 2 * shared < std::ranges::count_if(minutes, &Row::delivered))
-        seldom_crossing_.insert(crossing_key(sum));
+        seldom_crossing_.insert(reports::crossing_key(sum));
       std::ranges::move(by_way(minutes), std::back_inserter(sums.rows));
     }
     done(std::move(sums));

@@ -1,6 +1,6 @@
 // One flow: its loss and delay in each segment, and its history in one of them.
 import { type AbsenceAt, absenceOf, blindAmong, notKnown, notYet } from "../data/absence";
-import { type Row, getRows, joinPages, segments } from "../data/api";
+import { type Omission, type Row, getRows, joinPages, segments } from "../data/api";
 import { entryName, groupBy, segmentNames, segmentsIn, some, words } from "../data/figures";
 import { dscpName, flowName } from "../data/flows";
 import { useLive } from "../data/live";
@@ -38,7 +38,7 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
     getSteps("paths", sites, period, cancel),
   ]);
   const { omissions } = joinPages([page, sums, paths]);
-  const absenceIn = (gaps: string[], isOn: (path: Row) => boolean) =>
+  const absenceIn = (gaps: Omission[], isOn: (path: Row) => boolean) =>
     absenceAmong(paths.rows.filter(isOn), absenceOf(view, gaps), sites.src_site, sites.dst_site);
   const name = (row: Row) => `by ${entryName(row)}, ${dscpName(row.flow?.dscp ?? 0)}`;
   const tracks = groupBy(page.rows, name).map(([name, rows]) => {

@@ -1,0 +1,1 @@
+sojourn_module(reports USES cluster TESTS_USE fakes)

@@ -1,0 +1,52 @@
+// Chance bursts during a long loss look like its parts. This prints the rate of error in docs/incidents.md, and holds
+// it.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "reports/incidents/made_day_test.h"
+
+namespace sojourn::reports {
+namespace {
+
+constexpr int trials = 200;
+
+/// Among 12 sites, `long_paths` at one of them lose 10% for ten minutes. Meanwhile `bursts` of 3 s hit paths between
+/// the others. Returns how many of those are taken into the long incident.
+ptrdiff_t bursts_taken_in(uint64_t long_paths, uint64_t bursts, std::mt19937_64& random) {
+  constexpr uint64_t other_sites = 11;
+  std::vector<results::Row> rows;
+  const auto add = [&](uint64_t src, uint64_t dst, Second start, uint32_t seconds) {
+    rows.push_back({.src_site = fmt::to_string(src), .dst_site = fmt::to_string(dst), .carrier = "Blue"});
+    rows.back().from = fmt::format("{}{}", seconds == 3 ? "burst" : "long", rows.size());
+    rows.back().episodes = {{.start = start, .end = start + seconds, .sent = 100UL * seconds, .lost = 10UL * seconds}};
+  };
+  for (uint64_t path = 0; path < long_paths; ++path)
+    path % 2 == 0 ? add(other_sites, path / 2, 100, 600) : add(path / 2, other_sites, 100, 600);
+  for (uint64_t burst = 0; burst < bursts; ++burst) {
+    const uint64_t src = random() % other_sites;
+    const uint64_t dst = (src + 1 + random() % (other_sites - 1)) % other_sites;
+    add(src, dst, static_cast<Second>(100 + random() % 597), 3);
+  }
+  const std::vector<Incident> incidents = group_incidents(rows, blank_history());
+  return std::ranges::count_if(std::ranges::max_element(incidents, {}, &Incident::lost)->paths,
+                               [](const PathHit& path) { return path.from.starts_with("burst"); });
+}
+
+TEST(IncidentErrors, NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished) {
+  std::mt19937_64 random(1);
+  for (const auto& [long_paths, most_taken] : {std::pair(2, 375), {6, 714}, {22, 0}}) {
+    ptrdiff_t all_taken = 0;
+    for (const int bursts : {1, 3, 6}) {
+      ptrdiff_t taken = 0;
+      for (int trial = 0; trial < trials; ++trial) taken += bursts_taken_in(long_paths, bursts, random);
+      fmt::print("{} long paths: {} of {} bursts taken in, {} at a time\n", long_paths, taken, trials * bursts, bursts);
+      all_taken += taken;
+    }
+    EXPECT_LE(all_taken, most_taken);
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::reports

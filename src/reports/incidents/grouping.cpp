@@ -1,0 +1,593 @@
+// A carrier that fails at one site troubles every path to and from it. The strongest episode therefore gathers those
+// of the same time, segment and carriers that share one of its sites, and gives the incident its times, since a busy
+// path shows them best.
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "config/history.h"
+#include "config/routes.h"
+#include "reports/incidents/incident.h"
+#include "reports/incidents/spates.h"
+#include "results/episodes/find.h"
+
+namespace sojourn::reports {
+namespace {
+
+using results::Episode;
+using results::Row;
+using results::Segment;
+
+/// How far two paths' times for one cause may lie apart.
+constexpr Second slack = 3;
+/// A tap's or a clock's episodes this close are one incident.
+constexpr Second longest_lull = 10;
+/// This many paths that share no site with the strongest show that the carrier itself failed.
+constexpr size_t least_paths_elsewhere = 3;
+
+/// With no more, a few stray losses can stretch an episode by minutes.
+constexpr uint64_t most_vague_losses = 40;
+constexpr Second longest_stretching = 600;
+/// One cause's shares lost on two paths differ by no more.
+constexpr double widest_ratio = 3;
+
+const config::Network& network_at(Second time, const config::History& history) {
+  return *config::versions_during(history, time, time + 1).front().network;
+}
+
+bool is_vague(const Episode& episode) { return episode.trouble == Trouble::loss && episode.lost <= most_vague_losses; }
+
+double share_lost(const Episode& episode) {
+  return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+}
+
+SlotRange time_of(const auto& one) { return {one.start - slack, one.end + slack}; }
+
+/// Whether `seconds` hold most of it. An outage was one throughout, where a burst's ends may be stray losses.
+bool is_mostly_in(const Episode& episode, const RangeSet& seconds) {
+  const auto inside = static_cast<Second>((seconds & SlotRange{episode.start, episode.end}).size());
+  return 4 * inside >= (episode.trouble == Trouble::outage ? 3 : 2) * (episode.end - episode.start);
+}
+
+bool overlap(const auto& one, const auto& other) {
+  return one.start < other.end + slack && other.start < one.end + slack;
+}
+
+/// A path on one carrier says more about it than one that crosses two.
+bool is_stronger(const Item* a, const Item* b) {
+  const auto key = [](const Item* item) {
+    const Episode& episode = *item->episode;
+    return std::tuple(!episode.suspected, item->row->other_carriers.empty(), episode.lost, episode.sent,
+                      episode.end - episode.start);
+  };
+  return key(a) > key(b);
+}
+
+bool could_share_a_cause(const Item& seed, const Item& item) {
+  const Episode& own = *item.episode;
+  const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
+                        std::max(own.start, seed.episode->start - slack);
+  if (item.is_faint() && seed.episode->trouble != Trouble::loss) return false;
+  return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
+         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own))) && item.has_the_carriers_of(seed);
+}
+
+/// Whether they begin and end together, and lose about the same share. Two causes seldom do.
+bool are_alike(const Item& one, const Item& other) {
+  const Episode& a = *one.episode;
+  const Episode& b = *other.episode;
+  const auto [first_start, last_start] = std::minmax(a.start, b.start);
+  const auto [first_end, last_end] = std::minmax({std::max(a.end, a.quiet_until), std::max(b.end, b.quiet_until)});
+  const auto [least, most] = std::minmax({share_lost(a), share_lost(b)});
+  return 2 * (first_end - last_start + slack) >= last_end - first_start && most <= widest_ratio * least;
+}
+
+/// How many pairs of sites have such items, and the most of those pairs that share one site.
+std::pair<size_t, size_t> count_lanes(const Items& items, const auto& wanted) {
+  std::set<std::pair<std::string_view, std::string_view>> lanes;
+  for (const Item* item : items) {
+    if (wanted(*item)) lanes.insert(std::minmax(item->row->src_site, item->row->dst_site));
+  }
+  size_t most = 0;
+  for (std::map<std::string_view, size_t> at; const auto& [one, other] : lanes)
+    most = std::max({most, ++at[one], ++at[other]});
+  return {lanes.size(), most};
+}
+
+ptrdiff_t count_at(const std::string& site, const Items& items) {
+  return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
+}
+
+bool is_elsewhere(const Item& item, const Row& seed) {
+  return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
+}
+
+/// Those that are like the seed, or may be the parts of its loss that stood out on thin paths. Such parts come at times
+/// of their own, and not together at one site.
+Items signs_of(const Item& seed, const Items& items) {
+  std::map<std::string_view, Items> by_site;
+  for (Item* item : items) {
+    by_site[item->row->src_site].push_back(item);
+    by_site[item->row->dst_site].push_back(item);
+  }
+  const auto is_a_sign = [&](const Item* item) {
+    const auto is_together_at = [&](const std::string& site) {
+      const Items& all = by_site.at(site);
+      const auto alike = std::ranges::count_if(all, [&](const Item* other) { return are_alike(*item, *other); });
+      return alike > std::ptrdiff_t{least_paths_elsewhere} && 3 * alike >= std::ssize(all);
+    };
+    return are_alike(seed, *item) ||
+           (seed.episode->trouble == Trouble::loss && item->episode->lost <= most_vague_losses &&
+            !is_together_at(item->row->src_site) && !is_together_at(item->row->dst_site));
+  };
+  Items signs;
+  std::ranges::copy_if(items, std::back_inserter(signs), is_a_sign);
+  return signs;
+}
+
+/// On thin paths only a few show it, but those at the same time. Where it lasts, many show parts of it.
+bool is_all_over(const Item& seed, const Items& items) {
+  const auto [alike, at_one_site] = count_lanes(items, [&](const Item& item) { return are_alike(seed, item); });
+  // Only loss can hide on the paths between.
+  const bool may_be_joined = at_one_site > 1 || seed.episode->trouble == Trouble::loss;
+  if (alike >= least_paths_elsewhere && 3 * at_one_site <= 2 * alike && may_be_joined) return true;
+  const Row& row = *seed.row;
+  std::set<const Row*> elsewhere;
+  const Items signs = signs_of(seed, items);
+  for (const Item* item : signs) {
+    if (is_elsewhere(*item, row)) elsewhere.insert(item->row);
+  }
+  const auto [fewer, more] = std::minmax({count_at(row.src_site, signs), count_at(row.dst_site, signs)});
+  const auto [lanes, at_a_third_site] = count_lanes(signs, [&](const Item& item) { return is_elsewhere(item, row); });
+  return !row.carrier.empty() && elsewhere.size() >= least_paths_elsewhere && 2 * std::ssize(elsewhere) > more &&
+         fewer > 2 && at_a_third_site < lanes;
+}
+
+/// A third site's trouble also hits its paths to the seed's sites.
+void drop_a_third_sites(const Item& seed, Items& items) {
+  Items elsewhere;
+  std::ranges::copy_if(items, std::back_inserter(elsewhere),
+                       [&](Item* item) { return is_elsewhere(*item, *seed.row); });
+  std::erase_if(items, [&](const Item* item) {
+    const auto is_its_fellow = [&](const Item* other) {
+      return !is_elsewhere(*other, *item->row) && are_alike(*item, *other);
+    };
+    return !are_alike(seed, *item) && !is_elsewhere(*item, *seed.row) && std::ranges::any_of(elsewhere, is_its_fellow);
+  });
+}
+
+/// Keeps those that share the seed's likelier site, and returns it. Empty if the trouble is the whole carrier's.
+std::string narrow_to_a_site(const Item& seed, Items& items) {
+  const Row& row = *seed.row;
+  if (results::is_inside_a_site(row.segment) || row.segment == Segment::transit) {
+    const auto site = row.segment == Segment::egress ? &Row::src_site : &Row::dst_site;
+    std::erase_if(items, [&](const Item* item) { return item->row->*site != row.*site; });
+    return row.*site;
+  }
+  if (is_all_over(seed, items)) return "";
+  drop_a_third_sites(seed, items);
+  const std::string& site =
+      count_at(row.src_site, items) >= count_at(row.dst_site, items) ? row.src_site : row.dst_site;
+  std::erase_if(items, [&](const Item* item) { return !item->touches(site); });
+  const bool one_lane = std::ranges::all_of(
+      items, [&](const Item* item) { return item->touches(row.src_site) && item->touches(row.dst_site); });
+  return one_lane ? "" : site;
+}
+
+void add_paths(Incident& incident, Items items) {
+  std::ranges::stable_sort(items, is_stronger);
+  for (std::map<std::array<std::string_view, 3>, size_t> places; Item * item : items) {
+    item->taken = true;
+    incident.sent += item->episode->sent;
+    incident.lost += item->episode->lost;
+    incident.lost_before |= item->episode->lost_before;
+    incident.lost_after |= item->episode->lost_after;
+    const Row& row = item->path();
+    const auto [place, is_new] = places.try_emplace({row.src_site, row.dst_site, row.from}, incident.paths.size());
+    if (is_new) incident.paths.push_back({row.src_site, row.dst_site, row.from});
+    if (is_new && item->on_path != nullptr) incident.paths.back().step = {item->row->src_site, item->row->dst_site};
+    const Episode& own = *item->episode;
+    const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
+    const Second end = is_outage && own.quiet_until >= incident.end ? std::max(own.end, incident.end) : own.end;
+    incident.paths[place->second].troubled |= SlotRange{own.start, end};
+  }
+}
+
+/// Senders may back off until long after an outage has ended, so the first to get through again tells its end.
+void set_times_of_an_outage(Incident& incident, const Items& items) {
+  std::optional<Second> resumed;
+  for (const Item* item : items) {
+    const Episode& own = *item->episode;
+    if (own.trouble != Trouble::outage || own.suspected != incident.suspected) continue;
+    incident.end = std::max(incident.end, own.end);
+    if (own.lost > most_vague_losses && own.start < incident.start - slack) incident.start = own.start;
+  }
+  for (const Item* item : items) {
+    const Second until = item->episode->quiet_until;
+    if (until >= incident.end) resumed = std::min(resumed.value_or(until), until);
+  }
+  incident.end = resumed.value_or(incident.end);
+}
+
+Incident incident_of(const Item& seed, Items items) {
+  const Episode& episode = *seed.episode;
+  Incident incident{
+      .kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.path().segment};
+  incident.suspected = episode.suspected && !seed.is_faint();
+  incident.site = narrow_to_a_site(seed, items);
+  incident.other_carriers = seed.row->other_carriers;
+  if (incident.other_carriers.empty()) {
+    incident.carrier = seed.row->carrier;
+  } else {
+    incident.other_carriers.insert(incident.other_carriers.begin(), seed.row->carrier);
+  }
+  if (incident.kind == Trouble::outage) set_times_of_an_outage(incident, items);
+  if (seed.is_delay()) {
+    incident.added_delay_ms = static_cast<double>(episode.added_us) / 1000;
+  } else if (episode.loss_share) {
+    incident.loss_percent = 100 * *episode.loss_share;
+  }
+  add_paths(incident, std::move(items));
+  return incident;
+}
+
+/// `items` are in order of their start.
+void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
+  Items seeds = items;
+  std::ranges::stable_sort(seeds, is_stronger);
+  for (const Item* seed : seeds) {
+    if (seed->taken || seed->is_faint()) continue;
+    const Second end = std::max(seed->episode->end, seed->episode->quiet_until) + slack;
+    const Second earliest = 2 * (seed->episode->start - slack) - end - longest_stretching;
+    Items fellows;
+    auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
+    for (; next != items.end() && (*next)->episode->start < end; ++next) {
+      if (could_share_a_cause(*seed, **next)) fellows.push_back(*next);
+    }
+    std::erase_if(fellows, [&, paths = fellows.size()](const Item* item) {
+      return item->episode->trouble == Trouble::outage && seed->episode->trouble == Trouble::loss &&
+             !results::could_explain(*seed->episode, *item->episode, paths);
+    });
+    incidents.push_back(incident_of(*seed, std::move(fellows)));
+  }
+}
+
+/// Whether `cause` is heavy enough to account for the episode, where their times are the same.
+bool could_account_for(const Episode& cause, const Episode& episode, size_t paths) {
+  if (cause.trouble == Trouble::outage) return true;
+  return (episode.trouble == Trouble::loss && share_lost(episode) <= widest_ratio * share_lost(cause)) ||
+         results::could_explain(cause, episode, paths);
+}
+
+double share_of_time_in(const Episode& episode, const Episode& other) {
+  const Second shared = std::min(episode.end, other.end) - std::max(episode.start, other.start);
+  return shared <= 0 ? 0 : static_cast<double>(shared) / static_cast<double>(episode.end - episode.start);
+}
+
+/// Whether the loss that `cause` had in the item's time could be half of the item's, or more by chance. What its path's
+/// other `edges` lost is not the item's, unless they lost it in its other `parts`.
+bool has_its_packets(const Item& part, const Item& item, const Items& parts, const Items& edges) {
+  const Episode& cause = *part.episode;
+  const auto lost_meanwhile = [&](const Items& all, const Item& except) {
+    double sum = 0;
+    for (const Item* one : all) {
+      if (one->row->from != except.row->from)
+        sum += static_cast<double>(one->episode->lost) * share_of_time_in(*one->episode, cause);
+    }
+    return sum;
+  };
+  const double lost =
+      static_cast<double>(cause.lost) - std::max(lost_meanwhile(edges, item) - lost_meanwhile(parts, part), 0.0);
+  const double due = lost * share_of_time_in(cause, *item.episode);
+  return due > 0 && 2 * std::min(due + 2 * std::sqrt(due) + 1, lost) >= static_cast<double>(item.episode->lost);
+}
+
+bool lists_its_sites(std::span<const PathHit> paths, const Row& row) {
+  return std::ranges::any_of(
+      paths, [&](const PathHit& path) { return path.src_site == row.src_site && path.dst_site == row.dst_site; });
+}
+
+bool may_be_part_of(const Incident& incident, const Item& item) {
+  if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) return false;
+  const bool is_everywhere = incident.site.empty() && incident.paths.size() > least_paths_elsewhere;
+  if (!is_everywhere && !item.touches(incident.site) && !lists_its_sites(incident.paths, *item.row)) return false;
+  const Episode cause{.trouble = incident.kind,
+                      .start = incident.start,
+                      .end = incident.end,
+                      .sent = incident.sent,
+                      .lost = incident.lost};
+  return item.is_faint() || could_account_for(cause, *item.episode, incident.paths.size());
+}
+
+/// For an item of end_to_end that is left out as a repeat. With a blind hand-off, no other segment shows its path.
+void note_its_path(const Item& item, std::span<Incident> incidents) {
+  Incident* host = nullptr;
+  for (Incident& incident : incidents) {
+    if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) continue;
+    if (lists_its_sites(incident.paths, *item.row) || lists_its_sites(incident.end_to_end_paths, *item.row)) return;
+    if (host == nullptr && may_be_part_of(incident, item)) host = &incident;
+  }
+  if (host != nullptr) host->end_to_end_paths.push_back({item.row->src_site, item.row->dst_site, item.row->from});
+}
+
+/// end_to_end repeats what the other segments show: the incidents at its sites, and its own path's `parts`. Its
+/// edge probe sent `tunnelled` samples past no hand-off.
+bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {},
+                  const Items& edges = {}, uint64_t tunnelled = 0) {
+  const Episode& own = *item.episode;
+  RangeSet seconds;
+  for (const Incident& incident : incidents) {
+    if (may_be_part_of(incident, item)) seconds |= time_of(incident);
+  }
+  uint64_t lost_in_parts = 0;
+  for (const Item* part : parts) {
+    const Episode& cause = *part->episode;
+    if (!part->taken || !overlap(cause, own)) continue;
+    // If a tunnel may have had half of these packets, what a hand-off lost meanwhile may be other traffic.
+    if (part->row->segment == Segment::wan && 2 * tunnelled > own.lost && !could_account_for(cause, own, 1)) continue;
+    const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
+    // One edge probe's outage may be a small share of what the hand-off sees.
+    const bool has_as_many =
+        is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(*part, item, parts, edges);
+    if (could_account_for(cause, own, 1) || has_as_many) seconds |= time_of(cause);
+    if (is_inside) lost_in_parts += cause.lost;
+  }
+  // Diluted by a second carrier's packets, brief trouble can run on into the background.
+  if (own.trouble == Trouble::loss && lost_in_parts > 0 && 2 * lost_in_parts >= own.lost) return true;
+  return item.is_faint() || is_vague(own) ? seconds.overlaps(SlotRange{own.start, own.end})
+                                          : is_mostly_in(own, seconds);
+}
+
+/// Each spate that no incident accounts for is one, with those that fell on other sites at the same time.
+void add_spate_incidents(Items faint, std::vector<Incident>& incidents) {
+  const auto is_accounted_for = [&](const Item* item) { return item->taken || is_explained(*item, incidents); };
+  // Only a spate's few are looked up, so the rest still show how many are usual.
+  std::set<const Item*> accounted;
+  for (const Spate& spate : find_spates(faint))
+    std::ranges::copy_if(spate.items, std::inserter(accounted, accounted.end()), is_accounted_for);
+  std::erase_if(faint, [&](const Item* item) { return accounted.contains(item); });
+  const std::vector<Spate> spates = find_spates(faint);
+  for (const Spate& spate : spates) {
+    if (2 * std::ranges::count_if(spate.items, is_accounted_for) >= std::ssize(spate.items)) continue;
+    Items own;
+    std::ranges::remove_copy_if(spate.items, std::back_inserter(own), is_accounted_for);
+    const Item& seed = **std::ranges::min_element(own, is_stronger);
+    for (const Spate& other : spates) {
+      const Row& row = *other.items.front()->row;
+      if (overlap(spate, other) && row.segment == seed.row->segment && other.items.front()->has_the_carriers_of(seed))
+        std::ranges::remove_copy_if(other.items, std::back_inserter(own), &Item::taken);
+    }
+    std::ranges::sort(own);
+    own.erase(std::ranges::unique(own).begin(), own.end());
+    Incident& incident = incidents.emplace_back(incident_of(seed, std::move(own)));
+    incident.start = spate.start;
+    incident.end = spate.end;
+  }
+}
+
+/// `items` are in order of their start. A suspected burst counts only as part of a spate.
+void add_segments_incidents(Items items, std::vector<Incident>& incidents) {
+  Items faint;
+  std::ranges::copy_if(items, std::back_inserter(faint), &Item::is_faint);
+  std::set<const Item*> in_spates;
+  for (const Spate& spate : find_spates(faint)) in_spates.insert(spate.items.begin(), spate.items.end());
+  std::erase_if(items, [&](const Item* item) { return item->is_faint() && !in_spates.contains(item); });
+  add_path_incidents(items, incidents);
+  add_spate_incidents(std::move(faint), incidents);
+}
+
+/// Whether it is of `wan`, on a path that then had legs.
+bool has_legs(const Item& item, const config::History& history) {
+  const Row& row = item.path();
+  if (row.segment != Segment::wan || !row.carrier.empty()) return false;
+  const config::Network& network = network_at(item.episode->start, history);
+  return config::has_legs(network, config::Lane::between(config::id_of(row.src_site), config::id_of(row.dst_site)));
+}
+
+/// `wan` repeats what its legs and transits show, and answers only for the rest, as while a hub's tap is blind.
+bool shows_in_a_step(const Item& item, const Items& steps) {
+  Items alike;
+  std::ranges::copy_if(steps, std::back_inserter(alike), [&](const Item* step) {
+    return step->is_delay() == item.is_delay() && overlap(*step->episode, *item.episode);
+  });
+  return item.is_delay() || item.is_faint() ? !alike.empty() : is_explained(item, {}, alike);
+}
+
+/// `items` are all of whole paths, or all of one watch, in order of their start.
+std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row> rows,
+                                         const config::History& history) {
+  Items in_parts;
+  Items with_legs;  // Of `wan`.
+  std::map<std::array<std::string_view, 2>, Items> in_steps;
+  Items end_to_end;
+  std::map<std::array<std::string_view, 2>, Items> lossy;
+  std::map<std::array<std::string_view, 2>, Items> at_edges;
+  for (Item* item : items) {
+    const bool is_end_to_end = item->row->segment == Segment::end_to_end;
+    (is_end_to_end ? end_to_end : has_legs(*item, history) ? with_legs : in_parts).push_back(item);
+    const std::array<std::string_view, 2> path{item->path().src_site, item->path().dst_site};
+    if (item->on_path != nullptr) in_steps[path].push_back(item);
+    if (!item->is_delay()) (is_end_to_end ? at_edges : lossy)[path].push_back(item);
+  }
+  std::map<std::array<std::string_view, 2>, uint64_t> tunnelled;  // By edge probe and far site.
+  for (const Row& row : rows) {
+    if (row.segment == Segment::egress) tunnelled[{row.from, row.dst_site}] = row.extras.unseen;
+  }
+  std::vector<Incident> incidents;
+  add_segments_incidents(in_parts, incidents);
+  std::erase_if(with_legs, [&](Item* item) {
+    return item->taken = shows_in_a_step(*item, in_steps[{item->row->src_site, item->row->dst_site}]);
+  });
+  add_segments_incidents(std::move(with_legs), incidents);
+  const auto is_repeated = [&](const Item& item) {
+    const Row& row = *item.row;
+    const Items& parts = lossy[{row.src_site, row.dst_site}];
+    if (!item.is_faint())
+      return is_explained(item, incidents, parts, at_edges[{row.src_site, row.dst_site}],
+                          tunnelled[{row.from, row.dst_site}]);
+    return std::ranges::any_of(parts, [&](const Item* part) {
+      return part->episode->start < item.episode->end && item.episode->start < part->episode->end;
+    });
+  };
+  Items unexplained;
+  for (Item* item : end_to_end) {
+    if (!is_repeated(*item)) {
+      unexplained.push_back(item);
+    } else if (!item->is_faint()) {
+      note_its_path(*item, incidents);
+    }
+  }
+  add_segments_incidents(std::move(unexplained), incidents);
+  return incidents;
+}
+
+std::string name_of_watch(uint32_t id, const config::History& history) {
+  for (const config::Version& version : history) {
+    for (const config::Watch& watch : version.network->watches) {
+      if (config::id_of(watch.name) == id) return watch.name;
+    }
+  }
+  return "(removed)";
+}
+
+using Probes = std::vector<std::string>;
+
+const config::Probe* probe_at(Second time, const std::string& name, const config::History& history) {
+  return network_at(time, history).probe(config::id_of(name));
+}
+
+/// A leg is grouped like the `wan` between its own two sites, whose own traffic shares its fate.
+Row as_a_path_of_its_own(Row step, const config::History& history) {
+  const config::Network& network = network_at(step.episodes.front().start, history);
+  const auto site_of = [&](const std::string& name, const std::string& otherwise) {
+    const config::Probe* probe = network.probe(config::id_of(name));
+    return probe != nullptr ? network.site(probe->site)->name : otherwise;
+  };
+  step.src_site = site_of(step.from, step.src_site);
+  std::set<std::string> next_sites;
+  for (const std::string& probe : step.to) next_sites.insert(site_of(probe, step.dst_site));
+  if (step.segment == Segment::transit) next_sites = {step.src_site};
+  if (next_sites.size() == 1) step.dst_site = *next_sites.begin();
+  if (step.segment == Segment::leg) step.segment = Segment::wan;
+  return step;
+}
+
+/// A bad clock degrades every path that it is on, so it is the one with the most. Without a source there is no fault.
+std::map<Probes, Items> blame_clocks(const Items& items, const config::History& history) {
+  const auto probes_of = [](const Item* item) {
+    Probes probes = item->row->to;
+    probes.push_back(item->row->from);
+    std::ranges::sort(probes);
+    return probes;
+  };
+  std::map<std::string, Items> by_probe;
+  for (Item* item : items) {
+    for (const std::string& probe : probes_of(item)) by_probe[probe].push_back(item);
+  }
+  std::map<Probes, Items> blamed;
+  for (Item* item : items) {
+    std::map<ptrdiff_t, Probes, std::greater<>> by_count;
+    bool all_have_sources = true;
+    for (const std::string& name : probes_of(item)) {
+      const config::Probe* probe = probe_at(item->episode->start, name, history);
+      all_have_sources &= probe == nullptr || probe->clock.source != config::ClockSource::none;
+      const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
+      by_count[std::ranges::count_if(by_probe[name], is_meanwhile)].push_back(name);
+    }
+    if (all_have_sources) blamed[by_count.begin()->second].push_back(item);
+  }
+  return blamed;
+}
+
+/// `items` are in order of their start.
+void add_probe_incidents(const Probes& probes, const Items& items, const config::History& history,
+                         std::vector<Incident>& incidents) {
+  for (auto first = items.begin(); first != items.end();) {
+    const Episode& opening = *(*first)->episode;
+    Incident incident{.kind = opening.trouble, .start = opening.start, .end = opening.end, .probes = probes};
+    auto last = first;
+    for (; last != items.end() && (*last)->episode->start <= incident.end + longest_lull; ++last)
+      incident.end = std::max(incident.end, (*last)->episode->end);
+    const Items own(std::exchange(first, last), last);
+    const Item& longest = **std::ranges::min_element(own, is_stronger);
+    if (incident.kind == Trouble::blind_tap) incident.reason = longest.episode->cause.reason;
+    if (const config::Probe* probe = probes.size() == 1 ? probe_at(incident.start, probes[0], history) : nullptr)
+      incident.site = network_at(incident.start, history).site(probe->site)->name;
+    add_paths(incident, own);
+    incidents.push_back(std::move(incident));
+  }
+}
+
+/// A tap falls silent when its carrier does, and for as long.
+bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incidents, const config::History& history) {
+  const Episode& own = *item.episode;
+  if (own.cause.reason != Reason::tap_silent) return false;
+  const config::Probe* tap = probe_at(own.start, own.cause.probe, history);
+  RangeSet seconds;
+  for (const Incident& incident : incidents) {
+    if (incident.kind != Trouble::outage || !incident.watch.empty() || !overlap(incident, own)) continue;
+    const bool is_anothers =
+        tap != nullptr && !tap->carrier.empty() && !incident.carrier.empty() && incident.carrier != tap->carrier;
+    if (!is_anothers &&
+        (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site)))
+      seconds |= time_of(incident);
+  }
+  return is_mostly_in(own, seconds);
+}
+
+/// Packets that a blind tap missed are held against its partner too, since either might have carried them.
+bool is_a_blind_partners_fault(const Item& item, const Items& blind) {
+  return item.episode->cause.reason == Reason::tap_missed_packets && std::ranges::any_of(blind, [&](const Item* other) {
+           const Episode& known = *other->episode;
+           return known.cause.reason != Reason::tap_missed_packets && known.start <= item.episode->start + slack &&
+                  item.episode->end <= known.end + slack && other->row->src_site == item.row->src_site &&
+                  other->row->dst_site == item.row->dst_site;
+         });
+}
+
+}  // namespace
+
+std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
+  std::vector<Item> all;
+  std::deque<Row> steps;
+  for (const Row& row : rows) {
+    const bool is_a_step = match::is_part_of_wan(row.segment) && !row.episodes.empty();
+    const Row* own = is_a_step ? &steps.emplace_back(as_a_path_of_its_own(row, history)) : nullptr;
+    for (const Episode& episode : row.episodes) {
+      const bool is_the_steps = is_a_step && episode.trouble <= Trouble::delay;
+      all.push_back(is_the_steps ? Item{own, &episode, false, &row} : Item{&row, &episode});
+    }
+  }
+  std::ranges::stable_sort(all, {}, [](const Item& item) { return item.episode->start; });
+  const auto those = [&](const auto& wanted) {
+    Items items;
+    for (Item& item : all) {
+      if (wanted(item)) items.push_back(&item);
+    }
+    return items;
+  };
+  std::map<uint32_t, Items> by_watch;
+  for (Item* item : those([](const Item& one) { return one.episode->trouble <= Trouble::delay; }))
+    by_watch[item->episode->watch].push_back(item);
+  std::vector<Incident> incidents;
+  for (const auto& [watch, items] : by_watch) {
+    for (Incident& incident : incidents_on_paths(items, rows, history))
+      incidents.emplace_back(std::move(incident)).watch = watch == 0 ? "" : name_of_watch(watch, history);
+  }
+  std::map<Probes, Items> blind;
+  const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });
+  for (Item* item : unseen) {
+    if (!is_silent_from_an_outage(*item, incidents, history) && !is_a_blind_partners_fault(*item, unseen))
+      blind[{item->episode->cause.probe}].push_back(item);
+  }
+  const Items degraded = those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; });
+  for (const auto& by_probes : {blind, blame_clocks(degraded, history)}) {
+    for (const auto& [probes, items] : by_probes) add_probe_incidents(probes, items, history, incidents);
+  }
+  std::ranges::stable_sort(incidents, std::greater(), &Incident::start);
+  return incidents;
+}
+
+}  // namespace sojourn::reports

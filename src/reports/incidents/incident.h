@@ -1,0 +1,63 @@
+// What happened, with one entry for each cause (docs/incidents.md).
+#pragma once
+
+#include "base/range_set.h"
+#include "config/network.h"
+#include "reports/json_values.h"
+#include "results/row.h"
+
+namespace sojourn::reports {
+
+using results::Trouble;
+inline constexpr std::array<std::string_view, 6> trouble_names{"outage",    "loss",      "delay",
+                                                               "blind_tap", "bad_clock", "moved"};
+
+struct PathHit {
+  std::string src_site;
+  std::string dst_site;
+  std::string from;
+
+  RangeSet troubled;  ///< Its own seconds, which need not be the incident's.
+  /// The sites between which the trouble lay, if that is only a part of the path.
+  std::optional<std::pair<std::string, std::string>> step;
+
+  [[nodiscard]] const std::string& near_site() const { return step ? step->first : src_site; }
+  [[nodiscard]] const std::string& far_site() const { return step ? step->second : dst_site; }
+};
+
+struct Incident {
+  Trouble kind = Trouble::loss;
+  Second start = 0;
+  Second end = 0;
+  bool ongoing = false;
+  bool suspected = false;                   ///< As in results::Episode.
+  std::optional<results::Segment> segment;  ///< Unset for taps and clocks.
+  std::string carrier;
+  std::vector<std::string> other_carriers;  ///< As in a line of a report.
+  std::string watch;                        ///< If not empty, only its flows were hit.
+  std::string site;                         ///< The one that all its paths share, or its probe's.
+  std::vector<std::string> probes;          ///< Of a tap or a clock. Several if any of them may be at fault.
+  std::optional<Reason> reason;
+  std::vector<PathHit> paths;             ///< The worst first. Never empty.
+  std::vector<PathHit> end_to_end_paths;  ///< Others, on which only that segment shows it. They add to no count.
+  uint64_t sent = 0;                      ///< Samples, on all of `paths`.
+  uint64_t lost = 0;
+  bool lost_before = false;  ///< As in results::Episode.
+  bool lost_after = false;
+  std::optional<double> loss_percent;  ///< This and the next are the worst path's.
+  std::optional<double> added_delay_ms;
+  std::optional<std::vector<results::Row>> flows;
+  bool flows_partial = false;  ///< Some of its time was not searched for them.
+  std::string moved_to;        ///< The carrier that took the traffic, or else its probe. Empty if that is not known.
+
+  [[nodiscard]] Second counted_start() const { return start - (lost_before ? 1 : 0); }
+  [[nodiscard]] Second counted_end() const { return end + (lost_after ? 1 : 0); }
+};
+
+/// `rows` are path rows with their episodes. The newest incident comes first.
+[[nodiscard]] std::vector<Incident> group_incidents(std::span<const results::Row> rows, const config::History& history);
+
+[[nodiscard]] std::string summary_of(const Incident& incident);
+[[nodiscard]] json::object json_of(const Incident& incident);
+
+}  // namespace sojourn::reports

@@ -1,0 +1,244 @@
+#include "reports/incidents/incident_finder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "reports/incidents/crossings.h"
+#include "reports/incidents/moves.h"
+#include "results/episodes/find.h"
+
+namespace sojourn::reports {
+namespace {
+
+constexpr Second hour = 3600;
+constexpr size_t most_contexts = 16;
+constexpr Nanos longest_wait_for_room = 10s;
+constexpr double busy_share = 0.25;
+/// Each makes the context four times as long.
+constexpr int most_widenings = 3;
+/// After a look that took longer, the next would not end in time.
+constexpr Nanos longest_look_to_widen = 8s;
+constexpr size_t most_incidents_with_flows = 50;
+constexpr Second longest_search_for_flows = 300;
+/// A second is usually final this long after its loss wait.
+constexpr Nanos usual_lag = 4s;
+
+bool is_among(const SiteNames& names, const std::string& site) {
+  return names.empty() || std::ranges::count(names, site) > 0;
+}
+
+std::optional<std::string> sole(const SiteNames& names) {
+  return names.size() == 1 ? std::optional(names.front()) : std::nullopt;
+}
+
+bool is_wanted(const Incident& incident, const IncidentQuery& query) {
+  const auto is_hit = [&](const PathHit& path) {
+    return is_among(query.src_site, path.src_site) && is_among(query.dst_site, path.dst_site) &&
+           (is_among(query.site, path.src_site) || is_among(query.site, path.dst_site));
+  };
+  const auto is_troubled = [&](const PathHit& path) {
+    return path.troubled.overlaps(SlotRange{query.start, query.end});
+  };
+  const bool is_in_the_segment = !query.segment || query.segment == incident.segment ||
+                                 (incident.segment && query.segment == results::filed_under(*incident.segment));
+  return ((incident.start < query.end && incident.end > query.start) ||
+          std::ranges::any_of(incident.paths, is_troubled)) &&
+         query.kind.value_or(incident.kind) == incident.kind && is_in_the_segment &&
+         (!query.carrier || query.carrier == incident.carrier ||
+          (query.or_shared && std::ranges::count(incident.other_carriers, query.carrier) > 0)) &&
+         (std::ranges::any_of(incident.paths, is_hit) || std::ranges::any_of(incident.end_to_end_paths, is_hit));
+}
+
+/// `wan` turns final without the edges that lie behind a hand-off. A holdup names only the probes that fell silent
+/// first, so the others must have gone on well past `time`.
+bool spares_wan(const cluster::Holdup& holdup, const Overview& overview, Second time) {
+  const config::Network& network = *overview.network;
+  const auto is_a_handoff = [&](config::ProbeId id) {
+    return network.probe(id)->position == config::Position::handoff;
+  };
+  const auto is_behind_one = [&](const std::string& name) {
+    const config::Probe* probe = network.probe(config::id_of(name));
+    return probe != nullptr && probe->position == config::Position::edge &&
+           std::ranges::any_of(network.site(probe->site)->probes, is_a_handoff);
+  };
+  constexpr Second reach = 3;
+  const Second needed = time + network.loss_wait / 1s + reach;
+  std::set<std::string_view> sites;
+  for (const cluster::ProbeView& probe : overview.status.probes) {
+    if ((probe.site != holdup.site && probe.site != holdup.other_site) || probe.retired || is_behind_one(probe.name))
+      continue;
+    if (!probe.reported_through || second_of(*probe.reported_through) <= needed) return false;
+    sites.insert(probe.site);
+  }
+  return sites.size() == 2 && !holdup.waiting_for.empty() && std::ranges::all_of(holdup.waiting_for, is_behind_one);
+}
+
+/// Whether the final seconds of one of its paths end in it, so that it is not known to be over.
+bool is_cut_short(const Incident& incident, const Overview& overview) {
+  const cluster::Status& status = overview.status;
+  constexpr Second slack = 3;
+  const auto is_inside = [&](Second time) { return time >= incident.start - slack && time <= incident.end + slack; };
+  bool is_oldest_listed = false;
+  for (const cluster::Holdup& holdup : status.holdups) {
+    is_oldest_listed |= holdup.since == status.oldest_unfinished;
+    if (incident.segment == results::Segment::wan && spares_wan(holdup, overview, incident.end + slack)) continue;
+    const auto is_held_up = [&](const PathHit& path) {
+      return std::minmax(path.src_site, path.dst_site) == std::minmax(holdup.site, holdup.other_site);
+    };
+    if (is_inside(holdup.since) && std::ranges::any_of(incident.paths, is_held_up)) return true;
+  }
+  // Lanes that are not yet overdue, or too many, are not listed.
+  return status.oldest_unfinished && (!is_oldest_listed || status.unlisted_holdups > 0) &&
+         is_inside(*status.oldest_unfinished);
+}
+
+Second reported_until(const std::string& site, const Overview& overview) {
+  Second until = 0;
+  for (const cluster::ProbeView& probe : overview.status.probes) {
+    if (probe.site == site && probe.reported_through) until = std::max(until, second_of(*probe.reported_through));
+  }
+  return until;
+}
+
+/// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
+results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
+  const PathHit& worst = incident.paths.front();
+  const Second start = std::max<Second>(incident.counted_start(), 0) / unit * unit;
+  return {.kind = results::RowKind::flow,
+          .start = start,
+          .end = start + std::min((incident.counted_end() - start + unit - 1) / unit * unit, longest_search_for_flows),
+          .step = 0,
+          .src_site = worst.src_site,
+          .dst_site = worst.dst_site,
+          .segment = incident.segment,
+          .from = worst.from,
+          .order = incident.kind == Trouble::delay ? results::Order::delay : results::Order::loss,
+          .limit = flows};
+}
+
+}  // namespace
+
+void IncidentFinder::find(const IncidentQuery& query, Done done) {
+  // What begins late in the period may show only with what follows.
+  look(query,
+       {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + 2 * hour,
+        query.segment == results::Segment::wan, query.only},
+       most_widenings, std::move(done));
+}
+
+/// A finished list is kept only in case it is asked for again, so it gives way to one that is wanted now.
+bool IncidentFinder::make_room_for(const Context& context) {
+  std::erase_if(lists_, [](const auto& entry) { return entry.second.is_spent(); });
+  if (lists_.size() < most_contexts || lists_.contains(context)) return true;
+  const auto finished = std::ranges::find_if(lists_, [](const auto& entry) { return !entry.second.is_fetching(); });
+  if (finished == lists_.end()) return false;
+  lists_.erase(finished);
+  return true;
+}
+
+void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited) {
+  context.start = std::clamp<Second>(context.start, 0, last_second);
+  context.end = std::clamp<Second>(context.end, context.start, last_second);
+  if (!make_room_for(context)) {
+    if (waited >= longest_wait_for_room)
+      return done({.unavailable = {{"too many different periods are being asked for; try again in a few seconds",
+                                    results::Omission::Kind::busy}}});
+    constexpr Nanos pause = 50ms;
+    return loop_.schedule(pause, [=, this] { look(query, context, widenings, done, waited + pause); });
+  }
+  // The status comes first, so that the rows have all that it calls final.
+  const auto fetch_anew = [this, context](std::function<void(Shared)> fetched) {
+    cluster_.overview([=, this](const OverviewPtr& overview) { fetch(context, overview, fetched); });
+  };
+  auto& list = lists_.try_emplace(context, loop_, 1s, 1s, fetch_anew, busy_share).first->second;
+  list.get([this, query, context, widenings, began = loop_.steady_now(), done = std::move(done)](const Shared& all) {
+    IncidentList wanted{.unavailable = all->unavailable};
+    Context wider = context;
+    const Second more = 3 * (context.end - context.start);
+    for (const Incident& incident : all->incidents) {
+      if (!is_wanted(incident, query)) continue;
+      wanted.incidents.push_back(incident);
+      // One that reaches an end of the context may go on beyond it.
+      if (context.start > 0 && incident.start < context.start + results::usual_span) wider.start = context.start - more;
+      if (incident.end + results::longest_silence >= context.end && !incident.ongoing) wider.end = context.end + more;
+    }
+    if (wider != context && loop_.steady_now() - began > longest_look_to_widen) {
+      wanted.unavailable.push_back(
+          {"the true start or end of incidents that reach far beyond the period: there was too much to read in time",
+           results::Omission::Kind::unfinished});
+      wider = context;
+    }
+    // The shared answer is still in use, and the next look may discard it.
+    loop_.post([=, this]() mutable {
+      wider != context&& widenings > 0 ? look(query, wider, widenings - 1, done)
+                                       : add_flows(std::move(wanted), 0, query.flows, done);
+    });
+  });
+}
+
+void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done) {
+  const results::Query query{.start = context.start,
+                             .end = context.end,
+                             .step = 0,
+                             .src_site = sole(context.only.src_site),
+                             .dst_site = sole(context.only.dst_site),
+                             .segment = context.only_wan ? results::Segment::wan : context.only.segment,
+                             .state = results::State::final,
+                             .limit = results::no_limit,
+                             .by_carrier = true,
+                             .with_legs = true,
+                             .episodes = true};
+  cluster_.query_all_pages(
+      query, cluster_.deadline(),
+      [this, overview, only = context.only, done = std::move(done)](results::Answer answer) {
+        std::erase_if(answer.rows, [&](const results::Row& row) {
+          return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
+                 only.from.value_or(row.from) != row.from;
+        });
+        cluster_.history([this, overview, done,
+                          rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+          narrow_crossings(cluster_, *history, std::move(*rows), [=, this](results::Answer narrowed) {
+            make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
+          });
+        });
+      });
+}
+
+void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
+                               const OverviewPtr& overview, const std::function<void(Shared)>& done) {
+  const Second lately = (overview->status.now - history->back().network->loss_wait - usual_lag) / 1s;
+  const auto group = [rows, history, overview, lately] {
+    IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+    const auto heard_until = [&](const std::string& site) { return std::min(reported_until(site, *overview), lately); };
+    std::ranges::move(group_moves(rows->rows, heard_until), std::back_inserter(list.incidents));
+    std::ranges::stable_sort(list.incidents, std::greater(), &Incident::start);
+    const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
+    if (std::ranges::any_of(rows->rows, is_old))
+      list.unavailable.push_back({"time that a release up to 0.3.0 rolled up, in or just before this period",
+                                  results::Omission::Kind::unrecorded});
+    for (Incident& incident : list.incidents)
+      incident.ongoing = incident.end >= lately || is_cut_short(incident, *overview);
+    return std::make_shared<const IncidentList>(std::move(list));
+  };
+  loop_.compute(Pool::read, group, done);
+}
+
+void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {
+  const size_t end = flows == 0 ? 0 : std::min(list.incidents.size(), most_incidents_with_flows);
+  const auto harms_flows = [](const Incident& incident) { return incident.kind <= Trouble::delay; };
+  while (index < end && !harms_flows(list.incidents[index])) ++index;
+  if (index >= end) return done(std::move(list));
+  const results::Query query = flows_of(list.incidents[index], flows, unit);
+  cluster_.query(query, [=, this, list = std::move(list)](results::Answer answer) mutable {
+    // Minutes are kept far longer than seconds.
+    if (answer.rows.empty() && unit == 1) return add_flows(std::move(list), index, flows, done, 60);
+    Incident& incident = list.incidents[index];
+    if (incident.kind != Trouble::delay)
+      std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+    incident.flows_partial = !answer.unavailable.empty() || query.end < incident.end;
+    if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
+    add_flows(std::move(list), index + 1, flows, done);
+  });
+}
+
+}  // namespace sojourn::reports

@@ -1,0 +1,70 @@
+#include "reports/incidents/moves.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "results/episodes/find.h"
+
+namespace sojourn::reports {
+namespace {
+
+using Uses = std::function<bool(Second)>;
+
+/// Ten minutes of one flow each way. Each function says in which seconds its carrier has it.
+std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
+  std::vector<results::Row> rows;
+  for (const auto& [carrier, uses] : {std::pair("Red", red), std::pair("Green", green)}) {
+    results::Timeline timeline;
+    for (Second time = 1; time < 600; ++time) {
+      const uint64_t sent = uses(time) ? 1 : 0;
+      const Uses& other = carrier == std::string_view("Red") ? green : red;
+      timeline.add(time, {.sent = sent,
+                          .delivered = sent,
+                          .deserted = !uses(time) && uses(time - 1) && other(time),
+                          .relieves = uses(time) && (!uses(time - 1) || (other(time - 1) && !other(time)))});
+    }
+    timeline.settle();
+    for (const auto& [src, dst] : {std::pair("north", "ops"), std::pair("ops", "north")}) {
+      rows.push_back(
+          {.src_site = src, .dst_site = dst, .from = fmt::format("{}-{}", src, carrier), .carrier = carrier});
+      rows.back().episodes = results::find_episodes({}, timeline);
+    }
+  }
+  return group_moves(rows, [](const std::string&) { return 700; });
+}
+
+std::vector<Incident> moves_of(const Uses& green) { return moves_of(std::not_fn(green), green); }
+
+TEST(Moves, AFailoverAndItsWayBackAreOneIncident) {
+  const std::vector<Incident> moves = moves_of([](Second time) { return time >= 100 && time < 330; });
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(summary_of(moves[0]), "Traffic both ways between north and ops moved from Red to Green");
+  EXPECT_EQ(moves[0].start, 100);
+  EXPECT_EQ(moves[0].end, 330);
+}
+
+TEST(Moves, OneThatHasNotComeBackLastsAsFarAsIsKnown) {
+  EXPECT_EQ(moves_of([](Second time) { return time >= 100; }).at(0).end, 600);
+  const Incident shared = moves_of([](Second time) { return time < 100; }, [](Second) { return true; }).at(0);
+  EXPECT_EQ(shared.end, 700);
+  EXPECT_THAT(summary_of(shared), testing::EndsWith("moved from Red to another circuit"));
+}
+
+TEST(Moves, ABusyFlowOnTwoCarriersThatEndsOrPausesHasNone) {
+  for (const Second end : {100, 118, 119, 120}) {
+    for (const Second pause : {3, 20, 600}) {
+      const auto until = [&](Second last) { return [=](Second time) { return time < last || time >= end + pause; }; };
+      EXPECT_THAT(moves_of(until(end), until(end + 1)), testing::IsEmpty()) << end << " " << pause;
+    }
+  }
+}
+
+TEST(Moves, AThinFlowThatIsSprayedOverTwoCarriersHasNone) {
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_THAT(moves_of([=](Second time) { return std::mt19937_64(seed * 1000 + time)() % 2 == 0; }),
+                testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace sojourn::reports

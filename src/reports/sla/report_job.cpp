@@ -1,0 +1,272 @@
+#include "reports/sla/report_job.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "config/history.h"
+#include "packet/unmeasured.h"
+#include "reports/incidents/crossings.h"
+#include "reports/sla/maintenance.h"
+#include "reports/sla/report_queries.h"
+
+namespace sojourn::reports {
+namespace {
+
+/// A watch's rows of one minute, read under each definition that it had then. Unless they agree, it is not known which
+/// of the packets were its own.
+results::Answer in_doubt(std::vector<results::Answer> readings) {
+  const bool agree = std::ranges::all_of(readings, [&](const auto& one) { return one.rows == readings.front().rows; });
+  if (readings.size() == 1) return std::move(readings.front());
+  std::map<std::tuple<results::Position, std::string, bool>, results::Row> largest;
+  results::Answer all;
+  for (results::Answer& reading : readings) {
+    for (results::Row& row : std::exchange(reading.rows, {})) {
+      results::Row& kept = largest.try_emplace({position_of(row), row.carrier, row.is_in_doubt}, row).first->second;
+      if (row.estimates().sent() > kept.estimates().sent()) kept = std::move(row);
+    }
+    append_page(all, std::move(reading));
+  }
+  for (auto& [key, row] : largest) {
+    if (!agree) {
+      const uint64_t packets = row.estimates().sent();
+      row.estimated = {.unknown = packets, .squares = packets * row.one_in};
+      row.unknown += std::exchange(row.delivered, 0) + std::exchange(row.lost, 0);
+      row.delay.reset();
+      row.variation.reset();
+      row.worst_second.reset();
+    }
+    all.rows.push_back(std::move(row));
+  }
+  return all;
+}
+
+/// As against rows that are gone for good, or never were.
+bool is_out_of_reach(const results::Answer& answer) {
+  using enum results::Omission::Kind;
+  return std::ranges::any_of(answer.unavailable, [](const results::Omission& one) {
+    return !one.is_silence() && one.kind != expired && one.kind != lost;
+  });
+}
+
+/// `paths` are as crossing_key() gives them.
+std::vector<results::SitePair> directions_of(const auto& paths) {
+  std::set<results::SitePair> directions;
+  for (const auto& [from, carrier, src_site, dst_site] : paths)
+    directions.emplace(config::id_of(src_site), config::id_of(dst_site));
+  return {directions.begin(), directions.end()};
+}
+
+class Job : public std::enable_shared_from_this<Job> {
+ public:
+  Job(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
+      std::function<void(ReportRequest, ReportInput)> done)
+      : cluster_(cluster),
+        finder_(finder),
+        request_(std::move(request)),
+        read_all_(std::move(read_all)),
+        done_(std::move(done)) {
+    const results::Query& query = request_.query;
+    const config::Network& network = *request_.history.back().network;
+    request_.maintenance = windows_for(query, network);
+    for (const config::Version& version : config::versions_during(request_.history, query.start, INT64_MAX)) {
+      const config::Network& then = *version.network;
+      const auto has_its_thresholds = [&](const config::Probe& probe) {
+        return &config::newest_with(request_.history, probe.site, probe.site, probe.carrier) == &then;
+      };
+      if (&then != &network && std::ranges::none_of(then.probes, has_its_thresholds)) continue;
+      for (const config::Sla& sla : then.slas) {
+        if (!sla.watch.empty()) input_.watches.try_emplace(sla.watch);
+      }
+    }
+  }
+
+  void ask_for_status() {
+    cluster_.fresh_overview([self = shared_from_this()](const auto& overview) {
+      const cluster::Status& status = overview->status;
+      ReportInput& input = self->input_;
+      input.has_unfinished_seconds = status.oldest_unfinished.value_or(INT64_MAX) < self->request_.query.end;
+      for (const cluster::ProbeView& probe : status.probes) {
+        for (const std::string& warning : probe.status.warnings)
+          input.sees_multicast |= warning.starts_with(packet::multicast_warning);
+      }
+      self->ask_for_paths();
+    });
+  }
+
+ private:
+  using Paths = std::set<std::array<std::string, 4>>;
+
+  /// One query's rows outside maintenance. Its exclusions grow as more is learned of the paths' ways.
+  struct Reading {
+    results::Query query;
+    std::function<void(Reading&)> done;
+    results::Answer answer;
+    size_t windows_placed = 0;
+    std::vector<results::Exclusion> found;  ///< Not yet in the query.
+  };
+
+  void ask_for_paths() {
+    read(std::make_shared<Reading>(Reading{rows_for(request_), [self = shared_from_this()](Reading& reading) {
+                                             self->input_.paths = std::move(reading.answer);
+                                             self->input_.exclusions = std::move(reading.query.exclusions);
+                                             self->find_crossings();
+                                           }}));
+  }
+
+  void read(const std::shared_ptr<Reading>& reading) {
+    read_all_(reading->query, deadline_, [self = shared_from_this(), reading](results::Answer answer) {
+      if (fit_to_kept_rows(reading->query.exclusions, answer.expired)) return self->read(reading);
+      reading->answer = std::move(answer);
+      self->place_windows(reading);
+    });
+  }
+
+  /// Finds the paths that left by another carrier than a window's, and may have arrived by it.
+  void place_windows(const std::shared_ptr<Reading>& reading) {
+    while (reading->windows_placed < request_.maintenance.size()) {
+      const config::Maintenance& window = request_.maintenance[reading->windows_placed++];
+      std::map<Paths::key_type, const results::Row*> rows;
+      for (const results::Row& row : reading->answer.rows) {
+        if (may_cross(window, row, request_, reading->query.exclusions)) rows[crossing_key(row)] = &row;
+      }
+      if (!rows.empty()) return place_window(reading, window, std::move(rows));
+    }
+    if (reading->found.empty()) return reading->done(*reading);
+    std::ranges::move(std::exchange(reading->found, {}), std::back_inserter(reading->query.exclusions));
+    read(reading);
+  }
+
+  void place_window(const std::shared_ptr<Reading>& reading, const config::Maintenance& window,
+                    std::map<Paths::key_type, const results::Row*> rows) {
+    results::Query query = reading->query;
+    const SlotRange time = telling_time(window, request_.query);
+    query.start = time.begin;
+    query.end = time.end;
+    query.directions = directions_of(std::views::keys(rows));
+    query.with_egress = false;
+    query.exclusions.clear();
+    auto place = [self = shared_from_this(), reading, window, rows = std::move(rows)](const results::Answer& answer) {
+      std::map<Paths::key_type, const results::Row*> telling;
+      for (const results::Row& row : answer.rows) telling[crossing_key(row)] = &row;
+      for (const auto& [path, row] : rows) {
+        if (auto exclusion = exclusion_for(window, *row, telling[path], self->request_.history))
+          reading->found.push_back(std::move(*exclusion));
+      }
+      self->place_windows(reading);
+    };
+    read_all_(query, deadline_, std::move(place));
+  }
+
+  /// Notes the carriers that each path crossed in the least time around the period in which any of its packets arrived.
+  void look_around(Paths paths, Second reach = results::longest_silence) {
+    constexpr Second hour = 3600;
+    if (paths.empty() || reach > 48 * hour) return ask_for_incidents();
+    const Second more = reach - results::longest_silence;
+    const SlotRange around = time_around(
+        {request_.query.start - more, std::min(request_.query.end, request_.now) + more}, reach > hour ? hour : 60);
+    const results::Query query{.start = around.begin,
+                               .end = around.end,
+                               .step = 0,
+                               .segment = request_.query.segment,
+                               .limit = results::no_limit,
+                               .directions = directions_of(paths),
+                               .by_carrier = true,
+                               .with_legs = true};
+    auto note = [self = shared_from_this(), paths = std::move(paths), reach](const results::Answer& answer) mutable {
+      for (const results::Row& row : answer.rows) {
+        if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0 && !row.other_carriers.empty())
+          self->request_.crossings[crossing_key(row)] = row.other_carriers;
+      }
+      if (!paths.empty() && is_out_of_reach(answer)) self->note_unknown_ways(paths);
+      self->look_around(std::move(paths), 4 * reach);
+    };
+    read_all_(query, deadline_, std::move(note));
+  }
+
+  void note_unknown_ways(const Paths& paths) {
+    for (const auto& [from, carrier, src_site, dst_site] : paths) {
+      const auto is_another_way = [&, &own = carrier, far = config::id_of(dst_site)](const config::Probe& probe) {
+        return probe.site == far && !probe.carrier.empty() && probe.carrier != own;
+      };
+      for (const config::Version& version :
+           config::versions_during(request_.history, request_.query.start, request_.query.end))
+        lacks_ways_ |= std::ranges::any_of(version.network->probes, is_another_way);
+    }
+  }
+
+  void find_crossings() {
+    Paths dark;
+    for (const results::Row& row : input_.paths.rows) {
+      if (!row.carrier.empty() && !row.is_in_doubt && row.delivered == 0 && row.lost > 0)
+        dark.insert(crossing_key(row));
+    }
+    look_around(std::move(dark));
+  }
+
+  /// These come last, since a long period's flows can take all the time that there is.
+  void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
+    if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
+    const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
+    if (part == parts.size()) return ask_for_watch(std::next(watch));
+    const bool is_last_reading = part + 1 == parts.size() || parts[part + 1].start != parts[part].start;
+    const auto take = [=, self = shared_from_this(), is_split = parts.size() > 1](Reading& reading) {
+      results::Answer& answer = reading.answer;
+      // Where a definition changed, the seconds or minutes may be gone.
+      const bool lacks_some = !answer.expired.seconds.empty() || !answer.expired.minutes.empty();
+      if (is_split && lacks_some && unit < 3600) {
+        watch->second = {};
+        self->readings_.clear();
+        return self->ask_for_watch(watch, unit * 60);
+      }
+      self->readings_.push_back(std::move(answer));
+      if (is_last_reading) append_page(watch->second, in_doubt(std::exchange(self->readings_, {})));
+      self->ask_for_watch(watch, unit, part + 1);
+    };
+    read(std::make_shared<Reading>(Reading{parts[part], take}));
+  }
+
+  void ask_for_incidents() {
+    if (lacks_ways_)
+      input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
+                                          results::Omission::Kind::unattributed});
+    if (!request_.carrier) return ask_for_watch(input_.watches.begin());
+    if (cluster_.is_past(deadline_)) {
+      input_.incidents_unavailable = {
+          {"there was no time left to read them; ask for a shorter period", results::Omission::Kind::unfinished}};
+      return ask_for_watch(input_.watches.begin());
+    }
+    const results::Query& asked = request_.query;
+    finder_.find(
+        {.start = asked.start,
+         .end = asked.end,
+         .carrier = request_.carrier,
+         .or_shared = true,
+         .segment = asked.segment,
+         .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from, asked.segment}},
+        [self = shared_from_this()](IncidentList list) {
+          self->input_.incidents = std::move(list.incidents);
+          self->input_.incidents_unavailable = std::move(list.unavailable);
+          self->ask_for_watch(self->input_.watches.begin());
+        });
+  }
+
+  Source& cluster_;
+  IncidentFinder& finder_;
+  ReportRequest request_;
+  ReadAll read_all_;
+  std::function<void(ReportRequest, ReportInput)> done_;
+  ReportInput input_;
+  std::vector<results::Answer> readings_;  ///< Of one part of the period, for the watch that is being read.
+  bool lacks_ways_ = false;
+  Nanos deadline_ = cluster_.deadline();
+};
+
+}  // namespace
+
+void gather_report(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
+                   std::function<void(ReportRequest, ReportInput)> done) {
+  std::make_shared<Job>(cluster, finder, std::move(request), std::move(read_all), std::move(done))->ask_for_status();
+}
+
+}  // namespace sojourn::reports

@@ -1,0 +1,15 @@
+// One line of an SLA report: the figures of its rows, and how they stand against its thresholds.
+#pragma once
+
+#include "reports/sla/sla_report.h"
+
+namespace sojourn::reports {
+
+/// Seconds in which no probe ran. Call it before add_figures().
+void add_unwatched(ReportLine& line, uint64_t seconds);
+void add_figures(ReportLine& line, std::span<const results::Row* const> rows, results::Missed missed);
+
+/// Sets the outcomes from `line.thresholds`. None is worse than `worst`, and none but no_threshold better than `best`.
+void judge(ReportLine& line, Outcome best, Outcome worst);
+
+}  // namespace sojourn::reports

@@ -1,0 +1,48 @@
+// The cluster, as reports and incidents read it.
+#pragma once
+
+#include "cluster/service.h"
+
+namespace sojourn::reports {
+
+/// Rows can be no later than this, so a later `end` means the same.
+inline constexpr Second last_second = UINT32_MAX;
+
+using HistoryPtr = std::shared_ptr<const config::History>;
+
+struct Overview {
+  cluster::Status status;
+  cluster::CollectorView self;
+  config::NetworkPtr network;
+
+  /// The end of the newest second that is, or should by now be, final on every path. It follows the probes' time, not
+  /// this machine's, so it also suits captures that are played back.
+  [[nodiscard]] Second newest() const;
+};
+
+using OverviewPtr = std::shared_ptr<const Overview>;
+
+/// Use on one thread, where every callback runs.
+class Source {
+ public:
+  using Answered = std::function<void(results::Answer)>;
+
+  virtual ~Source() = default;
+
+  /// One page. Starts at once, so it is for queries that readers share.
+  virtual void query(results::Query query, Answered done) = 0;
+  /// Follows `next` to the last page, and hands over all rows at once. No page is begun after `deadline`, and the rest
+  /// is then named as unavailable.
+  virtual void query_all_pages(const results::Query& query, Nanos deadline, Answered done) = 0;
+  virtual void history(std::function<void(const HistoryPtr&)> done) = 0;
+  virtual void overview(std::function<void(const OverviewPtr&)> done) = 0;
+  /// Made after this call, where overview() may give one from a moment ago.
+  virtual void fresh_overview(std::function<void(OverviewPtr)> done) = 0;
+  [[nodiscard]] virtual Nanos steady_now() const = 0;
+
+  /// For a request that begins now. It leaves time to answer before the listener gives up.
+  [[nodiscard]] Nanos deadline(Nanos within = 45s) const { return steady_now() + within; }
+  [[nodiscard]] bool is_past(Nanos deadline) const { return steady_now() >= deadline; }
+};
+
+}  // namespace sojourn::reports
