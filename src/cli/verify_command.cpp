@@ -65,7 +65,7 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
 
 bool hides_provisional_rows(const results::Omission& gap) {
   using enum results::Omission::Kind;
-  return results::has_any({&gap, 1}, {provisional, cut_off, starting, unreachable, unreadable});
+  return results::has_any({&gap, 1}, {provisional, cut_off, starting, unreachable});
 }
 
 void fetch_unfinished(const ApiOptions& api, Audit& audit) {

@@ -68,6 +68,19 @@ std::string omission_members(std::span<const Omission> all) {
   return text.substr(1, text.size() - 2);
 }
 
+Omission omission_of_old_text(std::string text) {
+  using enum Omission::Kind;
+  for (const auto& [words, kind] : {std::pair("some provisional rows of ", provisional),
+                                    {" past their retention have expired", expired},
+                                    {" has lost the results that it had ", lost},
+                                    {": no collector in reach can answer", unreachable},
+                                    {" reaches neither etcd nor every other collector", cut_off},
+                                    {" has just started, and waits a moment", starting}}) {
+    if (text.find(words) != std::string::npos) return {std::move(text), kind};
+  }
+  return {std::move(text)};
+}
+
 Omissions read_omissions(const json::object& answer) {
   Omissions all;
   if (const json::value* entries = answer.if_contains("omissions")) {
@@ -75,7 +88,7 @@ Omissions read_omissions(const json::object& answer) {
     return all;
   }
   for (const json::value& text : answer.at("unavailable").as_array())
-    all.push_back({json::value_to<std::string>(text)});
+    all.push_back(omission_of_old_text(json::value_to<std::string>(text)));
   return all;
 }
 
