@@ -1,0 +1,5 @@
+add_executable(fill_history fill_history_main.cpp made_history.cpp)
+target_link_libraries(fill_history PRIVATE cluster io CLI11::CLI11)
+if(NOT SOJOURN_SANITIZE)
+  target_link_libraries(fill_history PRIVATE PkgConfig::jemalloc)
+endif()
