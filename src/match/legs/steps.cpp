@@ -1,9 +1,9 @@
 #include "match/legs/steps.h"
 
 #include "match/fate/loss/ledger.h"
-#include "match/fate/patience.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
+#include "match/legs/step_book.h"
 
 namespace sojourn::match {
 namespace {
@@ -23,9 +23,6 @@ struct Sender {
 };
 using Senders = boost::container::small_vector<Sender, 1>;
 
-/// The ruling for a step that is known to have delivered its packet, though no sighting ends it.
-constexpr Packet got_across{.fate = Fate::delivered};
-
 class StepFollower {
  public:
   StepFollower(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes)
@@ -38,32 +35,12 @@ class StepFollower {
       burst.on_the_way.size() == 1 && itinerary_.leaky() != 0 ? lone.push_back(burst) : follow(burst);
     });
     for (Burst& burst : lone) follow(burst);
-    // These need all that the second's journeys show of the taps.
-    for (Followed& followed : steps_.by_role) {
-      followed.shedding = itinerary_.shedding();
-      for (Packet& packet : followed.packets) doubt_a_direct_leg(packet);
-    }
-    for (const Missing& missing : missing_) decide(missing);
+    book_.close();
     find_pursuers();
-    for (Followed& followed : steps_.by_role) {
-      for (Packet& packet : followed.packets) doubt_own_traffic(packet);
-    }
     return std::move(steps_);
   }
 
  private:
-  /// A step with no end.
-  struct Missing {
-    Visit from;
-    size_t index = 0;  // Among the packets.
-    std::optional<Packet> ruling;
-  };
-
-  [[nodiscard]] bool is_own(const Visit& visit) const { return window_.own_slots.contains(visit.seen->slot); }
-  [[nodiscard]] std::vector<Packet>& packets_of(const Visit& from) {
-    return steps_.by_role[static_cast<size_t>(from.role)].packets;
-  }
-
   /// What overtakes a step begins no more than the spread of its delays later.
   void find_pursuers() {
     Time spread = 0;
@@ -95,7 +72,7 @@ class StepFollower {
   }
 
   void follow(Burst& burst) {
-    const auto own = [&](const Visit& visit) { return is_own(visit); };
+    const auto own = [&](const Visit& visit) { return book_.is_own(visit); };
     if (std::ranges::none_of(burst.sent, own) && std::ranges::none_of(burst.on_the_way, own)) return;
     Senders senders = senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
@@ -258,7 +235,7 @@ class StepFollower {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
     // One that is late in all may have been in time on each step.
-    if (ruling.fate == Fate::lost && !burst.arrived.empty() && is_slow(sender.sent, burst.arrived.front()))
+    if (ruling.fate == Fate::lost && !burst.arrived.empty() && book_.is_slow(sender.sent, burst.arrived.front()))
       arrival = &burst.arrived.front();
     Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
     // Its host has moved to the hub where it was last seen, so it has no transit there.
@@ -266,7 +243,7 @@ class StepFollower {
         ((ruling.reason == Reason::address_moved && journey.back().role == Role::comes) ||
          ends_at_a_hub(burst, journey))) {
       journey.pop_back();
-      return add_steps(burst, journey, &got_across);
+      return book_.add_steps(burst, journey, &got_across);
     }
     // While a group changes its route, the hub may have lost it, or only have got its own copy.
     if (ruling.fate == Fate::lost && arrival == nullptr && journey.back().role == Role::comes &&
@@ -274,7 +251,7 @@ class StepFollower {
       Packet unsure;
       unsure.give_up(Reason::inconclusive, only(journey.back().node()));
       journey.pop_back();
-      return add_steps(burst, journey, &unsure);
+      return book_.add_steps(burst, journey, &unsure);
     }
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
     if (passes_a_hub &&
@@ -284,12 +261,12 @@ class StepFollower {
     if (const Blindness* blind = passes_a_hub && arrival == nullptr ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
       Packet unsure;
       unsure.give_up(blind->reason, blind->nodes);
-      add_steps(burst, {journey.front()}, &unsure);
+      book_.add_steps(burst, {journey.front()}, &unsure);
       journey.erase(journey.begin());
-      return add_steps(burst, journey, &unsure);
+      return book_.add_steps(burst, journey, &unsure);
     }
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
-    add_steps(burst, journey, &ruling);
+    book_.add_steps(burst, journey, &ruling);
   }
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
@@ -308,9 +285,10 @@ class StepFollower {
     const Packet& ruling = std::ranges::max_element(senders, {}, fate_of)->ruling;
     for (const CopyStep& step : steps) {
       using enum CopyStep::End;
-      if (!is_own(step.from)) continue;
-      add_step(burst, step.from, step.end == seen ? &step.to : nullptr, step.end == missing ? &ruling : &got_across);
-      if (step.end == unclear) packets_of(step.from).back().give_up(Reason::identical_packets, step.from.nodes);
+      if (!book_.is_own(step.from)) continue;
+      book_.add_step(burst, step.from, step.end == seen ? &step.to : nullptr,
+                     step.end == missing ? &ruling : &got_across);
+      if (step.end == unclear) book_.packets_of(step.from).back().give_up(Reason::identical_packets, step.from.nodes);
     }
     return true;
   }
@@ -325,25 +303,28 @@ class StepFollower {
       // One tap's pieces of a datagram are listed once, however often it passes.
       const bool turns_round = !part.empty() && part.back().node() == visit.node() && has_arrived_torn;
       const bool is_torn = !part.empty() && !turns_round && route_.on_the_way.contains(visit.node()) &&
-                           later_fragments(visit) < later_fragments(part.back()) && itinerary_.is_torn(visit);
+                           book_.later_fragments(visit) < book_.later_fragments(part.back()) &&
+                           itinerary_.is_torn(visit);
       if (turns_round) unsure.give_up(Reason::inconclusive, only(visit.node()));
-      if (is_torn || turns_round) add_steps(burst, std::exchange(part, {}), unsure.blamed != 0 ? &unsure : &ruling);
+      if (is_torn || turns_round)
+        book_.add_steps(burst, std::exchange(part, {}), unsure.blamed != 0 ? &unsure : &ruling);
       is_placed |= is_torn;
       part.push_back(visit);
     }
-    if (has_arrived_torn && is_placed && later_fragments(burst.arrived.front()) >= later_fragments(part.back()))
+    if (has_arrived_torn && is_placed &&
+        book_.later_fragments(burst.arrived.front()) >= book_.later_fragments(part.back()))
       part.push_back(burst.arrived.front());
-    add_steps(burst, part, unsure.blamed != 0 ? &unsure : &ruling);
+    book_.add_steps(burst, part, unsure.blamed != 0 ? &unsure : &ruling);
   }
 
   /// Twins that no site on the way saw have one leg, on which they fare as in `wan`.
   void follow_directly(const Burst& burst, const Sender& sender) {
-    if (!is_own(sender.sent)) return;
+    if (!book_.is_own(sender.sent)) return;
     const Packet& ruling = sender.ruling;
     Journey journey{sender.sent};
     if (sender.arrival && ruling.fate == Fate::delivered) journey.push_back(*sender.arrival);
-    add_steps(burst, journey, &ruling);
-    Packet& packet = packets_of(sender.sent).back();
+    book_.add_steps(burst, journey, &ruling);
+    Packet& packet = book_.packets_of(sender.sent).back();
     packet.count = ruling.count;
     packet.duplicates = ruling.duplicates;
     packet.is_repeat = ruling.is_repeat;
@@ -354,11 +335,11 @@ class StepFollower {
     if (burst.on_the_way.empty()) return;
     std::optional<Visit> arrival;
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
-    const bool is_torn = arrival && later_fragments(*arrival) < burst.on_the_way.front().later_fragments;
+    const bool is_torn = arrival && book_.later_fragments(*arrival) < burst.on_the_way.front().later_fragments;
     const Journey journey =
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
-    if (ends_at_a_hub(burst, journey)) return add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
+    if (ends_at_a_hub(burst, journey)) return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
     // It may be a slow packet, or a late copy of one that has been counted.
     const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
                                !(is_single(arrival->nodes) && makes_copies(arrival->node()));
@@ -369,7 +350,7 @@ class StepFollower {
       unsure.give_up(Reason::inconclusive, only(journey.back().node()));
       follow_datagram(burst, journey, unsure);
     } else {
-      add_steps(burst, journey, nullptr);
+      book_.add_steps(burst, journey, nullptr);
     }
   }
 
@@ -382,7 +363,7 @@ class StepFollower {
                              std::ranges::any_of(senders, arrived) &&
                              (senders.size() >= burst.sent.size() || !may_have_gone_two_ways(burst));
     for (const Sender& sender : senders)
-      add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived);
+      book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived);
     const Journey journey =
         trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, &senders.front().sent,
                       burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
@@ -410,7 +391,7 @@ class StepFollower {
       if (has_all(side)) packets = sure;
       // A repeat may be a lost packet, so it must be in the same row as those that are called delivered.
       const bool is_one_row = std::ranges::all_of(side, [&](const Visit& one) {
-        return one.node() == side.front().node() && is_own(one) == is_own(side.front());
+        return one.node() == side.front().node() && book_.is_own(one) == book_.is_own(side.front());
       });
       // And the one that arrived must not be one that the site missed.
       const bool sees_all = (itinerary_.leaky() & site) == 0 &&
@@ -454,193 +435,18 @@ class StepFollower {
   void add_frames(const Burst& burst, const Journey& side, ptrdiff_t packets, bool are_delivered) {
     for (const Visit& twin : side) {
       for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame)
-        add_twin(burst, twin, 1, packets-- <= 0, are_delivered);
+        book_.add_twin(burst, twin, 1, packets-- <= 0, are_delivered);
       if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0)
-        add_twin(burst, twin, more, true, false);
+        book_.add_twin(burst, twin, more, true, false);
     }
-  }
-
-  void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered) {
-    if (!is_own(from)) return;
-    Packet& packet = packets_of(from).emplace_back(Packet{
-        .sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
-    if (is_repeat || !is_delivered) packet.give_up(Reason::identical_packets, only(from.node()));
-  }
-
-  [[nodiscard]] bool is_slow(const Visit& from, const Visit& to) const {
-    return to.at() - from.at() > patience_.longest_timely_delay();
-  }
-
-  void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
-    const bool is_in_order = runs_forwards(journey, window_.slack);
-    for (size_t index = 0; index < journey.size(); ++index) {
-      const Visit& from = journey[index];
-      if (!is_own(from) || route_.arrivals().contains(from.node())) continue;
-      if (from.has_either_role) {
-        add_to_both_segments(burst, from);
-        continue;
-      }
-      add_step(burst, from, index + 1 < journey.size() ? &journey[index + 1] : nullptr, ruling, is_in_order);
-    }
-  }
-
-  /// With no `to`, the ruling decides it.
-  void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true) {
-    Packet& packet = packets_of(from).emplace_back(
-        Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
-    packet.later_fragments = later_fragments(from);
-    if (to != nullptr && to->at() - from.at() <= window_.loss_wait + window_.slack) {
-      arrive(packet, from, *to, is_in_order);
-    } else if (to == nullptr && ruling != nullptr && ruling->fate == Fate::delivered) {
-      packet.seen_later = true;
-    } else if (await(packet, deadline_of(window_, from.at()))) {
-      missing_.push_back(
-          {from, packets_of(from).size() - 1, ruling != nullptr ? std::optional(*ruling) : std::nullopt});
-    }
-  }
-
-  /// It began a leg or a transit, so it is among the `repeats` of each.
-  void add_to_both_segments(const Burst& burst, const Visit& from) {
-    const NodeSet site = route_.taps[from.node()].site & route_.on_the_way;
-    const Blindness* blind = itinerary_.blindness().find(window_.begin(), window_.end(), site);
-    Packet packet{.sent = from.seen, .group = burst.group, .is_repeat = true};
-    blind != nullptr ? packet.give_up(blind->reason, blind->nodes) : packet.give_up(Reason::tap_missed_packets, site);
-    for (Followed& followed : steps_.by_role) followed.packets.push_back(packet);
-  }
-
-  [[nodiscard]] uint8_t later_fragments(const Visit& visit) const {
-    if (route_.on_the_way.contains(visit.node())) return visit.later_fragments;
-    const auto blocks =
-        route_.track->blocks(visit.role == Role::goes ? route_.departure_stage() : route_.arrival_stage(),
-                             {visit.seen->slot, visit.seen->slot + 1});
-    if (std::ranges::none_of(blocks, [](const Block& block) { return block.remarks.most_later_fragments() > 0; }))
-      return 0;
-    const Remark* remark = remark_on(blocks, *visit.group, *visit.seen);
-    return remark != nullptr ? remark->later_fragments : 0;
-  }
-
-  void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order) {
-    const bool is_one_site = route_.taps[from.node()].site.contains(to.node());
-    const bool is_next = to.role != from.role && is_one_site == (from.role == Role::comes) &&
-                         (is_one_site || !skips_a_site(route_, from.node(), to.node()));
-    const Time deadline = deadline_of(window_, from.at());
-    if (!await(packet, is_slow(from, to) ? deadline : std::min(std::max(from.at(), to.at()), deadline))) return;
-    packet.seen_later = !is_next || !is_in_order || to.is_guess || from.is_guess;
-    if (packet.seen_later) return;
-    packet.arrival = to.seen;
-    packet.to = only(to.node());
-    packet.probes = to.nodes;
-    packet.duplicates += to.extra_copies;
-    if (is_slow(from, to)) packet.fate = Fate::borderline;
-  }
-
-  /// False if the window ends too soon.
-  bool await(Packet& packet, Time time) {
-    steps_.open_until = std::max(steps_.open_until, time);
-    if (time >= patience_.closed_before()) packet.fate = Fate::pending;
-    return packet.fate != Fate::pending;
-  }
-
-  /// A site whose taps saw neither side of a packet leaves two legs looking like one.
-  void doubt_a_direct_leg(Packet& packet) const {
-    if (packet.arrival == nullptr || (itinerary_.blindness().empty() && itinerary_.leaky() == 0)) return;
-    const Node from = packet.sent->node;
-    const Node to = packet.arrival->node;
-    if (route_.taps[from].site.contains(to)) return;
-    const int fit = affinity(route_, from, to);
-    NodeSet between = 0;
-    for_each_node(route_.taps[from].partners & route_.on_the_way & ~route_.taps[to].site,
-                  [&](Node node) { between |= fit <= 0 || affinity(route_, from, node) >= fit ? only(node) : 0; });
-    if ((between & itinerary_.leaky()) == 0 &&
-        itinerary_.blindness().find(packet.sent->at() - window_.slack, packet.arrival->at() + window_.slack, between) ==
-            nullptr)
-      return;
-    packet.arrival = nullptr;
-    packet.to = 0;
-    packet.seen_later = true;
-    if (packet.fate == Fate::borderline) packet.give_up(Reason::inconclusive, between);
-  }
-
-  /// With some of its sightings left out, neither a packet's loss nor its delay can be put on one step.
-  void doubt_own_traffic(Packet& packet) const {
-    if (packet.fate == Fate::pending || !itinerary_.is_disputed(packet.group->flow)) return;
-    packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = packet.is_repeat};
-    packet.give_up(Reason::settings_differ, only(packet.sent->node));
-  }
-
-  void decide(const Missing& missing) {
-    const Visit& from = missing.from;
-    Packet& packet = packets_of(from)[missing.index];
-    const Tap& tap = route_.taps[from.node()];
-    const NodeSet ahead = from.role == Role::goes ? tap.partners : tap.site;
-    const NodeSet next = (from.is_guess ? tap.partners | tap.site : ahead) & (route_.on_the_way | route_.arrivals());
-    // A sighting that was taken for a packet's coming may have been its going, if the site's taps missed the first.
-    const Time since = from.at() - window_.slack - (from.role == Role::comes ? copy_spacing : 0);
-    const Time until = from.at() + window_.loss_wait + window_.slack;
-    const Fate ruled = missing.ruling ? missing.ruling->fate : Fate::unknown;
-    if (ruled == Fate::pending) {
-      packet.fate = Fate::pending;
-    } else if (const Blindness* blind = itinerary_.blindness().find(since, until, next)) {
-      packet.give_up(blind->reason, blind->nodes);
-    } else if (const NodeSet leaky = next & route_.on_the_way & (itinerary_.leaky() | noticed())) {
-      packet.give_up(Reason::tap_missed_packets, leaky);
-    } else if (ruled == Fate::lost) {
-      packet.fate = Fate::lost;
-      packet.lost_fragments = missing.ruling->lost_fragments;
-    } else {
-      decide_without_wan(packet, missing, next, {since, until});
-    }
-    if (packet.fate != Fate::lost) packet.later_fragments = 0;
-  }
-
-  /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
-  /// if its flow gets across there, which shows that nothing hides it.
-  void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
-    const auto& [source_blind, destination_blind] = itinerary_.ends_blind();
-    const bool is_for_blindness =
-        missing.ruling
-            ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
-            : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack) != nullptr;
-    if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
-      return packet.give_up(blind->reason, blind->nodes);
-    if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
-      return packet.give_up(Reason::settings_differ, next);
-    if (is_for_blindness && !missing.from.is_guess && (next & noticed()) == 0 &&
-        itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
-      const bool ends_there = (next & route_.arrivals()) != 0;
-      if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);
-      packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
-      packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
-    } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
-      packet.give_up(missing.ruling->reason, missing.ruling->blamed);
-    } else {
-      packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
-    }
-  }
-
-  /// The probes that other lanes have caught missing packets (docs/leaky-taps.md).
-  NodeSet noticed() {
-    if (noticed_) return *noticed_;
-    const auto is_caught = [&](const batch::Notice& notice) {
-      using enum batch::Notice::Kind;
-      return (notice.kind == misses || notice.kind == lacks_flows) && seconds_of(notice).contains(window_.second);
-    };
-    NodeSet nodes = 0;
-    for_each_node(route_.on_the_way | route_.arrivals(), [&](Node node) {
-      for (const Held& held : route_.taps[node].holdings->batches(window_.slots))
-        nodes |= std::ranges::any_of(held.header->notices, is_caught) ? only(node) : 0;
-    });
-    return noticed_.emplace(nodes);
   }
 
   const Route& route_;
   Window& window_;
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
-  Patience patience_{window_};
   Steps steps_;
-  std::vector<Missing> missing_;
-  std::optional<NodeSet> noticed_;
+  StepBook book_{route_, window_, itinerary_, steps_};
 };
 
 }  // namespace

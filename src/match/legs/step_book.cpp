@@ -1,0 +1,182 @@
+#include "match/legs/step_book.h"
+
+namespace sojourn::match {
+
+void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered) {
+  if (!is_own(from)) return;
+  Packet& packet = packets_of(from).emplace_back(
+      Packet{.sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
+  if (is_repeat || !is_delivered) packet.give_up(Reason::identical_packets, only(from.node()));
+}
+
+void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
+  const bool is_in_order = runs_forwards(journey, window_.slack);
+  for (size_t index = 0; index < journey.size(); ++index) {
+    const Visit& from = journey[index];
+    if (!is_own(from) || route_.arrivals().contains(from.node())) continue;
+    if (from.has_either_role) {
+      add_to_both_segments(burst, from);
+      continue;
+    }
+    add_step(burst, from, index + 1 < journey.size() ? &journey[index + 1] : nullptr, ruling, is_in_order);
+  }
+}
+
+void StepBook::add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling,
+                        bool is_in_order) {
+  Packet& packet = packets_of(from).emplace_back(
+      Packet{.sent = from.seen, .group = burst.group, .duplicates = from.extra_copies, .fate = Fate::delivered});
+  packet.later_fragments = later_fragments(from);
+  if (to != nullptr && to->at() - from.at() <= window_.loss_wait + window_.slack) {
+    arrive(packet, from, *to, is_in_order);
+  } else if (to == nullptr && ruling != nullptr && ruling->fate == Fate::delivered) {
+    packet.seen_later = true;
+  } else if (await(packet, deadline_of(window_, from.at()))) {
+    missing_.push_back({from, packets_of(from).size() - 1, ruling != nullptr ? std::optional(*ruling) : std::nullopt});
+  }
+}
+
+void StepBook::close() {
+  for (Followed& followed : steps_.by_role) {
+    followed.shedding = itinerary_.shedding();
+    for (Packet& packet : followed.packets) doubt_a_direct_leg(packet);
+  }
+  for (const Missing& missing : missing_) decide(missing);
+  for (Followed& followed : steps_.by_role) {
+    for (Packet& packet : followed.packets) doubt_own_traffic(packet);
+  }
+}
+
+/// It began a leg or a transit, so it is among the `repeats` of each.
+void StepBook::add_to_both_segments(const Burst& burst, const Visit& from) {
+  const NodeSet site = route_.taps[from.node()].site & route_.on_the_way;
+  const Blindness* blind = itinerary_.blindness().find(window_.begin(), window_.end(), site);
+  Packet packet{.sent = from.seen, .group = burst.group, .is_repeat = true};
+  blind != nullptr ? packet.give_up(blind->reason, blind->nodes) : packet.give_up(Reason::tap_missed_packets, site);
+  for (Followed& followed : steps_.by_role) followed.packets.push_back(packet);
+}
+
+uint8_t StepBook::later_fragments(const Visit& visit) const {
+  if (route_.on_the_way.contains(visit.node())) return visit.later_fragments;
+  const auto blocks = route_.track->blocks(visit.role == Role::goes ? route_.departure_stage() : route_.arrival_stage(),
+                                           {visit.seen->slot, visit.seen->slot + 1});
+  if (std::ranges::none_of(blocks, [](const Block& block) { return block.remarks.most_later_fragments() > 0; }))
+    return 0;
+  const Remark* remark = remark_on(blocks, *visit.group, *visit.seen);
+  return remark != nullptr ? remark->later_fragments : 0;
+}
+
+void StepBook::arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order) {
+  const bool is_one_site = route_.taps[from.node()].site.contains(to.node());
+  const bool is_next = to.role != from.role && is_one_site == (from.role == Role::comes) &&
+                       (is_one_site || !skips_a_site(route_, from.node(), to.node()));
+  const Time deadline = deadline_of(window_, from.at());
+  if (!await(packet, is_slow(from, to) ? deadline : std::min(std::max(from.at(), to.at()), deadline))) return;
+  packet.seen_later = !is_next || !is_in_order || to.is_guess || from.is_guess;
+  if (packet.seen_later) return;
+  packet.arrival = to.seen;
+  packet.to = only(to.node());
+  packet.probes = to.nodes;
+  packet.duplicates += to.extra_copies;
+  if (is_slow(from, to)) packet.fate = Fate::borderline;
+}
+
+/// False if the window ends too soon.
+bool StepBook::await(Packet& packet, Time time) {
+  steps_.open_until = std::max(steps_.open_until, time);
+  if (time >= patience_.closed_before()) packet.fate = Fate::pending;
+  return packet.fate != Fate::pending;
+}
+
+/// A site whose taps saw neither side of a packet leaves two legs looking like one.
+void StepBook::doubt_a_direct_leg(Packet& packet) const {
+  if (packet.arrival == nullptr || (itinerary_.blindness().empty() && itinerary_.leaky() == 0)) return;
+  const Node from = packet.sent->node;
+  const Node to = packet.arrival->node;
+  if (route_.taps[from].site.contains(to)) return;
+  const int fit = affinity(route_, from, to);
+  NodeSet between = 0;
+  for_each_node(route_.taps[from].partners & route_.on_the_way & ~route_.taps[to].site,
+                [&](Node node) { between |= fit <= 0 || affinity(route_, from, node) >= fit ? only(node) : 0; });
+  if ((between & itinerary_.leaky()) == 0 &&
+      itinerary_.blindness().find(packet.sent->at() - window_.slack, packet.arrival->at() + window_.slack, between) ==
+          nullptr)
+    return;
+  packet.arrival = nullptr;
+  packet.to = 0;
+  packet.seen_later = true;
+  if (packet.fate == Fate::borderline) packet.give_up(Reason::inconclusive, between);
+}
+
+/// With some of its sightings left out, neither a packet's loss nor its delay can be put on one step.
+void StepBook::doubt_own_traffic(Packet& packet) const {
+  if (packet.fate == Fate::pending || !itinerary_.is_disputed(packet.group->flow)) return;
+  packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = packet.is_repeat};
+  packet.give_up(Reason::settings_differ, only(packet.sent->node));
+}
+
+void StepBook::decide(const Missing& missing) {
+  const Visit& from = missing.from;
+  Packet& packet = packets_of(from)[missing.index];
+  const Tap& tap = route_.taps[from.node()];
+  const NodeSet ahead = from.role == Role::goes ? tap.partners : tap.site;
+  const NodeSet next = (from.is_guess ? tap.partners | tap.site : ahead) & (route_.on_the_way | route_.arrivals());
+  // A sighting that was taken for a packet's coming may have been its going, if the site's taps missed the first.
+  const Time since = from.at() - window_.slack - (from.role == Role::comes ? copy_spacing : 0);
+  const Time until = from.at() + window_.loss_wait + window_.slack;
+  const Fate ruled = missing.ruling ? missing.ruling->fate : Fate::unknown;
+  if (ruled == Fate::pending) {
+    packet.fate = Fate::pending;
+  } else if (const Blindness* blind = itinerary_.blindness().find(since, until, next)) {
+    packet.give_up(blind->reason, blind->nodes);
+  } else if (const NodeSet leaky = next & route_.on_the_way & (itinerary_.leaky() | noticed())) {
+    packet.give_up(Reason::tap_missed_packets, leaky);
+  } else if (ruled == Fate::lost) {
+    packet.fate = Fate::lost;
+    packet.lost_fragments = missing.ruling->lost_fragments;
+  } else {
+    decide_without_wan(packet, missing, next, {since, until});
+  }
+  if (packet.fate != Fate::lost) packet.later_fragments = 0;
+}
+
+/// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet
+/// if its flow gets across there, which shows that nothing hides it.
+void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
+  const auto& [source_blind, destination_blind] = itinerary_.ends_blind();
+  const bool is_for_blindness =
+      missing.ruling ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
+                     : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack) != nullptr;
+  if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
+    return packet.give_up(blind->reason, blind->nodes);
+  if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
+    return packet.give_up(Reason::settings_differ, next);
+  if (is_for_blindness && !missing.from.is_guess && (next & noticed()) == 0 &&
+      itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
+    const bool ends_there = (next & route_.arrivals()) != 0;
+    if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);
+    packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
+    packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
+  } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
+    packet.give_up(missing.ruling->reason, missing.ruling->blamed);
+  } else {
+    packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
+  }
+}
+
+/// The probes that other lanes have caught missing packets (docs/leaky-taps.md).
+NodeSet StepBook::noticed() {
+  if (noticed_) return *noticed_;
+  const auto is_caught = [&](const batch::Notice& notice) {
+    using enum batch::Notice::Kind;
+    return (notice.kind == misses || notice.kind == lacks_flows) && seconds_of(notice).contains(window_.second);
+  };
+  NodeSet nodes = 0;
+  for_each_node(route_.on_the_way | route_.arrivals(), [&](Node node) {
+    for (const Held& held : route_.taps[node].holdings->batches(window_.slots))
+      nodes |= std::ranges::any_of(held.header->notices, is_caught) ? only(node) : 0;
+  });
+  return noticed_.emplace(nodes);
+}
+
+}  // namespace sojourn::match

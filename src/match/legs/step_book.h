@@ -1,0 +1,60 @@
+// Lists the steps of journeys that began in the second, and gives each its fate.
+#pragma once
+
+#include "match/fate/patience.h"
+#include "match/legs/steps.h"
+
+namespace sojourn::match {
+
+/// The ruling for a step that is known to have delivered its packet, though no sighting ends it.
+inline constexpr Packet got_across{.fate = Fate::delivered};
+
+class StepBook {
+ public:
+  StepBook(const Route& route, Window& window, Itinerary& itinerary, Steps& steps)
+      : route_(route), window_(window), itinerary_(itinerary), steps_(steps) {}
+
+  /// `ruling` decides a last step that has no end. It is null if `wan` did not see the packet leave.
+  void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
+  /// With no `to`, the ruling decides it.
+  void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true);
+  void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered);
+  /// Decides what needs all that the second's journeys show of the taps.
+  void close();
+
+  [[nodiscard]] std::vector<Packet>& packets_of(const Visit& from) {
+    return steps_.by_role[static_cast<size_t>(from.role)].packets;
+  }
+  [[nodiscard]] bool is_own(const Visit& visit) const { return window_.own_slots.contains(visit.seen->slot); }
+  [[nodiscard]] bool is_slow(const Visit& from, const Visit& to) const {
+    return to.at() - from.at() > patience_.longest_timely_delay();
+  }
+  [[nodiscard]] uint8_t later_fragments(const Visit& visit) const;
+
+ private:
+  /// A step with no end.
+  struct Missing {
+    Visit from;
+    size_t index = 0;  // Among the packets.
+    std::optional<Packet> ruling;
+  };
+
+  void add_to_both_segments(const Burst& burst, const Visit& from);
+  void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order);
+  bool await(Packet& packet, Time time);
+  void doubt_a_direct_leg(Packet& packet) const;
+  void doubt_own_traffic(Packet& packet) const;
+  void decide(const Missing& missing);
+  void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait);
+  NodeSet noticed();
+
+  const Route& route_;
+  Window& window_;
+  Itinerary& itinerary_;
+  Steps& steps_;
+  Patience patience_{window_};
+  std::vector<Missing> missing_;
+  std::optional<NodeSet> noticed_;
+};
+
+}  // namespace sojourn::match
