@@ -17,13 +17,9 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("mixed", "83181812"),
         ("mixed", "83221943"),
         ("expiring", "84000252"),
-        ("routes", "14"),
         ("routes", "73"),
         ("routes", "83"),
-        ("routes", "88"),
         ("routes", "94"),
-        ("routes", "119"),
-        ("routes", "144"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

@@ -38,6 +38,19 @@ std::optional<Visit> merged(const Journey& copies, Time spread) {
   return first;
 }
 
+/// Whether either end, or one side of a probe on the way, has more than one frame.
+bool is_seen_twice(const Burst& burst) {
+  const auto repeats = [](const Journey& visits) {
+    return std::ranges::any_of(visits, [&](const Visit& one) {
+      return one.extra_copies > 0 || std::any_of(visits.data(), &one, [&](const Visit& earlier) {
+               return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
+             });
+    });
+  };
+  return burst.sent.size() > 1 || burst.arrived.size() > 1 || repeats(burst.sent) || repeats(burst.on_the_way) ||
+         repeats(burst.arrived);
+}
+
 }  // namespace
 
 Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
@@ -163,6 +176,9 @@ void Itinerary::survey() {
     const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
     if (journey.empty() || !runs_forwards(journey, slack_)) return;
     slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
+    // A group may reach another receiver long after this one.
+    if (!burst.on_the_way.empty() && is_multicast(route_, burst.group->flow) && !is_seen_twice(burst))
+      slowest_ = std::max(slowest_, burst.on_the_way.back().at() - journey.front().at());
     for (size_t index = 0; index + 1 < journey.size(); ++index) {
       const Visit& near = journey[index];
       const Visit& far = journey[index + 1];
@@ -359,6 +375,8 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
   for (Burst& burst : bursts) {
     burst.has_twins = bursts.size() > 1;
     burst.may_be_scattered = burst.has_twins && std::ranges::any_of(bursts, has_no_sender);
+    burst.may_be_one_slow_packet =
+        burst.has_twins && all.sent.empty() && !is_seen_twice(all) && !passes_abreast(route_, all.on_the_way);
     visit(burst);
   }
 }

@@ -22,6 +22,7 @@ struct Burst {
   bool has_twins = false;  ///< The window has other bursts of these bytes.
   /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
   bool may_be_scattered = false;
+  bool may_be_one_slow_packet = false;  ///< Only the time between the bursts speaks for twins.
 };
 
 class Itinerary {

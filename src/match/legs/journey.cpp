@@ -177,11 +177,7 @@ class Tracer {
           customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr)
         return false;
     }
-    bool may_go_direct = journey_.empty();
-    for_each_node(journey_.empty() ? 0 : route_.arrivals(), [&](Node far) {
-      may_go_direct |= affinity(route_, journey_.back().node(), far) >= fit_after_last(coming);
-    });
-    return may_go_direct;
+    return journey_.empty() || may_go_direct(route_, journey_.back().node(), coming.node());
   }
 
   /// The site saw it only once: it ended there, or a tap missed it.
@@ -251,6 +247,12 @@ int affinity(const Route& route, Node from, Node to) {
   return near.carrier == far.carrier ? 1 : -1;
 }
 
+bool may_go_direct(const Route& route, Node from, Node hub) {
+  bool fits = false;
+  for_each_node(route.arrivals(), [&](Node far) { fits |= affinity(route, from, far) >= affinity(route, from, hub); });
+  return fits;
+}
+
 bool skips_a_site(const Route& route, Node from, Node to) {
   const Tap& near = route.taps[from];
   const Tap& far = route.taps[to];
@@ -262,8 +264,11 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     NodeSet& way = ways_.try_emplace(flow, 0).first->second;
     for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
-    if (journey.size() == 2 && route.departures().contains(journey.front().node())) direct_.insert(flow);
+    if (journey.size() == 2 && route.departures().contains(journey.front().node()))
+      direct_[{flow, journey.front().at()}] = true;
   }
+  const bool leaves_a_hub = journey.size() > 1 && route.on_the_way.contains(journey[journey.size() - 2].node());
+  if (leaves_a_hub && is_multicast(route, flow)) direct_.try_emplace({flow, journey.front().at()}, false);
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];
     const Visit& next = journey[index + 1];
@@ -313,6 +318,14 @@ std::optional<Role> Customs::role_of(Node node) const {
 std::optional<NodeSet> Customs::way_of(FlowId flow) const {
   const auto known = ways_.find(flow);
   return known != ways_.end() ? std::optional(known->second) : std::nullopt;
+}
+
+std::array<std::optional<bool>, 2> Customs::goes_direct_around(FlowId flow, Time time) const {
+  const auto of_the_flow = [&](auto found, auto end) {
+    return found != end && found->first.first == flow ? std::optional(found->second) : std::nullopt;
+  };
+  return {of_the_flow(std::reverse_iterator(direct_.lower_bound({flow, time})), direct_.rend()),
+          of_the_flow(direct_.upper_bound({flow, time}), direct_.end())};
 }
 
 bool Customs::goes_on(FlowId flow, const Visit& visit) const {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 
 #include "match/fate/packet.h"
 #include "match/fate/spells.h"
@@ -57,6 +57,9 @@ void sort_by_hops(Journey& on_the_way);
 /// above 0 well.
 [[nodiscard]] int affinity(const Route& route, Node from, Node to);
 
+/// Whether the destination fits a packet that leaves by `from` as well as a hub's probe does.
+[[nodiscard]] bool may_go_direct(const Route& route, Node from, Node hub);
+
 /// Whether a packet that left by one probe, and was next seen at the other, must have passed a site in between. If
 /// their circuits differ and no site joins them, the network file is wrong instead.
 [[nodiscard]] bool skips_a_site(const Route& route, Node from, Node to);
@@ -80,8 +83,8 @@ class Customs {
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
   /// For multicast: the probes of the sites that its packets passed, if any arrived.
   [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
-  /// Likewise: whether some passed none.
-  [[nodiscard]] bool goes_direct(FlowId flow) const { return direct_.contains(flow); }
+  /// Likewise: whether the last packet that left before that time went direct, and whether the next one did.
+  [[nodiscard]] std::array<std::optional<bool>, 2> goes_direct_around(FlowId flow, Time time) const;
   /// The probes that saw the other side of the transits that this one saw.
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
@@ -100,7 +103,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, Time> onward_;                      // The latest, by flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   boost::unordered_flat_map<FlowId, NodeSet> ways_;
-  boost::unordered_flat_set<FlowId> direct_;
+  std::map<std::pair<FlowId, Time>, bool> direct_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;

@@ -6,7 +6,8 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
   if (!is_own(from)) return;
   Packet& packet = packets_of(from).emplace_back(
       Packet{.sent = from.seen, .group = burst.group, .count = count, .fate = Fate::delivered, .is_repeat = is_repeat});
-  if (is_repeat || !is_delivered) packet.give_up(Reason::identical_packets, only(from.node()));
+  if (is_repeat || !is_delivered)
+    packet.give_up(burst.may_be_one_slow_packet ? Reason::inconclusive : Reason::identical_packets, only(from.node()));
 }
 
 void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {

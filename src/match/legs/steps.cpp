@@ -15,6 +15,17 @@ const Visit* find_at(const Journey& visits, const Place& place) {
   return found != visits.end() ? &*found : nullptr;
 }
 
+/// Whether each side of each site on its way has one frame, for a journey with an arrival and no departure.
+bool passes_once(const Burst& burst, const Journey& journey) {
+  bool is_whole = journey.size() == burst.on_the_way.size() + 1 && burst.on_the_way.size() % 2 == 0;
+  for (size_t index = 0; is_whole && index < burst.on_the_way.size(); ++index) {
+    const Visit& visit = journey[index];
+    is_whole = (visit.role == Role::comes) == (index % 2 == 0) && !visit.is_guess && visit.extra_copies == 0 &&
+               visit.later_fragments == 0 && (index % 2 == 0 || visit.hop_limit < journey[index - 1].hop_limit);
+  }
+  return is_whole;
+}
+
 /// A packet as `wan` counted it.
 struct Sender {
   Visit sent;
@@ -231,6 +242,24 @@ class StepFollower {
            itinerary_.lives_there(burst.group->flow, last, Role::comes);
   }
 
+  /// For a missing packet of a group, last seen coming to a hub. That may be the hub's own copy, while this path's went
+  /// direct. False if the packets around it show that the hub was to pass it on.
+  bool follow_past_a_receiver(const Burst& burst, const Journey& journey, const Packet& ruling) {
+    if ((ruling.fate != Fate::lost && ruling.fate != Fate::unknown) || journey.back().role != Role::comes ||
+        !is_multicast(route_, burst.group->flow))
+      return false;
+    const Visit& sent = journey.front();
+    const auto [before, after] = itinerary_.customs().goes_direct_around(burst.group->flow, sent.at());
+    // A blind receiver shows none of the packets that went direct.
+    const bool may_have_gone_unseen = !before && after && ruling.fate == Fate::unknown && burst.arrived.empty() &&
+                                      may_go_direct(route_, sent.node(), journey[1].node());
+    if (before != true && after != true && !may_have_gone_unseen) return false;
+    Packet direct = ruling;
+    if (before != true || after != true) direct.give_up(Reason::inconclusive, only(journey.back().node()));
+    book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &direct);
+    return true;
+  }
+
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
@@ -245,14 +274,7 @@ class StepFollower {
       journey.pop_back();
       return book_.add_steps(burst, journey, &got_across);
     }
-    // While a group changes its route, the hub may have lost it, or only have got its own copy.
-    if (ruling.fate == Fate::lost && arrival == nullptr && journey.back().role == Role::comes &&
-        itinerary_.customs().goes_direct(burst.group->flow)) {
-      Packet unsure;
-      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
-      journey.pop_back();
-      return book_.add_steps(burst, journey, &unsure);
-    }
+    if (arrival == nullptr && follow_past_a_receiver(burst, journey, ruling)) return;
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
     if (passes_a_hub &&
         ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) || has_an_unseen_copy(burst)))
@@ -340,11 +362,18 @@ class StepFollower {
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
     if (ends_at_a_hub(burst, journey)) return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
-    // It may be a slow packet, or a late copy of one that has been counted.
     const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
                                !(is_single(arrival->nodes) && makes_copies(arrival->node()));
-    if (burst.has_twins || arrives_twice || has_an_unseen_copy(burst) || has_twins_on_the_way(burst, journey)) {
+    // It may be a slow packet, or a late copy of one that has been counted.
+    if (burst.has_twins || (arrives_twice && !passes_once(burst, journey)) || has_an_unseen_copy(burst) ||
+        has_twins_on_the_way(burst, journey)) {
       for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
+    } else if (arrives_twice) {
+      // Only its last leg is in doubt.
+      for (size_t index = 0; index + 2 < journey.size(); ++index) {
+        if (book_.is_own(journey[index])) book_.add_step(burst, journey[index], &journey[index + 1], nullptr);
+      }
+      book_.add_twin(burst, journey[journey.size() - 2], 1, false, false);
     } else if (is_torn) {
       Packet unsure;
       unsure.give_up(Reason::inconclusive, only(journey.back().node()));
