@@ -4,6 +4,7 @@ from pathlib import Path
 
 from harness import sojourn
 from players import analyze
+from taps import S
 from test_multicast import Feed, fates, way
 
 
@@ -40,4 +41,23 @@ def test_with_no_jitter_or_loss_nothing_shows_which_hub_feeds_a_receiver(tmp_pat
         rows = analyze(world.run(lambda _: hubs | {"d-h2": hubs[feeder] + hops}), folder)
         captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
         assert fates(rows, "d", "leg", **{"from": "c-h2"}) == {"delivered": 400}
+    assert captures[0] and captures[0] == captures[1]
+
+
+def test_beside_blind_taps_nothing_shows_whether_a_hub_passes_a_group_on(tmp_path):
+    """The hub b receives the group too. The captures of its way out, and of c, end before the group begins."""
+    captures = []
+    for name, onward in (("direct", {"c-h1": 8}), ("through", {"b-h2": 5, "c-h2": 8})):
+        world = Feed(b="e1 h1 h2", c="h1 h2")
+        world.keys["c"] = 'via = ["b"]'
+        world.run(lambda _: way("b") | onward)
+        began = min(frame[0] for frame in world.taps["a-h1"].frames) + S // 2
+        for blind in ("b-h2", "c-h1", "c-h2"):
+            world.taps[blind].frames[:] = [frame for frame in world.taps[blind].frames if frame[0] < began]
+        folder = tmp_path / name
+        folder.mkdir()
+        rows = analyze(world, folder)
+        captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
+        assert fates(rows, "c", "leg") == {"unknown": 400}
+        assert fates(rows, "c", "transit") == {}
     assert captures[0] and captures[0] == captures[1]

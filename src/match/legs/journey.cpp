@@ -187,7 +187,11 @@ class Tracer {
     if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
       role = Role::goes;
     if (!role && next != nullptr) {
-      const int lean = fit_after_last(visit) - affinity(route_, visit.node(), next->node());
+      int onward = affinity(route_, visit.node(), next->node());
+      // The next hub may have missed its coming, and shows it leaving by another carrier.
+      if (customs_.blind().find(visit.at() - slack_, next->at() + slack_, route_.taps[next->node()].site) != nullptr)
+        onward = std::max(onward, 0);
+      const int lean = fit_after_last(visit) - onward;
       if (lean != 0) role = lean > 0 ? Role::comes : Role::goes;
     }
     // For this to be its going, it must have come unseen since it was last seen.

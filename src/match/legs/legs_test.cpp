@@ -286,6 +286,22 @@ TEST(Legs, ABlindTapAtTheHubMovesNoLossToAnotherStep) {
   }
 }
 
+TEST(Legs, ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing) {
+  // The hub sends what comes by one carrier on by the other. Only its Red tap can see, and the next hub's Blue one.
+  const Way coming{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-blue", 1ms}, {"kh-blue", 9ms}, {"kh-red", 1ms}};
+  const Way going{{"ah-blue", 0ms}, {"hh-blue", 9ms}, {"hh-red", 1ms}, {"kh-red", 9ms}, {"kh-blue", 1ms}};
+  for (const auto& [way, hop_limit] : {std::pair<Way, uint8_t>(coming, 63), {going, 64}}) {
+    Lab lab = lab_of({coming, going, {{"bh-red", 0ms}}});
+    send(lab, way, 500ms, {.hop_limit = hop_limit});
+    for (const std::string probe : {"ah-red", "ah-blue", "hh-blue", "kh-red", "bh-red"}) {
+      lab.blind(probe, -10s, 10s);
+      lab.tamper(probe, [](batch::Batch& batch) { batch.slices.clear(); });
+    }
+    for (const Segment segment : {Segment::leg, Segment::transit})
+      EXPECT_EQ(rows_of(lab.matcher(), segment)["hh-red"].counts, (Counts{.repeats = 1}));
+  }
+}
+
 TEST(Legs, ATapThatMissesPacketsUnawaresPutsNoLossInsideTheHub) {
   Lab lab = lab_of({by_hub});
   for (uint64_t id = 0; id < 400; ++id) {

@@ -245,14 +245,15 @@ class StepFollower {
   /// For a missing packet of a group, last seen coming to a hub. That may be the hub's own copy, while this path's went
   /// direct. False if the packets around it show that the hub was to pass it on.
   bool follow_past_a_receiver(const Burst& burst, const Journey& journey, const Packet& ruling) {
-    if ((ruling.fate != Fate::lost && ruling.fate != Fate::unknown) || journey.back().role != Role::comes ||
+    const bool is_unseen = ruling.fate == Fate::unknown && burst.arrived.empty();
+    if ((ruling.fate != Fate::lost && !is_unseen) || journey.back().role != Role::comes ||
         !is_multicast(route_, burst.group->flow))
       return false;
     const Visit& sent = journey.front();
     const auto [before, after] = itinerary_.customs().goes_direct_around(burst.group->flow, sent.at());
     // A blind receiver shows none of the packets that went direct.
-    const bool may_have_gone_unseen = !before && after && ruling.fate == Fate::unknown && burst.arrived.empty() &&
-                                      may_go_direct(route_, sent.node(), journey[1].node());
+    const bool may_have_gone_unseen =
+        is_unseen && !before && after && may_go_direct(route_, sent.node(), journey[1].node());
     if (before != true && after != true && !may_have_gone_unseen) return false;
     Packet direct = ruling;
     if (before != true || after != true) direct.give_up(Reason::inconclusive, only(journey.back().node()));
