@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <map>
 
 namespace sojourn::probe {
 namespace {
@@ -13,6 +14,24 @@ constexpr const char* fed_marker = "fed-by-mirror";
 constexpr std::string_view sessions_folder = "mirror-sessions/";
 constexpr std::string_view groups_folder = "left-groups/";
 constexpr const char* plain_port_marker = "mirror-sessions/beside-a-plain-port";
+/// Its names are TAG-STAMP-left or TAG-STAMP-wanted, with a capture's first stamp. So they sort by group, then time.
+constexpr std::string_view words_folder = "groups-in-files/";
+constexpr size_t most_words_on_a_group = 64;
+
+std::string word_of(uint32_t tag, Nanos file_begins, std::string_view state) {
+  return fmt::format("{}{:08x}-{:020}-{}", words_folder, tag, file_begins.count(), state);
+}
+
+std::map<uint32_t, Names> words_by_group(const Names& names) {
+  std::map<uint32_t, Names> words;
+  for (const std::string& name : names) {
+    uint32_t tag = 0;
+    if (name.starts_with(words_folder) &&
+        std::from_chars(name.data() + words_folder.size(), name.data() + name.size(), tag, 16).ec == std::errc())
+      words[tag].insert(name);
+  }
+  return words;
+}
 
 Names names_of(const packet::Feeds& feeds) {
   Names names;
@@ -50,7 +69,7 @@ Names save(Disk& disk, Names saved, const Names& wanted) {
 }  // namespace
 
 FeedMemory::FeedMemory(Loop& loop, Disk& disk) : loop_(loop), disk_(disk) {
-  for (const std::string_view folder : {sessions_folder, groups_folder}) {
+  for (const std::string_view folder : {sessions_folder, groups_folder, words_folder}) {
     for (const FileInfo& file : disk.list(std::string(folder)).value_or(std::vector<FileInfo>()))
       saved_.insert(file.name);
   }
@@ -60,14 +79,42 @@ FeedMemory::FeedMemory(Loop& loop, Disk& disk) : loop_(loop), disk_(disk) {
 }
 
 packet::Feeds FeedMemory::feeds() const {
+  std::vector<uint32_t> left = numbers_in<uint32_t>(saved_, groups_folder);
+  std::ranges::copy(groups_left_before(Nanos::max()), std::back_inserter(left));
   return {.is_fed = saved_.contains(fed_marker),
           .sessions = numbers_in<uint64_t>(saved_, sessions_folder),
           .has_plain_port = saved_.contains(plain_port_marker),
-          .left_groups = numbers_in<uint32_t>(saved_, groups_folder)};
+          .left_groups = std::move(left)};
 }
 
-void FeedMemory::note(const packet::Feeds& feeds) {
-  Names wanted = names_of(feeds);
+void FeedMemory::note(const packet::Feeds& feeds) { keep(names_of(feeds)); }
+
+std::vector<uint32_t> FeedMemory::groups_left_before(Nanos file_begins) const {
+  std::vector<uint32_t> tags;
+  for (const auto& [tag, words] : words_by_group(saved_)) {
+    const auto later = words.lower_bound(word_of(tag, file_begins, ""));
+    if (later != words.begin() && std::prev(later)->ends_with("left")) tags.push_back(tag);
+  }
+  return tags;
+}
+
+void FeedMemory::note_file(Nanos file_begins, std::span<const uint32_t> left, std::span<const uint32_t> wanted) {
+  Names names = saved_;
+  const auto say = [&](uint32_t tag, std::string_view state, std::string_view opposite) {
+    names.erase(word_of(tag, file_begins, opposite));
+    names.insert(word_of(tag, file_begins, state));
+  };
+  for (const uint32_t tag : wanted) say(tag, "wanted", "left");
+  for (const uint32_t tag : left) say(tag, "left", "wanted");
+  for (auto& [tag, words] : words_by_group(names)) {
+    // This file's own leave stays however old it is, since the next file is likely to follow it.
+    words.erase(word_of(tag, file_begins, "left"));
+    for (; words.size() > most_words_on_a_group; words.erase(words.begin())) names.erase(*words.begin());
+  }
+  keep(std::move(names));
+}
+
+void FeedMemory::keep(Names wanted) {
   if (wanted == saved_ || std::exchange(is_busy_, true)) return;
   loop_.compute(
       Pool::disk, [this, saved = saved_, wanted = std::move(wanted)] { return save(disk_, saved, wanted); },

@@ -19,10 +19,16 @@ class FeedMemory {
   [[nodiscard]] packet::Feeds feeds() const;
   /// Call often: what cannot be saved now is saved by a later call.
   void note(const packet::Feeds& feeds);
-  /// It is saving, and ignores note() meanwhile.
+  /// Files may be read in any order, so each goes by the latest word on a group from a file that began before it.
+  [[nodiscard]] std::vector<uint32_t> groups_left_before(Nanos file_begins) const;
+  /// Call it in place of note() while reading a file.
+  void note_file(Nanos file_begins, std::span<const uint32_t> left, std::span<const uint32_t> wanted);
+  /// It is saving, and ignores notes meanwhile.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
 
  private:
+  void keep(std::set<std::string> wanted);
+
   Loop& loop_;
   Disk& disk_;
   std::set<std::string> saved_;  // Empty files, so that no crash can tear one.

@@ -77,8 +77,6 @@ class Probe::State {
                 settings_.levels.newest),
         own_traffic_(loop, disk, settings_.resolve, orders_.own_traffic()),
         feed_(loop, disk),
-        feeds_at_start_(feed_.feeds()),
-        may_be_an_older_file_(settings_.capture == CaptureKind::file && spool->ledger().resume_at == earliest_slot),
         sampling_(sampler_settings()),
         handover_(sealer_settings(spool->ledger().resume_at)),
         outbox_(loop, std::move(spool), settings_.capture != CaptureKind::file, outbox_hooks()),
@@ -145,18 +143,15 @@ class Probe::State {
   [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
     packet::SamplerSettings sampling = sampling_;
     if (settings_.capture != CaptureKind::file) sampling.feeds = feed_.feeds();
-    if (!may_be_an_older_file_) sampling.feeds.left_groups = feed_.feeds().left_groups;
+    if (settings_.file_begins) sampling.feeds.left_groups = feed_.groups_left_before(*settings_.file_begins);
     return {sampling, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
   }
 
-  /// A file changes only the groups that were left, and cannot take back what a later file said of them.
   void remember_feeds() {
-    packet::Feeds seen = handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); });
-    if (settings_.capture != CaptureKind::file) return feed_.note(seen);
-    packet::Feeds feeds = feeds_at_start_;
-    if (!may_be_an_older_file_) feeds.left_groups.clear();
-    std::ranges::copy(seen.left_groups, std::back_inserter(feeds.left_groups));
-    feed_.note(feeds);
+    const auto [seen, wanted] =
+        handover_.with_sealer([](const Sealer& sealer) { return std::pair(sealer.feeds(), sealer.wanted_groups()); });
+    if (settings_.capture != CaptureKind::file) feed_.note(seen);
+    if (settings_.file_begins) feed_.note_file(*settings_.file_begins, seen.left_groups, wanted);
   }
 
   std::vector<Sealed> collect_sealed() {
@@ -487,8 +482,6 @@ class Probe::State {
   Orders orders_;
   OwnTraffic own_traffic_;
   FeedMemory feed_;
-  packet::Feeds feeds_at_start_;
-  bool may_be_an_older_file_;  // Than those that the folder has had.
   bool has_noted_last_feeds_ = false;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   config::NetworkPtr digested_;

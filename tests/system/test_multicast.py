@@ -164,23 +164,43 @@ def test_a_leave_in_a_probes_first_batch_stands_for_the_gap_before_it(tmp_path):
     assert fates(analyze(world, tmp_path), "b") == {"unknown": 400}
 
 
-@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2)])
-def test_a_probe_that_reads_files_remembers_a_leave_for_the_later_ones(start_cluster, tmp_path, order):
-    """B loses one packet in ten, and leaves in the second of its edge's three files."""
-    world = Feed().run(lambda tick: way("b", "c") if tick % 10 and tick < 160 else way("c"))
-    world.say("b-e1", T0 + 8 * S, joins=False)
+def replay_in_parts(start_cluster, folder, world, order):
+    """B's edge reads three files, which part at 6 s and 10 s."""
     cluster = start_cluster(world.network(), 1)
     edge = world.taps["b-e1"]
     frames, cuts = edge.frames, [0, T0 + 6 * S, T0 + 10 * S, T0 + 99 * S]
     for part in order:
         edge.frames = [frame for frame in frames if cuts[part] <= frame[0] < cuts[part + 1]]
-        world.write(tmp_path)
-        assert cluster.run("b-e1", "--read", tmp_path / "b-e1.pcap").wait(60) == 0
-    others = [cluster.run(name, "--read", tmp_path / f"{name}.pcap") for name in world.taps if name != "b-e1"]
+        world.write(folder)
+        assert cluster.run("b-e1", "--read", folder / "b-e1.pcap").wait(60) == 0
+    others = [cluster.run(name, "--read", folder / f"{name}.pcap") for name in world.taps if name != "b-e1"]
     assert not any(probe.wait(60) for probe in others)
-    rows = final_rows(cluster, T0, T0 + 19 * S)
+    return final_rows(cluster, T0, T0 + 19 * S)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2)])
+def test_a_probe_that_reads_files_remembers_a_leave_for_the_later_ones(start_cluster, tmp_path, order):
+    """B loses one packet in ten, and leaves in the second file."""
+    world = Feed().run(lambda tick: way("b", "c") if tick % 10 and tick < 160 else way("c"))
+    world.say("b-e1", T0 + 8 * S, joins=False)
+    rows = replay_in_parts(start_cluster, tmp_path, world, order)
     assert fates(rows, "b", seconds=range(4)) == {"delivered": 72, "lost": 8}
     assert fates(rows, "b", seconds=range(8, 20)) == {"unknown": 240}
+
+
+def test_a_leave_in_a_file_that_was_read_first_hides_no_earlier_loss(start_cluster, tmp_path):
+    world = Feed().run(lambda tick: way("b", "c") if tick % 10 and tick < 360 else way("c"))
+    world.say("b-e1", T0 + 18 * S, joins=False)
+    rows = replay_in_parts(start_cluster, tmp_path, world, (2, 0, 1))
+    assert fates(rows, "b", seconds=range(10)) == {"delivered": 180, "lost": 20}
+
+
+def test_a_leave_in_a_file_that_was_read_late_takes_back_no_join(start_cluster, tmp_path):
+    world = Feed().run(lambda tick: way("b", "c") if tick < 80 or 140 <= tick < 200 else way("c"))
+    world.say("b-e1", T0 + 4 * S, joins=False)
+    world.say("b-e1", T0 + 7 * S, joins=True)
+    rows = replay_in_parts(start_cluster, tmp_path, world, (1, 0, 2))
+    assert fates(rows, "b", seconds=range(14, 20)) == {"lost": 120}
 
 
 @pytest.mark.parametrize(

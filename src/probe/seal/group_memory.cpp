@@ -28,6 +28,14 @@ std::vector<uint32_t> GroupMemory::left_groups() const {
   return tags;
 }
 
+std::vector<uint32_t> GroupMemory::wanted_groups() const {
+  std::vector<uint32_t> tags;
+  for (const auto& [tag, group] : groups_) {
+    if (!group.is_left()) tags.push_back(tag);
+  }
+  return tags;
+}
+
 void GroupMemory::note(const GroupSign& sign) {
   const uint32_t tag = batch::group_tag(sign.group);
   const bool has_room = groups_.size() < most_groups || groups_.contains(tag);

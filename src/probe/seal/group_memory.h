@@ -15,6 +15,8 @@ class GroupMemory {
   explicit GroupMemory(std::vector<uint32_t> left_before) : left_before_(std::move(left_before)) {}
 
   [[nodiscard]] std::vector<uint32_t> left_groups() const;
+  /// Those that it has seen joined or arriving, and that are not left.
+  [[nodiscard]] std::vector<uint32_t> wanted_groups() const;
   /// Append signs here, with stamps of the probe's own clock.
   [[nodiscard]] std::vector<packet::GroupSign>& signs() { return signs_.tail(); }
 

@@ -44,6 +44,7 @@ class Intake {
     feeds.left_groups = groups_.left_groups();
     return feeds;
   }
+  [[nodiscard]] const GroupMemory& groups() const { return groups_; }
   [[nodiscard]] const InterfaceWatch& interfaces() const { return interfaces_; }
   [[nodiscard]] size_t samples_held() const {
     return samples_.size() + unsampled_.size() + fragments_.size() + traces_.size();

@@ -417,6 +417,7 @@ std::optional<Nanos> Sealer::present() const {
 }
 
 packet::Feeds Sealer::feeds() const { return state_->intake.feeds(); }
+std::vector<uint32_t> Sealer::wanted_groups() const { return state_->intake.groups().wanted_groups(); }
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
 std::vector<packet::InterfaceState> Sealer::interfaces() const { return state_->intake.interfaces().states(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }

@@ -73,6 +73,7 @@ class Sealer {
   [[nodiscard]] std::optional<Nanos> present() const;
 
   [[nodiscard]] packet::Feeds feeds() const;
+  [[nodiscard]] std::vector<uint32_t> wanted_groups() const;
   [[nodiscard]] packet::FrameCounts counts() const;
   /// Empty for a file or stream.
   [[nodiscard]] std::vector<packet::InterfaceState> interfaces() const;
