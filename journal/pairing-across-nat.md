@@ -28,9 +28,19 @@ for a share L lost and O orphans in the window whose flows could pass for A's. O
 | Renumbered | 32 | 2.3 × 10^-14 | 2.3 × 10^-9, but for the guard |
 
 The guard refuses pairs by the core at an end where a missing packet is followed by an orphan, in the even sample. A false pair uses up one of each, so it escapes only if it takes the last of either.
-**So the bound is conditional.** With about one orphan in each window, at the same end as 1% loss, a renumbered packet's chance can reach 2 × 10^-12. So can a NAT's, beyond 7,000 orphans.
+So that bound was conditional. With about one orphan in each window, at the same end as 1% loss, a renumbered packet's chance can reach 2 × 10^-12. So could a NAT's, beyond 7,000 orphans.
 
-Digests were not widened, so records have not grown. Eight more bits of core would give a margin of 256 for a byte a record, which networks with no such firewall would pay too.
+**A NAT's bound now has no condition.** Pairs compare the digests' last bits too, less the flows' marks, which gives back what thinning and busy flows took.
+And lone pairs are refused where the window's own losses and orphans are too many. The bounds are derived, and too small to measure.
+
+**A renumbered packet's still has one.** Take a window with one segment that left and one that came, of one flow. It is a renumbered packet, or else a loss and an orphan whose cores agree, 1 time in 2^32.
+The reports are the same, so a rule must pair both or neither, and neither gives up every thin flow. Only more bits can help. None of these was built:
+
+| Option | Why not |
+|---|---|
+| A core of 40 bits, which gives 9.1 × 10^-13 before thinning | A byte more for every record, also in networks with no such firewall |
+| Take those 8 bits from the 14 that hash TCP's numbers | IPv6 ACKs of one tick would pass for each other 1 time in 64, on every network |
+| Make those 14 bits a sum of the numbers, so that one flow's pairs all differ alike | It costs no byte, but a flow's only sample gains nothing |
 
 ## What failed
 

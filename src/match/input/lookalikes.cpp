@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 #include <numeric>
 
 namespace sojourn::match {
@@ -13,6 +14,9 @@ constexpr size_t most_kin = 512;
 constexpr int convincing_pairs = 3;
 /// A flow that fails over into a NAT may repeat a few packets on both ways. One that is merely sent twice repeats most.
 constexpr uint32_t pairs_for_each_lookalike = 4;
+
+/// So many chances in 2^46 for each record leave half of the 1 in 10^12 to the pairs that their flows bear out.
+constexpr double most_chances_a_record = 32;
 
 using Kin = std::span<const Look* const>;
 
@@ -36,6 +40,13 @@ bool all_keep_their_ports(Kin kin) {
          });
 }
 
+/// For two packets that agree in their cores alone.
+bool may_be_one_renumbered(const Look& a, const Look& b) {
+  const bool source = same_source(*a.key, *b.key);
+  const bool destination = same_destination(*a.key, *b.key);
+  return a.may_be_renumbered && (a.key->proto == packet::protocol::tcp ? source || destination : source != destination);
+}
+
 /// For two looks of one kinship. Higher is likelier, and 0 rules the pair out.
 int likeness(const Look& a, const Look& b, bool keeps_ports) {
   const FlowKey& one = *a.key;
@@ -45,7 +56,7 @@ int likeness(const Look& a, const Look& b, bool keeps_ports) {
   const int kept = keeps_ports && same_ports(one, other) ? 1 : 0;
   if (a.portable == b.portable)
     return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends + kept : 0;
-  return one.proto == packet::protocol::tcp || ends == 1 ? ends : 0;
+  return may_be_one_renumbered(a, b) ? ends : 0;
 }
 
 class Matchmaker {
@@ -54,6 +65,7 @@ class Matchmaker {
     gather_kin(looks);
     for (const Look& look : looks) {
       if (look.flow >= flows_.size()) flows_.resize(2 * size_t{look.flow} + 1);
+      if (flows_[look.flow].sides == 0) flows_[look.flow].mark = packet::flow_mark(*look.key);
       flows_[look.flow].sides |= look.sides;
       flows_[look.flow].crosses |= look.sides == Look::crossed;
       if (look.sides == Look::crossed) crossing_protocols_.set(look.key->proto);
@@ -73,7 +85,8 @@ class Matchmaker {
       return !flow.shares_data && flow.lookalikes == 0;
     };
     rules_.shows_translation |= std::ranges::count_if(pairs_, is_telling) >= convincing_pairs;
-    if (std::ranges::any_of(pairs_, is_renumbered)) note_loose_ends();
+    if (std::ranges::any_of(pairs_, [&](const LookPair& pair) { return is_renumbered(pair); })) note_loose_ends();
+    is_crowded_ = has_too_many_chances();
     std::erase_if(pairs_, [&](const LookPair& pair) { return !holds(pair); });
     for (const Kin kin : undecided_) pair_by_partners(kin);
     return std::move(pairs_);
@@ -94,6 +107,7 @@ class Matchmaker {
     bool crosses = false;      // With some packet unchanged.
     bool shares_data = false;  // Another flow had the same bytes at the same stage.
     uint32_t lookalikes = 0;   // Its packets whose bytes two flows had, of which one crossed unchanged.
+    uint32_t mark = 0;
     Election onward;
     Election backward;
   };
@@ -103,7 +117,12 @@ class Matchmaker {
     Time last_came = INT64_MIN;
   };
 
-  static bool is_renumbered(const LookPair& pair) { return pair.left->portable != pair.came->portable; }
+  /// Whether the digests differ in any bit that both records carry, once their flows' marks are taken out.
+  [[nodiscard]] bool is_renumbered(const LookPair& pair) const {
+    Sighting renamed = *pair.left->seen;
+    renamed.tail ^= flows_[pair.left->flow].mark ^ flows_[pair.came->flow].mark;
+    return pair.left->portable != pair.came->portable || !same_bytes(renamed, *pair.came->seen);
+  }
 
   /// A counting sort on a hash, which leaves few looks in each bucket.
   void gather_kin(std::span<const Look> looks) {
@@ -213,8 +232,30 @@ class Matchmaker {
       const auto end = loose_ends_.find(end_of(flow, side));
       return end != loose_ends_.end() && end->second.first_left <= end->second.last_came;
     };
-    return is_renumbered(pair) && (!same_source(flow, *pair.came->key) || is_loose(packet::Side::source)) &&
+    return (!same_source(flow, *pair.came->key) || is_loose(packet::Side::source)) &&
            (!same_destination(flow, *pair.came->key) || is_loose(packet::Side::destination));
+  }
+
+  /// Each missing packet has one chance to pass for each later orphan with one of its ports. Thinning leaves digests
+  /// that begin alike, and multiplies that.
+  [[nodiscard]] bool has_too_many_chances() {
+    const double most = std::ldexp(most_chances_a_record * static_cast<double>(sorted_.size()), -rules_.even_bits);
+    // A false pair has taken two that would have been loose.
+    auto chances = static_cast<double>(loose_.size() + 1);
+    if (chances * chances <= most) return false;
+    std::ranges::sort(loose_, {}, [&](const Look* look) {
+      return std::pair(look->seen->at() + (look->sides == Look::came ? rules_.slack + 1 : 0), look->sides);
+    });
+    boost::unordered_flat_map<std::tuple<uint8_t, bool, uint16_t>, uint32_t> missing;
+    for (const Look* look : loose_) {
+      const FlowKey& flow = *look->key;
+      for (const bool is_source : {true, false}) {
+        uint32_t& earlier = missing[{flow.proto, is_source, is_source ? flow.src_port : flow.dst_port}];
+        if (look->sides == Look::came) chances += earlier;
+        if (look->sides == Look::left) ++earlier;
+      }
+    }
+    return chances > most;
   }
 
   [[nodiscard]] bool are_partners(const LookPair& pair) const {
@@ -226,14 +267,14 @@ class Matchmaker {
     const Flow& near = flows_[pair.left->flow];
     const Flow& far = flows_[pair.came->flow];
     const bool is_renamed = !same_ends(*pair.left->key, *pair.came->key);
-    if (may_be_chance(pair)) return false;
+    if (is_renumbered(pair) && (!may_be_one_renumbered(*pair.left, *pair.came) || may_be_chance(pair))) return false;
     if (is_renamed && std::max(near.lookalikes, far.lookalikes) * pairs_for_each_lookalike > near.onward.votes)
       return false;
     if ((near.shares_data || far.shares_data) && !are_partners(pair)) return false;
     if (near.onward.partner == pair.came->flow && near.onward.votes > 1) return true;
 
     // No other packet bears it out.
-    if (pair.came->seen->at() < pair.left->seen->at() - rules_.slack - 1) return false;
+    if (is_crowded_ || pair.came->seen->at() < pair.left->seen->at() - rules_.slack - 1) return false;
     const int names_at_both = (near.sides == Look::crossed ? 1 : 0) + (far.sides == Look::crossed ? 1 : 0);
     if (rules_.shows_translation) return !is_renamed || names_at_both < 2;
     const auto may_hide_a_sender = [&](const Blindness& span) {
@@ -264,6 +305,7 @@ class Matchmaker {
   }
 
   LookRules rules_;
+  bool is_crowded_ = false;          // With so many losses and orphans that a lone pair may be chance.
   std::vector<const Look*> sorted_;  // Kin lie together, and within them those with the same bytes.
   std::vector<Flow> flows_;
   std::bitset<256> crossing_protocols_;

@@ -172,6 +172,19 @@ TEST(Translation, ALostPacketDoesNotTakeTheArrivalOfAFlowThatTheTapMissed) {
   }
 }
 
+/// Each packet is a flow of its own, to one server. Of each three, one is lost and the near tap may miss another.
+TEST(Translation, LonePairsAreRefusedWhereLossesAndOrphansGiveChanceTooManyTries) {
+  for (const bool has_orphans : {false, true}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 3000; ++n) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(20'000 + n)};
+      if (n % 3 != 1 || !has_orphans) lab.see("ah", 3s + n * 100us, bytes);
+      if (n % 3 != 0) lab.see("bh", 3s + n * 100us + 5ms, by_port(bytes));
+    }
+    EXPECT_EQ(lab.sum().counts, has_orphans ? Counts{.unknown = 2000} : (Counts{2000, 1000}));
+  }
+}
+
 /// As IPv6 ACKs within one tick of the timestamp.
 TEST(Translation, RenumberedPacketsWithOneCoreHideNoOtherLoss) {
   Lab lab;
