@@ -72,6 +72,7 @@ class Node final : public Collector {
                   std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
     roles_.dispatcher().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
     intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
+    intake_.probes_offering_before = std::bind_front(&Roll::probes_offering_before, &roll_);
     if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
     peers_.on<ProbeNotice>([this](Peer&, const ProbeNotice& passed) { tell_here(passed); });
     follow_charter();

@@ -64,6 +64,8 @@ class InputStore {
   [[nodiscard]] virtual bool is_filling() const = 0;
   /// Less than room() while a backlog lies in the reserve. Does not block.
   [[nodiscard]] virtual Room room_for_backlog() const = 0;
+  /// The bytes of the reserve that sites which are back from an outage may use to be live. Does not block.
+  [[nodiscard]] virtual uint64_t room_for_returning_sites() const = 0;
   /// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };

@@ -182,6 +182,7 @@ class SegmentStore final : public InputStore {
   [[nodiscard]] Room room() const override { return room_; }
   [[nodiscard]] bool is_filling() const override { return is_filling_; }
   [[nodiscard]] Room room_for_backlog() const override { return room_for_backlog_; }
+  [[nodiscard]] uint64_t room_for_returning_sites() const override { return room_for_returning_sites_; }
   [[nodiscard]] uint64_t stored_bytes() const override { return stored_bytes_; }
 
  private:
@@ -247,6 +248,8 @@ class SegmentStore final : public InputStore {
                                                  : Room::none;
     // The reserve is there for a backlog, so one that uses it is no reason to refuse live input.
     const bool only_backlog_fills = is_filling_ && free > reserve / 2 && free + passing_backlog_bytes() > reserve;
+    // It ends before that of the sites which were never away. Until then it is steady, so that none is live by fits.
+    room_for_returning_sites_ = free > (only_backlog_fills ? reserve * 5 / 8 : reserve) ? reserve * 3 / 8 : 0;
     return room_ = only_backlog_fills ? Room::plenty : room_for_backlog_.load();
   }
 
@@ -414,6 +417,7 @@ class SegmentStore final : public InputStore {
   std::atomic<uint64_t> moves_ = 0;
   std::atomic<Room> room_ = Room::plenty;
   std::atomic<Room> room_for_backlog_ = Room::plenty;
+  std::atomic<uint64_t> room_for_returning_sites_ = 0;
   std::atomic<bool> is_filling_ = false;  // It is near its reserve, or in it.
 
   std::mutex write_mutex_;  // Taken first. Guards the next three.

@@ -19,6 +19,9 @@ constexpr Nanos longest_wait = 20s;
 constexpr Nanos longest_wait_while_failing = 1s;
 constexpr Nanos slow_write = 500ms;
 constexpr Slot lead_on_full_disks = 8 * slots_per_second;
+/// The seconds of a backlog that come in together, beyond what the oldest reads.
+constexpr Slot run_on_full_disks = 4 * slots_per_second;
+constexpr uint64_t parts_in_the_mean = 64;
 constexpr Nanos retry_period = 1s;
 constexpr size_t most_failed_retries = 16;
 constexpr size_t most_retries = 4096;
@@ -147,10 +150,16 @@ bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
   if (is_short_of_disks()) return slot - lead_on_full_disks > oldest_offered();
   // One disk that is full by itself takes nothing, and holds nobody up.
   if (!store_.is_filling() || disk_problem() || offered >= newest_slot_ - lead_on_full_disks) return false;
-  // The live reports of a probe that is behind stay on the disk beside its hole, and its backlog comes faster than it
-  // is freed. Either would leave no room for the probes that keep up.
+  // Until a site is live again, all other sites' input for its lanes piles up too.
+  const SlotRange read_by_live = agreement_.atlas()->eras().back().reach(second_of(newest_slot_), Reach::widest);
+  // But the disk must hold what its live seconds read, and as much for the oldest of its backlog.
+  const uint64_t slots_held = 2 * (read_by_live.end - read_by_live.begin);
+  if (slot >= read_by_live.begin &&
+      std::max<size_t>(probes_behind_, 1) * slots_held * usual_part_bytes_ < store_.room_for_returning_sites())
+    return false;
+  // A backlog comes faster than it is freed, and would leave no room for the probes that keep up.
   return slot - lead_on_full_disks > offered ||
-         (store_.room_for_backlog() >= store::Room::for_oldest_input && !oldest_needed_.contains(slot));
+         (holds_backlogs_back() && !oldest_needed_.overlaps({slot - run_on_full_disks, slot + 1}));
 }
 
 Result<> Intake::admit(config::ProbeId probe, std::optional<config::SiteId> site) const {
@@ -337,6 +346,7 @@ void Intake::note_written(const std::vector<store::Parcel>& parcels, const Resul
   written.reserve(parcels.size());
   for (const store::Parcel& parcel : parcels) {
     unsure_[nullptr].remove(written.emplace_back(store::holding_of(parcel.id, parcel.shards)));
+    usual_part_bytes_ = (usual_part_bytes_ * (parts_in_the_mean - 1) + parcel.bytes()) / parts_in_the_mean;
     if (parcel.id.slot > newest_slot_)
       std::tie(newest_slot_, newest_slot_at_) = std::pair(parcel.id.slot, loop_.steady_now());
   }
@@ -392,6 +402,7 @@ void Intake::prune(const RangeSet& needed) {
     holding.slots -= needed;
     unread_.remove(holding);
   }
+  probes_behind_ = probes_offering_before(newest_slot_ - lead_on_full_disks);
   // The oldest seconds may be waiting for a dead probe, or for nothing, so those that probes can fill count too.
   const Slot offered = oldest_offered();
   oldest_needed_ = needed.contains(offered) ? SlotRange{} : SlotRange{offered, offered + slots_per_second};

@@ -54,6 +54,10 @@ class Intake {
   /// Whether a probe whose oldest unacknowledged report is `offered` must keep that of `slot` for now, since the disks
   /// fill.
   [[nodiscard]] bool is_out_of_turn(Slot slot, Slot offered) const;
+  /// No more of a backlog comes than its oldest seconds read, until those are final.
+  [[nodiscard]] bool holds_backlogs_back() const {
+    return store_.room_for_backlog() != store::Room::plenty && !disk_problem();
+  }
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// What is here but fails to read, which may pass.
@@ -75,7 +79,8 @@ class Intake {
 
   Signal on_input;  ///< This or a peer's inventory has changed.
   Signal on_damage;
-  std::function<Slot()> oldest_offered;                   ///< By any probe.
+  std::function<Slot()> oldest_offered;  ///< By any probe.
+  std::function<size_t(Slot)> probes_offering_before;
   std::function<void(const store::Holding&)> on_holding;  ///< For each change, ahead of on_input.
 
  private:
@@ -120,6 +125,8 @@ class Intake {
   /// By peer, or null for this collector. A batch that is sent again is written again, and only then acknowledged.
   std::map<const Peer*, store::Inventory> unsure_;
   RangeSet oldest_needed_;  // What may have the last room.
+  size_t probes_behind_ = 0;
+  uint64_t usual_part_bytes_ = 0;
   std::vector<Awaited> awaited_;
 
   std::vector<store::Parcel> queue_;

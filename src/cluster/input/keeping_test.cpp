@@ -21,6 +21,33 @@ void set_input_unreadable(fakes::FakeDisk& disk, bool unreadable) {
     disk.set_unreadable(file.name, 0, unreadable ? UINT64_MAX : 0);
 }
 
+/// Of a probe that is cut off, which first says how far it is behind.
+Result<> save_newest_batch(Rig& rig, const std::string& probe) {
+  Result<> saved = fail("no answer");
+  Collector& collector = *rig.servers["c1"].collector;
+  rig.servers["c1"].host->post([&] {
+    const Rig::Probe& behind = rig.probes[probe];
+    collector.hear(config::id_of(probe), behind.incarnation,
+                   {.oldest_unacknowledged = behind.unacknowledged.begin()->first.first, .pin = behind.pin});
+    collector.save(behind.unacknowledged.rbegin()->second.first, [&](Result<> outcome) { saved = std::move(outcome); });
+  });
+  rig.world.run_for(100ms);
+  return saved;
+}
+
+/// The site is s3. The room for input ends at `percent` of what is stored, of which 150 leaves just the reserve.
+void fill_disks_while_a_site_is_away(Rig& rig, uint64_t percent) {
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s3-h"].cut = rig.probes["s3-e"].cut = true;
+  rig.world.run_for(200s);
+  for (auto& [name, server] : rig.servers) {
+    const CollectorView view = server.collector->self();
+    server.disk->set_capacity(view.result_bytes + view.input_bytes * percent / 100);
+  }
+  rig.world.run_for(1s);
+}
+
 TEST(Keeping, CollectorsOnBareMountPointsAcknowledgeNothing) {
   for (const int collectors : {1, 3}) {
     Rig rig(1, collectors, 2);
@@ -162,15 +189,7 @@ TEST(Keeping, SitesThatReturnToFillingDisksDelayNoOtherPath) {
     server.disk->set_capacity(view.result_bytes + view.input_bytes * 3 / 2);
   }
   rig.world.run_for(1s);
-  Result<> saved;
-  Collector& collector = *rig.servers["c1"].collector;
-  rig.servers["c1"].host->post([&] {
-    const Rig::Probe& behind = rig.probes["s2-h"];
-    collector.hear(config::id_of("s2-h"), behind.incarnation,
-                   {.oldest_unacknowledged = behind.unacknowledged.begin()->first.first, .pin = behind.pin});
-    collector.save(behind.unacknowledged.rbegin()->second.first, [&](Result<> outcome) { saved = std::move(outcome); });
-  });
-  rig.world.run_for(100ms);
+  const Result<> saved = save_newest_batch(rig, "s2-h");
   ASSERT_FALSE(saved) << "the live batch of a probe that is behind";
   EXPECT_EQ(saved.error().message, "the disks are nearly full, so older input goes first");
   cut_off(false);
@@ -181,6 +200,16 @@ TEST(Keeping, SitesThatReturnToFillingDisksDelayNoOtherPath) {
     ASSERT_EQ(std::ranges::count(answer.rows, results::State::final, &results::Row::state), 4) << second;
   }
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 120s), "");
+}
+
+TEST(Keeping, ASiteThatReturnsToFillingDisksIsLiveAtOnceIfTheReserveHasRoomForThat) {
+  Rig rig(8, 3, 4);
+  const Second begin = rig.now() + 1;
+  fill_disks_while_a_site_is_away(rig, 160);
+  EXPECT_TRUE(save_newest_batch(rig, "s3-h"));
+  rig.probes["s3-h"].cut = rig.probes["s3-e"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", rig.now() + 1, rig.now() + 11, 16s), "");
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 150s), "");
 }
 
 TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAcknowledged) {

@@ -164,6 +164,13 @@ Slot Roll::oldest_offered() const {
   return oldest;
 }
 
+size_t Roll::probes_offering_before(Slot slot) const {
+  return std::ranges::count_if(heard_, [&](const auto& probe) {
+    const Heard& last = *heard(probe.first);
+    return loop_.steady_now() - last.at < retired_silence && offered_from(last) < slot;
+  });
+}
+
 void Roll::note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed) {
   RangeSet fresh = needed;
   overdue_ = {};

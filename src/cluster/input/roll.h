@@ -40,6 +40,8 @@ class Roll {
 
   /// The oldest slot that any probe now in touch has yet to deliver, or `latest_slot`.
   [[nodiscard]] Slot oldest_offered() const;
+  /// How many of those probes have yet to deliver an earlier slot than this.
+  [[nodiscard]] size_t probes_offering_before(Slot slot) const;
 
   void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
 
