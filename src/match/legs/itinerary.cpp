@@ -63,7 +63,7 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
   way_window_.slots = slots;
   shedding_.include(*route.through, passing_stage);
   customs_ = Customs(Spells(find_blindness()), find_feeders());
-  if (route.track->has_aliases()) renamed_.emplace(route, second, slots, slack);
+  if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack);
   survey();
 }
 
@@ -107,6 +107,8 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
     for (const Group& group : renamed_->of(*at_ends))
       add(burst.on_the_way, group, passing_stage, route_.on_the_way, Role::comes);
   }
+  if (const Group* arrival = renamed_ && passing != nullptr ? renamed_->arrival_of(*passing) : nullptr)
+    add(burst.arrived, *arrival, route_.arrival_stage(), route_.arrivals(), Role::comes);
   for (Visit& visit : burst.on_the_way) {
     const Slot slot = visit.seen->slot;
     const Remark* remark =
@@ -327,8 +329,7 @@ void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst
     return (one.first == nullptr || one.first->within(source, slots_).empty()) &&
            !one.second->within(passing_stage, way_window_.witness_slots()).empty();
   };
-  if (!renamed_ && std::ranges::any_of(unsent, is_stranger))
-    renamed_.emplace(route_, way_window_.second, slots_, slack_);
+  if (!renamed_ && std::ranges::any_of(unsent, is_stranger)) renamed_.emplace(route_, way_window_, slack_);
   for (const Block& block : route_.track->blocks(source, seen_in)) {
     for_each_group(block.groups, [&](const Group& group) {
       if (block.holds(group.within(source, seen_in).front()))

@@ -6,21 +6,40 @@
 
 namespace sojourn::match {
 
-RenamedOnTheWay::RenamedOnTheWay(const Route& route, Second second, SlotRange slots, Time slack)
-    : route_(route), slots_(slots) {
+RenamedOnTheWay::RenamedOnTheWay(const Route& route, const Window& way, Time slack) : route_(route), slots_(way.slots) {
   if (const Translation* ends = route.track->translation()) {
     for (const Translation::Move& move : ends->moves()) {
       if (move.stage != route.arrival_stage()) continue;
       if (const Group* passing = route.through->groups().find(move.source->key)) add(*move.target, *passing);
     }
   }
-  const Window wan(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
-  Shedding shedding(*route.track, {wan.from}, slots);
+  const Window wan(route, route.departure_stage(), route.arrival_stage(), way.second, slots_.end);
+  Shedding shedding(*route.track, {wan.from}, slots_);
   shedding.include(*route.through, passing_stage);
   const std::vector<Blindness> blind = unseen_spans(wan, wan.from);
   const LookRules rules{slack, blind, route.track->has_aliases(), shedding.base_bits};
   // A packet may have yet other headers at each probe, and may not arrive.
   for_each_node(route.on_the_way, [&](Node node) { pair_strangers_at(node, rules); });
+  if (blind.empty()) return;
+  shedding.include(*route.track, wan.to);
+  pair_last_legs({slack, unseen_spans(way, passing_stage), route.track->has_aliases(), shedding.base_bits});
+}
+
+const Group* RenamedOnTheWay::arrival_of(const Group& passing) const {
+  const auto found = arrivals_.find(&passing);
+  return found != arrivals_.end() ? &found->second : nullptr;
+}
+
+/// With only that stage's sightings, which count as the same bytes as `model`.
+Group RenamedOnTheWay::copy_alike(const Group& group, Stage stage, const Sighting& model) {
+  const auto seen = group.within(stage, slots_);
+  Crowd& crowd = crowds_.emplace_front(seen.begin(), seen.end());
+  for (Sighting& one : crowd) make_alike(one, model);
+  Group copy = group;
+  copy.sole = 0;
+  copy.crowded = 1U << stage;
+  copy.cells[stage].crowd = &crowd;
+  return copy;
 }
 
 std::span<const Group> RenamedOnTheWay::of(const Group& at_ends) const {
@@ -33,17 +52,12 @@ void RenamedOnTheWay::add(const Group& at_ends, const Group& passing) {
   const auto seen = passing.within(passing_stage, slots_);
   if (seen.empty() || !taken_.insert(&passing).second) return;
   const Sighting& sent = at_ends.within(route_.departure_stage(), slots_).front();
-  Crowd& crowd = crowds_.emplace_front(seen.begin(), seen.end());
-  for (Sighting& one : crowd) make_alike(one, sent);
-  Group& copy = copies_[&at_ends].emplace_back(passing);
-  copy.sole = 0;
-  copy.crowded = 1U << passing_stage;
-  copy.cells[passing_stage].crowd = &crowd;
+  const Group& copy = copies_[&at_ends].emplace_back(copy_alike(passing, passing_stage, sent));
 
   Group& stand_in = stand_ins_.emplace_front();
   stand_in.flow = route_.track->id_of(route_.through->flow(passing.flow));
   stand_in.leading_zeros = passing.leading_zeros;
-  for (const Sighting& one : crowd) names_[&one] = &stand_in;
+  for (const Sighting& one : copy.within(passing_stage, slots_)) names_[&one] = &stand_in;
   route_.track->add_alias(at_ends.flow, sent, stand_in.flow, seen[0]);
 }
 
@@ -102,6 +116,37 @@ void RenamedOnTheWay::pair_strangers_at(Node node, const LookRules& rules) {
     });
   }
   for (const auto [left, came] : pair_lookalikes(looks, rules)) add(*left->group, *came->group);
+}
+
+/// While the source is blind, only a hub's sighting can be paired with an arrival.
+void RenamedOnTheWay::pair_last_legs(const LookRules& rules) {
+  Track& ends = *route_.track;
+  const Stage far = route_.arrival_stage();
+  std::vector<Look> looks;
+  for (const Block& block : ends.blocks(far, slots_)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& came = group.within(far, slots_).back();
+      if (!block.holds(came) || !group.within(route_.departure_stage(), slots_).empty()) return;
+      const Group* passing = route_.through->groups().find(group.key);
+      if (passing == nullptr || passing->within(passing_stage, slots_).empty())
+        looks.emplace_back(ends.groups(), group, came, Look::came);
+    });
+  }
+  if (looks.empty()) return;
+  for (const Block& block : route_.through->blocks(passing_stage, slots_)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& seen = group.within(passing_stage, slots_).front();
+      const Group* own = ends.groups().find(group.key);
+      const bool arrived = own != nullptr && !own->within(far, slots_).empty();
+      if (!block.holds(seen) || has(group) || (arrived && !ends.aliases_of(own->flow).empty())) return;
+      looks.emplace_back(route_.through->groups(), group, seen, arrived ? Look::crossed : Look::left,
+                         ends.groups().flows().size());
+    });
+  }
+  for (const auto [left, came] : pair_lookalikes(looks, rules)) {
+    arrivals_.emplace(left->group, copy_alike(*came->group, far, *left->seen));
+    ends.add_alias(ends.id_of(route_.through->flow(left->group->flow)), *left->seen, came->group->flow, *came->seen);
+  }
 }
 
 }  // namespace sojourn::match

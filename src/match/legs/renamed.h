@@ -12,12 +12,15 @@ struct LookRules;
 class RenamedOnTheWay {
  public:
   /// The tracks must be joined, and the ends' translated.
-  RenamedOnTheWay(const Route& route, Second second, SlotRange slots, Time slack);
+  /// `way` is on the probes on the way.
+  RenamedOnTheWay(const Route& route, const Window& way, Time slack);
 
   /// Copies of the groups on the way that are this packet's, with sightings that count as the same bytes as its own.
   [[nodiscard]] std::span<const Group> of(const Group& at_ends) const;
   /// Whether a group on the way is one of those.
   [[nodiscard]] bool has(const Group& passing) const { return taken_.contains(&passing); }
+  /// For a group on the way: a copy of the one that it arrived in, if no departure was paired with that. Or else null.
+  [[nodiscard]] const Group* arrival_of(const Group& passing) const;
   /// While an end is blind, a step goes by whether a flow gets across it. But pairing takes a sender, and may fail.
   void doubt_unruled_losses(std::vector<Packet>& packets) const;
   /// Gives each step's packet the flow that the step's first probe saw.
@@ -26,11 +29,14 @@ class RenamedOnTheWay {
  private:
   void add(const Group& at_ends, const Group& passing);
   void pair_strangers_at(Node node, const LookRules& rules);
+  void pair_last_legs(const LookRules& rules);
+  [[nodiscard]] Group copy_alike(const Group& group, Stage stage, const Sighting& model);
 
   const Route& route_;
   SlotRange slots_;
   boost::unordered_flat_map<const Group*, boost::container::small_vector<Group, 1>> copies_;
   boost::unordered_flat_set<const Group*> taken_;
+  boost::unordered_flat_map<const Group*, Group> arrivals_;
   std::forward_list<Crowd> crowds_;
   std::forward_list<Group> stand_ins_;  // With no sightings, and a flow of the ends' track.
   boost::unordered_flat_map<const Sighting*, const Group*> names_;

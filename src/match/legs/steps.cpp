@@ -267,6 +267,10 @@ class StepFollower {
     // One that is late in all may have been in time on each step.
     if (ruling.fate == Fate::lost && !burst.arrived.empty() && book_.is_slow(sender.sent, burst.arrived.front()))
       arrival = &burst.arrived.front();
+    // `wan` could not pair it with its arrival, but a hub's sighting could be.
+    if (ruling.fate == Fate::unknown && burst.arrived.size() == 1 && burst.arrived.front().group != burst.group &&
+        !on_the_way.empty())
+      arrival = &burst.arrived.front();
     Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
     // Its host has moved to the hub where it was last seen, so it has no transit there.
     if (ruling.fate == Fate::unknown &&
