@@ -38,6 +38,12 @@ bool would_have_seen(const Tap& tap, SlotRange slots) {
   return std::ranges::count_if(tap.holdings->batches(slots), sees) == slots.end - slots.begin;
 }
 
+/// Neither it nor any lane says that it may have missed a packet.
+bool is_sound(const Tap& tap, SlotRange slots) {
+  const auto sees = [](const Held& held) { return held.header->unhealthy.empty() && held.header->notices.empty(); };
+  return std::ranges::count_if(tap.holdings->batches(slots), sees) == slots.end - slots.begin;
+}
+
 /// At least those of any window on the second that ends at `horizon`.
 SlotRange slots_read(const Route& route, Second second, Slot horizon) {
   Time error = 0;
@@ -53,12 +59,55 @@ Route without(Route route, NodeSet nodes) {
   return route;
 }
 
-}  // namespace
-
 Route without_other_circuits(const Route& route, Second second, Slot horizon) {
   if (route.unusable == 0) return route;
   return without(route, route.unusable & ~with_slices(route, slots_read(route, second, horizon)));
 }
+
+/// Finds the hand-offs whose own circuit is idle, while others of their stage carry the lane.
+class Standbys {
+ public:
+  Standbys(const Route& route, Second second, Slot horizon)
+      : route_(route),
+        slots_{full_window(second, in_micros(route.network->loss_wait), 0).begin, horizon},
+        busy_(with_slices(route, slots_read(route, second, horizon))),
+        // A verdict does not wait for the other ends, so their latest batches must make no difference.
+        long_busy_(with_slices(route, {slots_.begin, first_slot_of(second)})) {}
+
+  /// If the stage `decides_loss`, a silent tap proves nothing: both ends' taps may be dead on a busy circuit.
+  NodeSet among(NodeSet stage, bool decides_loss) {
+    if ((stage & busy_) == 0) return 0;
+    const auto vouch = [&](NodeSet nodes) {
+      bool all = (nodes & busy_) == 0;
+      for_each_node(nodes, [&](Node node) {
+        all = all && (decides_loss ? is_sound : would_have_seen)(route_.taps[node], slots_);
+      });
+      return all;
+    };
+    NodeSet idle = 0;
+    for_each_node(stage & route_.on_circuits & ~busy_, [&](Node node) {
+      const Tap& tap = route_.taps[node];
+      if (tap.partners == 0 || (tap.partners & (long_busy_ | ~route_.on_circuits)) != 0) return;
+      if (vouch(only(node)) || vouch(tap.partners)) {
+        idle |= only(node);
+      } else if (tap.holdings->first_lacking(slots_) == slots_.end) {
+        awaited_ |= tap.partners;
+      }
+    });
+    return idle;
+  }
+
+  [[nodiscard]] NodeSet awaited() const { return awaited_; }
+
+ private:
+  const Route& route_;
+  SlotRange slots_;
+  NodeSet busy_;
+  NodeSet long_busy_;
+  NodeSet awaited_ = 0;
+};
+
+}  // namespace
 
 Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
   if (route.on_circuits == 0) return route;
@@ -76,6 +125,16 @@ Route without_idle_circuits(const Route& route, Second second, Slot horizon) {
     });
   }
   return without(usable, idle);
+}
+
+RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second, Slot horizon) {
+  const Stage departure = route.departure_stage();
+  const Route usable = (from == departure ? without_idle_circuits : without_other_circuits)(route, second, horizon);
+  if (at_source(to) || (from == departure && route.on_the_way == 0)) return {usable};
+  Standbys standbys(route, second, horizon);
+  NodeSet idle = standbys.among(usable.arrivals(), to == route.arrival_stage());
+  if (from != departure) idle |= standbys.among(usable.departures(), false);
+  return {without(usable, idle), standbys.awaited()};
 }
 
 NodeSet reach_of(const Route& route, Node from) {

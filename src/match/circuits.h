@@ -5,12 +5,20 @@
 
 namespace sojourn::match {
 
-/// Leaves out the hand-offs that the path cannot use. One that has reported the lane's packets all the same, in the
-/// window that ends at `horizon`, stays: a mistake in the file must not read as loss.
-[[nodiscard]] Route without_other_circuits(const Route& route, Second second, Slot horizon);
-/// Also leaves out the far ends of circuits that nothing entered. Only for a verdict that requires the route's
-/// departures, or it would depend on whether their batches had come.
+/// Leaves out the hand-offs that the path cannot use, and the far ends of circuits that nothing entered. One that has
+/// reported the lane's packets all the same, in the window that ends at `horizon`, stays: a mistake in the file must
+/// not read as loss. Only for a verdict that requires the route's departures, or it would depend on whether their
+/// batches had come.
 [[nodiscard]] Route without_idle_circuits(const Route& route, Second second, Slot horizon);
+
+struct RouteInUse {
+  Route route;
+  NodeSet awaited = 0;  ///< The verdict must require these too, since they may show that a blind hand-off is idle.
+};
+
+/// The same for any two stages. It also leaves out a hand-off whose circuit's other ends saw nothing of the lane,
+/// unless the segment counts what leaves by it: they would see nothing either if the circuit lost it all.
+[[nodiscard]] RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second, Slot horizon);
 
 /// The probes that can see a packet after `from` has.
 [[nodiscard]] NodeSet reach_of(const Route& route, Node from);

@@ -222,10 +222,12 @@ class SegmentJudge {
   /// Whether both stages are held up to `horizon`.
   bool open_window(Slot horizon) {
     translations_.reset();
+    NodeSet other_ends = 0;
     if (route_.on_circuits != 0) {
       whole_route_.unreviewed |= route_.unreviewed;
-      route_ = (ends_.from == whole_route_.departure_stage() ? without_idle_circuits : without_other_circuits)(
-          whole_route_, second_, horizon);
+      const RouteInUse in_use = route_in_use(whole_route_, ends_.from, ends_.to, second_, horizon);
+      route_ = in_use.route;
+      other_ends = in_use.awaited;
     }
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
     window.segment = segment_;
@@ -235,6 +237,7 @@ class SegmentJudge {
     route_.reverse->join(second_, window.deep_slots(memory_[1]));
     window.require(ends_.from);
     window.require(ends_.to);
+    window.require(other_ends, window.slots);
     const bool held = window.lacking() == 0;
     // Timing would find this out too, but only after the packets have been followed.
     if (held && records_in(route_.track->blocks(ends_.from, window.own_slots)) > 0)

@@ -94,11 +94,14 @@ class LegJudge {
     itinerary_.reset();
     translations_.reset();
     steps_ = {};
-    route_ = without_idle_circuits(whole_route_, second_, horizon);
+    const RouteInUse in_use =
+        route_in_use(whole_route_, whole_route_.departure_stage(), whole_route_.arrival_stage(), second_, horizon);
+    route_ = in_use.route;
     step_ = as_one_step(route_);
     Window& window = window_.emplace(step_, route_.departure_stage(), route_.arrival_stage(), second_, horizon);
     window.require(window.from);
     window.require(window.to);
+    window.require(in_use.awaited, window.slots);
     if (!provisional_ && !is_settled()) return false;
     for (Track* track : {route_.track, route_.reverse, route_.through, route_.through_back})
       track->join(second_, window.slots);

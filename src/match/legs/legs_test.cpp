@@ -371,6 +371,55 @@ TEST(Circuits, AStandbyThatIsOffOrRetiredNeitherDelaysNorBlindsAnotherCircuit) {
   }
 }
 
+const Way between_edges{{"ae", 0ms}, {"ah-teal", 50us}, {"bh-teal", 20ms}, {"be", 50us}};
+
+/// With the probe off or retired, the segment settles on the same verdicts as with all input.
+void expect_no_need_of(const Lab& lab, std::string_view probe, Segment segment) {
+  Matcher whole = lab.matcher();
+  for (const bool is_retired : {false, true}) {
+    Matcher matcher = without(lab, probe, is_retired);
+    for (Second second = 0; second < 4; ++second) {
+      SCOPED_TRACE(fmt::format("{}, segment {}, retired {}", probe, static_cast<int>(segment), is_retired));
+      EXPECT_EQ(Lab::judge(matcher, second, segment), Lab::judge(whole, second, segment));
+      EXPECT_GT(path_rows(matcher, second, segment).counts.lost, 0);
+    }
+  }
+}
+
+TEST(Circuits, NeitherEndOfAStandbyHoldsUpIngressOrEndToEnd) {
+  Lab lab = lab_of({between_edges, direct}, {"circuit"});
+  send_lossy(lab, between_edges);
+  send(lab, between_edges, 1500ms, {.id = 100});
+  for (const std::string probe : {"ah-green", "bh-green"}) {
+    for (const Segment segment : {Segment::ingress, Segment::end_to_end}) expect_no_need_of(lab, probe, segment);
+  }
+}
+
+TEST(Circuits, AStandbyFromAHubHoldsUpNoPathThatCouldArriveByIt) {
+  Lab lab = lab_of({by_hub, {{"hh-green", 0ms}, {"bh-green", 0ms}}}, {"circuit"});
+  send_lossy(lab, by_hub);
+  for (const Segment segment : {Segment::wan, Segment::end_to_end, Segment::leg, Segment::transit})
+    expect_no_need_of(lab, "bh-green", segment);
+  for (const Segment segment : {Segment::wan, Segment::end_to_end}) expect_no_need_of(lab, "hh-green", segment);
+}
+
+TEST(Circuits, OnlyItsOwnProbeShowsThatNothingLeftByAStandby) {
+  // If some packets also go over Green, which loses them all, every other probe reports the same.
+  std::vector<Verdict> meanwhile;
+  for (const bool carries_copies : {false, true}) {
+    Lab lab = lab_of({between_edges, direct}, {"carrier", "circuit"});
+    for (uint64_t id = 0; id < 400; ++id) {
+      send(lab, between_edges, id * 10ms, {.id = id});
+      if (carries_copies && id % 2 == 0) lab.see("ah-green", id * 10ms + 60us, {.id = id});
+    }
+    Matcher matcher = without(lab, "ah-green", false);
+    meanwhile.push_back(Lab::judge(matcher, 1));
+    EXPECT_EQ(meanwhile.back().segments.at(0).waiting_for, std::vector<std::string>{"ah-green"});
+    EXPECT_EQ(most_sent(rows_of(lab.matcher(), Segment::wan)["ah-green"].counts), carries_copies ? 200 : 0);
+  }
+  EXPECT_EQ(meanwhile[0], meanwhile[1]);
+}
+
 TEST(Circuits, ABlindEndHidesOnlyItsOwnCircuitsLoss) {
   const Way teal{{"ah-teal", 0ms}, {"bh-teal", 20ms}};
   Lab lab = lab_of({teal, direct}, {"circuit"});
