@@ -84,7 +84,7 @@ struct Load {
   static bool is_declared(const emulator::Tap& tap) { return tap.clock.rule.source == emulator::Source::declared; }
 
   void capture(const emulator::Route& route, const emulator::Packet& packet) {
-    for (int stage = 0; stage < emulator::stage_count; ++stage) {
+    for (int stage = 0; stage < emulator::stage_count_with_hubs; ++stage) {
       for (const size_t index : route.stages.at(stage)) {
         const emulator::Tap& tap = emulation->taps()[index];
         const emulator::Sighting sighting = sight(tap, packet, stage);
@@ -97,9 +97,14 @@ struct Load {
                               .peer = site_id(stage < 2 ? route.dst : route.src),
                               .direction = stage < 2 ? packet::Direction::outbound : packet::Direction::inbound,
                               .one_in_log2 = one_in_log2()};
+        if (emulator::is_at_a_hub(stage)) {
+          sample.peer = packet::peer_between(site_id(route.src), site_id(route.dst));
+          sample.direction = packet::Direction::through;
+          sample.hop_limit = datagram.ttl;
+        }
         record(index, stage, sample, 0ns);
         if (sighting.doubled_after > 0ns) record(index, stage, sample, sighting.doubled_after);
-        if (stage >= packet.duplicated_from) record(index, stage, sample, packet.duplicate_after);
+        if (packet.is_duplicated_at(stage)) record(index, stage, sample, packet.duplicate_after);
       }
     }
   }
