@@ -83,11 +83,30 @@ At first a delay that was 10% steadier counted as clear. On groups of 10 packets
 
 Those seven have only an untrue reason. Both sets were tuned to in the end, and the second showed new faults at once, so a third is likely to.
 
+## A third pass
+
+| What went wrong | Remedy |
+|---|---|
+| A group moved to a hub while its receiver was blind, and the hub's own copies read as lost in transit: 12 of 12 runs made for it | The packets just before and after say which way it went: 0 of 12. Knowing only that some packet in the window went direct had also hidden plain losses. |
+| With no sender, a group's copy for a distant receiver read as a twin: 9 of 80 runs | The slowest branch sets how far apart twins are: 0 of 80 |
+| A NAT on the last leg was paired only with a departure | The hub's sighting is paired with the arrival. Of 10 simulated seeds that fell short by it, 2 still do. |
+
 ## Circuits
 
 Dropping the slices of a hand-off that the file says a path cannot use would make a misspelt circuit read as total loss. So a verdict does without such a probe only while it holds no slice of the lane from it.
 In `wan` and legs, the same goes for the far end of a circuit whose near end is healthy and saw nothing. A verdict can then depend on whether such a slice had come, but only where traffic contradicts the file, or comes back by a circuit that the path does not leave by.
 Doing so in every segment, and heeding slices beyond the window, made served rows differ from those of all input in 4 of 30 simulated seeds.
+
+A standby's probe that was off still held up `ingress`, `end_to_end`, and every path that could arrive by it from a hub.
+
+| Option | Outcome |
+|---|---|
+| Always wait for the circuit's near end, as `wan` does | Argued. A dead probe at a hub would then hold up other sites' `end_to_end`. |
+| Leave out only a probe that has not reported | Argued. Its clock's error would count or not by which batch came first. |
+| Either end's word shows a circuit idle, and leaves out both | Built. Whichever comes first gives the same verdict. A blind end waits for the other, and the other's slices count only from before the second. |
+| Also finish `wan` without the near end, if the far end is idle and the edges' packets all left by other hand-offs | Argued, and refused. Copies sent into a dead circuit give those same reports (a test builds both). That outage is also what delays a site's reports, so the race in its backlog would lose the carrier's evidence for good. |
+
+So the segments that count departures wait for a standby's near probe, or for `retire`.
 
 ## 128 probes at a site
 
