@@ -89,6 +89,10 @@ Those seven have only an untrue reason. Both sets were tuned to in the end, and 
 |---|---|
 | A group moved to a hub while its receiver was blind, and the hub's own copies read as lost in transit: 12 of 12 runs made for it | The packets just before and after say which way it went: 0 of 12. Knowing only that some packet in the window went direct had also hidden plain losses. |
 | With no sender, a group's copy for a distant receiver read as a twin: 9 of 80 runs | The slowest branch sets how far apart twins are: 0 of 80 |
+| Taps that see each other's frames made a going look like a coming, and a healthy tap took the blame for a hub that turns round | Any tap that saw it may fit the carrier, and a probe may be its own other side |
+| Twins that came by two carriers and died in the hub read as one bridged packet | Each has come, if a twin left by its carrier |
+| Twins among swapped copies were counted under one carrier in `wan` | Where the lane has copies, each carrier counts its own, as unknown |
+| At 1 in 16, a moved host had no sampled answer | Its subnet's answers count |
 | A NAT on the last leg was paired only with a departure | The hub's sighting is paired with the arrival. Of 10 simulated seeds that fell short by it, 2 still do. |
 
 ## Circuits

@@ -287,10 +287,10 @@ bool Itinerary::began_at_a_hub(FlowId flow, const Journey& journey) {
 
 /// A packet that was seen later must have passed both sides of each site, and kept to the circuits.
 void Itinerary::note_gaps(const Journey& journey) {
-  const auto other_side = [&](const Visit& visit) {
+  const auto other_side = [&](const Visit& visit, bool may_turn_round) {
     const NodeSet site = route_.taps[visit.node()].site;
     if (const NodeSet mates = customs_.mates_of(visit.node()); mates != 0) return mates;
-    return (site & ~visit.nodes) != 0 ? site & ~visit.nodes : site;
+    return (site & ~visit.nodes) != 0 && !may_turn_round ? site & ~visit.nodes : site;
   };
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& near = journey[index];
@@ -298,8 +298,9 @@ void Itinerary::note_gaps(const Journey& journey) {
     const Tap& tap = route_.taps[near.node()];
     // One that was seen no more may have ended where it came.
     if (tap.site.contains(far.node()) || (far.is_guess && index + 2 == journey.size())) continue;
-    NodeSet missed_by =
-        (near.role == Role::comes ? other_side(near) : 0) | (far.role == Role::goes ? other_side(far) : 0);
+    const auto fits = [&] { return best_affinity(route_, near.nodes, far.nodes) >= 0; };
+    NodeSet missed_by = (near.role == Role::comes ? other_side(near, fits()) : 0) |
+                        (far.role == Role::goes ? other_side(far, fits()) : 0);
     if (missed_by == 0 && skips_a_site(route_, near.node(), far.node()))
       missed_by = tap.partners | route_.taps[far.node()].partners;
     note_gap(near, far, missed_by & route_.on_the_way);

@@ -187,11 +187,11 @@ class Tracer {
     if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
       role = Role::goes;
     if (!role && next != nullptr) {
-      int onward = affinity(route_, visit.node(), next->node());
+      int onward = best_affinity(route_, visit.nodes, next->nodes);
       // The next hub may have missed its coming, and shows it leaving by another carrier.
       if (customs_.blind().find(visit.at() - slack_, next->at() + slack_, route_.taps[next->node()].site) != nullptr)
         onward = std::max(onward, 0);
-      const int lean = fit_after_last(visit) - onward;
+      const int lean = (journey_.empty() ? 0 : best_affinity(route_, journey_.back().nodes, visit.nodes)) - onward;
       if (lean != 0) role = lean > 0 ? Role::comes : Role::goes;
     }
     // For this to be its going, it must have come unseen since it was last seen.
@@ -251,10 +251,16 @@ int affinity(const Route& route, Node from, Node to) {
   return near.carrier == far.carrier ? 1 : -1;
 }
 
+int best_affinity(const Route& route, NodeSet from, NodeSet to) {
+  int best = INT_MIN;
+  for_each_node(from, [&](Node near) {
+    for_each_node(to, [&](Node far) { best = std::max(best, affinity(route, near, far)); });
+  });
+  return best;
+}
+
 bool may_go_direct(const Route& route, Node from, Node hub) {
-  bool fits = false;
-  for_each_node(route.arrivals(), [&](Node far) { fits |= affinity(route, from, far) >= affinity(route, from, hub); });
-  return fits;
+  return best_affinity(route, only(from), route.arrivals()) >= affinity(route, from, hub);
 }
 
 bool skips_a_site(const Route& route, Node from, Node to) {

@@ -3,6 +3,15 @@
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
+namespace {
+
+/// Of a /24 or a /64.
+Address first_in_subnet(Address host) {
+  std::fill(host.end() - (is_ipv4(host) ? 1 : 8), host.end(), 0);
+  return host;
+}
+
+}  // namespace
 
 Residents::Residents(const Route& route, Second second, SlotRange slots, const Spells& blind) : taps_(route.taps) {
   read(route, true, second, slots, blind);
@@ -27,11 +36,15 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       const Group* at_ends = route.track->groups().find(group.key);
       const auto passed = [&](Stage stage) { return at_ends != nullptr && !at_ends->within(stage, slots).empty(); };
       const FlowKey& flow = route.through->flow(group.flow);
-      Trail& trail = is_to_hosts ? hosts_[flow.dst][0] : hosts_[flow.src][1];
+      const Address& host = is_to_hosts ? flow.dst : flow.src;
+      const size_t way = is_to_hosts ? 0 : 1;
+      const std::array trails{&hosts_[host][way], &subnets_[first_in_subnet(host)][way]};
       if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) ||
           std::ranges::any_of(all.subspan(1), [&](const Sighting& one) { return side_of(one) != side_of(seen); })) {
-        trail.first_crossing = std::min(trail.first_crossing, seen.at());
-        trail.last_crossing = std::max(trail.last_crossing, seen.at());
+        for (Trail* trail : trails) {
+          trail->first_crossing = std::min(trail->first_crossing, seen.at());
+          trail->last_crossing = std::max(trail->last_crossing, seen.at());
+        }
         return;
       }
       // An answer that never arrived may have come from a blind far site, and been lost inside the hub.
@@ -41,8 +54,9 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       const Time from = seen.at() - copy_spacing;
       const Time to = seen.at() + copy_spacing;
       if (from >= time_of(slots.begin) && to < time_of(slots.end) &&
-          blind.find(from, to, taps_[seen.node].site) == nullptr)
-        trail.one_sided.push_back(&seen);
+          blind.find(from, to, taps_[seen.node].site) == nullptr) {
+        for (Trail* trail : trails) trail->one_sided.push_back(&seen);
+      }
     });
   }
 }
@@ -50,7 +64,14 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
 bool Residents::has(const Address& host, const Sighting& seen, ptrdiff_t fewest) const {
   const auto found = hosts_.find(host);
   if (found == hosts_.end()) return false;
-  return std::ranges::all_of(found->second, [&](const Trail& trail) {
+  const Trails& subnet = subnets_.at(first_in_subnet(host));
+  return show_a_move(found->second, seen, fewest) ||
+         ((seen.at() > subnet[0].last_crossing || seen.at() < subnet[0].first_crossing) &&
+          show_a_move(subnet, seen, fewest));
+}
+
+bool Residents::show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const {
+  return std::ranges::all_of(trails, [&](const Trail& trail) {
     // Packets by the old way are still under way when the first come by the new.
     const bool is_after = seen.at() + usual_longest_delay > trail.last_crossing;
     const bool is_before = seen.at() - usual_longest_delay < trail.first_crossing;

@@ -26,11 +26,14 @@ class Residents {
     Time first_crossing = INT64_MAX;
     Time last_crossing = INT64_MIN;
   };
+  using Trails = std::array<Trail, 2>;  // To some hosts, and from them.
 
+  [[nodiscard]] bool show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const;
   void read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind);
 
   std::span<const Tap> taps_;
-  std::map<Address, std::array<Trail, 2>> hosts_;  // To it, and from it.
+  std::map<Address, Trails> hosts_;
+  std::map<Address, Trails> subnets_;  // Sampling may leave each host of one that has moved with too few packets.
 };
 
 }  // namespace sojourn::match

@@ -396,8 +396,10 @@ class StepFollower {
     const bool all_arrived = std::ranges::count_if(senders, arrived) == std::ranges::count_if(senders, is_sure) &&
                              std::ranges::any_of(senders, arrived) &&
                              (senders.size() >= burst.sent.size() || !may_have_gone_two_ways(burst));
+    // A hub may swap carriers, so the repeat that did not arrive may have left by either.
+    const bool may_be_swapped = !std::ranges::all_of(senders, is_sure) && passes_abreast(route_, burst.on_the_way);
     for (const Sender& sender : senders)
-      book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived);
+      book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived && !may_be_swapped);
     const Journey journey =
         trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, &senders.front().sent,
                       burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
@@ -440,6 +442,12 @@ class StepFollower {
     return doubles_other_lanes(window_, node) || copy_lag_of(window_, node) > 0;
   }
 
+  /// Whether one twin left by the carrier of a hub's sighting, and another did not.
+  [[nodiscard]] bool left_by_its_carrier(const Burst& burst, const Visit& seen) const {
+    const auto fits = [&](const Visit& sent) { return affinity(route_, sent.node(), seen.node()) > 0; };
+    return std::ranges::any_of(burst.sent, fits) && !std::ranges::all_of(burst.sent, fits);
+  }
+
   /// The sightings of twins at each side of each site on the way, with their roles. `journey` has them all as one.
   [[nodiscard]] std::vector<Journey> sides_of(const Burst& burst, const Journey& journey) const {
     std::vector<Journey> sides;
@@ -455,7 +463,10 @@ class StepFollower {
           journey, [&](const Visit& one) { return site.contains(one.node()) && one.hop_limit != alike.hop_limit; });
       const std::optional<Role> known =
           is_routed ? std::nullopt : itinerary_.customs().role_of(burst.group->flow, twin);
-      twin.role = known.value_or(alike.role);
+      // Twins that came by two carriers look like one packet that the site bridged.
+      const bool came_by_itself = !is_routed && !alike.is_guess && left_by_its_carrier(burst, twin) &&
+                                  itinerary_.customs().usual_role_of(twin) != Role::goes;
+      twin.role = known.value_or(came_by_itself ? Role::comes : alike.role);
       twin.is_guess = !known && alike.is_guess;
       const auto side = std::ranges::find_if(sides, [&](const Journey& one) {
         return one.front().role == twin.role && site.contains(one.front().node());

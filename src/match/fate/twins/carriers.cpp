@@ -303,8 +303,10 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     return frames;
   };
   const auto is_uneven = [&](const Sighting& one) { return frames_on(one) != frames_on(near[0]); };
-  if (hub_crosses_ && meet_at_a_hub(left | came) && (!left_together || std::ranges::any_of(few, is_uneven)))
-    return false;
+  const bool may_be_mixed =
+      hub_crosses_ && meet_at_a_hub(left | came) && (!left_together || std::ranges::any_of(few, is_uneven));
+  // Where other packets go over both, each carrier must still count its own.
+  if (may_be_mixed && !(left_together && taps_ == Taps::separate)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
   const bool left_unseen = blindness_on(came) != nullptr;
@@ -315,7 +317,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
     shares.back().may_be_image = !separate && left_together && first != counted;
-    if (shares.back().may_be_image) shares.back().fate = Fate::unknown;
+    if (shares.back().may_be_image || may_be_mixed) shares.back().fate = Fate::unknown;
     if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
