@@ -22,7 +22,22 @@ Our first tests passed without the fix. They had calm peers, and the slow collec
 The fix made `AnOverloadedPairFallsBehindAndCatchesUp` fail, and we wrongly blamed the added scouting. Over 20 seeds, catching up took 7 s in 5 before the fix and in 10 after it,
 since the seconds that were shed waited for 4 s of calm. They now wait for 2 s if there is much time to spare, and the worst seed takes 6.2 s.
 
-**Cost.** A lossy second that waits is judged twice, and one late trio delays the lossy rows of all. Neither was measured at full load.
+## A second reading
 
-**Left.** The word takes up to about 1.8 s to reach a batch. So as lateness begins, it can miss a packet that left well before the leak's first stranger.
-A review still closes after 5 minutes, or at once on full disks.
+The system test that had failed now and then passed 40 runs of 40, at a load average of over 100. Three things were left, and a fourth turned up.
+
+| Gap | How it ended | Falsely lost before | After |
+|---|---|---|---|
+| On full disks a review closed at once | It waits for no more input, but does wait for scouts, which take no room. | 4 | 0 |
+| After 5 minutes it closed whatever was unread | It still does, since one stuck shard must not stop all. Missing packets near unread input are then `inconclusive`. | 3 | 0 |
+| While a shard changed hands, nobody spoke for its unread seconds. The test of full disks found this. | What was last said holds until every shard has a collector again, for 5 s at most. | 4 | 0 |
+| As lateness begins, the word can miss a packet that left well before the first stranger | **A limit.** Loss and then a leak give the very same captures, so any notice reaches back only so far. From the first stranger on none was lost, at five onsets of lateness. | | |
+
+Collectors now tell each other *which* seconds are unread, and not just the oldest. Otherwise a long replay would have made live losses unknown after 5 minutes.
+
+**Cost.** A lossy second that waits is judged twice, and one late trio delays the lossy rows of all. That did break the 10 s. With one collector frozen, and the others strained by jobs of up to 300 ms:
+
+| A live probe's review | Worst time to final, in three simulated runs |
+|---|---|
+| Waits as for a backlog | 8.7 to 10.3 s |
+| Waits only for late scouts, and the second try goes ahead of the backlog | 7.0 to 8.3 s |

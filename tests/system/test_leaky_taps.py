@@ -341,6 +341,26 @@ def test_two_truths_a_probe_that_sees_only_its_own_host_beside_one_way_traffic_r
     assert totals(analyze(unmirrored, tmp_path))["lost"] > 0
 
 
+def test_two_truths_what_a_tap_lacks_long_before_its_first_stranger_reads_as_loss(tmp_path):
+    """b sends nothing for 4 s. Its tap leaks all along, or only from then on, after real loss."""
+
+    def build(leaks_all_along):
+        world, count = three_sites(), itertools.count()
+        tap = world.taps["b-h1"]
+        if leaks_all_along:
+            tap.wire = lambda packet: [] if next(count) % 10 == 5 else plain(packet)
+        feed(world, seconds=4, lose=lambda n: not leaks_all_along and n % 10 == 5)
+        keeps = by_chance(0.9)
+        tap.wire = lambda packet: plain(packet) if keeps(packet) else []
+        converse(world, "c", T0 + 4 * S, 4)
+        feed(world, T0 + 4 * S, 4)
+        return world
+
+    assert captures(build(True)) == captures(build(False))
+    rows = analyze(build(True), tmp_path)
+    assert (totals(rows)["lost"], totals(rows, T0 + 2 * S)["lost"]) == (40, 0)
+
+
 def one_flow_past(taps, beside_others):
     """a sends to one host, and its packets pass `taps`. None stands for a place with no tap."""
     world = three_sites()

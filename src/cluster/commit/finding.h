@@ -23,6 +23,7 @@ struct Finding {
   std::array<std::string, 2> clock_blame;
   size_t bytes = 0;
   std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews.
+  bool is_in_touch = false;                 ///< Its probes could all hear notices, so it waits only for late scouts.
   bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
 };
 

@@ -118,7 +118,7 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
     lane.open = std::move(open);
     for (RangeSet* set :
          {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked, &lane.premature,
-          &lane.wide, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
+          &lane.wide, &lane.reviewed, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set &= lane.open;
     }
   }
@@ -255,12 +255,15 @@ std::optional<Second> Agenda::next_live() const {
   return any_due_.empty() ? std::nullopt : std::optional(any_due_.hull().begin);
 }
 
-Second Agenda::oldest_unread() const {
-  Second oldest = next_backlog().value_or(latest_slot);
+RangeSet Agenda::unread() const {
+  const SlotRange old = seconds_before(live_from_);
+  RangeSet unread = survey_.unannounced() & old;
+  const bool has_overdue = has_backlog() || lag() > 1;
   for (const LaneState& lane : states_) {
-    if (lane.stale.overlaps(seconds_before(live_from_))) oldest = std::min(oldest, lane.stale.hull().begin);
+    if (lane.stale.overlaps(old)) unread |= lane.stale & old;
+    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) - lane.reviewed;
   }
-  return oldest;
+  return unread;
 }
 
 Slot Agenda::oldest_live_slot() const {
@@ -379,6 +382,15 @@ void Agenda::put_back(const Question& question) {
   LaneState& lane = states_[question.lane_index];
   lane.in_hand -= just(question.second);
   make_due(lane, lane.open & just(question.second));
+}
+
+void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
+  LaneState& lane = states_[lane_index];
+  const RangeSet open = lane.open & seconds;
+  lane.in_hand -= seconds;
+  lane.reviewed |= open;
+  make_due(lane, open);
+  press(lane, open - seconds_before(overdue_before_ - pressing_seconds));
 }
 
 void Agenda::ask_again(const Question& question) {

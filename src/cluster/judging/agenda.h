@@ -70,6 +70,8 @@ class Agenda {
 
   void note_answer(const Finding& finding);
   void put_back(const Question& question);
+  /// The reviews that these seconds waited for have closed.
+  void note_reviewed(size_t lane_index, const RangeSet& seconds);
   /// The answer may have missed some input.
   void ask_again(const Question& question);
   /// It settled, but was dropped from memory while it could not be committed.
@@ -111,8 +113,8 @@ class Agenda {
   [[nodiscard]] bool may_have_lost_input(size_t lane_index, SlotRange seconds) const;
   /// The lane's probes that lack some of that second's reach.
   [[nodiscard]] std::vector<std::string> lacking(size_t lane_index, Second second) const;
-  /// The oldest second of the backlog that has input which no judge has read yet, or `latest_slot`.
-  [[nodiscard]] Second oldest_unread() const;
+  /// The overdue seconds that have input which no judge has read yet.
+  [[nodiscard]] RangeSet unread() const;
 
  private:
   /// A lane's seconds that get no rows, because they may have had some in blocks that are lost.
@@ -136,6 +138,7 @@ class Agenda {
     RangeSet asked;      ///< A reader waits for its first rows.
     RangeSet wide;       ///< Reads beyond the usual reach.
     RangeSet holed;      ///< Shown, and not worth judging again until its probes' backlog comes.
+    RangeSet reviewed;   ///< It has been scouted, and is tried again for its reviews.
     RangeSet shelved;
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.

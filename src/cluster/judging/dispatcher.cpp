@@ -64,9 +64,9 @@ void Dispatcher::tick() {
 
 void Dispatcher::describe(Condition& condition) {
   Second lag = 0;
-  condition.unscouted_from = context_.notices->reviewer().oldest_unfiled();
+  condition.unscouted = context_.notices->reviewer().unfiled_seconds();
   for (const Shard shard : each(context_.agreement.held())) {
-    condition.unscouted_from = std::min(condition.unscouted_from, workers_[shard].oldest_unscouted());
+    condition.unscouted |= workers_[shard].unscouted();
     condition.late |= workers_[shard].is_late() ? only(shard) : 0;
     lag = std::max(lag, workers_[shard].lag());
     condition.postponing |= workers_[shard].has_old_seconds_in_view() ? only(shard) : 0;

@@ -143,6 +143,7 @@ void Judge::forget_before(Slot slot) {
   if (!matcher_ || std::exchange(forgotten_before_, slot) == slot) return;
   matcher_->forget({earliest_slot, slot});
   for (auto& [probe, slots] : loaded_) slots -= SlotRange{earliest_slot, slot};
+  for (auto& [site, slots] : out_of_touch_) slots -= SlotRange{earliest_slot, slot};
 }
 
 void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
@@ -187,6 +188,7 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
         const std::shared_ptr<const batch::Header> header =
             atlas_ ? with_followed_file(part->header, *atlas_, version_) : part->header;
         note_version(*header);
+        if (header->out_of_touch) out_of_touch_[header->site].add(slot);
         matcher_->add(header, part->slices);
         loaded.add(slot);
         fed = true;
@@ -270,6 +272,12 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
   finding.bytes = bytes_of(finding);
   finding.reads_gaps = finding.settled != 0 && has_gaps_in_reach(docket, question);
   finding.unreviewed = std::move(judgement.unreviewed);
+  const auto was_out_of_touch = [&](config::SiteId site) {
+    return out_of_touch_[site].overlaps(
+        {first_slot_of(question.second), docket.era.reach(question.second, Reach::widest).end});
+  };
+  finding.is_in_touch =
+      !finding.unreviewed.empty() && std::ranges::none_of(match::sites_of(*network_, question.lane), was_out_of_touch);
   std::ranges::copy(notices, std::back_inserter(findings.notices));
   return finding;
 }

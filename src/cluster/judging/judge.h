@@ -85,6 +85,7 @@ class Judge {
   std::map<store::BatchId, store::Part> reread_;  // For the question in hand, which asks for both directions.
   bool misled_ = false;                           // The matcher has asked again for a slice that is damaged or gone.
   boost::unordered_flat_map<config::ProbeId, RangeSet> loaded_;
+  boost::unordered_flat_map<config::SiteId, RangeSet> out_of_touch_;  // The slots in which some probe was.
   boost::unordered_flat_map<config::ProbeId, std::vector<batch::Gap>> gaps_;
   Slot forgotten_before_ = earliest_slot;
 };

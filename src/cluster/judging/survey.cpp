@@ -60,6 +60,12 @@ void Survey::update(const Coverage& coverage, Nanos wall_now, bool reader_waits)
   for (const Site& site : sites_) rear_ = std::min(rear_, site.progress);
 }
 
+RangeSet Survey::unannounced() const {
+  RangeSet slots;
+  for (const Site& site : sites_) slots |= site.added;
+  return seconds_with(slots);
+}
+
 void Survey::take_in(Site& site, SiteInputPtr input, Nanos now) {
   static const Usable nothing;
   site.paces.resize(input->probes.size());

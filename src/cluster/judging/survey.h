@@ -63,6 +63,8 @@ class Survey {
   /// Every probe that keeps up has reported through this.
   [[nodiscard]] Slot rear() const { return rear_; }
   [[nodiscard]] bool has_news() const { return has_news_; }
+  /// The seconds with input that has yet to be news.
+  [[nodiscard]] RangeSet unannounced() const;
 
  private:
   void take_in(Site& site, SiteInputPtr input, Nanos now);

@@ -183,11 +183,7 @@ void Worker::resume_reviewed() {
       take_in(std::move(kept.finding), kept.job);
     }
   }
-  for (const auto& [lane_index, seconds] : released.to_judge) {
-    for (const SlotRange range : seconds) {
-      for (Second second = range.begin; second < range.end; ++second) agenda_->put_back({second, lane_index});
-    }
-  }
+  for (const auto& [lane_index, seconds] : released.to_judge) agenda_->note_reviewed(lane_index, seconds);
 }
 
 std::optional<Second> Worker::next_live() const {
@@ -269,11 +265,12 @@ void Worker::judge_backlog() {
   });
 }
 
-Second Worker::oldest_unscouted() const {
-  if (!acting_) return latest_slot;
-  const std::optional<Slot> live = overdue_to_scout();
-  return std::min({agenda_->oldest_unread(), backlog_.busy ? backlog_.first_second : latest_slot,
-                   live ? second_of(*live) : latest_slot});
+RangeSet Worker::unscouted() const {
+  if (!acting_) return {};
+  RangeSet seconds = agenda_->unread();
+  if (backlog_.busy) seconds.add(backlog_.seconds);
+  if (const std::optional<Slot> live = overdue_to_scout()) seconds.add({second_of(*live), latest_slot});
+  return seconds;
 }
 
 void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
@@ -290,7 +287,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   if (committing() && unreviewed_.has_room() && &bench == &backlog_) taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
-  bench.first_second = taken.questions.front().second;
+  bench.seconds = {taken.questions.front().second, taken.questions.back().second + 1};
   bench.started_at = context_.loop.steady_now();
   const Work work = &bench == &live_ ? Work::live : Work::backlog;
   context_.scheduler.begin_job(work);
@@ -337,7 +334,8 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     agenda_->note_answer(finding);
     if (!findings.missing.empty()) agenda_->ask_again(question);
     unreviewed_.note(finding);
-    for (const config::ProbeId probe : finding.unreviewed) context_.notices->reviewer().want(probe, question.second);
+    for (const config::ProbeId probe : finding.unreviewed)
+      context_.notices->reviewer().want(probe, question.second, finding.is_in_touch);
     if (finding.unreviewed.empty() || docket.open_review == match::OpenReview::await) {
       take_in(std::move(finding), job);
       continue;

@@ -98,8 +98,8 @@ class Worker {
   /// The oldest second that waits for judge_backlog(), if it can start.
   [[nodiscard]] std::optional<Second> next_backlog() const;
   void judge_backlog();
-  /// The oldest overdue second that may yet yield a notice, or `latest_slot`.
-  [[nodiscard]] Second oldest_unscouted() const;
+  /// The overdue seconds that may yet yield a notice.
+  [[nodiscard]] RangeSet unscouted() const;
 
   // With no room for its live joins, a shard takes turns: once a second it reads its input again, judges the
   // seconds that are due, and lets all of it go.
@@ -128,8 +128,8 @@ class Worker {
     bool busy = false;
     size_t bytes = 0;  ///< That the judge held after its last job.
     Nanos started_at{};
-    Nanos took{};             ///< Its last job.
-    Second first_second = 0;  ///< Of its job.
+    Nanos took{};       ///< Its last job.
+    SlotRange seconds;  ///< Of its job.
   };
 
   void start_afresh();

@@ -60,11 +60,13 @@ class LateScouts : public testing::TestWithParam<const char*> {
     rig.world.schedule(1700ms, [this, name] { strain(name); });
   }
 
-  /// Each of the slow collector's jobs takes up to `longest`, for `lasting`.
-  uint64_t lost_in_a_leak(Nanos longest, Nanos lasting) {
+  /// Each of the slow collector's jobs takes up to `longest`, for `lasting`, from `onset` after the leak begins.
+  uint64_t lost_in_a_leak(
+      Nanos longest, Nanos lasting, Nanos onset = 0s, const Task& at_onset = [] {}) {
     fakes::Host& slow = *rig.servers[GetParam()].host;
     for (leaks_from = rig.now() + 2; !lacks_one_from_s0(first_slot_of(leaks_from));) ++leaks_from;
-    rig.world.run_for(std::chrono::seconds(leaks_from) - rig.world.now());
+    rig.world.run_for(std::chrono::seconds(leaks_from) + onset - rig.world.now());
+    at_onset();
     slow.set_pool_delay(Pool::compute, longest);
     rig.world.run_for(lasting);
     slow.set_pool_delay(Pool::compute, 2ms);
@@ -116,6 +118,50 @@ TEST_P(LateScouts, KeepTheReviewOfAYoungSecondOpen) {
   // So that none takes the slow one's shards.
   for (const auto& [name, server] : rig.servers) strain(name);
   EXPECT_EQ(lost_in_a_leak(16s, 10s), 0);
+}
+
+TEST_P(LateScouts, GiveNoLossFromTheFirstStrangerOnWheneverTheyFallBehind) {
+  for (const auto& [name, server] : rig.servers) strain(name);
+  for (Nanos onset = -600ms; onset <= 600ms; onset += 300ms) {
+    EXPECT_EQ(lost_in_a_leak(8s, 6s, onset), 0) << onset / 1ms;
+    leaks_from = latest_slot;
+    rig.world.run_for(5s);
+  }
+}
+
+TEST_P(LateScouts, KeepReviewsOpenOnFullDisks) {
+  is_out_of_touch = true;
+  for (const auto& [name, server] : rig.servers) strain(name);
+  const auto resize_disks = [this](uint64_t bytes) {
+    for (const auto& [name, server] : rig.servers) server.disk->set_capacity(bytes);
+  };
+  const auto fill_disks_soon = [&] {
+    rig.world.schedule(5s, [&] { resize_disks(0); });
+    rig.world.schedule(15s, [&] { resize_disks(uint64_t{1} << 40); });
+  };
+  EXPECT_EQ(lost_in_a_leak(20s, 10s, 0s, fill_disks_soon), 0);
+}
+
+TEST_P(LateScouts, GiveNoLossWhenReviewsStopWaiting) {
+  for (const auto& [name, server] : rig.servers) strain(name);
+  EXPECT_EQ(lost_in_a_leak(9s, 330s), 0);
+}
+
+TEST_P(LateScouts, KeepLossesOnTimeThroughAFailover) {
+  for (const auto& [name, server] : rig.servers) {
+    if (name != GetParam()) strain(name);
+  }
+  rig.world.run_for(3s);
+  notices.clear();
+  rig.worst_time_to_final = 0s;
+  const Second begin = rig.now() - 2;
+  for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::compute, 300ms);
+  rig.servers[GetParam()].host->pause(30s);
+  ASSERT_TRUE(rig.world.run_until([&] { return !notices.empty(); }, 5s));
+  EXPECT_EQ(notices[0].kind, batch::Notice::Kind::late_scouts);
+  rig.world.run_for(20s);
+  EXPECT_EQ(rig.fault_in(quick, begin, begin + 12), "");
+  EXPECT_LT(rig.worst_time_to_final / 1ms, 10'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateScouts, testing::Values("c1", "c2", "c3"));

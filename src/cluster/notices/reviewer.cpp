@@ -29,6 +29,9 @@ constexpr Nanos patience_of_recent = 30s;
 /// while they can be final on time.
 constexpr Nanos longest_live_lag = 6s;
 constexpr Nanos live_deadline = 7s;
+/// By this long after a second, whoever has yet to scout the next one says so.
+constexpr Nanos scouting_time = 3s;
+constexpr Nanos longest_handover = 5s;
 constexpr Nanos lag_check_period = 250ms;
 /// What passes a tap this many seconds before or after a second can put that in doubt.
 constexpr Second notice_reach = 3;
@@ -95,18 +98,20 @@ bool Reviewer::is_closed(config::ProbeId probe, Second second) const {
 
 void Reviewer::file(config::ProbeId probe, const batch::Notice& notice) { unfiled_[probe].add(notice); }
 
-void Reviewer::want(config::ProbeId probe, Second second) {
+void Reviewer::want(config::ProbeId probe, Second second, bool in_touch) {
+  if (!in_touch && in_touch_.contains(probe)) in_touch_[probe] -= SlotRange{second, second + 1};
   if (is_closed(probe, second) || wanted_[probe].contains(second)) return;
   wanted_[probe].add(second);
+  if (in_touch) in_touch_[probe].add(second);
   stirred_at_ = parts_.loop.steady_now();
   if (waits_.empty() || stirred_at_ - waits_.back().since > 1s) waits_.push_back({stirred_at_});
   waits_.back().seconds.add(second);
 }
 
-Second Reviewer::oldest_unfiled() const {
-  Second oldest = latest_slot;
-  for (const auto& [probe, review] : unfiled_) oldest = std::min(oldest, seconds_in(review).hull().begin);
-  return oldest;
+RangeSet Reviewer::unfiled_seconds() const {
+  RangeSet seconds;
+  for (const auto& [probe, review] : unfiled_) seconds |= seconds_in(review);
+  return seconds;
 }
 
 RangeSet Reviewer::wanted_for(Nanos time) const {
@@ -134,26 +139,38 @@ void Reviewer::note_backlogs() {
   }
 }
 
-Second Reviewer::first_awaiting_late_scouts() const {
-  Second first = latest_slot;
+void Reviewer::note_scouts() {
+  const Nanos now = parts_.loop.steady_now();
+  ShardSet led = parts_.peers.condition().acting;
+  for (const Peer* peer : parts_.peers.all()) led |= peer->reachable ? peer->condition.acting : 0;
+  if (led == all_shards) all_led_at_ = now;
+  if (led != all_shards && now - all_led_at_ < longest_handover) unled_at_ = now;
+  // What a shard's last collector left unread is in nobody's condition until the next has looked at it.
+  if (now - unled_at_ >= news_time) unscouted_ = awaiting_scouts_ = awaiting_late_scouts_ = {};
+  unscouted_ |= unfiled_seconds();
   const auto include = [&](const Condition& condition) {
     // A calm collector scouts young seconds ahead of its backlog. One that was overloaded leaves what it shed for
     // later.
     const SlotRange owed = younger_than(condition.load.thinning.steps > 0 ? patience : longest_live_lag);
-    if (condition.load.strained || owed.contains(condition.unscouted_from))
-      first = std::min(first, condition.unscouted_from - live_notice_reach);
+    unscouted_ |= condition.unscouted;
+    for (const SlotRange seconds : condition.unscouted) {
+      const SlotRange in_reach{seconds.begin - live_notice_reach, seconds.end + notice_reach};
+      awaiting_scouts_.add(in_reach);
+      if (condition.load.strained || seconds.end > owed.begin) awaiting_late_scouts_.add(in_reach);
+    }
   };
   include(parts_.peers.condition());
   for (const Peer* peer : parts_.peers.all()) {
     if (peer->reachable) include(peer->condition);
   }
-  return first;
 }
 
 RangeSet Reviewer::closable_for(config::ProbeId probe) const {
-  SlotRange due{younger_than(young_age).begin, std::min(younger_than(live_deadline).begin, awaits_late_scouts_from_)};
+  SlotRange due{younger_than(young_age).begin, younger_than(live_deadline).begin};
   if (backlog_ends_.contains(probe)) due.begin = std::max(due.begin, backlog_ends_.at(probe));
-  return wanted_.contains(probe) ? wanted_.at(probe) & (closable_ | due) : RangeSet();
+  RangeSet closable = closable_ | (due - awaiting_late_scouts_);
+  if (in_touch_.contains(probe)) closable |= in_touch_.at(probe) - younger_than(scouting_time) - awaiting_scouts_;
+  return wanted_.contains(probe) ? wanted_.at(probe) & closable : RangeSet();
 }
 
 RangeSet Reviewer::scouted_seconds() {
@@ -177,13 +194,9 @@ RangeSet Reviewer::scouted_seconds() {
     }
   }
   if (!(coming & wanted).empty()) stirred_at_ = now;
-  Second unscouted = std::min(parts_.peers.condition().unscouted_from, oldest_unfiled());
-  for (const Peer* peer : parts_.peers.all()) {
-    if (peer->reachable) unscouted = std::min(unscouted, peer->condition.unscouted_from);
-  }
   RangeSet held_up = now - stirred_at_ < lull ? unheard - wanted_for(patience_with_silence) : RangeSet();
   held_up -= young;
-  held_up.add({first_in_doubt(unscouted, young), latest_slot});
+  if (!unscouted_.empty()) held_up.add({first_in_doubt(unscouted_.hull().begin, young), latest_slot});
   return wanted - coming - held_up;
 }
 
@@ -201,19 +214,20 @@ void Reviewer::tick() {
   const Nanos now = parts_.loop.steady_now();
   if (now >= next_logging_ && parts_.agreement.founded()) log_passings();
   if (now >= next_lag_check_ && parts_.agreement.founded()) note_backlogs();
+  note_scouts();
   const bool has_upkeep = !lost_.empty() || now - surveyed_at_ >= idle_survey_period;
   if ((wanted_.empty() && unfiled_.empty() && !has_upkeep) || now < next_look_) return;
   next_look_ = now + look_period;
-  awaits_late_scouts_from_ = first_awaiting_late_scouts();
   RangeSet scouted = scouted_seconds();
   scouted_ &= scouted;
   if (scouted_.empty() || now - scouted_since_ >= news_time) {
     closable_ |= std::exchange(scouted_, std::move(scouted));
     scouted_since_ = now;
   }
-  // Input is deleted only once it is final, so full disks can wait for nothing.
-  closable_ |= wanted_for(parts_.intake.is_short_of_disks() ? 0ns : patience);
-  closable_ |= wanted_for(patience_of_recent) & SlotRange{younger_than(recent_age).begin, awaits_late_scouts_from_};
+  // Input is deleted only once it is final, so full disks cannot wait for more. Scouting takes no room.
+  const RangeSet tired =
+      parts_.intake.is_short_of_disks() ? wanted_for(0ns) : wanted_for(patience_of_recent) & younger_than(recent_age);
+  closable_ |= (tired - awaiting_scouts_) | wanted_for(patience);
   if (calling_ || now < next_call_ || !parts_.agreement.can_commit()) return;
   const auto must_wait = [this](const auto& entry) { return closable_for(entry.first).empty(); };
   if (has_upkeep || !unfiled_.empty() || !std::ranges::all_of(wanted_, must_wait)) read(next_turns());
@@ -286,8 +300,11 @@ match::Review Reviewer::updated(config::ProbeId probe, match::Review review, con
     for (const auto& [doubt, doubted] : unfiled->second.doubts) review.add(doubt, doubted);
     touched |= seconds_in(unfiled->second);
   }
-  if (const RangeSet closing = closable_for(probe); !closing.empty())
+  if (const RangeSet closing = closable_for(probe); !closing.empty()) {
+    // Saved input that nobody has read may show a leak, so these seconds give no loss.
+    review.add({batch::Notice::Kind::seems_to_miss}, closing & awaiting_scouts_ & wanted_for(patience));
     review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
+  }
   if (review != before && !lost_.contains(probe))
     review.keep({touched.hull().begin - kept_seconds, touched.hull().end + kept_seconds});
   return review;
@@ -351,6 +368,8 @@ void Reviewer::learn(match::Reviews reviews) {
   RangeSet still_wanted;
   for (auto& [probe, seconds] : wanted_) still_wanted |= seconds -= reviews[probe].closed;
   std::erase_if(wanted_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [probe, seconds] : in_touch_) seconds -= reviews[probe].closed;
+  std::erase_if(in_touch_, [](const auto& entry) { return entry.second.empty(); });
   closable_ &= still_wanted;
   scouted_ &= still_wanted;
   for (Wait& wait : waits_) wait.seconds &= still_wanted;

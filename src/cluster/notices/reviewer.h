@@ -30,10 +30,11 @@ class Reviewer {
   /// As last read or written.
   [[nodiscard]] const match::ReviewsPtr& reviews() const { return reviews_; }
   void file(config::ProbeId probe, const batch::Notice& notice);
-  /// A verdict waits for this second of the probe's review.
-  void want(config::ProbeId probe, Second second);
-  /// The oldest second of the notices that are not in etcd yet, or `latest_slot`.
-  [[nodiscard]] Second oldest_unfiled() const;
+  /// A verdict waits for this second of the probe's review. If its probes were `in_touch`, it would have waited for no
+  /// third site, and needs only what late scouts find.
+  void want(config::ProbeId probe, Second second, bool in_touch = false);
+  /// Those of the notices that are not in etcd yet.
+  [[nodiscard]] RangeSet unfiled_seconds() const;
 
   /// Call often.
   void tick();
@@ -52,8 +53,7 @@ class Reviewer {
   /// The seconds that ended less than `age` ago, or have yet to.
   [[nodiscard]] SlotRange younger_than(Nanos age) const;
   void note_backlogs();
-  /// The first second that a collector which lacks time may yet put in doubt.
-  [[nodiscard]] Second first_awaiting_late_scouts() const;
+  void note_scouts();
   [[nodiscard]] RangeSet closable_for(config::ProbeId probe) const;
   /// Those of the wanted seconds for which no more input is worth waiting for, and all input has been scouted.
   [[nodiscard]] RangeSet scouted_seconds();
@@ -76,13 +76,18 @@ class Reviewer {
   PassingLog passings_;
   Nanos next_logging_{};
   Seconds wanted_;
+  Seconds in_touch_;  // Of those.
   std::deque<Wait> waits_;
   Nanos stirred_at_{};  // When old input last seemed to be coming in.
   RangeSet scouted_;    // At every look since `scouted_since_`.
   Nanos scouted_since_{};
   RangeSet closable_;                               // In any probe's review.
   std::map<config::ProbeId, Second> backlog_ends_;  // Each probe has been live since.
-  Second awaits_late_scouts_from_ = latest_slot;
+  RangeSet unscouted_;                              // By any collector in reach.
+  RangeSet awaiting_scouts_;                        // The seconds that those may yet put in doubt.
+  RangeSet awaiting_late_scouts_;                   // The same, for the collectors that lack time.
+  Nanos all_led_at_{};                              // When every shard last had a collector that acts.
+  Nanos unled_at_{};
   Nanos next_lag_check_{};
   config::ProbeId last_turn_ = 0;
   Nanos surveyed_at_ = parts_.loop.steady_now();

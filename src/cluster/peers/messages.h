@@ -49,7 +49,7 @@ struct Condition {
   Second losses_before = earliest_slot;
   Second saved_level_before = earliest_slot;  ///< What `losses_before` would be after a restart.
   std::vector<std::string> out_of_reach;      ///< The members that it does not reach.
-  Second unscouted_from = latest_slot;        ///< The oldest second of its backlog that may yet yield a notice.
+  RangeSet unscouted;                         ///< Overdue seconds whose input it has, and may yet find a notice in.
   bool misses_the_gone = false;               ///< Some collector is given up, and no other holds some final results.
 
   /// The shards of which it has all the input and history.
@@ -193,11 +193,13 @@ struct ShardQuery {
   struct Reply {
     SharedBytes answer;  ///< Packed and unpacked off the loop, since it may be large.
     ShardSet declined = 0;
+    std::optional<ShardSet> unread;  ///< If set, the survey goes on with these, and there is no answer yet.
   };
   results::Query query;
   ShardSet shards = 0;
   bool last_resort = false;  ///< Answer even with holes in the history, and name them.
   bool stored_only = false;  ///< No provisional verdict can add to the answer.
+  uint64_t survey = 0;  ///< If not 0, it may take any time. Asking again with this number waits for the same reading.
 };
 
 using Body =
