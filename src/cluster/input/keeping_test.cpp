@@ -212,6 +212,18 @@ TEST(Keeping, ASiteThatReturnsToFillingDisksIsLiveAtOnceIfTheReserveHasRoomForTh
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 150s), "");
 }
 
+TEST(Keeping, NoReviewWaitsForABacklogThatFillingDisksHoldBack) {
+  Rig rig(8, 3, 4);
+  const Second begin = rig.now() + 1;
+  fill_disks_while_a_site_is_away(rig, 151);
+  for (const char* name : {"s3-h", "s3-e"}) {
+    rig.probes[name].cut = false;
+    for (auto& [key, waiting] : rig.probes[name].unacknowledged)
+      std::get<batch::Batch>(waiting.first).header.out_of_touch = true;
+  }
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 25s), "");
+}
+
 TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAcknowledged) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Rig rig(seed, 1, 2);

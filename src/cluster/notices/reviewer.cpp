@@ -66,11 +66,14 @@ Second first_in_doubt(Second second, SlotRange recent) {
   return second - (recent.contains(second) ? notice_reach : look_back);
 }
 
-RangeSet within_reach_of(const RangeSet& slots, SlotRange recent) {
+/// Of a backlog that `is_held_back`, the later slots come only once the earlier seconds are final.
+RangeSet within_reach_of(const RangeSet& slots, SlotRange recent, bool is_held_back) {
   RangeSet seconds;
-  for (const SlotRange range : slots)
-    seconds.add(
-        {first_in_doubt(second_of(range.begin), recent), second_of(range.end - 1) + look_back + notice_reach + 1});
+  for (const SlotRange range : slots) {
+    const Second first = second_of(range.begin);
+    seconds.add({is_held_back ? first - live_notice_reach : first_in_doubt(first, recent),
+                 second_of(range.end - 1) + look_back + notice_reach + 1});
+  }
   return seconds;
 }
 
@@ -180,6 +183,7 @@ RangeSet Reviewer::scouted_seconds() {
   const SlotRange slots{first_slot_of(wanted.hull().begin - notice_reach - look_back),
                         first_slot_of(wanted.hull().end + look_back)};
   const SlotRange young = younger_than(young_age);
+  const bool is_held_back = parts_.intake.holds_backlogs_back();
   RangeSet coming;
   RangeSet unheard;
   const Coverage::Vantage vantage = parts_.coverage.vantage(std::countr_zero(parts_.agreement.held()));
@@ -190,7 +194,8 @@ RangeSet Reviewer::scouted_seconds() {
       if (!unreported.empty()) unreported -= acknowledged_slots(parts_, probe, usable.known);
       if (unreported.empty() || usable.may_resume || parts_.agreement.atlas()->newest()->probe(probe) == nullptr)
         continue;
-      (parts_.roll.origins_in_touch(probe).empty() ? unheard : coming) |= within_reach_of(unreported, young);
+      (parts_.roll.origins_in_touch(probe).empty() ? unheard : coming) |=
+          within_reach_of(unreported, young, is_held_back);
     }
   }
   if (!(coming & wanted).empty()) stirred_at_ = now;
