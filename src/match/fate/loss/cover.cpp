@@ -92,7 +92,7 @@ class Weighing {
 
     // Ordinary loss takes the packets that nothing speaks for no more often than the others.
     const size_t exposed = exposed_matches();
-    const double odds = static_cast<double>(others.count - stopped_ + 1) /
+    const double odds = static_cast<double>(std::min(others.count - stopped_, others_in_short_runs()) + 1) /
                         static_cast<double>(ledger_.matched() - exposed + presumed_matches);
     const bool is_at_work = takes_any || is_shown_by(open, odds * static_cast<double>(exposed + flow_ends_ + 1));
     const auto hosts = Trails(ledger_, by_host);
@@ -178,6 +178,17 @@ class Weighing {
     // Twice the mean, since the odds are an estimate and loss comes in bursts.
     return is_beyond_chance(open.count, 2 * std::max(expected, least_odds),
                             are_alike && kind_ <= Kind::new_tunnel ? 0.2 : 1e-2);
+  }
+
+  /// A long run with no match in it is an outage, though cover that comes just after it keeps it from being marked so.
+  /// Taken whole for ordinary loss, it would explain away all that the cover holds.
+  [[nodiscard]] size_t others_in_short_runs() const {
+    const std::vector<Time>& matches = ledger_.all_matches();
+    boost::unordered_flat_map<ptrdiff_t, size_t> runs;
+    return std::ranges::count_if(suspects_, [&](const Suspect& one) {
+      return !one.in_outage && !is_open(one) &&
+             ++runs[std::ranges::upper_bound(matches, one.at) - matches.begin()] <= long_run;
+    });
   }
 
   /// A burst takes packets of any flow. So those between two lost ones, with no match among them, are no sign of cover.
