@@ -59,6 +59,9 @@ Printing each tunnel's frames beside the lane's missing packets, slot by slot, s
 | 160000109 | A moved subnet had always answered in the tunnel, so the tunnel's earlier frames were not somebody else's |
 | 120001534, 120002690 | The tap was caught just before the outage or failover, in slots that a busy lane did not read |
 | 131000184 | A twin left unlisted, and its arrival gave a flow an alibi. And a clock stepped before its capture's first shared packet: those rows are as far off as before, but now state it in `time_error_ms`. |
+| 92000236 | The end of an outage, just before a tunnel took all, passed for ordinary loss at odds of 11 to 1. A run with no match now adds at most 20 packets to those odds. |
+| 92000011 | A limit: each lane's new tunnel brought one frame, as a keepalive would. |
+| 91000002 | A sender behind a public NAT moved to a third site, and its destination seemed to have. A host that gets packets in disguise is now `inconclusive`, and not `address_moved`. |
 
 | Set | Mixes with false loss, before and after | Hidden losses |
 |---|---|---|

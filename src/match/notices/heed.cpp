@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <ranges>
+#include <set>
 
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
@@ -100,10 +101,22 @@ class Hearing {
     if (doubts_.rbegin()->first.kind == Kind::host_elsewhere) follow_named_hosts();
   }
 
+  /// A host that gets packets under other addresses may not have moved. Their sender may have, to the third site.
+  void note_disguised(std::span<const Packet> packets) {
+    if (crossings_.empty()) return;
+    for (const Packet& packet : packets) {
+      if (packet.fate == Fate::unknown && packet.reason == Reason::packets_rewritten)
+        reached_in_disguise_.insert(window_.route.track->flow(packet.group->flow).dst);
+    }
+  }
+
   void decide(Packet& packet) {
     const FlowKey& flow = window_.route.track->flow(packet.group->flow);
     const Time sent = packet.sent->at();
-    if (is_elsewhere(flow.dst, sent)) return packet.give_up(Reason::address_moved, window_.route.stages[window_.to]);
+    if (is_elsewhere(flow.dst, sent)) {
+      const Reason reason = reached_in_disguise_.contains(flow.dst) ? Reason::inconclusive : Reason::address_moved;
+      return packet.give_up(reason, window_.route.stages[window_.to]);
+    }
     if (caught_ != 0) return packet.give_up(Reason::tap_missed_packets, caught_);
     const NodeSet doubted = suspected_ | lacking_its_flow(packet);
     if (doubted != 0) packet.give_up(Reason::inconclusive, doubted);
@@ -202,6 +215,7 @@ class Hearing {
   std::map<batch::Trait, Crossings> crossings_;  // By name_of() their destination.
   std::vector<Time> others_matched_;             // Of the packets for hosts that are not named, in order.
   std::vector<Loose> others_missing_;
+  std::set<Address> reached_in_disguise_;
   bool are_delivered_ = false;  // The packets that a third site names.
 };
 
@@ -412,6 +426,7 @@ void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const
   }
   if (doubts.empty() || window.lacking() != 0) return;
   Hearing hearing(window, forth(), std::move(doubts));
+  hearing.note_disguised(packets);
   for (Packet& packet : packets) {
     if (is_missing(packet)) hearing.decide(packet);
   }
