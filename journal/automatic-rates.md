@@ -63,28 +63,19 @@ On 10 Mb/s it took 0.84% in catching up and 0.74% with 5% loss. Those are single
 
 ## Flows with one core
 
-Thinning goes by a digest's leading zeros, which depend on the core alone, and a datagram's core lacks its IP ID so that it survives a proxy. A fast flow that differs only in its IDs is therefore kept whole or not at all.
+Thinning went by the leading zeros of a digest, which depend on the core alone, and a datagram's core lacks its IP ID so that it survives a proxy. A fast flow that differs only in its IDs was therefore kept whole or not at all.
 In one capture such a flow was 98% of a path's packets and lost 2%, and the path's rows showed no loss and no doubt.
-
-**Only half of this is mended.** A path's row now compares its probe's records with that probe's count of packets, and has `over_budget` if a quarter is missing beyond chance (`match/rows/shortfall.cpp`).
-That needs no new field. Of 2,163 thinned path rows in the 84 built-in cases (`analyze`, 100 Mb/s, one seed), it marked 17, all in `identical-flood`.
-But the flow still has no figures, `loss_interval` is no wider, and a smaller share goes unnoticed.
-`test_automatic_rates_measure_a_fast_flow_that_differs_only_in_its_ip_ids` in `tests/known` asks for the rest. These ways to get it were argued, and none was built.
 
 | Option | Outcome |
 |---|---|
-| Put the ID into every datagram's core under `auto` | A proxied datagram would match no trace, and read as lost |
-| Keep the digest, but thin all UDP by a hash of its 46 portable bits | The two sides of a device that changes IDs would keep different packets. Fixed rates cover that with witnesses and extra traces, whose numbers follow a `one_in` that is 1 here. |
-| A probe hashes the ID into a digest once the core repeats | Loss or a second hand-off changes what each end has seen, so they would disagree: false loss |
-| **A slice states which flows it thinned by ID** | Each probe still chooses alone, and other flows are thinned as now |
+| A path's row compares its records with its count of packets, and has `over_budget` if a quarter is missing (`match/rows/shortfall.cpp`) | Built first. Of 2,163 thinned path rows in the 84 built-in cases it marked 17, all in `identical-flood`. But the flow had no figures, and a smaller share went unnoticed. It stays for flows whose IDs do not change either. |
+| Put the ID into every datagram's core | Not built. A proxied datagram would match no trace, and read as lost. |
+| A probe hashes the ID into a digest once the core repeats | Not built. Loss or a second hand-off changes what each end has seen, so they would disagree: false loss. |
+| A slice lists the flows that it thinned by ID | Planned, and dropped on reading. A hand-off that does not see the flow cannot list it, so its default rate would still go by the core, and on a thin link that hides the flow again. |
+| **Stir the ID into the leading bits of every IPv4 datagram's record, in a way that a reader can undo** | Chosen. No format changes, nor does any rule that counts zeros. `GroupTable::digest_of` undoes it for the rules that compare cores. |
 
-The last takes these steps.
-
-1. A record gets a second level: the leading zeros of a fixed hash of its portable bits. Those cover 14 bits of the ID and survive a NAT, and a reader can work the level out.
-2. `AutoRates` and `TorrentGate` thin an IPv4 UDP flow by that level while most of its packets repeat a recent core. The slice names such flows in a third list, beside `thinned`, and the default rate does not apply to them.
-3. `Shedding` takes the most bits of each kind, and `keeps` asks for both. If the ends chose different kinds, the comparison is sparser but still true.
-4. Such a flow is in the even sample by its second level. About ten places compare `leading_zeros` directly, the vector code of `plain.cpp` among them. Its groups must not be `ordinary`, and the others must ask `Shedding`.
-5. Its records carry one more digest bit for each halving, since no zeros can be left off. Its traces are still thinned by the core, so a missing packet is judged as one whose trace had no room.
+Traces are not stirred, so a proxy in the far site still leaves one for each datagram. The price is paid by a device that gives new IDs and keeps the packets on their lane:
+its two sides now thin a flow independently, as they always have under a fixed rate. The rules for that case in `proxied.cpp` therefore apply to thinned flows too.
 
 ## What went wrong
 

@@ -6,7 +6,6 @@ from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import steady, totals
-from test_rates import rows_beside_a_flow_with_one_core
 
 
 def test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any(tmp_path):
@@ -15,12 +14,6 @@ def test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any(tmp_path):
         world.send(T0 + n * 5 * MS, "a", "b", world.packet("a", "b", src_port=7, payload=bytes(90) + b"%5d" % n))
     world.chatter(T0 - S, T0 + 12 * S)
     assert 50 < totals(analyze(world, tmp_path))["sent"] < 200
-
-
-def test_automatic_rates_measure_a_fast_flow_that_differs_only_in_its_ip_ids(tmp_path):
-    rows = [row for row in rows_beside_a_flow_with_one_core(tmp_path) if row["flow"] and row["flow"]["src_port"] == 5]
-    assert 15_000 < sum(row["sent"] * row["one_in"] for row in rows) < 25_000
-    assert 0 < sum(row["lost"] * row["one_in"] for row in rows) < 1200
 
 
 def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):

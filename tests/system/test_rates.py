@@ -1,7 +1,10 @@
 """Automatic rates, and what rows say of all the traffic beside their samples."""
 
 from collections import Counter
+from dataclasses import replace
 
+import pytest
+from frames import plain
 from players import analyze
 from taps import MS, S, T0, US, World
 
@@ -42,11 +45,11 @@ def test_slow_flows_keep_exact_loss_while_a_surge_is_thinned_differently_at_each
     assert not any(row["unknown_because"] for row in paths)
 
 
-def rows_beside_a_flow_with_one_core(folder):
-    """It is 98% of the path's packets, differs only in its IP IDs, and loses 2%."""
-    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+def rows_beside_a_flow_with_one_core(folder, id_step, far_taps="h1"):
+    """It is 98% of the path's packets, differs at most in its IP IDs, and loses 2%."""
+    world = UnevenLinks({"a": "h1", "b": far_taps}, one_in='"auto"')
     for n in range(20_000):
-        packet = world.packet("a", "b", src_port=5, payload=b"constant payload" * 3, ip_id=n + 1)
+        packet = world.packet("a", "b", src_port=5, payload=b"constant payload" * 3, ip_id=n * id_step + 1)
         world.send(T0 + n * 200 * US, "a", "b", packet, reach=2 - (n % 50 == 25))
         if n % 50 == 0:
             world.send(T0 + n * 200 * US + 100 * US, "a", "b", world.packet("a", "b", src_port=6))
@@ -54,8 +57,36 @@ def rows_beside_a_flow_with_one_core(folder):
     return [row for row in analyze(world, folder) if (row["segment"], row["src_site"]) == ("wan", "a")]
 
 
+@pytest.mark.parametrize("id_step, far_taps", [(1, "h1"), (2, "h1 h2")])
+def test_a_fast_flow_that_differs_only_in_its_ip_ids_is_measured(tmp_path, id_step, far_taps):
+    rows = rows_beside_a_flow_with_one_core(tmp_path, id_step, far_taps)
+    assert not any(row["unknown_because"] or row.get("companions") for row in rows)
+    paths = [row for row in rows if not row["flow"]]
+    for some in paths, [row for row in rows if row["flow"] and row["flow"]["src_port"] == 5]:
+        assert 15_000 < sum(row["sent"] * row["one_in"] for row in some) < 25_000
+        assert 0 < sum(row["lost"] * row["one_in"] for row in some) < 1200
+
+
+@pytest.mark.parametrize("gap_us", [200, 20_000])
+@pytest.mark.parametrize("change", [{}, {"src_port": 50_000, "dst_port": 1514}, {"src": "10.2.0.1"}])
+def test_a_thinned_flow_that_gets_new_ip_ids_is_not_lost(tmp_path, change, gap_us):
+    """In place, by a proxy on the lane, and by one in the far site."""
+    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+    for n in range(20_000):
+        world.send(T0 + n * 200 * US, "a", "b", world.packet("a", "b", src_port=SLOW_PORTS[n % 100]))
+    for n in range(4_000_000 // gap_us):
+        sent = world.packet("a", "b", src_port=5, dst_port=514, ip_id=n + 1)
+        relayed = replace(sent, ip_id=world.random.randrange(1 << 16), **change)
+        world.taps["a-h1"].hear(T0 + n * gap_us * US, plain(sent))
+        world.taps["b-h1"].hear(T0 + n * gap_us * US + 20 * MS, plain(relayed))
+    world.chatter(T0 - S, T0 + 8 * S)
+    rows = analyze(world, tmp_path)
+    assert any(row["one_in"] > 1 and row["unknown"] for row in rows if row["flow"] and row["flow"]["src_port"] == 5)
+    assert not any(row["lost"] for row in rows)
+
+
 def test_a_path_says_so_when_thinning_leaves_out_most_of_its_traffic(tmp_path):
-    rows = rows_beside_a_flow_with_one_core(tmp_path)
+    rows = rows_beside_a_flow_with_one_core(tmp_path, id_step=0)
     causes = [row["unknown_because"] for row in rows if not row["flow"] and row["packets"]]
     assert causes == 4 * [[{"reason": "over_budget", "probe": "a-h1"}]]
     assert [row["unknown_because"] for row in rows if row["flow"]] == 4 * [[]]

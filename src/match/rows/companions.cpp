@@ -18,9 +18,9 @@ void count_companions(const Window& window, Node from, const Shedding& shedding,
       const std::pair kind(group.flow, packet::core_of(track.groups().digest_of(group, sent)));
       earlier = std::exchange(last, kind) == kind ? earlier + 1 : 0;
       if (earlier == 0 || !shedding.keeps(group, sent)) return;
-      // Selection takes a datagram's IP ID too, but shedding does not.
+      // Selection and shedding take a datagram's IP ID too.
       const FlowKey& flow = track.flow(group.flow);
-      if (flow.proto == udp && is_ipv4(flow.src) && shedding.base_bits == 0) return;
+      if (flow.proto == udp && is_ipv4(flow.src)) return;
       by_flow[flows.number({group.flow, static_cast<uint32_t>(sent.dscp)})] += 2 * earlier;
       in_path += shedding.is_even(group, sent) ? 2 * earlier : 0;
     });
