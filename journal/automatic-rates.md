@@ -71,11 +71,15 @@ In one capture such a flow was 98% of a path's packets and lost 2%, and the path
 | A path's row compares its records with its count of packets, and has `over_budget` if a quarter is missing (`match/rows/shortfall.cpp`) | Built first. Of 2,163 thinned path rows in the 84 built-in cases it marked 17, all in `identical-flood`. But the flow had no figures, and a smaller share went unnoticed. It stays for flows whose IDs do not change either. |
 | Put the ID into every datagram's core | Not built. A proxied datagram would match no trace, and read as lost. |
 | A probe hashes the ID into a digest once the core repeats | Not built. Loss or a second hand-off changes what each end has seen, so they would disagree: false loss. |
-| A slice lists the flows that it thinned by ID | Planned, and dropped on reading. A hand-off that does not see the flow cannot list it, so its default rate would still go by the core, and on a thin link that hides the flow again. |
-| **Stir the ID into the leading bits of every IPv4 datagram's record, in a way that a reader can undo** | Chosen. No format changes, nor does any rule that counts zeros. `GroupTable::digest_of` undoes it for the rules that compare cores. |
+| Stir the ID into the leading bits of every IPv4 datagram's record, in a way that a reader can undo | Built, in LOSER. It needs no new field, and measured the flow. But the two sides of a device that gives new IDs then keep different datagrams. Of 48 captures with such a device, 5 had false loss, where none had before, and in one all 88 real losses of other flows became unknown. |
+| A slice lists the flows that it thinned by ID | Not built. A flow that repeats only some of its data would change kinds from slot to slot, and a NAT gives it a second name. |
+| **A slice lists the cores that it thinned by ID** (`batch/shared_cores.h`) | Chosen. A flow's rate is stated as before, and datagrams with cores of their own are thinned as before. |
 
-Traces are not stirred, so a proxy in the far site still leaves one for each datagram. The price is paid by a device that gives new IDs and keeps the packets on their lane:
-its two sides now thin a flow independently, as they always have under a fixed rate. The rules for that case in `proxied.cpp` therefore apply to thinned flows too.
+A hand-off that does not see the flow cannot list its core. If it thins a whole direction, it may have left out a stray datagram by that core. Comparing only what both ways keep would hide the flow again.
+So rows count the datagrams that their IDs chose, and a missing one is `over_budget`.
+
+The same 48 captures were then made with constant data in the flow that gets new IDs. Before any change, 4 of them had false loss, up to 15,000 packets. With the lists 6 had, of 1 to 4 packets.
+The second rule of `match/fate/thinned_by_id.cpp` ended those.
 
 ## What went wrong
 

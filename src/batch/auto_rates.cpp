@@ -110,6 +110,7 @@ const AutoRates::Choice& AutoRates::choose(std::span<const packet::Sample> sampl
   if (std::exchange(network_, network) != network) memories_.clear();
   ++slot_;
   forget_idle_flows();
+  shared_cores_.begin_slot(budget_bytes, network->loss_wait);
   count(samples);
   measure_paces();
   limit_bits_ = 8 * static_cast<double>(budget_bytes);
@@ -156,7 +157,10 @@ void AutoRates::count(std::span<const packet::Sample> samples) {
                          last->direction == sample.direction;
     flow_of_.push_back(goes_on ? flow_of_.back() : open_flow(sample));
     Flow& flow = flows_[flow_of_.back()];
-    flow.packets += std::countl_zero(sample.digest) >= sample.one_in_log2 ? 1U << sample.one_in_log2 : 1;
+    const bool has_id = has_id_outside_core(sample.flow);
+    if (has_id) shared_cores_.note(sample, flow.streak);
+    const int zeros = has_id && sample.one_in_log2 > 0 ? zeros_by_id(sample.digest) : std::countl_zero(sample.digest);
+    flow.packets += zeros >= sample.one_in_log2 ? 1U << sample.one_in_log2 : 1;
     flow.gate_bits = std::max(flow.gate_bits, sample.one_in_log2);
     last = &sample;
   }
@@ -179,7 +183,8 @@ uint32_t AutoRates::open_flow(const packet::Sample& sample) {
                     .lane = lane,
                     .watch_bits = memory.watch_bits,
                     .is_new = is_new,
-                    .earlier_bits = std::ranges::max(memory.most_bits)});
+                    .earlier_bits = std::ranges::max(memory.most_bits),
+                    .streak = memory.streak});
   return memory.index;
 }
 
@@ -189,7 +194,9 @@ void AutoRates::measure_paces() {
   double lasting = 0;
   for (Flow& flow : flows_) {
     Lane& lane = lanes_[flow.lane];
-    flow.pace = memories_.at({flow.hash, lane.way}).pace.add(flow.packets, slot_);
+    Memory& memory = memories_.at({flow.hash, lane.way});
+    memory.streak = flow.streak;
+    flow.pace = memory.pace.add(flow.packets, slot_);
     fastest_ = std::max(fastest_, flow.pace);
     lane.packets += flow.packets;
     // When a probe starts, all flows are new to it.
@@ -308,10 +315,12 @@ void AutoRates::thin(std::span<const packet::Sample> samples) {
   std::array<boost::container::flat_set<uint64_t>, 4> smallest;  // By direction.
   for (size_t index = 0; const packet::Sample& sample : samples) {
     const Flow& flow = flows_[flow_of_[index++]];
-    if (std::countl_zero(sample.digest) >= flow.shed_bits) {
+    const int leading_zeros = std::countl_zero(sample.digest);
+    const int zeros = shared_cores_.has(sample) ? zeros_by_id(sample.digest) : leading_zeros;
+    if (zeros >= flow.shed_bits) {
       choice_.kept.emplace_back(sample).one_in_log2 = 0;
       choice_.is_watched.push_back(flow.watch_bits.has_value());
-      choice_.may_repeat.push_back(std::countl_zero(sample.digest) < flow.earlier_bits);
+      choice_.may_repeat.push_back(std::min(zeros, leading_zeros) < flow.earlier_bits);
     } else {
       auto& digests = smallest.at(static_cast<size_t>(sample.direction));
       if (digests.size() == most_hop_samples && sample.digest >= *digests.rbegin()) continue;
@@ -352,6 +361,9 @@ void AutoRates::state_rates() {
   for (auto& [way, both] : lists) {
     Rates& rates = choice_.rates[way] = defaults_of(lanes_[lane_numbers_.at(way)]);
     rates.thinned = {ThinnedFlows::of(std::move(both[0])), ThinnedFlows::of(std::move(both[1]))};
+  }
+  if (!lists.empty()) {
+    for (auto& [way, cores] : shared_cores_.lists()) choice_.rates[way].shared_cores = std::move(cores);
   }
   choice_.common = is_pooled_ ? defaults_of({.pace = pooled_pace_}) : Rates();
 }

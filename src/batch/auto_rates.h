@@ -11,7 +11,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "batch/batch.h"
+#include "batch/shared_cores.h"
 #include "batch/thinning.h"
 
 namespace sojourn::batch {
@@ -34,6 +34,7 @@ class AutoRates {
     uint8_t shed_bits = 0;
     uint8_t watch_shed_bits = 0;
     std::array<ThinnedFlows, 2> thinned;
+    std::vector<uint32_t> shared_cores;
 
     bool operator==(const Rates&) const = default;
   };
@@ -92,12 +93,14 @@ class AutoRates {
     uint8_t gate_bits = 0;  ///< The most that TorrentGate gave it.
     uint8_t shed_bits = 0;
     uint8_t earlier_bits = 0;  ///< The most that it had within the loss wait.
+    SharedCores::Streak streak;
   };
 
   struct Memory {
     Pace pace;
     std::optional<uint8_t> watch_bits;
     std::array<uint8_t, 2> most_bits{};  ///< In this stretch of a loss wait's length, and in the one before.
+    SharedCores::Streak streak;
     uint32_t slot = 0;
     uint32_t index = 0;  ///< Among the flows of that slot.
   };
@@ -143,6 +146,7 @@ class AutoRates {
   double debt_bits_ = 0;
   double expected_bits_ = 0;
   double other_bits_ = 0;  // What batches have lately taken beyond that.
+  SharedCores shared_cores_;
   Choice choice_;
 };
 

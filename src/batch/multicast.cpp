@@ -81,6 +81,8 @@ void merge(Slice& to, const Slice& multicast) {
     for (size_t index = 0; index < before; ++index) to.evidence.sizes[columns[index]] = old_sizes[old_columns[index]];
   }
   for (const size_t watched : {0, 1}) merge_thinned(to.thinned[watched], multicast.thinned[watched]);
+  append(to.shared_cores, multicast.shared_cores);
+  std::ranges::sort(to.shared_cores);
   if ((to.shed_bits | to.watch_shed_bits | multicast.shed_bits | multicast.watch_shed_bits) != 0) {
     shed_to(to, std::max(to.shed_bits, multicast.shed_bits), std::max(to.watch_shed_bits, multicast.watch_shed_bits));
   }

@@ -4,6 +4,8 @@
 #include <bit>
 #include <numeric>
 
+#include "batch/shared_cores.h"
+
 namespace sojourn::batch {
 namespace {
 
@@ -29,8 +31,16 @@ constexpr size_t run_bits = 12;
 constexpr size_t record_bits = 67;
 
 /// The most shed bits that the record survives.
-int endurance(const Record& record) { return std::min(std::countl_zero(record.digest), most_shed_bits); }
-int endurance(const Incomplete& record) { return std::min(std::countl_zero(record.digest_lead), most_shed_bits); }
+int endurance(const Slice& slice, const FlowRun& run, const Record& record) {
+  const bool goes_by_id =
+      std::ranges::binary_search(slice.shared_cores, packet::core_of(record.digest)) && has_id_outside_core(run.flow);
+  return std::min(goes_by_id ? zeros_by_id(record.digest) : std::countl_zero(record.digest), most_shed_bits);
+}
+/// It names only a core, so it stays if that does not decide.
+int endurance(const Slice& slice, const Incomplete& record) {
+  if (std::ranges::binary_search(slice.shared_cores, record.digest_lead)) return most_shed_bits;
+  return std::min(std::countl_zero(record.digest_lead), most_shed_bits);
+}
 
 /// What one slice's base or watch-only records cost at each number of shed bits.
 struct Load {
@@ -51,18 +61,21 @@ void weigh(const Draft& draft, int spill_bytes, Load& base, Load& watch) {
     int base_endurance = -1;
     int watch_endurance = -1;
     for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
-      (record.watch_only ? watch : base).cost_at[endurance(record)] += record_cost;
+      const int bits = endurance(slice, run, record);
+      (record.watch_only ? watch : base).cost_at[bits] += record_cost;
       int& longest = record.watch_only ? watch_endurance : base_endurance;
-      longest = std::max(longest, endurance(record));
+      longest = std::max(longest, bits);
     }
     if (base_endurance >= 0) base.cost_at[base_endurance] += run_cost;
     if (watch_endurance > base_endurance) watch.cost_at[watch_endurance] += run_cost;
   }
   for (const Flood& flood : slice.floods) {
     const Record& record = slice.records[flood.record];
-    (record.watch_only ? watch : base).cost_at[endurance(record)] += flood_bits;
+    const FlowRun& run = std::ranges::upper_bound(slice.runs, flood.record, {}, &FlowRun::first)[-1];
+    (record.watch_only ? watch : base).cost_at[endurance(slice, run, record)] += flood_bits;
   }
-  for (const Incomplete& incomplete : slice.evidence.incomplete) base.cost_at[endurance(incomplete)] += incomplete_bits;
+  for (const Incomplete& incomplete : slice.evidence.incomplete)
+    base.cost_at[endurance(slice, incomplete)] += incomplete_bits;
   for (Load* load : {&base, &watch})
     std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
 }
@@ -89,8 +102,9 @@ void remove_shed_records(Slice& slice) {
     const uint32_t first = records;
     for (uint32_t index = run.first; index < run.first + run.count; ++index) {
       const Record& record = slice.records[index];
-      const bool kept = (!record.watch_only && endurance(record) >= slice.shed_bits) ||
-                        ((record.watch_only || run.is_watched) && endurance(record) >= slice.watch_shed_bits);
+      const int bits = endurance(slice, run, record);
+      const bool kept = (!record.watch_only && bits >= slice.shed_bits) ||
+                        ((record.watch_only || run.is_watched) && bits >= slice.watch_shed_bits);
       if (flood != slice.floods.end() && flood->record == index) {
         if (kept) slice.floods[floods++] = {records, flood->unrecorded};
         ++flood;
@@ -105,14 +119,16 @@ void remove_shed_records(Slice& slice) {
 }
 
 /// Records come first, so only the evidence stays that a wrong verdict on them hangs on.
-void remove_shed_evidence(Evidence& evidence, int shed_bits) {
+void remove_shed_evidence(Slice& slice) {
+  Evidence& evidence = slice.evidence;
   evidence.witnesses.clear();
   evidence.witness_zero_bits.reset();
   evidence.sizes.clear();
   std::vector<uint32_t> shed;
   std::erase_if(evidence.incomplete, [&](const Incomplete& record) {
-    if (endurance(record) < shed_bits) shed.push_back(record.own_name);
-    return endurance(record) < shed_bits;
+    const bool goes = endurance(slice, record) < slice.shed_bits;
+    if (goes) shed.push_back(record.own_name);
+    return goes;
   });
   std::ranges::sort(shed);
   std::erase_if(evidence.pieces, [&](const Piece& piece) { return std::ranges::binary_search(shed, piece.datagram); });
@@ -124,7 +140,7 @@ void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits) {
   slice.shed_bits = shed_bits;
   slice.watch_shed_bits = watch_shed_bits;
   if (shed_bits > 0 || watch_shed_bits > 0) remove_shed_records(slice);
-  remove_shed_evidence(slice.evidence, shed_bits);
+  remove_shed_evidence(slice);
 }
 
 void thin_slice(Slice& slice, Thinning thinning) {

@@ -77,6 +77,8 @@ struct Slice {
   Evidence evidence;
   /// The flows that have more shed bits than that: the unwatched ones, and the watched.
   std::array<ThinnedFlows, 2> thinned;
+  /// IPv4 datagrams with these cores are shed by their IP IDs (shared_cores.h). In rising order.
+  std::vector<uint32_t> shared_cores;
 
   bool operator==(const Slice&) const = default;
 };

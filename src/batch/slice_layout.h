@@ -16,6 +16,7 @@ inline constexpr uint8_t oldest_slice_version = 2;
 inline constexpr uint16_t large_datagram_bit = 1 << 15;
 /// These share numbers with the spill bytes, and with a run's rate.
 inline constexpr unsigned thinned_flows_bit = 4;
+inline constexpr unsigned shared_cores_bit = 8;
 inline constexpr unsigned watched_bit = 32;
 
 /// A record is one word. The more records a run has, the fewer bits of each time it needs there, since a unary code

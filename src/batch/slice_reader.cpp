@@ -83,6 +83,7 @@ Slice slice_of(const SliceView& view, Slice slice) {
   slice.floods.assign(view.floods.begin(), view.floods.end());
   slice.evidence = view.evidence;
   slice.thinned = view.thinned;
+  slice.shared_cores = view.shared_cores;
   return slice;
 }
 
@@ -110,8 +111,8 @@ class SliceReader::Pass {
     view.shed_bits = shape_.number(most_shed_bits);
     view.watch_shed_bits = shape_.number(most_shed_bits);
     zero_bits_ = static_cast<int>(shape_.number(view.shed_bits));
-    const uint32_t spill_code = shape_.number(most_spill_bytes | thinned_flows_bit);
-    spill_bytes_ = static_cast<int>(spill_code & ~thinned_flows_bit);
+    const uint32_t spill_code = shape_.number(most_spill_bytes | thinned_flows_bit | shared_cores_bit);
+    spill_bytes_ = static_cast<int>(spill_code & most_spill_bytes);
     const uint16_t sizes = shape_.number(UINT16_MAX);
     view.largest_segment = sizes & ~large_datagram_bit;
     view.has_large_datagram = (sizes & large_datagram_bit) != 0;
@@ -119,6 +120,11 @@ class SliceReader::Pass {
       auto read = read_thinned(shape_);
       if (!read) return std::nullopt;
       thinned = std::move(*read);
+    }
+    if ((spill_code & shared_cores_bit) != 0) {
+      view.shared_cores.resize(shape_.number(shape_.left() / packet::core_bits));
+      for (uint32_t& core : view.shared_cores) core = shape_.bits(packet::core_bits);
+      if (!std::ranges::is_sorted(view.shared_cores)) return std::nullopt;
     }
     if (run_of_.size() > most_records || !read_runs() || !find_checks()) return std::nullopt;
     view.stretches = memory_.stretches_;

@@ -79,6 +79,7 @@ struct SliceView {
   std::span<const Flood> floods;
   Evidence evidence;
   std::array<ThinnedFlows, 2> thinned;
+  std::vector<uint32_t> shared_cores;
 };
 
 /// Keeps its memory from one slice to the next.

@@ -86,11 +86,14 @@ class SliceWriter {
     out.code(slice_.watch_shed_bits);
     out.code(zero_bits_);
     const bool lists_flows = slice_.thinned != decltype(slice_.thinned)();
-    out.code(spill_bytes_ | (lists_flows ? thinned_flows_bit : 0));
+    out.code(spill_bytes_ | (lists_flows ? thinned_flows_bit : 0) |
+             (slice_.shared_cores.empty() ? 0 : shared_cores_bit));
     out.code(slice_.largest_segment | (slice_.has_large_datagram ? large_datagram_bit : 0));
     if (lists_flows) {
       for (const ThinnedFlows& thinned : slice_.thinned) write_thinned(out, thinned);
     }
+    if (!slice_.shared_cores.empty()) out.code(slice_.shared_cores.size());
+    for (const uint32_t core : slice_.shared_cores) out.bits(core, packet::core_bits);
 
     const auto run_style = [&](const Run& entry) {
       const FlowRun& run = *entry.run;

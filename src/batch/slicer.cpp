@@ -254,6 +254,7 @@ struct Slicer::State {
       slice.shed_bits = rates.shed_bits;
       slice.watch_shed_bits = rates.watch_shed_bits;
       slice.thinned = rates.thinned;
+      slice.shared_cores = rates.shared_cores;
       slice.evidence.witness_zero_bits.reset();
     }
   }

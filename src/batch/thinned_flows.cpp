@@ -48,6 +48,13 @@ void merge_thinned(ThinnedFlows& into, const ThinnedFlows& more) {
   into = cut_to(tag_bits, std::move(into));
 }
 
+uint8_t ThinnedFlows::shed_bits_of(const FlowKey& flow) const {
+  if (flows.empty()) return 0;
+  const auto tag = static_cast<uint32_t>(rate_hash(flow) >> (64 - tag_bits));
+  const auto found = std::ranges::lower_bound(flows, tag, {}, &Flow::tag);
+  return found != flows.end() && found->tag == tag ? found->shed_bits : 0;
+}
+
 uint8_t ThinnedFlows::most_shed() const {
   return flows.empty() ? 0 : std::ranges::max(flows, {}, &Flow::shed_bits).shed_bits;
 }

@@ -32,6 +32,8 @@ struct ThinnedFlows {
   /// `flows` have tags of 32 bits, in any order. They are cut so that under one other flow in 256 shares any.
   [[nodiscard]] static ThinnedFlows of(std::vector<Flow> flows);
 
+  /// 0 if it is not listed.
+  [[nodiscard]] uint8_t shed_bits_of(const FlowKey& flow) const;
   [[nodiscard]] uint8_t most_shed() const;
   bool operator==(const ThinnedFlows&) const = default;
 };

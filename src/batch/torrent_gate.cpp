@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/container/flat_map.hpp>
 
+#include "batch/shared_cores.h"
+
 namespace sojourn::batch {
 namespace {
 
@@ -29,7 +31,9 @@ void TorrentGate::thin(std::vector<packet::Sample>& samples, size_t first, size_
     const auto flow = packets_.size() < most_flows ? packets_.try_emplace(hash).first : packets_.find(hash);
     const uint64_t packets = flow != packets_.end() ? ++flow->second : 0;
     sample.one_in_log2 = std::min<uint8_t>(std::bit_width(packets >> unthinned_bits), most_shed_bits);
-    if (std::countl_zero(sample.digest) >= sample.one_in_log2) {
+    // Whether its core is listed is not known yet.
+    if (std::countl_zero(sample.digest) >= sample.one_in_log2 ||
+        (has_id_outside_core(sample.flow) && zeros_by_id(sample.digest) >= sample.one_in_log2)) {
       samples[kept++] = sample;
       continue;
     }

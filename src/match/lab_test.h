@@ -99,8 +99,7 @@ class Lab {
     const bool outbound = (probe[0] == 'a') != bytes.backwards;
     const bool watched = bytes.dst_port == watched_port;
     samples_[{config::id_of(probe), slot_at(stamp)}].push_back(
-        {stamp, packet::stirred(bytes.digest(), flow) ^ packet::flow_mark(flow), flow, bytes.check,
-         config::id_of(probe[0] == 'a' ? "b" : "a"),
+        {stamp, bytes.digest() ^ packet::flow_mark(flow), flow, bytes.check, config::id_of(probe[0] == 'a' ? "b" : "a"),
          outbound ? packet::Direction::outbound : packet::Direction::inbound,
          static_cast<uint8_t>(watched ? 0 : std::countr_zero(network->one_in)), bytes.watch_only, bytes.hop_limit});
     if (probe[0] <= 'b') return;

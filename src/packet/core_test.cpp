@@ -136,7 +136,7 @@ TEST(Digest, PacketsWithOneCoreCollideNoMoreThanTheBoundSays) {
 TEST(Digest, WithoutItsFlowMarkIsTheSameBehindANat) {
   const auto unmarked = [](const Bytes& ip) {
     const Sample sample = sampled([&](uint32_t) { return ip; }, settings_at("b"), 1).samples.at(0);
-    return stirred(sample.digest, sample.flow) ^ flow_mark(sample.flow);
+    return sample.digest ^ flow_mark(sample.flow);
   };
   const Bytes ip = ipv4(6, tcp(counting(50)));
   EXPECT_EQ(unmarked(ip), unmarked(behind_nat(ip)));

@@ -5,7 +5,6 @@
 
 #include "base/flow.h"
 #include "base/time.h"
-#include "packet/numbers.h"
 
 namespace sojourn::packet {
 
@@ -26,19 +25,6 @@ inline uint64_t flow_mark(const FlowKey& flow) {
   uint64_t hash = (uint64_t{flow.src_port} << 16 | flow.dst_port) * odd;
   for (const uint64_t word : {src[0], src[1], dst[0], dst[1]}) hash = (std::rotl(hash, 32) ^ word) * odd;
   return (hash ^ hash >> 32) * odd >> portable_bits;
-}
-
-/// Rates are halved by a record's leading zeros, and a flow of datagrams may differ only in its IP IDs, which their
-/// core lacks. So in the record of an IPv4 datagram, a hash of the bits after the core is XORed into the first 14.
-/// Doing that again takes it out. Traces are not stirred. It is stored, so it must never change.
-inline uint64_t stirred(uint64_t digest, const FlowKey& flow) {
-  if (flow.proto != protocol::udp || !is_ipv4(flow.src)) return digest;
-  constexpr int id_bits = portable_bits - core_bits;
-  constexpr uint64_t ids = 1 << id_bits;
-  // Each step is one to one, so a counter's whole cycle is halved exactly.
-  uint64_t hash = portable_part_of(digest) % ids;
-  for (const uint64_t odd : {0x2787, 0x1b3d, 0x35a9}) hash = (hash ^ hash >> id_bits / 2) * odd % ids;
-  return digest ^ hash << (64 - id_bits);
 }
 
 /// Where a frame runs that is on no lane.

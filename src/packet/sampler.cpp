@@ -231,12 +231,11 @@ struct Sampler::State {
       if (!passes(selection.finish(1)[0], 1U << sighting.one_in_log2)) continue;
       const auto [flow, its_digest] = flow_and_digest_of(*frame);
       out.outside_frames.push_back({frame->stamp, any_mirrored_end});
-      const int leading_zeros = std::countl_zero(stirred(its_digest, flow));
-      out.outside_frames.push_back({frame->stamp, mirrored_end(flow, leading_zeros, its_digest)});
+      out.outside_frames.push_back({frame->stamp, mirrored_end(flow, std::countl_zero(its_digest), its_digest)});
     }
   }
 
-  /// The digest is as in a trace: not stirred, and without its flow's mark.
+  /// The digest lacks its flow's mark.
   std::pair<FlowKey, uint64_t> flow_and_digest_of(const Frame& frame) {
     const Sighting sighting = admission.recall(frame);
     prepare_digest(sighting, 0);
@@ -311,7 +310,7 @@ struct Sampler::State {
         if (one.as_tunnelled) out.traces.emplace_back(one.trace).digest = digest_from(cores[i], *one.as_tunnelled);
       } else {
         Sample& sample = out.samples[next_sample++];
-        sample.digest = digests[i] = stirred(digests[i], sample.flow) ^ flow_mark(sample.flow);
+        sample.digest = digests[i] ^= flow_mark(sample.flow);
       }
     }
     for (const auto& [row, fragment] : first_fragments) {

@@ -14,9 +14,11 @@ SLOW_PORTS = range(20_000, 20_100)
 class UnevenLinks(World):
     """The receiving site has room for far fewer records than the sender."""
 
+    link_mbps = {"a": 400, "b": 30}
+
     def network(self):
         text = super().network()
-        for site, mbps in {"a": 400, "b": 30}.items():
+        for site, mbps in self.link_mbps.items():
             text = text.replace(f'name = "{site}"\n', f'name = "{site}"\nlink_mbps = {mbps}\n')
         return text
 
@@ -67,19 +69,32 @@ def test_a_fast_flow_that_differs_only_in_its_ip_ids_is_measured(tmp_path, id_st
         assert 0 < sum(row["lost"] * row["one_in"] for row in some) < 1200
 
 
-@pytest.mark.parametrize("gap_us", [200, 20_000])
-@pytest.mark.parametrize("change", [{}, {"src_port": 50_000, "dst_port": 1514}, {"src": "10.2.0.1"}])
-def test_a_thinned_flow_that_gets_new_ip_ids_is_not_lost(tmp_path, change, gap_us):
-    """In place, by a proxy on the lane, and by one in the far site."""
-    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+def test_such_a_flows_loss_is_unknown_where_a_second_hand_off_thins_all_flows_by_their_cores(tmp_path):
+    world = UnevenLinks({"a": "h1", "b": "h1 h2"}, one_in='"auto"')
+    world.link_mbps = {"a": 400, "b": 20}
     for n in range(20_000):
-        world.send(T0 + n * 200 * US, "a", "b", world.packet("a", "b", src_port=SLOW_PORTS[n % 100]))
-    for n in range(4_000_000 // gap_us):
-        sent = world.packet("a", "b", src_port=5, dst_port=514, ip_id=n + 1)
-        relayed = replace(sent, ip_id=world.random.randrange(1 << 16), **change)
-        world.taps["a-h1"].hear(T0 + n * gap_us * US, plain(sent))
-        world.taps["b-h1"].hear(T0 + n * gap_us * US + 20 * MS, plain(relayed))
+        packet = world.packet("a", "b", src_port=5, payload=b"constant payload" * 3, ip_id=n + 1)
+        world.send(T0 + n * 200 * US, "a", "b", packet, reach=2 - (n % 5 == 0))
+        world.send(T0 + n * 200 * US, "a", "b", world.packet("a", "b", src_port=6 + n % 2000), via=1)
     world.chatter(T0 - S, T0 + 8 * S)
+    rows = [row for row in analyze(world, tmp_path) if row["segment"] == "wan" and row["flow"]]
+    sent, unknown = (sum(row[key] for row in rows if row["flow"]["src_port"] == 5) for key in ("sent", "unknown"))
+    assert 0 < unknown < sent / 2 and not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("fields", [{}, {"payload": b"constant payload"}])
+@pytest.mark.parametrize("change", [{}, {"src_port": 50_000}])
+def test_a_thinned_flow_that_gets_new_ip_ids_is_not_lost(tmp_path, change, fields):
+    world = UnevenLinks({"a": "h1", "b": "h1"}, one_in='"auto"')
+    world.link_mbps = {"a": 10, "b": 400}
+    for n in range(10_000):
+        world.send(T0 + n * 800 * US, "a", "b", world.packet("a", "b", src_port=SLOW_PORTS[n % 100]))
+    for n in range(400):
+        sent = world.packet("a", "b", src_port=5, dst_port=514, ip_id=n + 1, **fields)
+        relayed = replace(sent, ip_id=world.random.randrange(1 << 16), **change)
+        world.taps["a-h1"].hear(T0 + n * 20 * MS, plain(sent))
+        world.taps["b-h1"].hear(T0 + (n + 1) * 20 * MS, plain(relayed))
+    world.chatter(T0 - S, T0 + 12 * S)
     rows = analyze(world, tmp_path)
     assert any(row["one_in"] > 1 and row["unknown"] for row in rows if row["flow"] and row["flow"]["src_port"] == 5)
     assert not any(row["lost"] for row in rows)

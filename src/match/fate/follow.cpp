@@ -4,6 +4,7 @@
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
 #include "match/fate/loss/ledger.h"
+#include "match/fate/thinned_by_id.h"
 #include "match/fate/twins/twins.h"
 
 namespace sojourn::match {
@@ -34,6 +35,7 @@ class Follower {
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     for (const Group* group : others_) follow(inbound(group));
+    if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());

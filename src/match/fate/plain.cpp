@@ -113,7 +113,8 @@ class EntryPicker {
   SOJOURN_VECTORISED void test_ordinary_groups(size_t count) {
     Columns& columns = scratch_.columns;
     const PlainTest test = test_;
-    const uint64_t shed_bits = test.rules.shedding.base_bits;
+    // Leading zeros say nothing of a core that is listed, so then every group gets a second look.
+    const uint64_t shed_bits = test.rules.shedding.lists_cores() ? UINT8_MAX : test.rules.shedding.base_bits;
     for (size_t at = 0; at < count; ++at) {
       const uint64_t head = columns.heads[at];
       const bool plain = all_of((head & bits_of(GroupHead{.ordinary = true})) != 0,
@@ -151,7 +152,8 @@ class EntryPicker {
     Part& part = *std::ranges::upper_bound(parts_, record, {}, &Part::end);
     --part.plain;
     const Sighting& sent = group.within(window_.from, window_.own_slots).front();
-    if (sent.slot != part.slot || sent.node != entry_.node || !test_.rules.shedding.keeps(group, sent)) return false;
+    if (sent.slot != part.slot || sent.node != entry_.node || !test_.rules.shedding.is_sample(group, sent))
+      return false;
     const auto far = group.within(window_.to, window_.slots);
     if (far.size() != 1 || group.within(window_.from, test_.rules.alone_in).size() != 1 ||
         !test_.rules.shedding.is_even(group, sent) || sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) ||

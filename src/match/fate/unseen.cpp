@@ -24,9 +24,9 @@ struct Census {
       const bool doubles = doubles_other_lanes(window, block.node) || copy_lag_of(window, block.node) > 0;
       packets += static_cast<double>(block.evidence.traffic.value_or(batch::Traffic()).packets) / (doubles ? 2 : 1);
       for_each_group(block.groups, [&](const Group& group) {
-        if (!group.within(other, window.slots).empty() || group.leading_zeros < shedding.base_bits) return;
+        if (!group.within(other, window.slots).empty()) return;
         for (const Sighting& seen : group.within(stage, {block.slot, block.slot + 1}))
-          unpaired += block.holds(seen) && !seen.watch_only ? 1 : 0;
+          unpaired += block.holds(seen) && shedding.is_even(group, seen) ? 1 : 0;
       });
     }
   }

@@ -31,6 +31,7 @@ struct Block {
   SharedBytes encoded;
   batch::Evidence evidence;
   std::unique_ptr<const std::array<batch::ThinnedFlows, 2>> thinned;  ///< Null if no flow is, as is usual.
+  std::unique_ptr<const std::vector<uint32_t>> shared_cores;          ///< The same.
   Remarks remarks;
   mutable GroupList rare_groups;  ///< Kept by groups_with().
 

@@ -112,8 +112,7 @@ struct GroupTable::Work {
 uint64_t GroupTable::digest_of(const Group& group, const Sighting& sighting) const {
   // The mark hides one bit of the key. Only the right guess leaves no more than a digest's leading bits.
   const auto lead_of = [&](uint64_t key) { return key * unspreader ^ flows_.marked_hash(group.flow); };
-  const uint64_t lead = std::min(lead_of(group.key), lead_of(group.key ^ KeyIndex::key_mark));
-  return packet::stirred(lead << unkeyed_bits | sighting.tail, flows_[group.flow]);
+  return std::min(lead_of(group.key), lead_of(group.key ^ KeyIndex::key_mark)) << unkeyed_bits | sighting.tail;
 }
 
 uint64_t GroupTable::key_of_record(batch::EncodedFlow flow, uint64_t digest) {

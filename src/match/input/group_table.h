@@ -31,7 +31,7 @@ class GroupTable {
   [[nodiscard]] static uint64_t key_of_record(batch::EncodedFlow flow, uint64_t digest);
   /// Null if there is none. Keys are the same in every table.
   [[nodiscard]] const Group* find(uint64_t key) const;
-  /// The record's, no longer stirred (packet/digest.h), with zeros for the bits that it did not carry.
+  /// The record's, with zeros for the bits that it did not carry.
   [[nodiscard]] uint64_t digest_of(const Group& group, const Sighting& sighting) const;
   /// Finds out which of the groups added to are now regular.
   void sum_up();

@@ -18,6 +18,8 @@ class Shedding {
 
   /// Heeds one more stage, which may be of one other track. Groups must still be those of the first.
   void include(const Track& track, Stage stage) {
+    if (&track != track_) other_ = &track;
+    (&track == track_ ? stages_ : other_stages_) |= 1U << stage;
     for (const Holdings* probe : track.probes(stage)) {
       if (!probe->may_be_shed()) continue;
       for (const Held& held : probe->batches(slots_)) {
@@ -26,10 +28,10 @@ class Shedding {
       }
     }
     if (!track.may_be_shed()) return;
-    if (&track != track_) other_ = &track;
     for (const Block& block : track.blocks(stage, slots_)) {
       raise(block.shed_bits, block.watch_shed_bits, block.most_thinned);
       (&track == track_ ? listing_ : other_listing_) |= block.most_thinned > 0 ? 1U << stage : 0;
+      lists_cores_ |= block.shared_cores != nullptr;
     }
   }
 
@@ -43,13 +45,29 @@ class Shedding {
   /// For flows whose slices are too old to say that they are watched.
   [[nodiscard]] uint8_t watched_bits() const { return watched_bits_; }
 
+  /// What shed bits are compared with: the digest's leading zeros, unless a slice lists its core.
+  [[nodiscard]] int zeros_of(const Group& group, const Sighting& sighting) const {
+    return lists_cores_ ? zeros_beside_lists(group, sighting) : group.leading_zeros;
+  }
+  [[nodiscard]] bool lists_cores() const { return lists_cores_; }
+  [[nodiscard]] bool goes_by_id(const Group& group, const Sighting& sighting) const {
+    return lists_cores_ && listed_digest(group, sighting);
+  }
+  /// Whether a slice lists its core, and another, which does not, would have left it out.
+  [[nodiscard]] bool is_thinned_unlike(const Group& group, const Sighting& sighting,
+                                       std::optional<Stage> only_at = {}) const;
+
   /// Whether it is in the path's even sample, and so would have been kept whatever its flow.
   [[nodiscard]] bool is_even(const Group& group, const Sighting& sighting) const {
-    return group.leading_zeros >= base_bits && !sighting.watch_only;
+    return zeros_of(group, sighting) >= base_bits && !sighting.watch_only;
+  }
+  /// Whether a row counts it.
+  [[nodiscard]] bool is_sample(const Group& group, const Sighting& sighting) const {
+    return is_even(group, sighting) || zeros_of(group, sighting) >= bits_of(group, sighting);
   }
   /// Whether every probe of the stages would have kept it.
   [[nodiscard]] bool keeps(const Group& group, const Sighting& sighting) const {
-    return is_even(group, sighting) || group.leading_zeros >= bits_of(group, sighting);
+    return is_sample(group, sighting) && (!lists_cores_ || !is_thinned_unlike(group, sighting));
   }
 
   [[nodiscard]] bool keeps_all() const { return base_bits == 0 && watched_bits_ == 0; }
@@ -57,6 +75,12 @@ class Shedding {
   uint8_t base_bits = 0;  ///< Those of the even sample: the most that any flow has.
 
  private:
+  void for_each_stage(auto visit) const;
+  [[nodiscard]] std::optional<uint64_t> listed_digest(const Group& group, const Sighting& sighting) const;
+  [[nodiscard]] int zeros_beside_lists(const Group& group, const Sighting& sighting) const;
+  [[nodiscard]] bool sheds_its_core(const Track& track, Stage stage, const Group& group,
+                                    const Sighting& sighting) const;
+
   void raise(uint8_t unwatched, uint8_t watched, uint8_t most_thinned) {
     unwatched_bits_ = std::max(unwatched_bits_, unwatched);
     watched_bits_ = std::max(watched_bits_, watched);
@@ -85,6 +109,9 @@ class Shedding {
   uint8_t watched_bits_ = 0;
   unsigned listing_ = 0;  // A bit for each stage that lists some.
   unsigned other_listing_ = 0;
+  unsigned stages_ = 0;  // A bit for each that is heeded.
+  unsigned other_stages_ = 0;
+  bool lists_cores_ = false;
   const Track* track_ = nullptr;
   const Track* other_ = nullptr;
   SlotRange slots_;

@@ -11,6 +11,7 @@ uint64_t key_of(uint32_t tag, unsigned width, bool is_watched) {
 
 ThinnedIndex::ThinnedIndex(std::span<const Block> blocks) {
   for (const Block& block : blocks) {
+    if (block.shared_cores) cores_.insert(block.shared_cores->begin(), block.shared_cores->end());
     if (!block.thinned) continue;
     for (const bool is_watched : {false, true}) {
       const batch::ThinnedFlows& list = (*block.thinned)[is_watched ? 1 : 0];

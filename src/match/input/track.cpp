@@ -112,7 +112,8 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.remarks = Remarks(*slice);
   block.most_thinned = std::max(slice->thinned[0].most_shed(), slice->thinned[1].most_shed());
   if (block.most_thinned > 0) block.thinned = std::make_unique<std::array<batch::ThinnedFlows, 2>>(slice->thinned);
-  may_be_shed_ |= (block.shed_bits | block.watch_shed_bits | block.most_thinned) != 0;
+  if (!slice->shared_cores.empty()) block.shared_cores = std::make_unique<std::vector<uint32_t>>(slice->shared_cores);
+  may_be_shed_ |= (block.shed_bits | block.watch_shed_bits | block.most_thinned) != 0 || block.shared_cores;
   thinned_.clear();
   for (const batch::Flood& flood : slice->floods) {
     const uint32_t tail = slice->digests[flood.record] & low_bits(tail_bits);

@@ -18,9 +18,10 @@ void count_companions(const Window& window, Node from, const Shedding& shedding,
       const std::pair kind(group.flow, packet::core_of(track.groups().digest_of(group, sent)));
       earlier = std::exchange(last, kind) == kind ? earlier + 1 : 0;
       if (earlier == 0 || !shedding.keeps(group, sent)) return;
-      // Selection and shedding take a datagram's IP ID too.
+      // Selection takes a datagram's IP ID too, but shedding does only if its core is listed.
       const FlowKey& flow = track.flow(group.flow);
-      if (flow.proto == udp && is_ipv4(flow.src)) return;
+      if (flow.proto == udp && is_ipv4(flow.src) && (shedding.base_bits == 0 || shedding.goes_by_id(group, sent)))
+        return;
       by_flow[flows.number({group.flow, static_cast<uint32_t>(sent.dscp)})] += 2 * earlier;
       in_path += shedding.is_even(group, sent) ? 2 * earlier : 0;
     });

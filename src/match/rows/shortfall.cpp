@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "match/input/shedding.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -28,14 +30,16 @@ void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, 
   if (!falls_short(counts.sent(), entry.traffic->packets, even_bits, clump)) return;
 
   // The row leaves out copies, and packets that entered by another probe first. The probe counted those too.
+  Shedding shedding(track, {stage}, window.slots);
+  shedding.include(*window.route.track, window.to);
   uint64_t samples = 0;
   uint64_t packets = 0;
   for (const Block& block : track.blocks(stage, window.own_slots)) {
     if (block.node != from || !block.evidence.traffic) continue;
     packets += block.evidence.traffic->packets;
     for (const Group* group : block.groups) {
-      if (group->leading_zeros < even_bits) continue;
       for (const Sighting& one : group->within(stage, {block.slot, block.slot + 1})) {
+        if (shedding.zeros_of(*group, one) < even_bits) continue;
         if (one.flooded) return;
         if (block.holds(one)) samples += 1 + one.copies;
       }

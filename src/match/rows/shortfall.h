@@ -1,4 +1,4 @@
-// Automatic rates thin by the core, so a fast flow whose packets share one is mostly left out whole (docs/rates.md).
+// Automatic rates mostly leave out the whole of a fast flow whose packets are identical (docs/rates.md).
 // The path's samples then say nothing of it. But probes count every packet, so the row can tell that it has too few.
 #pragma once
 

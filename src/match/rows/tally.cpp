@@ -249,7 +249,7 @@ class Tallier {
     return followed_.shedding.is_even(*packet.group, *packet.sent);
   }
   [[nodiscard]] bool is_in_flow_row(const Packet& packet) const {
-    return packet.group->leading_zeros >= shed_bits_of(packet);
+    return followed_.shedding.zeros_of(*packet.group, *packet.sent) >= shed_bits_of(packet);
   }
 
   void count(const Packet& packet) {
@@ -257,7 +257,7 @@ class Tallier {
     const uint8_t shed_bits = shed_bits_of(packet);
     const bool is_in_path = is_in_path_row(packet);
     uint32_t row = no_row;
-    if (packet.group->leading_zeros >= shed_bits) {
+    if (followed_.shedding.zeros_of(*packet.group, sent) >= shed_bits) {
       RowSum& sum = sums_[row = sum_of(flows_.number({packet.group->flow, static_cast<uint32_t>(sent.dscp)}))];
       sum.situation.one_in_log2 = std::max<uint32_t>(sum.situation.one_in_log2, sent.one_in_log2 + shed_bits);
       count(packet, sum);

@@ -55,8 +55,8 @@ class StageTraces {
     return std::ranges::any_of(batches_, [&](const auto& one) { return one.second->traces->may_show_proxy(flow); });
   }
   /// Whether it would have left a trace, wherever it went.
-  [[nodiscard]] bool would_list(const Track& track, const Group& group, const Sighting& sent) const {
-    return were_kept_ && !sent.watch_only && std::countl_zero(track.groups().digest_of(group, sent)) >= most_shed_bits_;
+  [[nodiscard]] bool would_list(const Group& group, const Sighting& sent) const {
+    return were_kept_ && !sent.watch_only && group.leading_zeros >= most_shed_bits_;
   }
   /// False if a batch is from before version 6.
   [[nodiscard]] bool were_kept() const { return were_kept_; }

@@ -13,11 +13,9 @@ constexpr size_t scarcity = 16;
 
 uint16_t service_port(const FlowKey& flow) { return std::min(flow.src_port, flow.dst_port); }
 
-/// Whether the far stage may have passed over it for a new IP ID, had it halved its flow `shed_bits` times.
-bool may_have_a_new_id(const Window& window, const Packet& packet, int shed_bits) {
-  if (!may_be_disguised(window, packet)) return false;
-  const FlowKey& flow = window.route.track->flow(packet.group->flow);
-  return flow.proto == udp && (packet.sent->one_in_log2 > 0 || (shed_bits > 0 && is_ipv4(flow.src)));
+bool may_have_a_new_id(const Window& window, const Packet& packet) {
+  return may_be_disguised(window, packet) && packet.sent->one_in_log2 > 0 &&
+         window.route.track->flow(packet.group->flow).proto == udp;
 }
 
 /// How the datagrams of some services fared over the window.
@@ -44,8 +42,8 @@ void follow(const Window& window, const StageTraces& traces, StrangersByCore& pa
       const Sighting& sent = group.within(window.from, {block.slot, block.slot + 1}).front();
       const uint64_t digest = track.groups().digest_of(group, sent);
       StageTraces::Found found{.is_whole = !group.within(window.to, window.slots).empty()};
-      const auto* partner = found.is_whole ? nullptr : partners.find(group, sent);
       if (!found.is_whole) {
+        const auto* partner = partners.find(group, sent);
         found = partner == nullptr
                     ? traces.find(track, group, sent, window.slots)
                     : StageTraces::Found{
@@ -55,11 +53,10 @@ void follow(const Window& window, const StageTraces& traces, StrangersByCore& pa
       if (found.is_whole) {
         services.with_own_ids[group.flow].matched.push_back(sent.at());
         cores_with_own_ids.insert(packet::core_of(digest));
-      } else if (found.node == 0) {
-        ++service->second.missing;
-      } else if (partner != nullptr || window.route.network->one_in > 1) {
-        // Traces are halved by their cores, so where all frames are selected, one speaks only for itself.
+      } else if (found.node != 0) {
         signs.push_back({&service->second, sent.at(), packet::core_of(digest), found.node});
+      } else {
+        ++service->second.missing;
       }
     });
   }
@@ -94,13 +91,12 @@ boost::unordered_flat_set<FlowId> renumbered_flows(Window& window, auto&& suspec
   erase_if(missing, [](const auto& flow) { return flow.second < 2; });
   boost::unordered_flat_set<FlowId> renumbered;
   const auto read = [&](SlotRange arrived_in, SlotRange sent_in) {
-    const Shedding near_rates(track, {window.from}, sent_in);
     for (const Block& block : track.blocks(window.to, arrived_in)) {
       if (missing.empty()) return;
       for_each_group(block.groups, [&](const Group& group) {
         if (!missing.contains(group.flow)) return;
         if (group.within(window.from, sent_in).empty()) {
-          if (near_rates.keeps(group, group.within(window.to, arrived_in).front())) renumbered.insert(group.flow);
+          renumbered.insert(group.flow);
         } else {
           missing.erase(group.flow);
           renumbered.erase(group.flow);
@@ -121,22 +117,17 @@ boost::unordered_flat_set<FlowId> renumbered_flows(Window& window, auto&& suspec
 }  // namespace
 
 void excuse_renumbered(Window& window, std::span<Packet> packets) {
-  const Shedding far_rates(*window.route.track, {window.to}, window.slots);
-  const auto is_suspect = [&](const Packet& one) {
-    return may_have_a_new_id(window, one, far_rates.bits_of(*one.group, *one.sent));
-  };
-  auto suspects = std::views::filter(packets, is_suspect);
+  auto suspects = std::views::filter(packets, [&](const Packet& one) { return may_have_a_new_id(window, one); });
   const boost::unordered_flat_set<FlowId> flows = renumbered_flows(window, suspects);
   for (Packet& packet : packets) {
-    if (flows.contains(packet.group->flow) && is_suspect(packet))
+    if (flows.contains(packet.group->flow) && may_have_a_new_id(window, packet))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
-void excuse_proxied(const Window& window, const Shedding& rates, const StageTraces& traces, const Strangers& all,
-                    std::span<Packet> packets) {
+void excuse_proxied(const Window& window, const StageTraces& traces, const Strangers& all, std::span<Packet> packets) {
   const Track& track = *window.route.track;
-  const auto is_suspect = [&](const Packet& packet) { return may_have_a_new_id(window, packet, rates.base_bits); };
+  const auto is_suspect = [&](const Packet& packet) { return may_have_a_new_id(window, packet); };
   if (std::ranges::none_of(packets, is_suspect)) return;
   const std::vector<Stranger> strangers =
       all.unsent([&](const Stranger& one) { return track.flow(one.group->flow).proto == udp; });
@@ -155,7 +146,7 @@ void excuse_proxied(const Window& window, const Shedding& rates, const StageTrac
     const Trail& signs = services.with_new_ids[service_port(track.flow(packet.group->flow))];
     const auto [before, after] = services.with_own_ids[packet.group->flow].matches_around(packet.sent->at());
     if (signs.matched_within(before.value_or(INT64_MIN), after.value_or(INT64_MAX)) > 0 &&
-        signs.missing <= scarcity * signs.matched.size() << (packet.sent->one_in_log2 + rates.base_bits))
+        signs.missing <= scarcity * signs.matched.size() << packet.sent->one_in_log2)
       packet.give_up(Reason::inconclusive, signs.nodes);
   }
 }

@@ -6,9 +6,8 @@
 
 namespace sojourn::match {
 
-/// `rates`, `traces` and `all` are the far stage's.
-void excuse_proxied(const Window& window, const Shedding& rates, const StageTraces& traces, const Strangers& all,
-                    std::span<Packet> packets);
+/// `traces` and `all` are the far stage's.
+void excuse_proxied(const Window& window, const StageTraces& traces, const Strangers& all, std::span<Packet> packets);
 
 /// The same for a quiet flow whose IP IDs a device changes in place. It reads far back, so ask it last.
 void excuse_renumbered(Window& window, std::span<Packet> packets);

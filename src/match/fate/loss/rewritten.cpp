@@ -17,7 +17,7 @@ bool may_have_passed_untraced(const Window& window, const StageTraces& traces, L
   if (account.is_rewritten || (account.trail.matched.empty() && (ledger.shows_rewriting() || !traces.were_kept())))
     return true;
   // One that is only beyond the even sample could have hidden in another flow of the lane, but not off it.
-  if (traces.would_list(*window.route.track, *packet.group, *packet.sent)) return false;
+  if (traces.would_list(*packet.group, *packet.sent)) return false;
   const auto [before, after] = account.trail.matches_around(sent);
   const Time near = traces.were_kept() ? window.loss_wait : slot_time;
   if (before && after && *after - *before < near) return false;
@@ -127,13 +127,12 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
-    } else if ((!traces.would_list(track, *packet.group, *packet.sent) ||
-                !far_rates.is_even(*packet.group, *packet.sent)) &&
+    } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
                may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);
     }
   }
-  excuse_proxied(window, far_rates, traces, strangers, packets);
+  excuse_proxied(window, traces, strangers, packets);
 }
 
 }  // namespace sojourn::match
