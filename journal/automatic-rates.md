@@ -71,7 +71,7 @@ In one capture such a flow was 98% of a path's packets and lost 2%, and the path
 | A path's row compares its records with its count of packets, and has `over_budget` if a quarter is missing (`match/rows/shortfall.cpp`) | Built first. Of 2,163 thinned path rows in the 84 built-in cases it marked 17, all in `identical-flood`. But the flow had no figures, and a smaller share went unnoticed. It stays for flows whose IDs do not change either. |
 | Put the ID into every datagram's core | Not built. A proxied datagram would match no trace, and read as lost. |
 | A probe hashes the ID into a digest once the core repeats | Not built. Loss or a second hand-off changes what each end has seen, so they would disagree: false loss. |
-| Stir the ID into the leading bits of every IPv4 datagram's record, in a way that a reader can undo | Built, in LOSER. It needs no new field, and measured the flow. But the two sides of a device that gives new IDs then keep different datagrams. Of 48 captures with such a device, 5 had false loss, where none had before, and in one all 88 real losses of other flows became unknown. |
+| Stir the ID into the leading bits of every IPv4 datagram's record, in a way that a reader can undo | Built, in 02d3fe75. It needs no new field, and measured the flow. But the two sides of a device that gives new IDs then keep different datagrams. Of 48 captures with such a device, 5 had false loss, where none had before, and in one all 88 real losses of other flows became unknown. |
 | A slice lists the flows that it thinned by ID | Not built. A flow that repeats only some of its data would change kinds from slot to slot, and a NAT gives it a second name. |
 | **A slice lists the cores that it thinned by ID** (`batch/shared_cores.h`) | Chosen. A flow's rate is stated as before, and datagrams with cores of their own are thinned as before. |
 
