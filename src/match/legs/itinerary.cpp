@@ -38,19 +38,6 @@ std::optional<Visit> merged(const Journey& copies, Time spread) {
   return first;
 }
 
-/// Whether either end, or one side of a probe on the way, has more than one frame.
-bool is_seen_twice(const Burst& burst) {
-  const auto repeats = [](const Journey& visits) {
-    return std::ranges::any_of(visits, [&](const Visit& one) {
-      return one.extra_copies > 0 || std::any_of(visits.data(), &one, [&](const Visit& earlier) {
-               return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
-             });
-    });
-  };
-  return burst.sent.size() > 1 || burst.arrived.size() > 1 || repeats(burst.sent) || repeats(burst.on_the_way) ||
-         repeats(burst.arrived);
-}
-
 }  // namespace
 
 Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
@@ -178,6 +165,11 @@ void Itinerary::survey() {
     const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
     if (journey.empty() || !runs_forwards(journey, slack_)) return;
     slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
+    if (sent && !is_seen_twice(burst)) {
+      for (const Journey* visits : {&burst.on_the_way, &burst.arrived}) {
+        for (const Visit& seen : *visits) timetable_.learn(*sent->seen, *seen.seen, !burst.on_the_way.empty());
+      }
+    }
     // A group may reach another receiver long after this one.
     if (!burst.on_the_way.empty() && is_multicast(route_, burst.group->flow) && !is_seen_twice(burst))
       slowest_ = std::max(slowest_, burst.on_the_way.back().at() - journey.front().at());
@@ -266,6 +258,10 @@ const std::array<Spells, 2>& Itinerary::ends_blind() {
     ends_blind_ = {Spells(ends.blindness(ends.from, slots_)), Spells(ends.blindness(ends.to, slots_))};
   }
   return *ends_blind_;
+}
+
+bool Itinerary::is_sound() {
+  return leaky() == 0 && blindness().empty() && std::ranges::all_of(ends_blind(), &Spells::empty);
 }
 
 /// Whether the source's taps vouch for the time of such a trip before the sighting, and the window holds it.

@@ -7,23 +7,11 @@
 #include "match/fate/fragments.h"
 #include "match/fate/spells.h"
 #include "match/input/own_traffic.h"
-#include "match/legs/journey.h"
 #include "match/legs/renamed.h"
 #include "match/legs/residents.h"
+#include "match/legs/timetable.h"
 
 namespace sojourn::match {
-
-/// The sightings of the same bytes that are too close in time to be told apart: nearly always one packet's.
-struct Burst {
-  const Group* group = nullptr;  ///< Its flow is the route's track's, even if neither end saw it.
-  Journey sent;                  ///< Each sighting by itself, in order of time.
-  Journey on_the_way;
-  Journey arrived;
-  bool has_twins = false;  ///< The window has other bursts of these bytes.
-  /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
-  bool may_be_scattered = false;
-  bool may_be_one_slow_packet = false;  ///< Only the time between the bursts speaks for twins.
-};
 
 class Itinerary {
  public:
@@ -48,11 +36,14 @@ class Itinerary {
 
   [[nodiscard]] const std::optional<RenamedOnTheWay>& renamed() const { return renamed_; }
   [[nodiscard]] const Customs& customs() const { return customs_; }
+  [[nodiscard]] const Timetable& timetable() const { return timetable_; }
   [[nodiscard]] const Shedding& shedding() const { return shedding_; }
   /// Of the probes on the way, by their own word.
   [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
   /// The same of the source's hand-offs, and of the destination's.
   [[nodiscard]] const std::array<Spells, 2>& ends_blind();
+  /// No hand-off was blind, and none on the way has been seen to miss a packet so far.
+  [[nodiscard]] bool is_sound();
   [[nodiscard]] NodeSet leaky() const { return customs_.leaky(); }
   /// Steps of some packets with no twin, which tie the clocks together.
   [[nodiscard]] std::span<const PlainPacket> witnesses() const { return witnesses_; }
@@ -77,6 +68,7 @@ class Itinerary {
   DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
   Customs customs_;
+  Timetable timetable_;
   bool source_leaks_ = false;  // A packet that it did not see came to a hub, and went on.
   std::optional<std::array<Spells, 2>> ends_blind_;
   Time slowest_ = 0;  // Of the witnesses' whole journeys.

@@ -82,9 +82,34 @@ class StepFollower {
     });
   }
 
-  void follow(Burst& burst) {
+  [[nodiscard]] bool begins_a_step(const Burst& burst) const {
     const auto own = [&](const Visit& visit) { return book_.is_own(visit); };
-    if (std::ranges::none_of(burst.sent, own) && std::ranges::none_of(burst.on_the_way, own)) return;
+    return std::ranges::any_of(burst.sent, own) || std::ranges::any_of(burst.on_the_way, own);
+  }
+
+  /// False unless their times tell the twins apart, and `wan` agrees or has yet to say.
+  bool follow_one_by_one(const Burst& twins) {
+    if (twins.sent.size() < 2 || twins.may_be_scattered || !itinerary_.is_sound()) return false;
+    std::vector<Burst> packets = itinerary_.timetable().tell_apart(twins);
+    std::erase_if(packets, [&](const Burst& one) { return !begins_a_step(one); });
+    const auto wan_agrees = [&](const Burst& one) {
+      const auto outcome = outcomes_.find(second_of(one.sent.front().seen->slot));
+      return outcome == outcomes_.end() ||
+             std::ranges::any_of(outcome->second.on(*one.group), [&](const Ruling& ruling) {
+               const Packet& packet = ruling.packet;
+               return is_at(one.sent.front(), ruling.sent) && packet.count == 1 && packet.duplicates == 0 &&
+                      !packet.is_repeat &&
+                      (one.arrived.empty() ? packet.fate != Fate::delivered
+                                           : ruling.arrival && is_at(one.arrived.front(), *ruling.arrival));
+             });
+    };
+    if (packets.empty() || !std::ranges::all_of(packets, wan_agrees)) return false;
+    for (Burst& one : packets) follow(one);
+    return true;
+  }
+
+  void follow(Burst& burst) {
+    if (!begins_a_step(burst) || follow_one_by_one(burst)) return;
     Senders senders = senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&

@@ -1,0 +1,33 @@
+// One packet's sightings, before they are put in order.
+#pragma once
+
+#include "match/legs/journey.h"
+
+namespace sojourn::match {
+
+/// The sightings of the same bytes that are too close in time to be told apart: nearly always one packet's.
+struct Burst {
+  const Group* group = nullptr;  ///< Its flow is the route's track's, even if neither end saw it.
+  Journey sent;                  ///< Each sighting by itself, in order of time.
+  Journey on_the_way;
+  Journey arrived;
+  bool has_twins = false;  ///< The window has other bursts of these bytes.
+  /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
+  bool may_be_scattered = false;
+  bool may_be_one_slow_packet = false;  ///< Only the time between the bursts speaks for twins.
+};
+
+/// Whether either end, or one side of a probe on the way, has more than one frame.
+inline bool is_seen_twice(const Burst& burst) {
+  const auto repeats = [](const Journey& visits) {
+    return std::ranges::any_of(visits, [&](const Visit& one) {
+      return one.extra_copies > 0 || std::any_of(visits.data(), &one, [&](const Visit& earlier) {
+               return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
+             });
+    });
+  };
+  return burst.sent.size() > 1 || burst.arrived.size() > 1 || repeats(burst.sent) || repeats(burst.on_the_way) ||
+         repeats(burst.arrived);
+}
+
+}  // namespace sojourn::match
