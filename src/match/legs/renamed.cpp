@@ -123,16 +123,23 @@ void RenamedOnTheWay::pair_last_legs(const LookRules& rules) {
   Track& ends = *route_.track;
   const Stage far = route_.arrival_stage();
   std::vector<Look> looks;
-  for (const Block& block : ends.blocks(far, slots_)) {
-    for_each_group(block.groups, [&](const Group& group) {
-      const Sighting& came = group.within(far, slots_).back();
-      if (!block.holds(came) || !group.within(route_.departure_stage(), slots_).empty()) return;
-      const Group* passing = route_.through->groups().find(group.key);
-      if (passing == nullptr || passing->within(passing_stage, slots_).empty())
-        looks.emplace_back(ends.groups(), group, came, Look::came);
-    });
-  }
+  const auto look_at_strays = [&](Stage stage, Stage other, Look::Sides sides) {
+    for (const Block& block : ends.blocks(stage, slots_)) {
+      for_each_group(block.groups, [&](const Group& group) {
+        const Sighting& seen = group.within(stage, slots_).back();
+        if (!block.holds(seen) || !group.within(other, slots_).empty()) return;
+        const Group* passing = route_.through->groups().find(group.key);
+        if (passing == nullptr || passing->within(passing_stage, slots_).empty())
+          looks.emplace_back(ends.groups(), group, seen, sides);
+      });
+    }
+  };
+  look_at_strays(far, route_.departure_stage(), Look::came);
   if (looks.empty()) return;
+  // Those that went direct account for their own arrivals, which would otherwise make every pair doubtful.
+  look_at_strays(route_.departure_stage(), far, Look::left);
+  std::erase_if(looks, [&](const Look& look) { return !of(*look.group).empty(); });
+  const size_t at_ends = looks.size();
   for (const Block& block : route_.through->blocks(passing_stage, slots_)) {
     for_each_group(block.groups, [&](const Group& group) {
       const Sighting& seen = group.within(passing_stage, slots_).front();
@@ -144,6 +151,7 @@ void RenamedOnTheWay::pair_last_legs(const LookRules& rules) {
     });
   }
   for (const auto [left, came] : pair_lookalikes(looks, rules)) {
+    if (left < looks.data() + at_ends) continue;
     arrivals_.emplace(left->group, copy_alike(*came->group, far, *left->seen));
     ends.add_alias(ends.id_of(route_.through->flow(left->group->flow)), *left->seen, came->group->flow, *came->seen);
   }
