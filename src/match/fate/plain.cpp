@@ -65,14 +65,25 @@ class EntryPicker {
       test_ordinary_groups(in_whole_vectors(count));
       pick(first, count);
     }
-    for (const PlainTrip* next = trips_; const Part& part : parts_) {
-      if (part.plain > 0) entry_.runs.push_back({part.slot, {next, part.plain}});
-      next += part.plain;
+    return finish(extremes);
+  }
+
+  PlainEntry run(std::span<const PairedPacket> packets, std::vector<PairedPacket>& others,
+                 std::vector<PlainPacket>& extremes) {
+    pen_ = scratch_.counter.begin(entry_.keys, packets.size());
+    for (const PairedPacket& packet : packets) {
+      const auto [group, sent, arrival] = packet;
+      if (!test_.rules.shedding.is_even(*group, *sent) || !test_(words_of(*sent), words_of(*arrival))) {
+        others.push_back(packet);
+        continue;
+      }
+      if (parts_.empty() || parts_.back().slot != sent->slot) parts_.push_back({sent->slot, 0, 0});
+      ++parts_.back().plain;
+      PlainTrip& trip = trips_[entry_.packets++];
+      trip.set(words_of(*sent), words_of(*arrival), group->flow);
+      pen_.count(trip, FlowCounter::marks_of(trip));
     }
-    std::fill_n(trips_ + entry_.packets, wide_vector_items, PlainTrip());
-    scratch_.counter.finish(pen_, {trips_, entry_.packets}, window_.route.stages[window_.to], entry_);
-    for_each_node(entry_.to, [&](Node far) { add_extremes(far, extremes); });
-    return std::move(entry_);
+    return finish(extremes);
   }
 
  private:
@@ -82,6 +93,17 @@ class EntryPicker {
     size_t end;
     size_t plain;  // As far as is known yet.
   };
+
+  PlainEntry finish(std::vector<PlainPacket>& extremes) {
+    for (const PlainTrip* next = trips_; const Part& part : parts_) {
+      if (part.plain > 0) entry_.runs.push_back({part.slot, {next, part.plain}});
+      next += part.plain;
+    }
+    std::fill_n(trips_ + entry_.packets, wide_vector_items, PlainTrip());
+    scratch_.counter.finish(pen_, {trips_, entry_.packets}, window_.route.stages[window_.to], entry_);
+    for_each_node(entry_.to, [&](Node far) { add_extremes(far, extremes); });
+    return std::move(entry_);
+  }
 
   std::span<const Group* const> list_groups(std::span<const Block> blocks) {
     // With room to fetch ahead of the last.
@@ -218,6 +240,23 @@ void PlainPackets::pick(const Window& window, const PlainRules& rules, std::vect
     size_ += entry.packets;
     if (entry.packets > 0) entries_.push_back(std::move(entry));
   });
+}
+
+void PlainPackets::pick(const Window& window, const PlainRules& rules, std::span<const std::vector<PairedPacket>> lists,
+                        std::vector<PairedPacket>& others) {
+  size_t packets = 0;
+  for (const std::vector<PairedPacket>& list : lists) packets += list.size();
+  *this = {};
+  trips_ = std::make_unique_for_overwrite<PlainTrip[]>(packets + wide_vector_items);  // NOLINT(*-avoid-c-arrays)
+  thread_local Scratch scratch;
+  std::vector<const Group*> none;
+  for (const std::vector<PairedPacket>& list : lists) {
+    if (list.empty()) continue;
+    PlainEntry entry =
+        EntryPicker(window, rules, list[0].sent->node, &trips_[size_], scratch, none).run(list, others, extremes_);
+    size_ += entry.packets;
+    if (entry.packets > 0) entries_.push_back(std::move(entry));
+  }
 }
 
 }  // namespace sojourn::match

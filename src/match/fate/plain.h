@@ -73,10 +73,21 @@ struct PlainEntry {
   boost::container::static_vector<PlainRun, slots_per_second> runs;
 };
 
+/// A packet whose two sightings the caller has found, as on a leg.
+struct PairedPacket {
+  const Group* group;
+  const Sighting* sent;
+  const Sighting* arrival;
+};
+
 class PlainPackets {
  public:
   /// Replaces the content. Appends to `others` the second's remaining groups, as far as shedding left them.
   void pick(const Window& window, const PlainRules& rules, std::vector<const Group*>& others);
+  /// The same for packets that have no twin, and that shedding keeps. Each list is of one probe, in order of slot, and
+  /// within a slot's flow in order of time.
+  void pick(const Window& window, const PlainRules& rules, std::span<const std::vector<PairedPacket>> lists,
+            std::vector<PairedPacket>& others);
 
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] std::span<const PlainEntry> entries() const { return {entries_.data(), entries_.size()}; }

@@ -31,6 +31,8 @@ class GroupTable {
   [[nodiscard]] static uint64_t key_of_record(batch::EncodedFlow flow, uint64_t digest);
   /// Null if there is none. Keys are the same in every table.
   [[nodiscard]] const Group* find(uint64_t key) const;
+  /// The same for the keys of another table's groups. Their cache misses overlap.
+  void find_like(std::span<const Group* const> others, std::span<const Group*> found) const;
   /// The record's, with zeros for the bits that it did not carry.
   [[nodiscard]] uint64_t digest_of(const Group& group, const Sighting& sighting) const;
   /// Finds out which of the groups added to are now regular.

@@ -116,6 +116,24 @@ const Group* GroupTable::find(uint64_t key) const {
   return !pages_.empty() && index_.entries().find(key, is_its_group) ? group : nullptr;
 }
 
+void GroupTable::find_like(std::span<const Group* const> others, std::span<const Group*> found) const {
+  if (pages_.empty()) return void(std::ranges::fill(found, nullptr));
+  const KeyIndex::Entries index = index_.entries();
+  for (const Group* other : others) other->prefetch();
+  for (const Group* other : others) {
+    index.prefetch(index.home_of(other->key));
+    other->prefetch_crowds();
+  }
+  for (const Group* other : others) {
+    const GroupId guess = index.guess(other->key, index.home_of(other->key));
+    if (const auto& groups = pages_[guess / page_size].groups) (*groups)[guess % page_size].prefetch();
+  }
+  for (size_t at = 0; at < others.size(); ++at) {
+    found[at] = find(others[at]->key);
+    if (found[at] != nullptr) found[at]->prefetch_crowds();
+  }
+}
+
 void GroupTable::prepare_for(Slot slot) const {
   for (const Page& page : pages_) {
     if (page.last < slot - usual_flight) continue;

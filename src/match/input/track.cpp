@@ -94,13 +94,14 @@ void Track::join(Second second, SlotRange slots) {
 
 void Track::join(Stage stage, Block& block, ByteView upcoming) {
   thread_local batch::SliceReader reader;
-  const std::optional<batch::SliceView> slice = reader.read(block.encoded.view());
+  std::optional<batch::SliceView> slice = reader.read(block.encoded.view());
   block.joined = true;
   block.track = this;
   block.stage = stage;
   block.damaged = !slice || slice->latest_offset_us > in_micros(batch::longest_batch);
   may_be_damaged_ |= block.damaged;
   if (block.damaged) return;
+  if (edit_ != nullptr) edit_(*slice);
   groups_.add(*slice, stage, {.node = block.node, .slot = block.slot}, block.groups, upcoming.data());
   block.has_copies = std::ranges::any_of(slice->marked, &batch::MarkedRecords::copies);
   block.repeats_a_core = std::ranges::adjacent_find(slice->digests, {}, packet::core_of) != slice->digests.end();

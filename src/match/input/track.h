@@ -31,6 +31,9 @@ class Track {
   explicit Track(StageSet stages, std::function<SharedBytes(const Block&)> reread = {})
       : stages_(stages), reread_(std::move(reread)), groups_(stages) {}
 
+  /// Has each slice changed before it is joined.
+  void edit_slices_with(void (*edit)(batch::SliceView&)) { edit_ = edit; }
+
   void add(Stage stage, Block block);
   void forget(SlotRange slots);
   /// A probe of the stage, whose headers may state rates. It must outlive the track.
@@ -93,6 +96,7 @@ class Track {
 
   StageSet stages_;
   std::function<SharedBytes(const Block&)> reread_;
+  void (*edit_)(batch::SliceView&) = nullptr;
   std::array<BlockList, stage_count> blocks_;
   std::array<boost::container::small_vector<const Holdings*, 2>, stage_count> probes_;
   GroupTable groups_;
