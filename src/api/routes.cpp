@@ -7,6 +7,7 @@
 #include "console/assets.h"
 #include "openapi.h"
 #include "packet/unmeasured.h"
+#include "reports/proof/report_evidence.h"
 #include "reports/sla/report_job.h"
 #include "results/evidence.h"
 #include "results/omission_json.h"
@@ -29,11 +30,12 @@ constexpr size_t small_page_rows = 2000;
 
 struct ReportForm {
   std::string_view content_type;
-  std::string (*write)(const reports::SlaReport&);
+  std::string (*write)(const reports::SlaReport&);  ///< Null for the evidence, which is made from its input.
 };
-constexpr std::array<ReportForm, 3> report_forms{{{json_type, reports::report_json},
+constexpr std::array<ReportForm, 4> report_forms{{{json_type, reports::report_json},
                                                   {"text/csv; charset=utf-8", reports::report_csv},
-                                                  {"text/html; charset=utf-8", reports::report_html}}};
+                                                  {"text/html; charset=utf-8", reports::report_html},
+                                                  {"application/octet-stream", nullptr}}};
 
 Result<> check_one_row(const Window& window) {
   if (window.end - window.start > last_second) return fail("start must be 0 or later for a row over the whole time");
@@ -356,7 +358,8 @@ Result<> Routes::report(const Call& call) {
   // A line that awaits any record is inconclusive, so the seconds that are merely young are left out.
   window.least_age = (call.network->loss_wait + 8s) / 1s;
   const ReportForm form =
-      report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html"}).value_or(0));
+      report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html", "evidence"}).value_or(0));
+  query.sums = form.write == nullptr;
   SOJOURN_TRY(call.parameters.check());
   SOJOURN_TRY(check_one_row(window));
   const auto send = [reply = call.reply](Response response) {
@@ -369,19 +372,21 @@ Result<> Routes::report(const Call& call) {
     const auto read_all = [this, reply](const results::Query& query, Nanos deadline, ClusterReader::Answered done) {
       cluster_.query_all_pages(query, reply, deadline, std::move(done));
     };
-    reports::gather_report(cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s},
-                           read_all, [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
-                             auto write = [form, request = std::move(request), input = std::move(input)] {
-                               const reports::SlaReport report = reports::make_report(request, input);
-                               const Result<> names = check_names(request.query, request.history, request.carrier);
-                               if (!names && std::ranges::all_of(report.lines, [](const reports::ReportLine& line) {
-                                     return line.from.empty();
-                                   }))
-                                 return error_response(400, names.error().message);
-                               return make_response(form.content_type, form.write(report));
-                             };
-                             loop_.compute(Pool::read, std::move(write), send);
-                           });
+    reports::gather_report(
+        cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s}, read_all,
+        [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
+          auto write = [form, request = std::move(request), input = std::move(input)] {
+            const reports::SlaReport report = reports::make_report(request, input);
+            const Result<> names = check_names(request.query, request.history, request.carrier);
+            if (!names &&
+                std::ranges::all_of(report.lines, [](const reports::ReportLine& line) { return line.from.empty(); }))
+              return error_response(400, names.error().message);
+            return make_response(form.content_type, request.query.sums
+                                                        ? std::string(text_of(encode_report_evidence(request, input)))
+                                                        : form.write(report));
+          };
+          loop_.compute(Pool::read, std::move(write), send);
+        });
   });
   return {};
 }

@@ -8,11 +8,13 @@
 
 #include "api/page.h"
 #include "cli/reading.h"
+#include "cli/verify_report.h"
 #include "cluster/backup/backup.h"
 #include "cluster/backup/folder.h"
 #include "cluster/query/lost_time.h"
 #include "io/folder_disk.h"
 #include "io/replace_file.h"
+#include "reports/proof/claims.h"
 #include "results/evidence.h"
 #include "store/final_ranges.h"
 
@@ -47,7 +49,8 @@ std::ifstream open_input(const std::filesystem::path& path) {
   return file;
 }
 
-void read_export(std::istream& in, const std::string& name, Audit& audit) {
+/// A report holds no rows, and its text is returned.
+std::optional<std::string> read_export(std::istream& in, const std::string& name, Audit& audit) {
   constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
   size_t bytes = 0;
   std::string text;
@@ -56,11 +59,14 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
     if (bytes > most_row_bytes) throw std::runtime_error(name + " is over 1 GiB; verify it in parts");
     if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
     if (text.find_first_not_of(" \t\r") == std::string::npos) continue;
+    if (audit.rows() == 0 && reports::looks_like_a_report(text))
+      return text + '\n' + std::string(std::istreambuf_iterator<char>(in), {});
     if (const auto added = audit.add_row(line, text); !added) {
       throw std::runtime_error(fmt::format("{}:{}: {}", name, line, added.error().message));
     }
   }
   if (audit.rows() == 0) throw std::runtime_error(name + " holds no rows");
+  return std::nullopt;
 }
 
 bool hides_provisional_rows(const results::Omission& gap) {
@@ -160,9 +166,13 @@ std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audi
   return pages;
 }
 
-Pages load_evidence(const std::filesystem::path& path) {
+SharedBytes content_of(const std::filesystem::path& path) {
   std::ifstream file = open_input(path);
-  const SharedBytes bytes(Bytes(std::istreambuf_iterator<char>(file), {}));
+  return Bytes(std::istreambuf_iterator<char>(file), {});
+}
+
+Pages load_evidence(const std::filesystem::path& path) {
+  const SharedBytes bytes = content_of(path);
   const bool is_old = !bytes.empty() && bytes.view().front() == first_evidence_file_format.version;
   return {or_throw(unpack<std::vector<SharedBytes>>(is_old ? first_evidence_file_format : evidence_file_format, bytes)),
           is_old ? Audit::Source::names_its_periods : Audit::Source::may_have_hidden_some};
@@ -176,8 +186,7 @@ mode_t mode_for(const std::filesystem::file_status& earlier) {
   return 0666 & ~mask;
 }
 
-void save_evidence(const std::filesystem::path& path, const std::vector<SharedBytes>& pages) {
-  const auto bytes = pack(evidence_file_format, pages);
+void save_evidence(const std::filesystem::path& path, ByteView bytes) {
   const std::filesystem::file_status earlier = std::filesystem::status(path);
   if (!exists(earlier) || is_regular_file(earlier)) {
     or_throw(io::replace_file(std::filesystem::weakly_canonical(path), text_of(bytes), mode_for(earlier)));
@@ -204,14 +213,22 @@ void note_period(Audit& audit, const results::EvidencePage& page) {
 /// The cluster's own sums lack such seconds too, and no other source has them.
 bool is_written_off(const std::string& cause) { return cause.find(" has lost the results ") != std::string::npos; }
 
+void run_for_report(const Options& options, const std::string& report) {
+  if (!options.backup.empty()) {
+    throw std::runtime_error(
+        "a report cannot be verified against a backup's folder: restore the backup, and verify against that cluster");
+  }
+  const auto saved = options.evidence.empty() ? std::nullopt : std::optional(content_of(options.evidence));
+  const SharedBytes evidence = verify_report(options.rows, report, options.api, saved);
+  if (!options.save_evidence.empty()) save_evidence(options.save_evidence, evidence.view());
+}
+
 void run(const Options& options) {
   Audit audit;
-  if (options.rows == "-") {
-    read_export(std::cin, "standard input", audit);
-  } else {
-    std::ifstream file = open_input(options.rows);
-    read_export(file, options.rows, audit);
-  }
+  const bool is_piped = options.rows == "-";
+  std::ifstream file = is_piped ? std::ifstream() : open_input(options.rows);
+  if (const auto report = read_export(is_piped ? std::cin : file, is_piped ? "standard input" : options.rows, audit))
+    return run_for_report(options, *report);
   auto [pages, source] = !options.evidence.empty() ? load_evidence(options.evidence)
                          : !options.backup.empty() ? Pages{read_evidence(options.backup, audit)}
                                                    : Pages{fetch_evidence(options.api, audit)};
@@ -242,7 +259,7 @@ void run(const Options& options) {
   }
   // Not before: once the blocks have expired, the file of an earlier run is the only proof.
   if (!options.save_evidence.empty()) {
-    save_evidence(options.save_evidence, pages);
+    save_evidence(options.save_evidence, pack(evidence_file_format, pages));
     if (const size_t unproven = or_throw(audit.findings(may_have_hidden_some)).size(); unproven > 0)
       spdlog::warn("the file alone cannot prove {} of the rolled-up rows: export and keep their seconds too", unproven);
   }
@@ -261,11 +278,13 @@ void run(const Options& options) {
 
 void add_verify_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("verify", "Check exported final rows against the chain of result blocks");
-  command.add_option("rows", options->rows, "Rows as JSON Lines, or - for standard input")->required();
+  CLI::App& command = *app.add_subcommand(
+      "verify", "Check exported final rows against the chain of result blocks, or a report against its sums");
+  command.add_option("rows", options->rows, "Rows as JSON Lines, a report as JSON or CSV, or - for standard input")
+      ->required();
   add_api_options(command, options->api);
-  auto* save =
-      command.add_option("--save-evidence", options->save_evidence, "Keep the blocks that prove the rows in this file");
+  auto* save = command.add_option("--save-evidence", options->save_evidence,
+                                  "Keep what proves the rows or the report in this file");
   auto* backup =
       command.add_option("--backup", options->backup, "Check against the folder of `sojourn backup`, with no cluster")
           ->check(CLI::ExistingDirectory);

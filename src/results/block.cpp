@@ -17,7 +17,7 @@ constexpr Format first_body_format{body_format.name, 1};
 constexpr Format header_format{"a block's header", 1};
 
 /// Comes first in whatever is hashed, so that nothing can pass for something of another sort.
-enum class Domain : uint8_t { header, sheet, sheet_hashes, unreadable_body };
+enum class Domain : uint8_t { header, sheet, sheet_hashes, unreadable_body, sums };
 
 Hash sha256(Domain domain, std::initializer_list<ByteView> pieces) {
   // Fetched once: OpenSSL otherwise looks the algorithm up, under a lock, for every hash.
@@ -105,6 +105,8 @@ Hash hash_of_body(const SharedBytes& body) {
   for (const Sheet& sheet : *sheets) hashes.push_back(hash_of(sheet));
   return root_of(hashes);
 }
+
+Hash hash_of_sums(ByteView sums) { return sha256(Domain::sums, {sums}); }
 
 std::string to_hex(const Hash& hash) { return fmt::format("{:02x}", fmt::join(hash, "")); }
 

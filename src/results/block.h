@@ -27,6 +27,8 @@ struct Block {
 [[nodiscard]] Hash hash_of(const BlockHeader& header);
 /// The hash of its sheets' hashes, so that one path's rows can be proved without showing the others.
 [[nodiscard]] Hash hash_of_body(const SharedBytes& body);
+/// Of what a report is made from.
+[[nodiscard]] Hash hash_of_sums(ByteView sums);
 
 [[nodiscard]] std::string to_hex(const Hash& hash);
 

@@ -15,35 +15,6 @@ namespace json = boost::json;
 
 constexpr Format evidence_format{"the evidence", 1};
 
-/// Compares values, not text, since a file may have passed through a tool that prints 2.0 as 2.
-std::optional<std::string> difference(const json::value& truth, const json::value& claim, const std::string& name) {
-  const auto inner = [&](const auto& key) { return fmt::format("{}{}{}", name, name.empty() ? "" : ".", key); };
-  if (truth.is_object() && claim.is_object()) {
-    for (const auto& [key, value] : truth.get_object()) {
-      const json::value* claimed = claim.get_object().if_contains(key);
-      if (auto found = difference(value, claimed != nullptr ? *claimed : json::value(), inner(std::string_view(key))))
-        return found;
-    }
-    for (const auto& [key, value] : claim.get_object()) {
-      if (!truth.get_object().contains(key)) return fmt::format("{} is not in the chain", inner(json::serialize(key)));
-    }
-    return std::nullopt;
-  }
-  if (truth.is_array() && claim.is_array() && truth.get_array().size() == claim.get_array().size()) {
-    for (size_t i = 0; i < truth.get_array().size(); ++i) {
-      if (auto found = difference(truth.at(i), claim.at(i), inner(i))) return found;
-    }
-    return std::nullopt;
-  }
-  const auto text = [](const json::value& value) {
-    return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
-  };
-  const bool same =
-      truth.is_number() && claim.is_number() ? truth.to_number<double>() == claim.to_number<double>() : truth == claim;
-  return same ? std::nullopt
-              : std::optional(fmt::format("{} is {}, but the chain has {}", name, text(claim), text(truth)));
-}
-
 json::value json_of(const Row& row) {
   std::string text;
   append_json(text, row);
@@ -58,7 +29,7 @@ std::optional<std::string> difference(const Row& truth, const std::string& claim
   json::value expected = json::parse(text);
   const json::value claimed = json::parse(claim);
   if (is_old && !claimed.as_object().contains("availability")) expected.as_object().erase("availability");
-  return difference(expected, claimed, "");
+  return first_difference(expected, claimed);
 }
 
 /// Whether the claim is what 0.3.0 made of the same samples, or what is now made of its roll-ups. `truth` is unweighed.
@@ -70,10 +41,40 @@ bool is_older_form(Row truth, const std::string& claim) {
   json::value expected = json_of(truth);
   truth.unknown = 0;
   expected.as_object()["loss_interval"] = json_of(truth).at("loss_interval");
-  return !difference(expected, json::parse(claim), "");
+  return !first_difference(expected, json::parse(claim));
 }
 
 }  // namespace
+
+std::optional<std::string> first_difference(const json::value& truth, const json::value& claim, std::string_view source,
+                                            const std::string& name) {
+  const auto inner = [&](const auto& key) { return fmt::format("{}{}{}", name, name.empty() ? "" : ".", key); };
+  if (truth.is_object() && claim.is_object()) {
+    for (const auto& [key, value] : truth.get_object()) {
+      const json::value* claimed = claim.get_object().if_contains(key);
+      if (auto found = first_difference(value, claimed != nullptr ? *claimed : json::value(), source,
+                                        inner(std::string_view(key))))
+        return found;
+    }
+    for (const auto& [key, value] : claim.get_object()) {
+      if (!truth.get_object().contains(key)) return fmt::format("{} is not in {}", inner(json::serialize(key)), source);
+    }
+    return std::nullopt;
+  }
+  if (truth.is_array() && claim.is_array() && truth.get_array().size() == claim.get_array().size()) {
+    for (size_t i = 0; i < truth.get_array().size(); ++i) {
+      if (auto found = first_difference(truth.at(i), claim.at(i), source, inner(i))) return found;
+    }
+    return std::nullopt;
+  }
+  const auto text = [](const json::value& value) {
+    return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
+  };
+  const bool same =
+      truth.is_number() && claim.is_number() ? truth.to_number<double>() == claim.to_number<double>() : truth == claim;
+  return same ? std::nullopt
+              : std::optional(fmt::format("{} is {}, but {} has {}", name, text(claim), source, text(truth)));
+}
 
 Bytes encode_evidence(const EvidencePage& page) { return pack(evidence_format, page); }
 

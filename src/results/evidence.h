@@ -1,6 +1,7 @@
 // Checks exported rows against the chains of blocks that they came from (docs/results.md).
 #pragma once
 
+#include <boost/json/value.hpp>
 #include <map>
 #include <set>
 
@@ -17,6 +18,13 @@ struct EvidencePage {
 
 [[nodiscard]] Bytes encode_evidence(const EvidencePage& page);
 [[nodiscard]] Result<EvidencePage> decode_evidence(const SharedBytes& bytes);
+
+/// Names a field in which they differ. It compares values, not text, since a file may have passed through a tool that
+/// prints 2.0 as 2. `source` is where the truth is from.
+[[nodiscard]] std::optional<std::string> first_difference(const boost::json::value& truth,
+                                                          const boost::json::value& claim,
+                                                          std::string_view source = "the chain",
+                                                          const std::string& name = "");
 
 /// Give it all rows, then the evidence for each scope, then ask for its findings.
 class Audit {

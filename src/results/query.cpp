@@ -182,6 +182,7 @@ bool comes_first(Order order, const Row& a, const Row& b) {
 void append_page(Answer& all, Answer page) {
   move_onto(all.rows, page.rows);
   add_gaps(all, page);
+  all.sums.merge(page.sums);
   add_omissions(all.unavailable, std::move(page.unavailable));
 }
 
@@ -202,6 +203,7 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
     merge_sorted(query, parts, merged);
   }
   for (Answer& part : parts) merged.unseen.merge(part.unseen);
+  for (Answer& part : parts) merged.sums.merge(part.sums);
   for (const Answer& part : parts) add_gaps(merged, part);
   for (Answer& part : parts) add_omissions(merged.unavailable, std::move(part.unavailable));
   std::ranges::sort(merged.unavailable, {}, &Omission::text);

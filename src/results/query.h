@@ -111,6 +111,7 @@ struct Query {
   std::map<config::SiteId, RangeSet> lives;
   Second lives_until = earliest_slot;
   bool by_dscp = false;  ///< In place of each path row, one for each of its classes.
+  bool sums = false;     ///< For a report's rows: take only final seconds, and fill the answer's `sums`.
 };
 
 /// A collector that cannot learn the newest heads may not know the newest network file either.
@@ -141,6 +142,14 @@ struct Expiry {
   RangeSet minutes;
 };
 
+/// One direction's final seconds in part of a period, as a rolled-up sheet with no flow.
+struct Sum {
+  SharedBytes sheet;
+  Segments final_segments = 0;  ///< In the whole period.
+};
+/// By start and direction.
+using Sums = std::map<Position, Sum>;
+
 struct Answer {
   std::vector<Row> rows;
   /// Empty on the last page. A page that cost too much to fill may be short, or empty, and still have a next.
@@ -155,6 +164,7 @@ struct Answer {
   std::map<std::pair<std::string, std::string>, double> unseen;
   Silences silences;
   Expiry expired;
+  Sums sums;
 };
 
 /// A page holds the rows at or after its cursor, and before its `next`.

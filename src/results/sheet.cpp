@@ -4,9 +4,11 @@
 
 namespace sojourn::results {
 
-bool is_well_formed(const Sheet& sheet) {
+bool is_well_formed(const Sheet& sheet) { return sheet.name.table != Table::pools && is_well_formed_sum(sheet); }
+
+bool is_well_formed_sum(const Sheet& sheet) {
   const SheetName& name = sheet.name;
-  return static_cast<size_t>(name.table) < table_count && sheet.outline.has_value() == (name.table == Table::flows) &&
+  return name.table <= Table::pools && sheet.outline.has_value() == has_outlines(name.table) &&
          name.time >= second_of(earliest_slot) && name.time <= second_of(latest_slot);
 }
 

@@ -9,9 +9,24 @@
 
 namespace sojourn::results {
 
-/// `losses` repeats the flow rows that lost packets, with that count alone, so that ranking them reads little.
-enum class Table : uint8_t { paths, flows, losses };
+enum class Table : uint8_t {
+  paths,
+  flows,
+  losses,  ///< The flow rows that lost packets, again, with that count alone, so that ranking them reads little.
+  // No block has the rest (docs/formats/archive.md).
+  pools,          ///< The sum of all of a watch's flows.
+  mentions,       ///< For each flow that is too brief to be summed, the minutes in which it has rows.
+  ranked_losses,  ///< As `losses`, in sheets of like counts. An outline's delay peaks are the highest of those.
+  peaks,          ///< Only an outline, of the mentioned flows' rows.
+  episodes,
+};
+/// Those that a block may have.
 inline constexpr size_t table_count = 3;
+
+constexpr bool has_outlines(Table table) {
+  return table != Table::paths && table != Table::losses && table != Table::episodes;
+}
+constexpr bool has_rows(Table table) { return table <= Table::pools || table == Table::ranked_losses; }
 
 constexpr Table table_of(RowKind kind) { return kind == RowKind::path ? Table::paths : Table::flows; }
 
@@ -71,6 +86,8 @@ struct Sheet {
 
 /// Checks all but its bytes, which are checked as they are read.
 [[nodiscard]] bool is_well_formed(const Sheet& sheet);
+/// The same for a roll-up's, which may be a pool.
+[[nodiscard]] bool is_well_formed_sum(const Sheet& sheet);
 
 /// The short form of a sheet's outline, for bodies and listings. It is written in terms of `previous`.
 void write_outline(ByteWriter& out, const Outline& previous, const Outline& outline);

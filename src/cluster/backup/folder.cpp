@@ -52,6 +52,7 @@ Result<std::unique_ptr<store::Archive>> open_backup(Disk& folder) {
 
 Result<> tidy(store::Archive& archive) {
   const config::Retention for_ever{Nanos::max(), Nanos::max(), Nanos::max(), UINT64_MAX};
+  archive.forgo_shortcuts();
   return archive.maintain({}, for_ever, archive.shards());
 }
 

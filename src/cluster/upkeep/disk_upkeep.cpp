@@ -6,6 +6,7 @@
 
 #include "base/record_file.h"
 #include "cluster/charter/counters.h"
+#include "cluster/charter/network_history.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -210,11 +211,13 @@ void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
       [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(),
-       network = the_.agreement.atlas()->newest(),
+       history = history_of(*the_.agreement.atlas()),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
        budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);
-        return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()}, input_bytes);
+        the_.archive.set_watches(history);
+        return the_.archive.maintain(now, history.back().network->retention, {followed.data(), followed.size()},
+                                     input_bytes);
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

@@ -13,34 +13,6 @@
 namespace sojourn::reports {
 namespace {
 
-/// A watch's rows of one minute, read under each definition that it had then. Unless they agree, it is not known which
-/// of the packets were its own.
-results::Answer in_doubt(std::vector<results::Answer> readings) {
-  const bool agree = std::ranges::all_of(readings, [&](const auto& one) { return one.rows == readings.front().rows; });
-  if (readings.size() == 1) return std::move(readings.front());
-  std::map<std::tuple<results::Position, std::string, bool>, results::Row> largest;
-  results::Answer all;
-  for (results::Answer& reading : readings) {
-    for (results::Row& row : std::exchange(reading.rows, {})) {
-      results::Row& kept = largest.try_emplace({position_of(row), row.carrier, row.is_in_doubt}, row).first->second;
-      if (row.estimates().sent() > kept.estimates().sent()) kept = std::move(row);
-    }
-    append_page(all, std::move(reading));
-  }
-  for (auto& [key, row] : largest) {
-    if (!agree) {
-      const uint64_t packets = row.estimates().sent();
-      row.estimated = {.unknown = packets, .squares = packets * row.one_in};
-      row.unknown += std::exchange(row.delivered, 0) + std::exchange(row.lost, 0);
-      row.delay.reset();
-      row.variation.reset();
-      row.worst_second.reset();
-    }
-    all.rows.push_back(std::move(row));
-  }
-  return all;
-}
-
 /// As against rows that are gone for good, or never were.
 bool is_out_of_reach(const results::Answer& answer) {
   using enum results::Omission::Kind;
@@ -106,8 +78,13 @@ class Job : public std::enable_shared_from_this<Job> {
     std::vector<results::Exclusion> found;  ///< Not yet in the query.
   };
 
+  void keep_sums(const std::string& watch, Reading& reading) {
+    if (reading.query.sums) input_.readings[watch].push_back({reading.query, std::exchange(reading.answer.sums, {})});
+  }
+
   void ask_for_paths() {
     read(std::make_shared<Reading>(Reading{rows_for(request_), [self = shared_from_this()](Reading& reading) {
+                                             self->keep_sums("", reading);
                                              self->input_.paths = std::move(reading.answer);
                                              self->input_.exclusions = std::move(reading.query.exclusions);
                                              self->find_crossings();
@@ -144,7 +121,7 @@ class Job : public std::enable_shared_from_this<Job> {
     query.start = time.begin;
     query.end = time.end;
     query.directions = directions_of(std::views::keys(rows));
-    query.with_egress = false;
+    query.with_egress = query.sums = false;
     query.exclusions.clear();
     auto place = [self = shared_from_this(), reading, window, rows = std::move(rows)](const results::Answer& answer) {
       std::map<Paths::key_type, const results::Row*> telling;
@@ -216,9 +193,11 @@ class Job : public std::enable_shared_from_this<Job> {
       const bool lacks_some = !answer.expired.seconds.empty() || !answer.expired.minutes.empty();
       if (is_split && lacks_some && unit < 3600) {
         watch->second = {};
+        self->input_.readings.erase(watch->first);
         self->readings_.clear();
         return self->ask_for_watch(watch, unit * 60);
       }
+      self->keep_sums(watch->first, reading);
       self->readings_.push_back(std::move(answer));
       if (is_last_reading) append_page(watch->second, in_doubt(std::exchange(self->readings_, {})));
       self->ask_for_watch(watch, unit, part + 1);
@@ -263,6 +242,32 @@ class Job : public std::enable_shared_from_this<Job> {
 };
 
 }  // namespace
+
+results::Answer in_doubt(std::vector<results::Answer> readings) {
+  const bool agree = std::ranges::all_of(readings, [&](const auto& one) { return one.rows == readings.front().rows; });
+  if (readings.size() == 1) return std::move(readings.front());
+  std::map<std::tuple<results::Position, std::string, bool>, results::Row> largest;
+  results::Answer all;
+  for (results::Answer& reading : readings) {
+    for (results::Row& row : std::exchange(reading.rows, {})) {
+      results::Row& kept = largest.try_emplace({position_of(row), row.carrier, row.is_in_doubt}, row).first->second;
+      if (row.estimates().sent() > kept.estimates().sent()) kept = std::move(row);
+    }
+    append_page(all, std::move(reading));
+  }
+  for (auto& [key, row] : largest) {
+    if (!agree) {
+      const uint64_t packets = row.estimates().sent();
+      row.estimated = {.unknown = packets, .squares = packets * row.one_in};
+      row.unknown += std::exchange(row.delivered, 0) + std::exchange(row.lost, 0);
+      row.delay.reset();
+      row.variation.reset();
+      row.worst_second.reset();
+    }
+    all.rows.push_back(std::move(row));
+  }
+  return all;
+}
 
 void gather_report(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
                    std::function<void(ReportRequest, ReportInput)> done) {

@@ -86,6 +86,11 @@ struct ReportRequest {
   std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
 };
 
+struct SummedReading {
+  results::Query query;
+  results::Sums sums;
+};
+
 struct ReportInput {
   results::Answer paths;
   std::map<std::string, results::Answer> watches;
@@ -95,6 +100,8 @@ struct ReportInput {
   std::optional<std::vector<results::Exclusion>> exclusions;
   bool has_unfinished_seconds = false;  ///< On any path, up to the period's end, before the rows were read.
   bool sees_multicast = false;          ///< Some probe warns of it now.
+  /// If the query asks for sums: what the rows were made from, by watch, and under "" for the paths.
+  std::map<std::string, std::vector<SummedReading>> readings;
 };
 
 [[nodiscard]] inline std::array<std::string, 4> crossing_key(const results::Row& row) {

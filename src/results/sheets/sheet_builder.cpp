@@ -174,7 +174,7 @@ void SheetBuilder::finish() {
   for (const ByteView part : {heads_.view(), packed, keys_.view()}) sheet.sized(part);
   sheet.raw(rows_.view());
   outline_.last = key_writer_.last();
-  out_.push_back({name_, name_.table == Table::flows ? std::optional(outline_) : std::nullopt, sheet.take()});
+  out_.push_back({name_, has_outlines(name_.table) ? std::optional(outline_) : std::nullopt, sheet.take()});
 
   for (Known& known : kinds_) known = {known.terms, known.segment};
   legend_.kinds.clear();

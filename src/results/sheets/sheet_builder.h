@@ -24,6 +24,10 @@ class SheetBuilder {
                  std::span<const int32_t> variations);
   /// For any other flow: its rows, and then its key.
   void add_row(const Figures& figures);
+  /// In place of rows, in a table that has none.
+  void add_bytes(ByteView bytes) { rows_.raw(bytes); }
+  /// That of the sheet in hand, for a table whose peaks are not its rows' delays.
+  [[nodiscard]] Outline& outline() { return outline_; }
   void end_flow(const FlowKey& flow);
   void finish();
 

@@ -27,7 +27,8 @@ class SheetMerger::Inputs {
   Result<> advance() {
     Input& input = *heap_.front().input;
     if (!input.reader) SOJOURN_TRY(open(input));
-    const bool more = next_wanted_flow(*input.reader);
+    const std::span<const FlowKey> chosen = input.sheet->chosen_flows;
+    const bool more = chosen.empty() ? next_wanted_flow(*input.reader) : next_among(*input.reader, chosen, {});
     if (input.reader->failed()) return fail("rows of time {} cannot be decoded", input.sheet->time);
 
     if (more) {
@@ -66,17 +67,22 @@ class SheetMerger::Inputs {
     heap_[hole] = place;
   }
 
+  static bool next_among(SheetReader& reader, std::span<const FlowKey> only, const FlowKey& first) {
+    for (const FlowKey* lowest = &std::max(first, only.front()); reader.next_flow(*lowest);) {
+      const auto candidate = std::ranges::lower_bound(only, reader.flow());
+      if (candidate == only.end()) return false;
+      if (*candidate == reader.flow()) return true;
+      lowest = &*candidate;
+    }
+    return false;
+  }
+
   bool next_wanted_flow(SheetReader& reader) const {
     const std::span<const FlowKey> only = rules_.only_flows;
-    for (const FlowKey* lowest = &rules_.first_flow; reader.next_flow(*lowest);) {
+    while (only.empty() ? reader.next_flow(rules_.first_flow) : next_among(reader, only, rules_.first_flow)) {
       const FlowKey& flow = reader.flow();
       if (rules_.last_source && compare_addresses(flow.src, *rules_.last_source) > 0) return false;
-      if (!only.empty()) {
-        const auto candidate = std::ranges::lower_bound(only, flow);
-        if (candidate == only.end()) return false;
-        lowest = &*candidate;
-        if (*candidate != flow) continue;
-      }
+      if (rules_.end_flow && flow >= *rules_.end_flow) return false;
       if (!rules_.wants_flow || rules_.wants_flow(flow)) return true;
     }
     return false;
@@ -113,6 +119,15 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
     if (!rules.pools && !visit_rows(flow, rules, visit)) break;
   }
   if (rules.pools) visit_rows({}, rules, visit);
+  return {};
+}
+
+Result<> SheetMerger::visit_parts(std::span<const LazySheet> sheets, const MergeRules& rules,
+                                  const PartVisitor& visit) {
+  for (Inputs inputs(sheets, rules, labels_); const Inputs::Input* input = inputs.first();) {
+    if (input->reader && !visit(*input->reader, *input->sheet)) break;
+    SOJOURN_TRY(inputs.advance());
+  }
   return {};
 }
 

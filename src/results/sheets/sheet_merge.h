@@ -14,6 +14,8 @@ struct LazySheet {
   std::function<Result<SharedBytes>()> load;
   bool losses_pending = false;  ///< Its lost packets count as pending.
   Second length = 1;            ///< The time that its rows cover.
+  /// In order. If there are any, just these are taken from it, whichever flows the merge's rules ask for.
+  std::span<const FlowKey> chosen_flows;
 };
 
 struct MergeRules {
@@ -31,6 +33,7 @@ struct MergeRules {
   /// For a roll-up that 0.3.0 made and says has `one_in`: the finest rate that it may have had. Empty to believe it.
   std::function<uint32_t(const FlowKey&, const LazySheet&, uint32_t one_in)> finest_rate;
   FlowKey first_flow;                              ///< Flows before it are passed over.
+  std::optional<FlowKey> end_flow;                 ///< The merge ends before it.
   std::optional<Address> last_source;              ///< A sheet is read no further than this address.
   std::span<const FlowKey> only_flows;             ///< In order. Empty to take all.
   std::function<bool(const FlowKey&)> wants_flow;  ///< Empty to take all.
@@ -48,6 +51,12 @@ class SheetMerger {
 
   /// Visits in order of flow.
   [[nodiscard]] Result<> merge(std::span<const LazySheet> sheets, const MergeRules& rules, const Visitor& visit);
+
+  /// Is given a reader that stands at a flow, and may read its rows. Returns whether to go on.
+  using PartVisitor = std::function<bool(SheetReader&, const LazySheet&)>;
+  /// Visits each sheet's part of each flow, in order of flow, and adds nothing up.
+  [[nodiscard]] Result<> visit_parts(std::span<const LazySheet> sheets, const MergeRules& rules,
+                                     const PartVisitor& visit);
 
  private:
   class Inputs;

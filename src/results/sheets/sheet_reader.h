@@ -22,6 +22,8 @@ class SheetReader {
   [[nodiscard]] bool next_row(Figures& figures, PlainFlow& scratch);
   /// In place of next_row(), for a roll-up of seconds: reads all rows of a plain flow. False if it is not one.
   [[nodiscard]] bool read_plain_second(PlainFlow& plain);
+  /// In place of next_row(), in a table that has no rows: what SheetBuilder::add_bytes() was given.
+  [[nodiscard]] ByteView bytes_of_flow() const { return rows_; }
   /// Null if the kind's rows are passed over.
   [[nodiscard]] const Terms* terms_of(uint32_t kind) const {
     return wanted_[kind] ? &legend_.kinds[kind].terms : nullptr;

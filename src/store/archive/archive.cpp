@@ -8,6 +8,7 @@
 #include "store/archive/upkeep/backfill.h"
 #include "store/archive/upkeep/default_cap.h"
 #include "store/archive/upkeep/expiry.h"
+#include "store/archive/upkeep/long_sums.h"
 #include "store/archive/upkeep/roll_up.h"
 #include "store/archive/upkeep/scrubber.h"
 
@@ -63,6 +64,8 @@ struct Archive::State {
   std::optional<Recipe> own_recipe(const History& history, bool is_followed);
   std::vector<Recipe> own_recipes(std::span<const Shard> followed);
   Result<> roll_up(std::span<const Shard> followed);
+  Result<> make_long_sums();
+  void abandon_jobs(Shard shard);
 
   Library library;
   Staging staging;
@@ -80,6 +83,10 @@ struct Archive::State {
   bool over_cap = false;
   std::unique_ptr<RollUp> job;
   size_t next_turn = 0;
+  LongSums long_sums{library};
+  config::History network_history;
+  bool has_roll_ups_left = false;
+  int64_t rolled_up_bytes = 0;  // In the last call.
 };
 
 Result<> Archive::State::commit(Shard shard, uint64_t height, const Hash& hash) {
@@ -250,15 +257,32 @@ Result<> Archive::State::roll_up(std::span<const Shard> followed) {
       std::ranges::any_of(recipes, [&](const Recipe& recipe) { return clock - recipe.stamp() > roll_up_late_after; });
   auto budget = static_cast<int64_t>(std::clamp(is_behind ? UINT64_MAX : due_bytes / calls_a_roll_up,
                                                 least_roll_up_bytes_a_call, most_roll_up_bytes_a_call));
+  const int64_t allowed = budget;
   for (; budget > 0; recipes = own_recipes(followed)) {
     if (!job && recipes.empty()) break;
     // In turn, so that a recipe that keeps failing holds up no other.
-    if (!job) job = std::make_unique<RollUp>(library, recipes[next_turn++ % recipes.size()]);
+    if (!job) {
+      auto started = RollUp::start(library, recipes[next_turn++ % recipes.size()], long_sums.pools());
+      SOJOURN_TRY(started);
+      job = std::move(*started);
+    }
     const auto finished = job->work(budget);
     if (!finished || *finished) job.reset();
     SOJOURN_TRY(finished);
   }
+  has_roll_ups_left = budget <= 0;
+  rolled_up_bytes = allowed - budget;
   return {};
+}
+
+/// They get what the roll-ups leave of a call's work, and nothing while the disk has no room for them.
+Result<> Archive::State::make_long_sums() {
+  return long_sums.work(clock, over_cap ? 0 : static_cast<int64_t>(most_roll_up_bytes_a_call) - rolled_up_bytes);
+}
+
+void Archive::State::abandon_jobs(Shard shard) {
+  if (job && job->pack().shard == shard) job.reset();
+  long_sums.abandon(shard);
 }
 
 Archive::Archive(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -326,7 +350,7 @@ Result<> Archive::yield_to(const results::BlockHeader& header) {
         state_->library.reader().hash_at(*history, height).value_or(hash) == hash)
       continue;
     const std::lock_guard lock(state_->upkeep);
-    if (state_->job && state_->job->shard() == header.shard) state_->job.reset();
+    state_->abandon_jobs(header.shard);
     SOJOURN_TRY(state_->library.disown(header.shard, height));
   }
   return {};
@@ -420,7 +444,7 @@ Result<> Archive::take(Shard shard, const Backfill& backfill, Second oldest) {
 
 Result<> Archive::drop(Shard shard) {
   const std::lock_guard lock(state_->upkeep);
-  if (state_->job && state_->job->shard() == shard) state_->job.reset();
+  state_->abandon_jobs(shard);
   state_->backfiller.abandon(shard);
   state_->backfiller.set_wish(shard, std::nullopt);
   state_->staging.forget(shard, Range{0, greatest_height + 1});
@@ -432,9 +456,10 @@ bool Archive::lacks_for(const results::Query& query, Shard shard) const {
 }
 
 results::Answer Archive::answer(const results::Query& query, std::span<const Shard> shards,
-                                std::span<const std::shared_ptr<const match::Verdict>> verdicts,
-                                Second losses_before) const {
-  return Inquiry(state_->library, state_->provisional_sheets, query).answer(shards, {verdicts, losses_before});
+                                std::span<const std::shared_ptr<const match::Verdict>> verdicts, Second losses_before,
+                                std::function<bool()> goes_on) const {
+  return Inquiry(state_->library, state_->provisional_sheets, query, std::move(goes_on))
+      .answer(shards, {verdicts, losses_before});
 }
 
 Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, std::span<const Shard> followed,
@@ -457,11 +482,29 @@ Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, s
     state.library.note_rests_of_write_offs(history->shard);
   }
   state.scrubber.work(state.clock, state.stored_bytes());
-  for (const Result<>& outcome :
-       {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(), state.roll_up(followed)})
+  for (const Result<>& outcome : {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(),
+                                  state.roll_up(followed), state.make_long_sums()})
     SOJOURN_TRY(outcome);
   SOJOURN_TRY(over_cap);
   return {};
+}
+
+void Archive::set_watches(const config::History& history) {
+  const std::lock_guard lock(state_->upkeep);
+  const auto key_of = [](const config::Version& version) { return std::tie(version.since, version.network); };
+  if (std::ranges::equal(history, state_->network_history, {}, key_of, key_of)) return;
+  state_->network_history = history;
+  state_->long_sums.set_pools(pools_wanted_by(history));
+}
+
+void Archive::forgo_shortcuts() {
+  const std::lock_guard lock(state_->upkeep);
+  state_->long_sums.forgo_shortcuts();
+}
+
+bool Archive::has_work_left() const {
+  const std::lock_guard lock(state_->upkeep);
+  return state_->has_roll_ups_left || (!state_->over_cap && state_->long_sums.has_work_left());
 }
 
 Result<> Archive::sync() {

@@ -113,9 +113,10 @@ class Archive {
   [[nodiscard]] bool lacks_for(const results::Query& query, Shard shard) const;
   /// `verdicts` are the latest uncommitted ones of `shards`; a committed segment beats one of these. From
   /// `losses_before` on, their lost packets are shown as pending. Names in `unavailable` whatever it cannot cover.
+  /// `goes_on` is asked before each read, and can stop the answer. With it, no page ends early for its cost.
   [[nodiscard]] results::Answer answer(const results::Query& query, std::span<const Shard> shards,
                                        std::span<const std::shared_ptr<const match::Verdict>> verdicts,
-                                       Second losses_before = latest_slot) const;
+                                       Second losses_before = latest_slot, std::function<bool()> goes_on = {}) const;
 
   /// Does a bounded amount of scrubbing, repairing, rolling up and expiring. Call about once a second. It may compute
   /// for much of that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than
@@ -123,6 +124,13 @@ class Archive {
   /// `passing_bytes` of the disk hold what will go by itself, and count as free.
   [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
                                   std::span<const Shard> followed = {}, uint64_t passing_bytes = 0);
+  /// Has maintain() keep what reports need for its watches and maintenance windows (pools.h), in new roll-ups and then
+  /// in old ones. Waits for a maintain() that is under way.
+  void set_watches(const config::History& history);
+  /// For an archive that nobody queries: it makes none of the files that only speed up long answers.
+  void forgo_shortcuts();
+  /// Whether the last maintain() left sums to make that it could have begun at once.
+  [[nodiscard]] bool has_work_left() const;
   /// Keeps its caches to their shares of `budget`.
   void limit_caches(MemoryBudget budget);
   /// Makes every commit durable as a commit, which maintain() does only now and then.

@@ -24,7 +24,7 @@ Result<> FileCheck::open(int64_t& budget) {
   const auto summary = read_summary(*file_);
   SOJOURN_TRY(summary);
   for (const BlockPlace& block : summary->blocks | std::views::reverse) blocks_.push_back(block.extent);
-  for (const Table table : {Table::paths, Table::flows, Table::losses}) {
+  for (const Table table : summary->tables()) {
     const auto slabs = read_slabs(*file_, table);
     SOJOURN_TRY(slabs);
     for (const Slab& slab : *slabs) {

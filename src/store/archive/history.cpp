@@ -151,9 +151,15 @@ bool History::outruns_tip() const {
 
 uint64_t History::bytes() const {
   uint64_t total = 0;
-  for (const uint64_t tier_bytes : shelves->bytes) total += tier_bytes;
+  for (const Tier tier : all_tiers) total += shelves->bytes[index_of(tier)] + shortcuts->bytes[index_of(tier)];
   for (const auto& [first, page] : pages) total += page->file->size();
   return total;
+}
+
+bool History::holds(const Pack& pack) const {
+  const PackPtr held = is_shortcut(pack.tier) ? shortcuts->pack_at(pack.tier, pack.times.begin)
+                                              : shelves->pack_at(pack.tier, pack.heights.begin);
+  return held.get() == &pack;
 }
 
 void History::change_shelves(const std::function<void(Shelves&)>& change) {

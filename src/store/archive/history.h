@@ -8,6 +8,7 @@
 #include "results/omission.h"
 #include "store/archive/archive.h"
 #include "store/archive/page.h"
+#include "store/archive/shortcuts.h"
 
 namespace sojourn::store {
 
@@ -47,6 +48,7 @@ struct History {
   std::shared_ptr<const Tip> tip;    ///< Null before the first block.
   std::map<int64_t, PagePtr> pages;  ///< By first height.
   std::shared_ptr<const Shelves> shelves = std::make_shared<const Shelves>();
+  std::shared_ptr<const Shortcuts> shortcuts = std::make_shared<const Shortcuts>();
 
   [[nodiscard]] int64_t height() const { return tip ? static_cast<int64_t>(tip->header.height) : 0; }
   /// Null if no unsealed page covers that height.
@@ -72,6 +74,8 @@ struct History {
   /// Damage took the newest blocks, but not what was made from them.
   [[nodiscard]] bool outruns_tip() const;
   [[nodiscard]] uint64_t bytes() const;
+  /// False once that very pack has expired or been replaced.
+  [[nodiscard]] bool holds(const Pack& pack) const;
 
   /// Changes a copy of the shelves.
   void change_shelves(const std::function<void(Shelves&)>& change);

@@ -165,8 +165,10 @@ std::unique_ptr<PackWriter> Library::start_pack(const Pack& pack) {
 Result<> Library::install(const PackPtr& pack) {
   const auto shelves = history(pack->shard)->shelves;
   const PackPtr rival = shelves->pack_at(pack->tier, pack->heights.begin);
-  const bool surplus = (rival && rival->heights.end >= pack->heights.end) ||
-                       shelves->expired[index_of(pack->tier)].heights.contains(pack->heights);
+  const bool surplus =
+      (rival && std::tie(rival->heights.end, rival->edition) >= std::tie(pack->heights.end, pack->edition)) ||
+      (rival && rival->heights.begin < pack->heights.begin && rival->heights.end == pack->heights.end) ||
+      shelves->expired[index_of(pack->tier)].heights.contains(pack->heights);
   if (surplus) return rival && rival->file_name() == pack->file_name() ? Result<>() : disk_.remove(pack->file_name());
 
   const std::vector<PackPtr> replaced = shelves->packs_within(pack->tier, pack->heights);
@@ -177,6 +179,14 @@ Result<> Library::install(const PackPtr& pack) {
     });
   });
   return remove(replaced);
+}
+
+Result<> Library::change_shortcuts(Shard shard, const ShortcutChange& change) {
+  auto changed = std::make_shared<Shortcuts>(*history(shard)->shortcuts);
+  std::vector<PackPtr> removed;
+  change(*changed, removed);
+  publish(shard, [&](History& history) { history.shortcuts = changed; });
+  return remove(removed);
 }
 
 Result<> Library::remove(const std::vector<PackPtr>& packs) {
@@ -253,6 +263,11 @@ Result<Page> Library::load_page(Shard shard, Range heights) {
 
 Result<> Library::disown(Shard shard, int64_t height) {
   // The roll-ups go first, since after a crash only the block would show that they are wrong.
+  if (history(shard)->shortcuts->basis) {
+    SOJOURN_TRY(save_shortcuts(disk_, shard, {}));
+    SOJOURN_TRY(change_shortcuts(
+        shard, [](Shortcuts& all, std::vector<PackPtr>& removed) { removed = std::exchange(all, {}).all_packs(); }));
+  }
   for (const Tier tier : {Tier::hours, Tier::minutes}) {
     const PackPtr pack = history(shard)->shelves->pack_at(tier, height);
     if (!pack) continue;
@@ -304,6 +319,14 @@ Result<> Library::repair_roll_up(const PackPtr& pack) {
 }
 
 Result<> Library::repair(const Suspect& suspect) {
+  if (is_shortcut(suspect.tier)) {
+    const PackPtr pack = history(suspect.shard)->shortcuts->pack_at(suspect.tier, suspect.height);
+    if (int64_t budget = INT64_MAX; !pack || FileCheck(disk_, pack).work(budget)) return {};
+    spdlog::warn("{} is damaged or missing, and will be made again", pack->file_name());
+    return change_shortcuts(pack->shard, [&](Shortcuts& all, std::vector<PackPtr>& removed) {
+      all.forget(pack->tier, pack->times, removed);
+    });
+  }
   if (suspect.tier == Tier::seconds)
     return repair_blocks(suspect.shard, aligned_around(suspect.height, layout_.page_blocks));
   const PackPtr pack = history(suspect.shard)->shelves->pack_at(suspect.tier, suspect.height);

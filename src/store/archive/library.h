@@ -33,6 +33,9 @@ class Library {
   [[nodiscard]] Result<> install(const PackPtr& pack);
   /// Records that heights have expired, and removes the files that hold no others.
   [[nodiscard]] Result<> expire(Shard shard, const ByTier<Expired>& more);
+  /// `change` is given a copy to alter, and a list for the packs that it takes out, which are then removed.
+  using ShortcutChange = std::function<void(Shortcuts&, std::vector<PackPtr>& removed)>;
+  [[nodiscard]] Result<> change_shortcuts(Shard shard, const ShortcutChange& change);
   /// Checks a file and takes out what is damaged, which then counts as lacking.
   [[nodiscard]] Result<> repair(const Suspect& suspect);
   /// Tries again, less and less often, the files that repair() could not read.

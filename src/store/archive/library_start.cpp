@@ -13,6 +13,7 @@ constexpr std::array earlier_version_files{"results/version.v2", "results/versio
 
 struct Found {
   std::vector<Pack> packs;
+  std::vector<Pack> shortcuts;
   std::vector<int64_t> pages;
   bool has_expired = false;
 };
@@ -35,7 +36,8 @@ Result<Inventory> take_inventory(const std::vector<FileInfo>& files) {
                std::ranges::count(earlier_version_files, file.name) == 0) {
       return fail("{} was written by a later release: run that release, or empty the data folder", file.name);
     } else if (const auto pack = Pack::from_file(file)) {
-      inventory.shards[shard].packs.push_back(*pack);
+      Found& found = inventory.shards[shard];
+      (is_shortcut(pack->tier) ? found.shortcuts : found.packs).push_back(*pack);
     } else if (first > 0 && file.name == Page::file_name(shard, first)) {
       inventory.shards[shard].pages.push_back(first);
     } else if (file.name == expired_file_name(shard)) {
@@ -77,8 +79,9 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
   const auto expired = found.has_expired ? load_expired(disk, shard) : ByTier<Expired>{};
   shelves.expired = expired.value_or(ByTier<Expired>{});
   // A pack comes before those that it replaced, whose removal a crash may have undone.
-  std::ranges::sort(found.packs, {},
-                    [](const Pack& pack) { return std::tuple(pack.heights.begin, -pack.heights.end, -pack.stamp); });
+  std::ranges::sort(found.packs, {}, [](const Pack& pack) {
+    return std::tuple(pack.heights.begin, -pack.heights.end, -int64_t{pack.edition}, -pack.stamp);
+  });
   for (const Pack& pack : found.packs) {
     if (shelves.accounted(pack.tier).contains(pack.heights)) {
       leftovers.push_back(pack.file_name());
@@ -87,6 +90,11 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
     }
   }
   History history{.shard = shard};
+  history.shortcuts = std::make_shared<const Shortcuts>(load_shortcuts(disk, shard, found.shortcuts));
+  for (const Pack& pack : found.shortcuts) {
+    const PackPtr listed = history.shortcuts->pack_at(pack.tier, pack.times.begin);
+    if (!listed || listed->file_name() != pack.file_name()) leftovers.push_back(pack.file_name());
+  }
   for (const int64_t first : found.pages) {
     if (shelves.accounted(Tier::seconds).contains({first, first + layout.page_blocks})) {
       leftovers.push_back(Page::file_name(shard, first));

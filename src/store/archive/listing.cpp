@@ -138,13 +138,14 @@ uint32_t ListingBuilder::number_of(DirectionId id, std::string_view src_site, st
 
 void ListingBuilder::add(const results::Sheet& sheet, int64_t height, uint64_t offset) {
   const auto& [time, src_site, dst_site, table] = sheet.name;
-  listing_.entries.push_back({.time = time,
-                              .height = height,
-                              .offset = offset,
-                              .size = static_cast<uint32_t>(sheet.bytes.size()),
-                              .check = check_of(sheet.bytes.view()),
-                              .direction = number_of(id_of(src_site, dst_site), src_site, dst_site),
-                              .segments = results::segments_in(sheet.bytes.view())});
+  listing_.entries.push_back(
+      {.time = time,
+       .height = height,
+       .offset = offset,
+       .size = static_cast<uint32_t>(sheet.bytes.size()),
+       .check = check_of(sheet.bytes.view()),
+       .direction = number_of(id_of(src_site, dst_site), src_site, dst_site),
+       .segments = has_rows(table) ? results::segments_in(sheet.bytes.view()) : results::every_segment});
   if (sheet.outline) listing_.outlines.push_back(*sheet.outline);
 }
 
@@ -183,7 +184,7 @@ Bytes encode_listing(const Listing& listing, size_t begin, size_t end) {
 }
 
 Result<Listing> decode_listing(ByteView bytes, results::Table table, const DirectionFilter& wanted) {
-  const bool has_outlines = table == results::Table::flows;
+  const bool has_outlines = results::has_outlines(table);
   std::optional<Listing> listing;
   if (bytes.empty() || bytes.front() != first_listing_format.version) {
     listing = read_listing(bytes, has_outlines, wanted);

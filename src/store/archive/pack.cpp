@@ -10,7 +10,14 @@ namespace sojourn::store {
 namespace {
 
 constexpr Format slabs_format{"a list of listings", 1};
-constexpr Format summary_format{"a summary of results", 1};
+constexpr Format summary_format{"a summary of results", 2};
+constexpr Format first_summary_format{summary_format.name, 1};
+
+struct FirstSummary {
+  RangeSet times;
+  uint64_t fingerprint = 0;
+  std::vector<BlockPlace> blocks;
+};
 
 /// A pack's last record. It has a fixed size, so that it can be found from the end.
 struct Tail {
@@ -56,40 +63,56 @@ Slabs write_slabs(ByteWriter& out, uint64_t offset, const Listing& listing) {
 
 }  // namespace
 
+RangeSet widened(const RangeSet& times, Second step) {
+  RangeSet wide;
+  for (const Range& range : times) wide.add({round_down(range.begin, step), round_up(range.end, step)});
+  return wide;
+}
+
+RangeSet PackSummary::times_without(const FlowPool& pool) const {
+  return pools.contains(pool) ? pools.at(pool) : times & pool.times();
+}
+
+std::vector<Table> PackSummary::tables() const {
+  std::vector<Table> all{Table::paths, Table::flows, Table::losses};
+  for (const auto& [table, slabs] : more_tables) all.push_back(table);
+  return all;
+}
+
 std::string folder_of(Shard shard) { return fmt::format("results/{}/", shard); }
 
 std::string Pack::file_name() const {
-  return fmt::format("{}{}_{}_{}_{}_{}_{}.v1", folder_of(shard), name_of(tier), heights.begin, heights.end, times.begin,
-                     times.end, stamp);
+  return fmt::format("{}{}_{}_{}_{}_{}_{}{}.v1", folder_of(shard), name_of(tier), heights.begin, heights.end,
+                     times.begin, times.end, stamp, edition == 0 ? "" : fmt::format("_{}", edition));
 }
 
 std::optional<Pack> Pack::from_file(const FileInfo& file) {
   Pack pack{.bytes = file.size};
-  std::array<char, 8> tier{};
+  std::array<char, 16> tier{};
   std::sscanf(file.name.c_str(),
-              "results/%5hu/%7[a-z]_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64, &pack.shard,
-              tier.data(), &pack.heights.begin, &pack.heights.end, &pack.times.begin, &pack.times.end, &pack.stamp);
-  for (const Tier candidate : all_tiers) {
-    pack.tier = candidate;
-    if (std::string_view(tier.data()) == name_of(candidate) && pack.file_name() == file.name) return pack;
-  }
-  return std::nullopt;
+              "results/%5hu/%15[a-z]_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64 "_%12" SCNd64 "_%9" SCNu32,
+              &pack.shard, tier.data(), &pack.heights.begin, &pack.heights.end, &pack.times.begin, &pack.times.end,
+              &pack.stamp, &pack.edition);
+  const auto* const named = std::ranges::find(tier_names, std::string_view(tier.data()));
+  if (named == tier_names.end()) return std::nullopt;
+  pack.tier = static_cast<Tier>(named - tier_names.begin());
+  return pack.file_name() == file.name ? std::optional(pack) : std::nullopt;
 }
 
 Result<PackPtr> finish_pack(Disk& disk, File& file, const std::string& draft_name, Pack pack,
-                            const ByTable<Listing>& listings, std::vector<BlockPlace> blocks) {
-  PackSummary summary{.blocks = std::move(blocks)};
+                            const std::map<Table, Listing>& listings, PackSummary summary) {
   Tail tail;
   ByteWriter out;
   size_t number = 0;
   const auto mark = [&] { tail.starts[number++] = file.size() + out.view().size(); };
-  std::vector<Slabs> slabs;
-  for (const Listing& listing : listings) {
+  ByTable<Slabs> slabs;
+  for (const auto& [table, listing] : listings) {
     for (const Entry& entry : listing.entries) {
-      summary.times.add({entry.time, entry.time + resolution_of(pack.tier)});
+      summary.times.add(period_at(pack.tier, entry.time));
       summary.fingerprint = XXH3_64bits_withSeed(&entry.check, sizeof entry.check, summary.fingerprint);
     }
-    slabs.push_back(write_slabs(out, file.size(), listing));
+    (index_of(table) < slabs.size() ? slabs[index_of(table)] : summary.more_tables[table]) =
+        write_slabs(out, file.size(), listing);
   }
   for (const Slabs& some : slabs) {
     mark();
@@ -113,15 +136,20 @@ Result<PackSummary> read_summary(const File& file) {
   SOJOURN_TRY(tail);
   const auto record = read_record(file, extent_in(*tail, results::table_count));
   SOJOURN_TRY(record);
-  return unpack<PackSummary>(summary_format, *record);
+  if (record->empty() || record->view().front() != first_summary_format.version)
+    return unpack<PackSummary>(summary_format, *record);
+  return unpack<FirstSummary>(first_summary_format, *record).map([](FirstSummary old) {
+    return PackSummary{std::move(old.times), old.fingerprint, std::move(old.blocks)};
+  });
 }
 
 Result<Slabs> read_slabs(const File& file, Table table) {
+  if (index_of(table) >= results::table_count)
+    return read_summary(file).map([&](PackSummary summary) { return std::move(summary.more_tables[table]); });
   const auto tail = read_tail(file);
   SOJOURN_TRY(tail);
   const Extent extent = extent_in(*tail, index_of(table));
-  constexpr Range any{earliest_slot, latest_slot};
-  if (tail->version == 1) return Slabs{{any, any, extent}};
+  if (tail->version == 1) return Slabs{{all_time, all_time, extent}};
   return read_record(file, extent).and_then([](const SharedBytes& record) {
     return unpack<Slabs>(slabs_format, record);
   });
@@ -151,7 +179,7 @@ PackWriter::~PackWriter() {
 Result<> PackWriter::add(std::span<const results::Sheet> sheets) {
   constexpr size_t write_bytes = 1 << 20;
   for (const results::Sheet& sheet : sheets) {
-    listings_[index_of(sheet.name.table)].add(sheet, 0, size_);
+    listings_[sheet.name.table].add(sheet, 0, size_);
     unwritten_.raw(sheet.bytes.view());
     size_ += sheet.bytes.size();
   }
@@ -169,11 +197,11 @@ Result<> PackWriter::flush() {
   return {};
 }
 
-Result<PackPtr> PackWriter::finish() {
+Result<PackPtr> PackWriter::finish(PoolGaps pools) {
   SOJOURN_TRY(flush());
-  ByTable<Listing> listings;
-  std::ranges::transform(listings_, listings.begin(), &ListingBuilder::finish);
-  auto pack = finish_pack(disk_, *file_, draft_name_, pack_, listings, {});
+  std::map<Table, Listing> listings;
+  for (auto& [table, builder] : listings_) listings[table] = builder.finish();
+  auto pack = finish_pack(disk_, *file_, draft_name_, pack_, listings, {.pools = std::move(pools)});
   if (pack) file_.reset();
   return pack;
 }

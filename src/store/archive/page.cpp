@@ -123,11 +123,11 @@ const PagedBlock* Page::find(int64_t height) const {
 }
 
 Result<PackPtr> Page::seal(Disk& disk, Second stamp) const {
-  ByTable<Listing> listings;
-  for (size_t table = 0; table < listings.size(); ++table) {
+  std::map<Table, Listing> listings;
+  for (const Table table : {Table::paths, Table::flows, Table::losses}) {
     ListingBuilder builder;
     for (const Held& one : blocks)
-      SOJOURN_TRY(one.block->listing(static_cast<Table>(table)).map([&](const Listing& some) { builder.add(some); }));
+      SOJOURN_TRY(one.block->listing(table).map([&](const Listing& some) { builder.add(some); }));
     listings[table] = builder.finish();
   }
   std::vector<BlockPlace> places;
@@ -135,7 +135,7 @@ Result<PackPtr> Page::seal(Disk& disk, Second stamp) const {
   for (const Held& one : blocks) places.push_back(one.block->place);
   return finish_pack(disk, *file, file_name(shard, heights.begin),
                      {.shard = shard, .tier = Tier::seconds, .heights = heights, .stamp = stamp}, listings,
-                     std::move(places));
+                     {.blocks = std::move(places)});
 }
 
 }  // namespace sojourn::store

@@ -3,7 +3,8 @@
 namespace sojourn::store {
 
 Suspect suspect_of(const Holder& holder) {
-  if (const auto* pack = std::get_if<PackPtr>(&holder)) return {(*pack)->shard, (*pack)->tier, (*pack)->heights.begin};
+  if (const auto* pack = std::get_if<PackPtr>(&holder))
+    return {(*pack)->shard, (*pack)->tier, (is_shortcut((*pack)->tier) ? (*pack)->times : (*pack)->heights).begin};
   const Page& page = *std::get<PagePtr>(holder);
   return {page.shard, Tier::seconds, page.heights.begin};
 }
@@ -55,7 +56,7 @@ Result<std::shared_ptr<const PackSummary>> Reader::summary(const PackPtr& pack) 
   auto summary = read(pack, read_summary);
   SOJOURN_TRY(summary);
   auto shared = std::make_shared<const PackSummary>(std::move(*summary));
-  summaries_.put(pack, shared, 1);
+  summaries_.put(pack, shared, 1 + shared->blocks.size() / 16 + shared->pools.size() / 4);
   return shared;
 }
 
@@ -103,7 +104,7 @@ void Reader::drop_idle() {
 void Reader::forget(const PackPtr& pack) {
   files_.erase(pack);
   summaries_.erase(pack);
-  for (const Table table : {Table::paths, Table::flows, Table::losses}) slabs_.erase({pack, table});
+  for (const Table table : {Table::paths, Table::flows, Table::losses, Table::pools}) slabs_.erase({pack, table});
 }
 
 void Reader::suspect(const Suspect& suspect) {

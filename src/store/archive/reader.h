@@ -14,7 +14,7 @@ using Holder = std::variant<PackPtr, PagePtr>;
 struct Suspect {
   Shard shard = 0;
   Tier tier = Tier::seconds;
-  int64_t height = 0;
+  int64_t height = 0;  ///< Of a shortcut: its start.
 
   auto operator<=>(const Suspect&) const = default;
 };
@@ -59,7 +59,8 @@ class Reader {
   Disk& disk_;
   /// A minute of every shard is about 250 files at the reference load.
   LruCache<PackPtr, File> files_{512};
-  LruCache<PackPtr, const PackSummary> summaries_{128};
+  /// In about KiB.
+  LruCache<PackPtr, const PackSummary> summaries_{2048};
   LruCache<std::pair<PackPtr, Table>, const Slabs> slabs_{4096};
   /// By offset.
   LruCache<std::pair<PackPtr, uint64_t>, const Listing> listings_{MemoryBudget().listings()};

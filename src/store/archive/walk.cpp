@@ -20,6 +20,11 @@ bool is_done(const Walk::Opened& opened) {
   return opened.position == entries.size() || entries[opened.position].time >= opened.source->times.hull().end;
 }
 
+bool has_any_within(std::span<const FlowKey> flows, const results::Outline& outline) {
+  const auto next = std::ranges::lower_bound(flows, outline.first);
+  return next != flows.end() && *next <= outline.last;
+}
+
 std::vector<uint32_t> flows_with_loss(const Provisional& provisional) {
   std::vector<uint32_t> indices;
   for (const match::SegmentVerdict& one : provisional.verdict->segments) {
@@ -71,19 +76,28 @@ std::shared_ptr<const LooseSheets> Walk::encode(const Provisional& provisional) 
 }
 
 Result<> Walk::queue_slabs(const Source& source) {
-  const auto slabs = reader_.slabs(std::get<PackPtr>(source.holder), rules_.table);
+  if (source.table) return queue_slabs(source, *source.table);
+  if (source.tier() == Tier::episode_days) return queue_slabs(source, Table::episodes);
+  if (!is_shortcut(source.tier())) return queue_slabs(source, rules_.table);
+  if (rules_.table == Table::flows && rules_.brief_flows) SOJOURN_TRY(queue_slabs(source, *rules_.brief_flows));
+  return queue_slabs(source, rules_.table == Table::losses ? Table::ranked_losses : rules_.table);
+}
+
+Result<> Walk::queue_slabs(const Source& source, Table table) {
+  const auto slabs = reader_.slabs(std::get<PackPtr>(source.holder), table);
   SOJOURN_TRY(slabs);
   for (const Slab& slab : **slabs) {
     if (source.times.overlaps(slab.times))
-      waiting_.push({std::max(slab.times.begin, start_of(&source)), &source, slab});
+      waiting_.push({std::max(slab.times.begin, start_of(&source)), &source, slab, table});
   }
   return {};
 }
 
 Result<> Walk::open(const Waiting& waiting) {
+  SOJOURN_TRY(check_going_on());
   const Source& source = *waiting.source;
   if (!source.provisional && source.block == nullptr && !waiting.slab) return queue_slabs(source);
-  auto opened = std::make_unique<Opened>(Opened{.source = &source});
+  auto opened = std::make_unique<Opened>(Opened{&source, waiting.slab ? waiting.table : rules_.table});
   const size_t table = index_of(rules_.table);
   if (source.provisional) {
     opened->loose = encode(*source.provisional);
@@ -96,18 +110,22 @@ Result<> Walk::open(const Waiting& waiting) {
     opened->listing = std::make_shared<const Listing>(std::move(*listing));
   } else {
     auto listing =
-        reader_.listing(std::get<PackPtr>(source.holder), rules_.table, *waiting.slab, rules_.wants_direction);
+        reader_.listing(std::get<PackPtr>(source.holder), waiting.table, *waiting.slab, rules_.wants_direction);
     SOJOURN_TRY(listing);
     opened->listing = std::move(*listing);
   }
-  const Listing& listing = *opened->listing;
-  cost_ += listing.entries.size() * entry_cost;
-  opened->directions.reserve(listing.directions.size());
-  for (const Direction& direction : listing.directions) {
+  const Listing& whole = *opened->listing;
+  cost_ += whole.entries.size() * entry_cost;
+  opened->directions.reserve(whole.directions.size());
+  for (const Direction& direction : whole.directions) {
     const bool wanted = !rules_.wants_direction || rules_.wants_direction(direction.first, direction.second);
-    opened->directions.push_back(wanted ? directions_.number_of(listing.ids[opened->directions.size()], direction)
+    opened->directions.push_back(wanted ? directions_.number_of(whole.ids[opened->directions.size()], direction)
                                         : unwanted);
   }
+  const Range interval = rules_.interval_at(waiting.start);
+  const bool is_long = interval.end - interval.begin > resolution_of(Tier::hours);
+  if (is_long && waiting.slab && !whole.outlines.empty() && rules_.wants_outline) keep_only_wanted(*opened);
+  const Listing& listing = *opened->listing;
   opened->position =
       std::ranges::lower_bound(listing.entries, start_of(&source), {}, &Entry::time) - listing.entries.begin();
   const bool any_wanted = std::ranges::any_of(opened->directions, [](uint32_t number) { return number != unwanted; });
@@ -145,17 +163,55 @@ Result<bool> Walk::next() {
   return true;
 }
 
+Result<> Walk::for_each_interval(const std::function<Result<>()>& visit) {
+  for (;;) {
+    const auto more = next();
+    SOJOURN_TRY(more);
+    if (!*more) return {};
+    SOJOURN_TRY(visit());
+  }
+}
+
+Result<> Walk::check_going_on() const {
+  return !rules_.goes_on || rules_.goes_on() ? Result<>() : fail("the reading was stopped");
+}
+
+bool Walk::wants(const Opened& opened, size_t index) const {
+  const Entry& entry = opened.listing->entries[index];
+  const uint32_t direction = opened.directions[entry.direction];
+  if (direction == unwanted || (entry.segments & rules_.segments) == 0 || !opened.source->times.contains(entry.time))
+    return false;
+  if (opened.listing->outlines.empty()) return true;
+  const results::Outline& outline = opened.listing->outlines[index];
+  if (opened.table == Table::pools) return opened.source->pool.value_or(outline.first) == outline.first;
+  return !rules_.wants_outline || rules_.wants_outline(outline);
+}
+
+/// A long row of a few flows opens many listings at once, and needs few sheets of each.
+void Walk::keep_only_wanted(Opened& opened) const {
+  const Listing& all = *opened.listing;
+  std::vector<std::span<const FlowKey>> only(all.directions.size());
+  for (size_t index = 0; rules_.only_flows && index < only.size(); ++index) {
+    if (opened.directions[index] != unwanted) only[index] = rules_.only_flows(all.directions[index]);
+  }
+  Listing few{.directions = all.directions, .ids = all.ids};
+  for (size_t index = 0; index < all.entries.size(); ++index) {
+    if (!wants(opened, index)) continue;
+    if (rules_.only_flows && !has_any_within(only[all.entries[index].direction], all.outlines[index])) continue;
+    few.entries.push_back(all.entries[index]);
+    few.outlines.push_back(all.outlines[index]);
+  }
+  opened.listing = std::make_shared<const Listing>(std::move(few));
+}
+
 void Walk::collect(Opened& opened) {
   const Listing& listing = *opened.listing;
   for (size_t& at = opened.position; at < listing.entries.size() && listing.entries[at].time < interval_.end; ++at) {
+    if (!wants(opened, at)) continue;
     const Entry& entry = listing.entries[at];
-    const uint32_t direction = opened.directions[entry.direction];
-    if (direction == unwanted || (entry.segments & rules_.segments) == 0 || !opened.source->times.contains(entry.time))
-      continue;
-    const results::Outline* outline = listing.outlines.empty() ? nullptr : &listing.outlines[at];
-    if (outline != nullptr && rules_.wants_outline && !rules_.wants_outline(*outline)) continue;
-    refs_.push_back(
-        {&opened, &entry, outline, direction, opened.loose ? 0 : stretches_.add(opened.source->holder, entry)});
+    refs_.push_back({&opened, &entry, listing.outlines.empty() ? nullptr : &listing.outlines[at],
+                     opened.directions[entry.direction],
+                     opened.loose ? 0 : stretches_.add(opened.source->holder, entry)});
   }
 }
 
@@ -177,22 +233,43 @@ void Walk::group() {
   });
 }
 
+Result<SharedBytes> Walk::read(const Ref& ref) {
+  SOJOURN_TRY(check_going_on());
+  cost_ += fetch_cost + ref.entry->size;
+  if (ref.opened->loose) return ref.opened->loose->sheets[ref.entry->offset];
+  auto bytes = stretches_.read(ref.opened->source->holder, *ref.entry, ref.stretch);
+  if (bytes && ref.opened->source->tier() != Tier::seconds && results::predates_weights(bytes->view()))
+    ++unweighed_sheets_;
+  return bytes;
+}
+
 std::vector<results::LazySheet> Walk::sheets_of(std::span<const Ref> refs) {
   std::vector<results::LazySheet> sheets;
   sheets.reserve(refs.size());
   for (const Ref& ref : refs) {
-    sheets.push_back({ref.entry->time, ref.outline != nullptr ? ref.outline->first : FlowKey{},
-                      [this, &ref]() -> Result<SharedBytes> {
-                        cost_ += fetch_cost + ref.entry->size;
-                        if (ref.opened->loose) return ref.opened->loose->sheets[ref.entry->offset];
-                        return stretches_.read(ref.opened->source->holder, *ref.entry, ref.stretch);
-                      }});
+    sheets.push_back(
+        {ref.entry->time, ref.outline != nullptr ? ref.outline->first : FlowKey{}, [this, &ref] { return read(ref); }});
     const auto& provisional = ref.opened->source->provisional;
     sheets.back().losses_pending = provisional && !provisional->shows_losses;
-    const auto* pack = std::get_if<PackPtr>(&ref.opened->source->holder);
-    if (pack != nullptr && *pack) sheets.back().length = resolution_of((*pack)->tier);
+    sheets.back().length = resolution_of(ref.opened->source->tier());
+    if (ref.table() != Table::pools) continue;
+    if (is_pool_of_paths(ref.outline->first)) {
+      sheets.back().first = {};
+    } else {
+      sheets.back().chosen_flows = {&ref.outline->first, 1};
+    }
   }
   return sheets;
+}
+
+std::vector<Walk::Ref> refs_within(std::span<const Walk::Ref> refs, Table table, const results::MergeRules& rules) {
+  std::vector<Walk::Ref> within;
+  std::ranges::copy_if(refs, std::back_inserter(within), [&](const Walk::Ref& ref) {
+    if (ref.table() != table || ref.outline == nullptr) return ref.table() == table;
+    return ref.outline->last >= rules.first_flow && (!rules.end_flow || ref.outline->first < *rules.end_flow) &&
+           (rules.only_flows.empty() || has_any_within(rules.only_flows, *ref.outline));
+  });
+  return within;
 }
 
 }  // namespace sojourn::store

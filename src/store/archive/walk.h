@@ -31,6 +31,15 @@ struct Source {
   Holder holder;
   const PagedBlock* block = nullptr;       ///< Set if the holder is a page.
   std::optional<Provisional> provisional;  ///< If set, there is no holder.
+  std::optional<Table> table;              ///< In place of the walk's.
+  std::optional<FlowKey> pool;             ///< The key of the only one to take.
+
+  /// Null unless the holder is one.
+  [[nodiscard]] const Pack* pack() const {
+    const auto* held = std::get_if<PackPtr>(&holder);
+    return held != nullptr ? held->get() : nullptr;
+  }
+  [[nodiscard]] Tier tier() const { return pack() != nullptr ? pack()->tier : Tier::seconds; }
 };
 
 /// Gives each direction a small number, for the length of one query or roll-up.
@@ -49,6 +58,7 @@ class Walk {
  public:
   struct Opened {
     const Source* source = nullptr;
+    Table table = Table::paths;
     std::shared_ptr<const Listing> listing;
     std::shared_ptr<const LooseSheets> loose;
     boost::container::small_vector<uint32_t, 16>
@@ -60,9 +70,11 @@ class Walk {
   struct Ref {
     const Opened* opened = nullptr;
     const Entry* entry = nullptr;
-    const results::Outline* outline = nullptr;  ///< Set in the table of flows.
+    const results::Outline* outline = nullptr;  ///< Set if its table has them.
     uint32_t direction = 0;
     Stretches::Number stretch = 0;
+
+    [[nodiscard]] Table table() const { return opened->table; }
   };
 
   struct Rules {
@@ -73,6 +85,9 @@ class Walk {
     std::function<bool(const results::Outline&)> wants_outline;  ///< Empty to take all.
     /// If given, the only flows of a direction that will be read, in order. Sheets may still hold others.
     std::function<std::span<const FlowKey>(const Direction&)> only_flows;
+    /// In the table of flows: what is read of the flows that a shortcut has not summed.
+    std::optional<Table> brief_flows = Table::mentions;
+    std::function<bool()> goes_on;  ///< If given, it is asked before each read, which fails if it says no.
   };
 
   /// All three must outlive the walk.
@@ -80,6 +95,8 @@ class Walk {
 
   /// Moves to the next interval that a source has a sheet in, wanted or not. False at the end.
   [[nodiscard]] Result<bool> next();
+  /// Calls `visit` after each next(), to the end or the first failure.
+  [[nodiscard]] Result<> for_each_interval(const std::function<Result<>()>& visit);
   [[nodiscard]] Range interval() const { return interval_; }
   /// The interval's sheets, one group for each direction, in order of name.
   [[nodiscard]] const std::vector<std::span<const Ref>>& groups() const { return groups_; }
@@ -88,6 +105,8 @@ class Walk {
   [[nodiscard]] std::vector<results::LazySheet> sheets_of(std::span<const Ref> refs);
   /// Grows with the work done, about one for each byte read.
   [[nodiscard]] uint64_t cost() const { return cost_; }
+  /// How many roll-ups of 0.3.0 have been read. A reader may doubt their weights, which a stored sum could not show.
+  [[nodiscard]] uint64_t unweighed_sheets() const { return unweighed_sheets_; }
 
  private:
   static constexpr uint32_t unwanted = UINT32_MAX;
@@ -97,6 +116,7 @@ class Walk {
     Second start = 0;
     const Source* source = nullptr;
     std::optional<Slab> slab;
+    Table table = Table::paths;  ///< Of the slab.
 
     /// The earliest is the greatest, for the queue. Sources stay in the order given, so that runs repeat.
     bool operator<(const Waiting& other) const { return std::tie(other.start, other.source) < std::tie(start, source); }
@@ -105,8 +125,13 @@ class Walk {
   /// Null if the walk needs nothing of it.
   [[nodiscard]] std::shared_ptr<const LooseSheets> encode(const Provisional& provisional) const;
   Result<> queue_slabs(const Source& source);
+  Result<> queue_slabs(const Source& source, Table table);
+  [[nodiscard]] bool wants(const Opened& opened, size_t index) const;
+  void keep_only_wanted(Opened& opened) const;
   Result<> open(const Waiting& waiting);
 
+  [[nodiscard]] Result<> check_going_on() const;
+  Result<SharedBytes> read(const Ref& ref);
   void collect(Opened& opened);
   void group();
 
@@ -121,6 +146,11 @@ class Walk {
   std::vector<Ref> refs_;
   std::vector<std::span<const Ref>> groups_;
   uint64_t cost_ = 0;
+  uint64_t unweighed_sheets_ = 0;
 };
+
+/// Those of `refs` that are of the table, and may hold a flow that lies within the rules' bounds and `only_flows`.
+[[nodiscard]] std::vector<Walk::Ref> refs_within(std::span<const Walk::Ref> refs, Table table,
+                                                 const results::MergeRules& rules);
 
 }  // namespace sojourn::store

@@ -30,13 +30,16 @@ Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts 
 }
 
 Result<Answer> Inquiry::read(Plan& plan) {
+  SOJOURN_TRY(plan.soundness());
+  plan.set_goes_on(goes_on_);
   std::vector<Answer> answers(1, {.unavailable = plan.unavailable(), .expired = plan.expired()});
   size_t unmerged_rows = 0;
   for (const std::vector<Source>& sources : plan.parts()) {
-    Scanner scanner(library_.reader(), plan, sources);
+    Scanner scanner(plan, sources);
     auto answer = query_.order == results::Order::time ? list_rows(scanner) : rank_rows(scanner);
     SOJOURN_TRY(answer);
     answer->unseen = scanner.unseen();
+    answer->sums = scanner.take_sums();
     if (plan.parts().size() == 1) {
       answer->unavailable = plan.unavailable();
       answer->expired = plan.expired();

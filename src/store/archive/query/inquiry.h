@@ -9,8 +9,9 @@ namespace sojourn::store {
 class Inquiry {
  public:
   /// All must outlive it.
-  Inquiry(Library& library, ProvisionalSheets& provisional_sheets, const results::Query& query)
-      : library_(library), provisional_sheets_(provisional_sheets), query_(query) {}
+  Inquiry(Library& library, ProvisionalSheets& provisional_sheets, const results::Query& query,
+          std::function<bool()> goes_on = {})
+      : library_(library), provisional_sheets_(provisional_sheets), query_(query), goes_on_(std::move(goes_on)) {}
 
   /// Names in `unavailable` whatever it cannot cover.
   [[nodiscard]] results::Answer answer(std::span<const Shard> shards, Verdicts provisional);
@@ -26,6 +27,7 @@ class Inquiry {
   Library& library_;
   ProvisionalSheets& provisional_sheets_;
   const results::Query& query_;
+  std::function<bool()> goes_on_;
 };
 
 }  // namespace sojourn::store

@@ -15,15 +15,13 @@ constexpr Second longest_joint_interval = 600;
 
 Second on_axis(Second time) { return std::clamp(time, 2 * second_of(earliest_slot), 2 * second_of(latest_slot)); }
 
-RangeSet widened(const RangeSet& times, Second step) {
-  RangeSet wide;
-  for (const Range& range : times) wide.add({round_down(range.begin, step), round_up(range.end, step)});
-  return wide;
-}
-
 void add_times(ByTier<RangeSet>& times, const results::LazySheet& roll_up) {
   const Tier tier = roll_up.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
   times[index_of(tier)].add({roll_up.time, roll_up.time + roll_up.length});
+}
+
+Source source_of_pool(const FlowPool& pool, const Holder& holder, const RangeSet& times) {
+  return {.times = times, .holder = holder, .table = Table::pools, .pool = pool.key()};
 }
 
 bool has_had(const History& history, config::Lane lane) {
@@ -63,7 +61,7 @@ LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t
 
 Grid::Grid(const Query& query)
     : step_(query.step),
-      has_hours_(query.kind == RowKind::path),
+      has_hours_(query.kind == RowKind::path || query.pools),
       is_for_a_report_(query.step == 0 && query.by_carrier),
       window_{on_axis(query.start), on_axis(query.end)} {
   for (const results::Exclusion& one : query.exclusions)
@@ -133,8 +131,18 @@ results::Omission lacking_results(Shard shard) {
 
 Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
            ProvisionalSheets& provisional_sheets, bool shard_by_shard, const ByTier<RangeSet>& avoided)
-    : query_(query), grid_(query), histories_(histories) {
+    : reader_(reader), query_(query), grid_(query), pool_(pool_of(query)), histories_(histories) {
   for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier) - avoided[index_of(tier)];
+  for (const HistoryPtr& history : pool_ ? histories : std::span<const HistoryPtr>()) {
+    for (const PackPtr& pack : history->shelves->packs_during(Tier::hours, served_[index_of(Tier::hours)].hull()))
+      served_[index_of(Tier::hours)] -= times_without(*pool_, pack);
+  }
+  find_cut_hours();
+  if (query.episodes && query.kind == RowKind::path && query.step == 0 && query.state == State::final &&
+      query.by_carrier && !query.by_dscp && query.exclusions.empty()) {
+    episode_days_ =
+        RangeSet(grid_.window()) - periods_reaching(Tier::episode_days, RangeSet(all_time) - grid_.window());
+  }
   // With one row a path no shard's work is thrown away, and one shard's sheets stay in the processor's cache.
   shard_by_shard |= query.kind == RowKind::path && query.step == 0 && query.order == results::Order::time;
   // The last part is for lanes that have no block yet.
@@ -144,9 +152,13 @@ Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histo
     const History& history = *histories[index];
     const bool relevant = wants_stored && may_hold_path(query, history);
     doubtful_.push_back(relevant ? note_gaps(reader, history) : RangeSet());
-    if (relevant && !history.outruns_tip()) add_files(history, parts_[std::min(index, parts_.size() - 1)]);
+    if (!relevant || history.outruns_tip()) continue;
+    std::vector<Source>& sources = parts_[std::min(index, parts_.size() - 1)];
+    const RangeSet covered =
+        add_shortcuts(history, avoided[index_of(Tier::minutes)] | avoided[index_of(Tier::hours)], sources);
+    std::ranges::move(sources_behind(history, RangeSet(grid_.window()) - covered), std::back_inserter(sources));
   }
-  if (query.state == State::final) return;
+  if (query.state == State::final || query.sums) return;
   for (const auto& verdict : provisional.all)
     add_verdict(verdict, verdict->time < provisional.losses_before, provisional_sheets);
 }
@@ -159,11 +171,100 @@ RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
   return times;
 }
 
-void Plan::add_files(const History& history, std::vector<Source>& sources) const {
-  const Range window = grid_.window();
-  const auto add = [&](Tier tier, Range heights, Range times, const auto& holder, const PagedBlock* block) {
-    if (!overlap(times, window)) return;
-    const RangeSet taken = wanted(history, tier, heights) & times;
+std::vector<Tier> Plan::useful_shortcuts() const {
+  if (grid_.length() < resolution_of(Tier::hours)) return {};
+  if (pool_) return {Tier::pool_days};
+  if (query_.kind == RowKind::flow) {
+    if (!query_.exclusions.empty()) return {};
+    return {Tier::flow_days, Tier::flow_hours};
+  }
+  if (!query_.episodes) return {Tier::path_days};
+  if (episode_days_.empty()) return {};
+  return {Tier::episode_days, Tier::path_days};
+}
+
+RangeSet Plan::add_shortcuts(const History& history, const RangeSet& avoided, std::vector<Source>& sources) {
+  const Shortcuts& shortcuts = *history.shortcuts;
+  const std::vector<Tier> tiers = useful_shortcuts();
+  if (!shortcuts.basis || tiers.empty()) return {};
+  const RangeSet changed = changed_since(history, *shortcuts.basis, shortcuts.lost);
+  RangeSet covered;
+  for (const Tier tier : tiers) {
+    const RangeSet served = tier == Tier::episode_days ? episode_days_ : grid_.served_by(tier);
+    for (const PackPtr& pack :
+         shortcuts.packs_within(tier, served - covered - periods_reaching(tier, changed | avoided))) {
+      if (pool_ && !times_without(*pool_, pack).empty()) continue;
+      sources.push_back(pool_ ? source_of_pool(*pool_, pack, pack->times) : Source{pack->times, pack});
+      if (tier != Tier::episode_days) covered.add(pack->times);
+    }
+  }
+  return covered;
+}
+
+RangeSet Plan::times_without(const FlowPool& pool, const PackPtr& pack) {
+  const auto summary = reader_.summary(pack);
+  if (!summary) soundness_ = fail(summary.error());
+  return summary ? (*summary)->times_without(pool) : RangeSet();
+}
+
+void Plan::find_cut_hours() {
+  const bool is_kept = pool_ || (query_.kind == RowKind::path && !query_.episodes && !query_.by_dscp);
+  if (!is_kept || query_.step != 0) return;
+  const Second hour = resolution_of(Tier::hours);
+  const RangeSet by_minutes = served_[index_of(Tier::minutes)] - grid_.served_by(Tier::hours);
+  RangeSet gone;
+  for (const HistoryPtr& history : histories_)
+    gone |= history->shelves->expired[index_of(Tier::minutes)].times & by_minutes;
+  for (const Range& hours : widened(gone, hour)) {
+    for (Second start = hours.begin; start < hours.end; start += hour) {
+      FlowPool pool = pool_.value_or(FlowPool{.is_of_paths = true});
+      pool.cut_hour = start;
+      const auto has_it = [&](const HistoryPtr& history) {
+        return !history->shelves->expired[index_of(Tier::hours)].times.overlaps(pool.times()) &&
+               std::ranges::all_of(history->shelves->packs_during(Tier::hours, pool.times()),
+                                   [&](const PackPtr& pack) { return times_without(pool, pack).empty(); });
+      };
+      if (!std::ranges::all_of(histories_, has_it)) continue;
+      served_[index_of(Tier::hours)] |= by_minutes & pool.times();
+      cut_pools_.push_back(std::move(pool));
+    }
+  }
+}
+
+Walk::Rules Plan::completed(Walk::Rules rules) const {
+  rules.segments = segments_of(query_);
+  rules.goes_on = goes_on_;
+  return rules;
+}
+
+Result<> Plan::walk_behind(const Walk::Ref& stored, const RangeSet& times, Walk::Rules rules,
+                           const GroupVisitor& visit) {
+  if (times.empty()) return {};
+  const Shard shard = std::visit([](const auto& holder) { return holder->shard; }, stored.opened->source->holder);
+  const std::vector<Source> sources = sources_behind(**std::ranges::find(histories_, shard, &History::shard), times);
+  rules.wants_direction = [&wanted = directions_[stored.direction]](std::string_view src_site,
+                                                                    std::string_view dst_site) {
+    return src_site == wanted.first && dst_site == wanted.second;
+  };
+  Walk walk(reader_, directions_, sources, completed(std::move(rules)));
+  return walk.for_each_interval(
+      [&] { return walk.groups().empty() ? Result<>() : visit(walk, walk.groups().front()); });
+}
+
+std::vector<Source> Plan::sources_behind(const History& history, const RangeSet& asked) {
+  std::vector<Source> sources;
+  const Range window = asked.hull();
+  const auto add = [&](Tier tier, Range heights, Range times, const Holder& holder, const PagedBlock* block) {
+    if (!asked.overlaps(times)) return;
+    RangeSet taken = wanted(history, tier, heights) & times & asked;
+    const auto take_from = [&](const FlowPool& pool, const RangeSet& pooled) {
+      if (!pooled.empty()) sources.push_back(source_of_pool(pool, holder, pooled));
+      taken -= pooled;
+    };
+    for (const FlowPool& pool : tier == Tier::hours ? std::span(cut_pools_) : std::span<FlowPool>())
+      take_from(pool, taken & pool.times());
+    if (pool_ && tier != Tier::seconds && !taken.empty())
+      take_from(*pool_, taken - times_without(*pool_, std::get<PackPtr>(holder)));
     if (!taken.empty()) sources.push_back({.times = taken, .holder = holder, .block = block});
   };
   for (const Tier tier : all_tiers) {
@@ -177,9 +278,10 @@ void Plan::add_files(const History& history, std::vector<Source>& sources) const
     }
   }
   for (const auto& [first, page] : history.pages) {
-    for (const Page::Held& one : page->blocks)
-      add(Tier::seconds, Range{one.height, one.height + 1}, one.times, page, one.block);
+    for (const Holder holder = page; const Page::Held& one : page->blocks)
+      add(Tier::seconds, Range{one.height, one.height + 1}, one.times, holder, one.block);
   }
+  return sources;
 }
 
 RangeSet Plan::note_gaps(Reader& reader, const History& history) {

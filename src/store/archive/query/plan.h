@@ -89,13 +89,40 @@ class Plan {
   /// Valid for the life of the plan.
   [[nodiscard]] const Standing& standing(uint32_t direction);
 
+  /// Fails if a file that the plan depends on could not be read.
+  [[nodiscard]] const Result<>& soundness() const { return soundness_; }
+  [[nodiscard]] Reader& reader() const { return reader_; }
+  /// The whole days whose episodes are found one by one (day_episodes.h). If there are any, the sources may lack
+  /// traces.
+  [[nodiscard]] const RangeSet& episode_days() const { return episode_days_; }
+
+  /// As in Walk::Rules.
+  void set_goes_on(std::function<bool()> goes_on) { goes_on_ = std::move(goes_on); }
+  [[nodiscard]] bool can_be_stopped() const { return goes_on_ != nullptr; }
+  /// Adds what holds for every walk of the query.
+  [[nodiscard]] Walk::Rules completed(Walk::Rules rules) const;
+
+  /// What would be read at these times if there were no shortcuts.
+  [[nodiscard]] std::vector<Source> sources_behind(const History& history, const RangeSet& asked);
+  using GroupVisitor = std::function<Result<>(Walk&, std::span<const Walk::Ref>)>;
+  /// Walks through those, for the direction of a stored sheet.
+  [[nodiscard]] Result<> walk_behind(const Walk::Ref& stored, const RangeSet& times, Walk::Rules rules,
+                                     const GroupVisitor& visit);
+
   /// As MergeRules::finest_rate. It notes the sheets whose weights are in doubt.
   [[nodiscard]] uint32_t finest_rate(const FlowKey& flow, const results::LazySheet& sheet, uint32_t one_in);
   /// Adds the times of those sheets that a finer tier still holds. False if there are none.
   [[nodiscard]] bool avoid_doubted(ByTier<RangeSet>& avoided) const;
 
  private:
-  void add_files(const History& history, std::vector<Source>& sources) const;
+  /// Those that the query can use, the longest first.
+  [[nodiscard]] std::vector<Tier> useful_shortcuts() const;
+  /// Returns the times at which no other file need be read.
+  RangeSet add_shortcuts(const History& history, const RangeSet& avoided, std::vector<Source>& sources);
+  /// Those at which a roll-up lacks the pool.
+  RangeSet times_without(const FlowPool& pool, const PackPtr& pack);
+  /// Lets hours serve the minutes that have expired, where they have kept those (pools.h).
+  void find_cut_hours();
   /// Those of a tier's times that the next finer one still holds.
   [[nodiscard]] RangeSet still_in_parts(Tier tier, RangeSet times) const;
   RangeSet note_gaps(Reader& reader, const History& history);
@@ -104,8 +131,14 @@ class Plan {
   /// The times at which the sheets of these heights are wanted from this tier, and not from a coarser one.
   [[nodiscard]] RangeSet wanted(const History& history, Tier tier, Range heights) const;
 
+  Reader& reader_;
   const results::Query& query_;
   Grid grid_;
+  std::optional<FlowPool> pool_;
+  std::vector<FlowPool> cut_pools_;
+  RangeSet episode_days_;
+  Result<> soundness_;
+  std::function<bool()> goes_on_;
   ByTier<RangeSet> served_;
   ByTier<RangeSet> of_mixed_rates_;
   std::span<const HistoryPtr> histories_;

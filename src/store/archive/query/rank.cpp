@@ -10,8 +10,7 @@ using results::Figures;
 using results::Order;
 using results::Position;
 using results::Row;
-
-constexpr uint64_t ranking_budget = uint64_t{4} << 30;
+using Refs = std::span<const Walk::Ref>;
 
 /// Rows with this score are not ranked. They only fill a list that would otherwise be short.
 constexpr int64_t least_score(Order order) { return order == Order::loss ? 0 : results::no_peak; }
@@ -24,7 +23,7 @@ int64_t score_of(Order order, const Figures& figures) {
 }
 
 int64_t score_of(const results::Query& query, const results::Outline& outline) {
-  const auto& peaks = query.order == Order::delay ? outline.delay_peaks : outline.variation_peaks;
+  const auto& peaks = query.order == Order::variation ? outline.variation_peaks : outline.delay_peaks;
   return query.segment ? peaks[index_of(results::filed_under(*query.segment)) % peaks.size()] : std::ranges::max(peaks);
 }
 
@@ -34,6 +33,13 @@ class Leaders {
   Leaders(size_t limit, int64_t least) : limit_(limit), least_(least) {}
 
   [[nodiscard]] int64_t to_beat() const { return ranked_.size() < limit_ ? least_ : -ranked_.rbegin()->first; }
+  /// Whether a row with that score, of that flow or a later one, could be among them. Of equals, the first are listed.
+  [[nodiscard]] bool could_take(int64_t score, Second time, const Direction& direction, const FlowKey& flow) const {
+    if (score != to_beat() || score == least_) return score > to_beat();
+    const Position& last = ranked_.rbegin()->second;
+    return std::tie(time, direction.first, direction.second, flow) <=
+           std::tie(last.time, last.src_site, last.dst_site, last.flow);
+  }
   [[nodiscard]] std::vector<results::Leader> worst_first() const {
     std::vector<results::Leader> leaders;
     leaders.reserve(ranked_.size());
@@ -56,26 +62,82 @@ class Leaders {
   std::set<std::pair<int64_t, Position>> ranked_;
 };
 
-Result<> for_each_interval(Walk& walk, const std::function<Result<>()>& visit) {
-  for (;;) {
-    const auto more = walk.next();
-    SOJOURN_TRY(more);
-    if (!*more) return {};
-    SOJOURN_TRY(visit());
-  }
-}
-
-Result<> offer_rows(Scanner& scanner, Walk& walk, std::span<const Walk::Ref> refs, Leaders& leaders) {
-  if (walk.cost() > ranking_budget) return fail("there are too many rows to rank; shorten the period or name a path");
+/// `note`, if given, is shown every row's score.
+Result<> offer_rows(Scanner& scanner, Walk& walk, Refs refs, Leaders& leaders,
+                    const std::function<void(const FlowKey&, int64_t)>& note = {}, std::span<const FlowKey> only = {}) {
   int64_t score = 0;
-  const auto beats = [&](const FlowKey&, const Figures& figures) {
+  const auto beats = [&](const FlowKey& flow, const Figures& figures) {
     score = score_of(scanner.query().order, figures);
-    return score > leaders.to_beat();
+    if (note) note(flow, score);
+    return score >= leaders.to_beat() &&
+           leaders.could_take(score, walk.interval().begin, scanner.direction_of(refs.front()), flow);
   };
-  return scanner.scan(walk, refs, {.filter = beats}, [&](const Row& row) {
+  return scanner.scan(walk, refs, {.only_flows = only, .filter = beats}, [&](const Row& row) {
     leaders.offer(results::position_of(row), score);
     return true;
   });
+}
+
+/// One direction's sheets: first those with no outline, and then the ranked losses, the highest first.
+class RankedSheets {
+ public:
+  RankedSheets(const results::Query& query, Refs refs) : refs_(refs.begin(), refs.end()), slacks_(refs.size() + 1) {
+    constexpr int64_t unbounded = int64_t{1} << 48;
+    const auto bound_of = [&](const Walk::Ref& ref) {
+      if (ref.outline == nullptr) return INT64_MAX;
+      const int64_t peak = score_of(query, *ref.outline);
+      return peak == INT32_MAX ? unbounded : std::max<int64_t>(peak, 0);
+    };
+    std::ranges::stable_sort(refs_, std::greater(), bound_of);
+    // A row is in at most one sheet of each hour or day.
+    std::map<Second, int64_t> highest;
+    for (size_t at = refs_.size(); at-- > 0;) {
+      const int64_t bound = bound_of(refs_[at]);
+      slacks_[at] =
+          bound == INT64_MAX ? bound : slacks_[at + 1] + bound - std::exchange(highest[refs_[at].entry->time], bound);
+    }
+  }
+
+  [[nodiscard]] Refs first(size_t count) const { return Refs(refs_).first(count); }
+  /// The most that any row has lost in the sheets after the first `count`.
+  [[nodiscard]] int64_t slack_after(size_t count) const { return slacks_[count]; }
+  /// The fewest that leave no more than that.
+  [[nodiscard]] size_t count_for(int64_t slack) const {
+    return std::ranges::lower_bound(slacks_, slack, std::greater()) - slacks_.begin();
+  }
+
+ private:
+  std::vector<Walk::Ref> refs_;
+  std::vector<int64_t> slacks_;
+};
+
+/// For scores that add up. It reads the sheets of the highest losses, until those left could give a row only half of
+/// what it takes to lead. They are then read for just the flows that have the other half.
+Result<> offer_sums(Scanner& scanner, Walk& walk, Refs refs, Leaders& leaders) {
+  if (std::ranges::count(refs, Table::ranked_losses, &Walk::Ref::table) == 0)
+    return offer_rows(scanner, walk, refs, leaders);
+  const RankedSheets sheets(scanner.query(), refs);
+  const auto enough = [&] { return sheets.count_for(leaders.to_beat() / 2); };
+  // Sums of a few sheets are too low, if anything, so they raise the mark without harm.
+  const size_t unranked = sheets.count_for(INT64_MAX - 1);
+  for (size_t ranked = 4; unranked + 4 * ranked < enough(); ranked *= 4)
+    SOJOURN_TRY(offer_rows(scanner, walk, sheets.first(unranked + ranked).subspan(unranked), leaders));
+
+  const size_t count = enough();
+  const int64_t slack = sheets.slack_after(count);
+  if (slack == 0) return offer_rows(scanner, walk, sheets.first(count), leaders);
+  std::vector<std::pair<FlowKey, int64_t>> hopefuls;
+  SOJOURN_TRY(offer_rows(scanner, walk, sheets.first(count), leaders, [&](const FlowKey& flow, int64_t score) {
+    if (score + slack >= leaders.to_beat()) hopefuls.emplace_back(flow, score + slack);
+  }));
+  std::vector<FlowKey> flows;
+  for (const auto& [flow, most] : hopefuls) {
+    if (most >= leaders.to_beat()) flows.push_back(flow);
+  }
+  if (flows.empty()) return {};
+  std::vector<Walk::Ref> theirs = refs_within(refs, Table::ranked_losses, {.only_flows = flows});
+  std::ranges::copy(sheets.first(unranked), std::back_inserter(theirs));
+  return offer_rows(scanner, walk, theirs, leaders, {}, flows);
 }
 
 /// A row's maximum is that of one of its sheets, so these are read one by one, the most promising first.
@@ -83,14 +145,19 @@ Result<> offer_peaks(Scanner& scanner, Walk& walk, Leaders& leaders) {
   std::vector<std::pair<int64_t, const Walk::Ref*>> sheets;
   for (const auto& group : walk.groups()) {
     for (const Walk::Ref& ref : group) {
-      if (const int64_t peak = score_of(scanner.query(), *ref.outline); peak > leaders.to_beat())
+      if (const int64_t peak = score_of(scanner.query(), *ref.outline); peak >= leaders.to_beat())
         sheets.emplace_back(peak, &ref);
     }
   }
   std::ranges::stable_sort(sheets, std::greater(), [](const auto& sheet) { return sheet.first; });
   for (const auto& [peak, ref] : sheets) {
-    if (peak <= leaders.to_beat()) break;
-    SOJOURN_TRY(offer_rows(scanner, walk, {ref, 1}, leaders));
+    if (peak < leaders.to_beat()) break;
+    if (!leaders.could_take(peak, walk.interval().begin, scanner.direction_of(*ref), ref->outline->first)) continue;
+    SOJOURN_TRY(ref->table() != Table::peaks
+                    ? offer_rows(scanner, walk, {ref, 1}, leaders)
+                    : scanner.plan().walk_behind(
+                          *ref, period_at(Tier::hours, ref->entry->time), scanner.walk_rules(Table::flows),
+                          [&](Walk& minutes, Refs) { return offer_peaks(scanner, minutes, leaders); }));
   }
   return {};
 }
@@ -101,13 +168,18 @@ Result<std::vector<results::Leader>> find_leaders(Scanner& scanner) {
   const Table table = query.kind == results::RowKind::path ? Table::paths
                       : query.order == Order::loss         ? Table::losses
                                                            : Table::flows;
-  Walk walk = scanner.walk(table);
+  Walk::Rules rules = scanner.walk_rules(table);
+  rules.brief_flows = Table::peaks;
+  Walk walk = scanner.walk(std::move(rules));
   const auto offer_interval = [&]() -> Result<> {
     if (table == Table::flows) return offer_peaks(scanner, walk, leaders);
-    for (const auto& group : walk.groups()) SOJOURN_TRY(offer_rows(scanner, walk, group, leaders));
+    // The direction with the most sheets is likely to set the highest mark for the others.
+    std::vector<Refs> groups = walk.groups();
+    std::ranges::stable_sort(groups, std::greater(), &Refs::size);
+    for (const Refs group : groups) SOJOURN_TRY(offer_sums(scanner, walk, group, leaders));
     return {};
   };
-  return for_each_interval(walk, offer_interval).map([&] { return leaders.worst_first(); });
+  return walk.for_each_interval(offer_interval).map([&] { return leaders.worst_first(); });
 }
 
 /// `leaders` are in order.
@@ -122,7 +194,7 @@ Result<> read_leaders(Scanner& scanner, std::span<const Position> leaders, std::
   for (auto& [direction, flows] : shortlist) std::ranges::sort(flows);
   if (wanted.empty()) return {};
   Walk walk = scanner.walk(results::table_of(scanner.query().kind), &shortlist);
-  return for_each_interval(walk, [&]() -> Result<> {
+  return walk.for_each_interval([&]() -> Result<> {
     for (const auto& group : walk.groups()) {
       const auto& by_time = wanted.at(scanner.direction_of(group.front()));
       const auto found = by_time.find(walk.interval().begin);

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "results/episodes/find.h"
-#include "store/archive/query/exclusions.h"
+#include "store/archive/query/brief_flows.h"
+#include "store/archive/query/sums.h"
 
 namespace sojourn::store {
 namespace {
@@ -13,7 +13,6 @@ using results::Position;
 using results::Query;
 using results::Row;
 using results::RowKind;
-using results::State;
 
 constexpr size_t most_open_bytes = size_t{128} << 20;
 /// A page ends early at this cost, so that a rare flow cannot tie a thread up for minutes.
@@ -49,8 +48,7 @@ std::optional<std::pair<Address, Address>> sources_of(const Query& query) {
   return sources;
 }
 
-/// By segment: nothing if no verdict of it is provisional, or else the probes that those verdicts wait for.
-using Waits = std::array<std::optional<std::set<std::string>>, match::segment_count>;
+using Waits = RowMaker::Waits;
 
 Waits waits_in(std::span<const Walk::Ref> refs) {
   Waits waits;
@@ -67,46 +65,14 @@ Waits waits_in(std::span<const Walk::Ref> refs) {
   return waits;
 }
 
-/// Rows of `egress` come first. If they timed every packet that was not lost, `wan` cannot have missed any.
-std::span<const Figures* const> without_plain_egress(std::span<const Figures* const> rows,
-                                                     const results::Labels& labels) {
-  size_t plain = 0;
-  for (; plain < rows.size() && labels[rows[plain]->terms.label].segment == match::Segment::egress; ++plain) {
-    if (rows[plain]->delivered + rows[plain]->unknown > rows[plain]->timed_samples()) return rows;
-  }
-  return rows.subspan(plain);
-}
-
-std::array<State, match::segment_count> states_of(unsigned final_segments) {
-  std::array<State, match::segment_count> states{};
-  for (size_t segment = 0; segment < states.size(); ++segment)
-    states[segment] = (final_segments >> segment & 1) != 0 ? State::final : State::provisional;
-  return states;
-}
-
-/// A reader of episodes must learn of tunnels, and of time that has no trace, or it would take them for no trouble.
-bool may_hide_trouble(const Figures& figures, Second end) {
-  return figures.extras.unseen != 0 || figures.timeline.availability(end, 1).unrecorded != 0;
-}
-
 }  // namespace
 
 bool wants_flow(const Query& query, const FlowKey& flow) {
-  if (query.kind == RowKind::path) return true;
-  const auto matches = [&](const config::FlowFilter& filter) { return filter.matches(flow); };
-  return (query.dscps.empty() || std::ranges::count(query.dscps, flow.dscp) > 0) &&
-         (query.flows.empty() || std::ranges::any_of(query.flows, matches));
+  return query.kind == RowKind::path || is_among(flow, query.flows, query.dscps);
 }
 
-bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
-  const bool is_asked = query.segment.value_or(segment) == segment ||
-                        (query.with_egress && segment == match::Segment::egress) ||
-                        (query.with_legs && query.segment == results::filed_under(segment));
-  return is_asked && (!query.from || *query.from == from);
-}
-
-Walk Scanner::walk(Table table, const Shortlist* only) {
-  Walk::Rules rules{.table = table, .segments = segments_of(query())};
+Walk::Rules Scanner::walk_rules(Table table, const Shortlist* only) const {
+  Walk::Rules rules = plan_.completed({.table = table});
   rules.interval_at = [this](Second time) { return plan_.grid().interval_at(time); };
   if (only != nullptr) {
     rules.wants_direction = [only](std::string_view src_site, std::string_view dst_site) {
@@ -120,7 +86,7 @@ Walk Scanner::walk(Table table, const Shortlist* only) {
     rules.only_flows = [only](const Direction& direction) {
       return std::span(only->at(id_of(direction.first, direction.second)));
     };
-  return {reader_, plan_.directions(), sources_, std::move(rules)};
+  return rules;
 }
 
 results::Segments Scanner::final_segments(const Walk& walk, uint32_t direction) {
@@ -137,7 +103,7 @@ results::MergeRules Scanner::rules_for(const Selection& selection) {
   results::MergeRules rules{.kind = asked.kind,
                             .roll_up = rolls_up,
                             .by_carrier = asked.by_carrier,
-                            .traces = asked.episodes && rolls_up,
+                            .traces = asked.episodes && rolls_up && plan_.episode_days().empty(),
                             .pools = asked.pools && rolls_up,
                             .classes = asked.by_dscp && rolls_up,
                             .first_flow = selection.first_flow,
@@ -174,84 +140,38 @@ std::map<Direction, double> Scanner::unseen() {
 
 Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection, const Visitor& visit) {
   if (refs.empty()) return {};
-  const Query& asked = query();
-  const Range interval = walk.interval();
-  const Waits waits = waits_in(refs);
+  const uint32_t direction = refs.front().direction;
   // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
-  const bool may_lack_rows = plan_.standing(refs.front().direction).doubtful.overlaps(interval);
+  const bool may_lack_rows = plan_.standing(direction).doubtful.overlaps(walk.interval());
   if (plan_.grid().rolls_up() && may_lack_rows) return {};
-  const auto states = states_of(selection.final_segments & final_segments(walk, refs.front().direction));
-
-  const Direction& direction = direction_of(refs.front());
-  results::MergeRules rules = rules_for(selection);
-  Excluder excluder(asked, direction.first, direction.second, labels_);
-  std::map<uint64_t, Row> in_doubt;  // By circuit.
-  const auto is_listed = [&](const results::Label& label) {
-    return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
-           (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
-  };
-  const bool compares = asked.notes_unseen && !may_lack_rows;
-  rules.wants_label = [&](const results::Label& label) {
-    return (compares && label.segment <= match::Segment::wan) || is_listed(label);
-  };
-  const auto row_of = [&](const FlowKey& flow, const Figures& figures, bool is_in_doubt) {
-    Row row{.time = interval.begin,
-            .seconds = static_cast<uint32_t>(std::min<Second>(interval.end - interval.begin, UINT32_MAX)),
-            .src_site = direction.first,
-            .dst_site = direction.second};
-    row.is_in_doubt = is_in_doubt;
-    results::fill_names(row, figures.terms.label, labels_);
-    asked.by_carrier || !asked.exclusions.empty()
-        ? results::fill_report_numbers(row, figures, excluded_seconds(asked.exclusions, row),
-                                       excluder.left_out_of(figures))
-        : results::fill_numbers(row, figures);
-    row.state = states[index_of(row.segment)];
-    if (asked.kind == RowKind::flow) row.flow = flow;
-    if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());
-    return row;
-  };
-  const auto visit_row = [&](const FlowKey& flow, const Figures& figures, std::optional<uint8_t> dscp) {
-    if (compares && !is_listed(labels_[figures.terms.label])) return true;
-    // Only a report has a use for time without samples.
-    if (figures.is_rowless() && (!asked.by_carrier || figures.vanished == 0)) return true;
-    if (selection.filter && !selection.filter(flow, figures)) return true;
-    std::vector<results::Episode> episodes;
-    if (asked.episodes) episodes = results::find_episodes(figures.trace, figures.timeline);
-    if (asked.episodes && episodes.empty() && !may_hide_trouble(figures, interval.end)) return true;
-    Row row = row_of(flow, figures, false);
-    row.dscp = dscp;
-    if (asked.episodes) row.episodes = std::move(episodes);
-    if (const auto doubtful = in_doubt.find(labels_.circuit(figures.terms.label)); doubtful != in_doubt.end())
-      allow_for(doubtful->second, figures, row);
-    return visit(row);
-  };
-
-  const auto sheets = walk.sheets_of(refs);
-  SOJOURN_TRY(excluder.sum_what_is_in_doubt(merger_, sheets, rules, [&](const FlowKey& flow, const Figures& sum) {
-    in_doubt[labels_.circuit(sum.terms.label)] = row_of(flow, sum, true);
-  }));
-  for (auto [circuit, row] : in_doubt) {
-    if (!visit(row)) return {};
+  RowMaker::Subject subject{query(), direction_of(refs.front()), walk.interval(),
+                            static_cast<results::Segments>(selection.final_segments & final_segments(walk, direction)),
+                            waits_in(refs)};
+  std::vector<Walk::Ref> paths;
+  if (!plan_.episode_days().empty()) {
+    SOJOURN_TRY(
+        episodes_by_days(plan_, walk, refs).map([&](EpisodesByRow found) { subject.episodes = std::move(found); }));
+    refs = paths = refs_within(refs, Table::paths, {});
   }
-  excluder.apply_to(rules);
-  bool is_sound = true;
-  const auto visit_classes = [&](const Figures* path) {
-    if (path->is_rowless()) return true;
-    bool goes_on = true;
-    is_sound &= results::for_each_class(
-        *path, [&](uint8_t dscp, const Figures& one) { goes_on = goes_on && visit_row({}, one, dscp); });
-    return goes_on;
+  if (query().sums) SOJOURN_TRY(add_sums(subject, walk.sheets_of(refs), sums_));
+
+  RowMaker maker(std::move(subject), labels_, selection.filter, visit);
+  results::MergeRules rules = rules_for(selection);
+  const bool compares = query().notes_unseen && !may_lack_rows;
+  rules.wants_label = [&](const results::Label& label) {
+    return (compares && label.segment <= match::Segment::wan) || maker.is_listed(label);
   };
-  SOJOURN_TRY(merger_.merge(sheets, rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
-    if (compares) note_sight(refs.front().direction, rows);
-    // A report must learn that they may still change.
-    if (asked.with_egress && (!asked.by_carrier || states[index_of(match::Segment::egress)] == State::final))
-      rows = without_plain_egress(rows, labels_);
-    if (asked.by_dscp) return std::ranges::all_of(rows, visit_classes);
-    return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures, std::nullopt); });
-  }));
-  if (!is_sound) return fail("classes of time {} cannot be decoded", interval.begin);
-  return {};
+  if (!query().exclusions.empty()) {
+    const auto goes_on = maker.apply_exclusions(merger_, walk.sheets_of(refs), rules);
+    SOJOURN_TRY(goes_on);
+    if (!*goes_on) return {};
+  }
+  const auto take = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+    if (compares) note_sight(direction, rows);
+    return maker.take(flow, rows);
+  };
+  SOJOURN_TRY(merge_with_brief_flows(plan_, walk, refs, merger_, rules, take));
+  return maker.outcome();
 }
 
 Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filter) {
@@ -264,12 +184,13 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
   // A reader who is paging will most likely get a full page.
   if (!query.cursor.empty()) answer.rows.reserve(std::min(query.limit, Query().limit));
   Walk walk = scanner.walk(results::table_of(query.kind));
+  const uint64_t budget = scanner.plan().can_be_stopped() ? UINT64_MAX : page_budget;
   for (bool progressed = false;;) {
     const auto more = walk.next();
     SOJOURN_TRY(more);
     if (!*more) return answer;
     const Second time = walk.interval().begin;
-    if (time > resume->time && progressed && walk.cost() > page_budget) {
+    if (time > resume->time && progressed && walk.cost() > budget) {
       answer.next = results::cursor_at({.time = time});
       return answer;
     }
@@ -278,14 +199,14 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
       const auto& [src_site, dst_site] = scanner.direction_of(group.front());
       const auto place = std::tie(time, src_site, dst_site) <=> resume_group;
       if (place < 0) continue;
-      if (place > 0 && progressed && walk.cost() > page_budget) {
+      if (place > 0 && progressed && walk.cost() > budget) {
         answer.next = results::cursor_at({time, src_site, dst_site});
         return answer;
       }
       std::vector<Walk::Ref> rest;
       if (place == 0) {
         std::ranges::copy_if(group, std::back_inserter(rest), [&](const Walk::Ref& ref) {
-          return ref.outline == nullptr || ref.outline->last >= resume->flow;
+          return ref.table() != Table::flows || ref.outline->last >= resume->flow;
         });
         group = rest;
       }

@@ -2,16 +2,14 @@
 #pragma once
 
 #include "results/row_sum.h"
-#include "store/archive/query/plan.h"
+#include "store/archive/query/row_maker.h"
 
 namespace sojourn::store {
 
 class Scanner {
  public:
-  /// Is shown a row's figures before the row is made, and says whether to make it.
-  using Filter = std::function<bool(const FlowKey&, const results::Figures&)>;
-  /// May move from the row. Returns whether to go on.
-  using Visitor = std::function<bool(results::Row&)>;
+  using Filter = RowMaker::Filter;
+  using Visitor = RowMaker::Visitor;
 
   /// Narrows the query further. What is left empty takes all.
   struct Selection {
@@ -21,9 +19,9 @@ class Scanner {
     results::Segments final_segments = results::every_segment;  ///< The others count as provisional.
   };
 
-  Scanner(Reader& reader, Plan& plan, std::span<const Source> sources)
-      : reader_(reader), plan_(plan), sources_(sources) {}
+  Scanner(Plan& plan, std::span<const Source> sources) : plan_(plan), sources_(sources) {}
 
+  [[nodiscard]] Plan& plan() const { return plan_; }
   [[nodiscard]] const results::Query& query() const { return plan_.query(); }
   [[nodiscard]] const Direction& direction_of(const Walk::Ref& ref) { return plan_.directions()[ref.direction]; }
 
@@ -31,29 +29,33 @@ class Scanner {
   using Shortlist = std::map<DirectionId, std::vector<FlowKey>>;
 
   /// Skips what the query's sites and flows rule out, and what `only`, if given, lacks. It must outlive the walk.
-  [[nodiscard]] Walk walk(Table table, const Shortlist* only = nullptr);
+  [[nodiscard]] Walk walk(Table table, const Shortlist* only = nullptr) { return walk(walk_rules(table, only)); }
+  [[nodiscard]] Walk::Rules walk_rules(Table table, const Shortlist* only = nullptr) const;
+  [[nodiscard]] Walk walk(Walk::Rules rules) {
+    return {plan_.reader(), plan_.directions(), sources_, std::move(rules)};
+  }
   /// In the walk's interval.
   [[nodiscard]] results::Segments final_segments(const Walk& walk, uint32_t direction);
   /// `refs` are of one direction, in the walk's interval.
   [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
                               const Visitor& visit);
-  /// For the answer's field of that name, from all that has been scanned.
+  /// For the answer's fields of these names, from all that has been scanned.
   [[nodiscard]] std::map<Direction, double> unseen();
+  [[nodiscard]] results::Sums take_sums() { return std::move(sums_); }
 
  private:
   [[nodiscard]] results::MergeRules rules_for(const Selection& selection);
   void note_sight(uint32_t direction, std::span<const results::Figures* const> rows);
 
-  Reader& reader_;
   Plan& plan_;
   std::span<const Source> sources_;
   results::Labels labels_;
   results::SheetMerger merger_{labels_};
   std::vector<results::WanSight> sights_;  ///< By direction.
+  results::Sums sums_;
 };
 
 [[nodiscard]] bool wants_flow(const results::Query& query, const FlowKey& flow);
-[[nodiscard]] bool wants_entrance(const results::Query& query, match::Segment segment, const std::string& from);
 
 /// One page, in order of time, of the rows that `filter` accepts.
 [[nodiscard]] Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filter = {});

@@ -9,6 +9,7 @@ struct Backfiller::Piece {
   Second age = 0;
   std::vector<results::Sheet> sheets;
   bool is_last = false;
+  PoolGaps pools;  ///< In the last.
 };
 
 namespace {
@@ -17,7 +18,7 @@ using Piece = Backfiller::Piece;
 using Progress = Backfiller::Progress;
 
 constexpr Format want_format{"a request for results", 2};
-constexpr Format gift_format{"results from another collector", 1};
+constexpr Format gift_format{"results from another collector", 2};
 
 struct Want {
   int64_t tip = 0;
@@ -121,7 +122,7 @@ Result<Gift> give_piece(Reader& reader, const PackPtr& pack, const Want& want, s
   }
   uint64_t skipped = piece.start.sheets;
   size_t bytes = 0;
-  for (const Table table : {Table::paths, Table::flows, Table::losses}) {
+  for (const Table table : (*summary)->tables()) {
     const auto slabs = reader.slabs(pack, table);
     SOJOURN_TRY(slabs);
     for (const Slab& slab : **slabs) {
@@ -142,6 +143,7 @@ Result<Gift> give_piece(Reader& reader, const PackPtr& pack, const Want& want, s
     }
   }
   piece.is_last = true;
+  piece.pools = (*summary)->pools;
   return piece;
 }
 
@@ -165,7 +167,7 @@ bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
          (tier == Tier::minutes || tier == Tier::hours) &&
          (is_within_a_page || spans(layout.quire_blocks()) || spans(layout.book_blocks()) ||
           (tier == Tier::hours && spans(layout.volume_blocks()))) &&
-         std::ranges::all_of(piece.sheets, results::is_well_formed);
+         std::ranges::all_of(piece.sheets, results::is_well_formed_sum);
 }
 
 }  // namespace
@@ -248,7 +250,8 @@ Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second stamp) {
         library_.start_pack({.shard = shard, .tier = piece.start.tier, .heights = piece.start.heights, .stamp = stamp});
   }
   SOJOURN_TRY(writer->add(piece.sheets));
-  if (piece.is_last) return writer->finish().and_then([&](const PackPtr& pack) { return library_.install(pack); });
+  if (piece.is_last)
+    return writer->finish(piece.pools).and_then([&](const PackPtr& pack) { return library_.install(pack); });
 
   writers_[shard] = std::move(writer);
   lock.lock();

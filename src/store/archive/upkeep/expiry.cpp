@@ -24,7 +24,7 @@ RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayou
       return shelves.accounted(Tier::minutes) & Range{1, aligned_around(history.height(), layout.page_blocks).begin};
     case Tier::minutes:
       return shelves.accounted(Tier::hours) & (shelves.expired[index_of(Tier::seconds)].heights | history.lost());
-    case Tier::hours:
+    default:
       break;
   }
   return shelves.expired[index_of(Tier::minutes)].heights;
@@ -89,7 +89,7 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
   ByTier<uint64_t> tier_bytes{};
   for (const HistoryPtr& history : histories) {
     for (const Tier tier : {Tier::minutes, Tier::hours})
-      tier_bytes[index_of(tier)] += history->shelves->bytes[index_of(tier)];
+      tier_bytes[index_of(tier)] += history->shelves->bytes[index_of(tier)] + history->shortcuts->bytes[index_of(tier)];
   }
   tier_bytes[0] = stored_bytes - std::min(stored_bytes, tier_bytes[1] + tier_bytes[2]);
 

@@ -68,6 +68,18 @@ std::optional<Recipe> short_hours(const History& history, const ArchiveLayout& l
   return std::nullopt;
 }
 
+std::vector<Source> sources_of(const Recipe& recipe) {
+  std::vector<Source> sources;
+  for (const PackPtr& input : recipe.inputs) {
+    if (!input->times.empty()) sources.push_back({.times = input->times, .holder = input});
+  }
+  for (const Page::Held& one : recipe.page ? recipe.page->blocks : std::span<const Page::Held>()) {
+    if (recipe.heights.contains(one.height) && !one.times.empty())
+      sources.push_back({.times = one.times, .holder = recipe.page, .block = one.block});
+  }
+  return sources;
+}
+
 }  // namespace
 
 Second Recipe::stamp() const { return page ? page_stamp : std::ranges::max(inputs, {}, &Pack::stamp)->stamp; }
@@ -90,72 +102,63 @@ std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& l
   return joining(shelves, Tier::hours, layout.volume_blocks());
 }
 
-RollUp::RollUp(Library& library, const Recipe& recipe) : library_(library) {
-  Pack pack{.shard = recipe.shard(), .tier = recipe.tier, .heights = recipe.heights, .stamp = recipe.stamp()};
-  for (const PackPtr& input : recipe.inputs) {
-    if (!input->times.empty()) sources_.push_back({.times = input->times, .holder = input});
+Result<std::unique_ptr<RollUp>> RollUp::start(Library& library, const Recipe& recipe, const WantedPools& wanted) {
+  if (recipe.page || recipe.inputs.front()->tier == Tier::seconds) {
+    Second earliest = all_time.end;
+    for (const Source& source : sources_of(recipe)) earliest = std::min(earliest, source.times.hull().begin);
+    return std::unique_ptr<RollUp>(new RollUp(library, recipe, {}, pools_wanted_in(wanted, {earliest, all_time.end})));
   }
-  for (const Page::Held& one : recipe.page ? recipe.page->blocks : std::span<const Page::Held>()) {
-    if (recipe.heights.contains(one.height) && !one.times.empty())
-      sources_.push_back({.times = one.times, .holder = recipe.page, .block = one.block});
-  }
-  writer_ = library.start_pack(pack);
-  start_walk(RowKind::path);
+  return PoolSources::find(library.reader(), *library.history(recipe.shard()), recipe.inputs, recipe.tier, wanted,
+                           recipe.adds_pools)
+      .map([&](const PoolSources& found) {
+        return std::unique_ptr<RollUp>(new RollUp(library, recipe, found, found.gaps()));
+      });
 }
 
-void RollUp::start_walk(RowKind kind) {
-  kind_ = kind;
-  const Second step = resolution_of(writer_->pack().tier);
-  walk_.emplace(library_.reader(), directions_, sources_,
-                Walk::Rules{.table = results::table_of(kind), .interval_at = [step](Second time) {
-                              return Range{round_down(time, step), round_down(time, step) + step};
-                            }});
+RollUp::RollUp(Library& library, const Recipe& recipe, PoolSources pool_sources, PoolGaps pools)
+    : PackJob(library, {.shard = recipe.shard(),
+                        .tier = recipe.tier,
+                        .heights = recipe.heights,
+                        .stamp = recipe.stamp(),
+                        .edition = recipe.adds_pools ? recipe.inputs.front()->edition + 1 : 0}),
+      pool_sources_(std::move(pool_sources)),
+      pools_(std::move(pools)) {
+  add_stage(sources_of(recipe), {.table = Table::paths}, std::bind_front(&RollUp::add_paths, this));
+  if (recipe.tier == Tier::minutes)
+    add_stage(sources_of(recipe), {.table = Table::flows}, std::bind_front(&RollUp::add_flows, this));
+  add_stage(pool_sources_.sources(), {}, std::bind_front(&RollUp::add_pools, this));
 }
 
-Result<> RollUp::add_up(std::span<const Walk::Ref> group) {
-  const auto& [src_site, dst_site] = directions_[group.front().direction];
-  sheet_writer_.begin({walk_->interval().begin, src_site, dst_site}, kind_);
-  Result<> written;
-  SOJOURN_TRY(merger_.merge(walk_->sheets_of(group),
-                            {.kind = kind_,
-                             .roll_up = true,
-                             .by_carrier = kind_ == RowKind::path,
-                             .traces = kind_ == RowKind::path,
-                             .classes = kind_ == RowKind::path},
-                            [&](const FlowKey& flow, std::span<const results::Figures* const> rows) {
-                              sheet_writer_.add(flow, rows);
-                              if (!sheets_.empty()) written = writer_->add(std::exchange(sheets_, {}));
-                              return written.has_value();
-                            }));
-  SOJOURN_TRY(written);
-  sheet_writer_.finish();
-  return writer_->add(std::exchange(sheets_, {}));
+Result<bool> RollUp::add_paths(Group group) {
+  SOJOURN_TRY(add_sums(group, {.roll_up = true, .by_carrier = true, .traces = true, .classes = true}));
+  return true;
 }
 
-Result<bool> RollUp::work(int64_t& budget) {
-  while (budget > 0) {
-    if (next_group_ < walk_->groups().size()) {
-      const uint64_t before = walk_->cost();
-      SOJOURN_TRY(add_up(walk_->groups()[next_group_++]));
-      budget -= static_cast<int64_t>(walk_->cost() - before);
-      continue;
-    }
-    next_group_ = 0;
-    const auto more = walk_->next();
-    SOJOURN_TRY(more);
-    if (*more) continue;
-    if (kind_ == RowKind::path && writer_->pack().tier == Tier::minutes) {
-      start_walk(RowKind::flow);
-      continue;
-    }
-    constexpr int64_t file_cost = 1 << 20;
-    budget -= file_cost;
-    const auto pack = writer_->finish();
-    SOJOURN_TRY(pack);
-    SOJOURN_TRY(library_.install(*pack));
-    return true;
+Result<bool> RollUp::add_flows(Group group) {
+  SOJOURN_TRY(add_sums(group, {.kind = RowKind::flow, .roll_up = true}));
+  if (group.front().opened->source->tier() != Tier::seconds) return true;
+  // Pools are made from the minute's flows and not from their seconds, so that they equal a reader's sum of the minute.
+  std::vector<results::LazySheet> flows;
+  for (const results::Sheet& sheet : unwritten()) {
+    if (sheet.name.table == Table::flows)
+      flows.push_back({sheet.name.time, sheet.outline->first, [bytes = sheet.bytes] { return bytes; }});
   }
-  return false;
+  for (const auto& [pool, gaps] : pools_) SOJOURN_TRY(add_pool(group, pool, flows));
+  return true;
+}
+
+Result<bool> RollUp::add_pools(Group group) {
+  for (auto& [pool, gaps] : pools_) {
+    const std::vector<Walk::Ref> refs = pool_sources_.refs_for(pool, group);
+    const uint64_t unweighed_before = walk().unweighed_sheets();
+    SOJOURN_TRY(add_pool(group, pool, walk().sheets_of(refs)));
+    if (walk().unweighed_sheets() != unweighed_before) gaps.add(walk().interval());
+  }
+  return true;
+}
+
+Result<> RollUp::finish() {
+  return writer().finish(pools_).and_then([&](const PackPtr& pack) { return library().install(pack); });
 }
 
 }  // namespace sojourn::store

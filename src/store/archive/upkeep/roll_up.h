@@ -1,9 +1,8 @@
-// Makes one pack from others, a little at a time.
+// Makes the packs of minutes and hours.
 #pragma once
 
-#include "results/sheets/sheet_writer.h"
-#include "store/archive/library.h"
-#include "store/archive/walk.h"
+#include "store/archive/upkeep/pack_job.h"
+#include "store/archive/upkeep/pool_sources.h"
 
 namespace sojourn::store {
 
@@ -13,6 +12,8 @@ struct Recipe {
   std::vector<PackPtr> inputs;  ///< Together they cover `heights`. None if `page` does.
   PagePtr page;                 ///< One that will never be sealed.
   Second page_stamp = 0;
+  bool adds_pools =
+      false;  ///< It makes one pack of hours again, with the pools that it lacks and its minutes can give.
 
   [[nodiscard]] Shard shard() const { return page ? page->shard : inputs.front()->shard; }
   /// On the archive's clock.
@@ -25,30 +26,24 @@ struct Recipe {
 [[nodiscard]] std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& layout,
                                                 Second overdue_before, bool over_cap);
 
-class RollUp {
+class RollUp final : public PackJob {
  public:
-  RollUp(Library& library, const Recipe& recipe);
+  [[nodiscard]] static Result<std::unique_ptr<RollUp>> start(Library& library, const Recipe& recipe,
+                                                             const WantedPools& wanted);
 
-  [[nodiscard]] Shard shard() const { return writer_->pack().shard; }
-  /// Works until it has read about `budget` bytes, which it takes off. True once the pack is installed. After a failure
-  /// start afresh.
-  [[nodiscard]] Result<bool> work(int64_t& budget);
+  /// If not, a recipe that adds pools would add none.
+  [[nodiscard]] bool reads_pools_from_minutes() const { return pool_sources_.reads_minutes(); }
 
  private:
-  void start_walk(results::RowKind kind);
-  Result<> add_up(std::span<const Walk::Ref> group);
+  RollUp(Library& library, const Recipe& recipe, PoolSources pool_sources, PoolGaps pools);
 
-  Library& library_;
-  std::unique_ptr<PackWriter> writer_;
-  std::vector<Source> sources_;
-  Directions directions_;
-  results::Labels labels_;
-  results::SheetMerger merger_{labels_};
-  std::vector<results::Sheet> sheets_;
-  results::SheetWriter sheet_writer_{labels_, sheets_, true};
-  results::RowKind kind_ = results::RowKind::path;
-  std::optional<Walk> walk_;
-  size_t next_group_ = 0;
+  Result<bool> add_paths(Group group);
+  Result<bool> add_flows(Group group);
+  Result<bool> add_pools(Group group);
+  Result<> finish() override;
+
+  PoolSources pool_sources_;
+  PoolGaps pools_;
 };
 
 }  // namespace sojourn::store

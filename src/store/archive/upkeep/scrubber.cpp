@@ -13,7 +13,7 @@ constexpr Second least_seconds_a_round = 3600;
 /// A file that has since expired or been replaced is not missed.
 bool is_in_use(const History& history, const Holder& holder) {
   const auto* pack = std::get_if<PackPtr>(&holder);
-  return pack == nullptr || history.shelves->pack_at((*pack)->tier, (*pack)->heights.begin) == *pack;
+  return pack == nullptr || history.holds(**pack);
 }
 
 }  // namespace
@@ -31,6 +31,8 @@ bool Scrubber::is_asked_for(Shard shard) const {
 std::unique_ptr<Scrubber::Pass> Scrubber::begin_pass(Shard shard, uint64_t request) const {
   auto pass = std::make_unique<Pass>(Pass{shard, request});
   const HistoryPtr history = library_.history(shard);
+  // A request is about what could not be made again.
+  if (request == 0) std::ranges::copy(history->shortcuts->all_packs(), std::back_inserter(pass->files));
   for (const auto& shelf : history->shelves->packs) {
     for (const auto& [first, pack] : shelf) pass->files.emplace_back(pack);
   }

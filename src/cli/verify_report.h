@@ -1,0 +1,13 @@
+// What `sojourn verify` does with a report (docs/results.md).
+#pragma once
+
+#include "cli/reading.h"
+
+namespace sojourn::cli {
+
+/// Checks the report's lines against `saved` evidence, or else against the cluster's, and prints the outcome. Returns
+/// the evidence. Throws if a line differs.
+[[nodiscard]] SharedBytes verify_report(const std::string& name, std::string_view text, const ApiOptions& api,
+                                        const std::optional<SharedBytes>& saved);
+
+}  // namespace sojourn::cli

@@ -1,0 +1,14 @@
+// The versions of the network file, for code that knows nothing of the cluster.
+#pragma once
+
+#include "cluster/charter/atlas.h"
+
+namespace sojourn::cluster {
+
+[[nodiscard]] inline config::History history_of(const Atlas& atlas) {
+  config::History history;
+  for (const Era& era : atlas.eras()) history.push_back({era.seconds.begin, era.network});
+  return history;
+}
+
+}  // namespace sojourn::cluster

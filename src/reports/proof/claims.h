@@ -1,0 +1,37 @@
+// The lines of a report as someone has handed it over, to be held against the report that its evidence gives.
+#pragma once
+
+#include "reports/sla/sla_report.h"
+
+namespace sojourn::reports {
+
+/// By its first bytes, whether a file is a report in JSON or CSV, and not rows.
+[[nodiscard]] bool looks_like_a_report(std::string_view first_line);
+
+class Claims {
+ public:
+  [[nodiscard]] static Result<Claims> read(std::string_view text);
+
+  /// A total counts as one.
+  [[nodiscard]] size_t lines() const { return lines_.size(); }
+  [[nodiscard]] size_t provisional_lines() const;
+
+  /// A report does not say which sites or probe it was asked for. These are the API's parameters for each report that
+  /// it may be, the likeliest first.
+  using Parameters = std::map<std::string, std::string>;
+  [[nodiscard]] std::vector<Parameters> possible_requests() const;
+
+  /// A sentence for each line that is not among those of `truth`.
+  [[nodiscard]] std::vector<std::string> findings(const SlaReport& truth) const;
+  /// All that findings() compares.
+  [[nodiscard]] std::string text() const;
+
+ private:
+  Result<> read_csv(std::string_view text);
+  Result<> read_json(std::string_view text);
+
+  bool is_csv_ = false;
+  std::vector<json::object> lines_;  ///< Never empty. Each has the report's period and segment.
+};
+
+}  // namespace sojourn::reports

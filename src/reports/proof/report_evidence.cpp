@@ -1,0 +1,130 @@
+#include "reports/proof/report_evidence.h"
+
+#include "reports/proof/claims.h"
+#include "reports/sla/report_job.h"
+#include "store/archive/query/sums.h"
+
+namespace sojourn::reports {
+namespace {
+
+/// Unlike the first byte of a file of blocks.
+constexpr Format evidence_format{"the report's evidence", 0x41};
+
+struct Evidence {
+  results::Query query;
+  std::optional<std::string> carrier;
+  std::vector<std::pair<Second, config::Network>> history;
+  std::vector<config::Maintenance> maintenance;
+  Second now = 0;
+  decltype(ReportRequest::crossings) crossings;
+  ReportInput input;  ///< With no rows.
+};
+
+/// Prefixes tell that a site was renamed, so each is replaced by its number.
+config::Network what_reports_need(const config::Network& whole, std::map<Prefix, uint32_t>& numbers) {
+  config::Network network{.slas = whole.slas};
+  for (const config::Site& site : whole.sites) {
+    network.sites.push_back({.name = site.name, .id = site.id, .probes = site.probes, .via = site.via});
+    for (const Prefix& prefix : site.prefixes) {
+      const uint32_t number = numbers.try_emplace(prefix, numbers.size()).first->second;
+      boost::endian::store_big_u32(&network.sites.back().prefixes.emplace_back(Prefix{{}, 128}).address[12], number);
+    }
+  }
+  for (const config::Probe& probe : whole.probes) network.probes.emplace_back(probe).clock = {};
+  return network;
+}
+
+/// What the reading of a network file ensures, and a report relies on.
+bool is_sound(const config::Network& network) {
+  const auto has_site = [&](std::optional<config::SiteId> id) { return !id || network.site(*id) != nullptr; };
+  const auto has_probe = [&](config::ProbeId id) { return network.probe(id) != nullptr; };
+  return std::ranges::all_of(network.sites,
+                             [&](const config::Site& site) {
+                               return site.id == config::id_of(site.name) && has_site(site.id) &&
+                                      std::ranges::all_of(site.probes, has_probe) &&
+                                      std::ranges::all_of(site.via, has_site);
+                             }) &&
+         std::ranges::all_of(network.probes,
+                             [&](const config::Probe& probe) {
+                               return probe.id == config::id_of(probe.name) && has_probe(probe.id) &&
+                                      has_site(probe.site);
+                             }) &&
+         std::ranges::all_of(network.slas,
+                             [&](const config::Sla& sla) { return has_site(sla.src_site) && has_site(sla.dst_site); });
+}
+
+bool is_sound(const results::Query& query) {
+  return query.segment && static_cast<int>(*query.segment) < match::segment_count && query.start <= query.end &&
+         query.start >= -last_second && query.end <= last_second;
+}
+
+/// Readings with the same start are of one time under several definitions of a watch.
+Result<std::vector<results::Row>> rows_of(std::span<const SummedReading> readings) {
+  results::Answer all;
+  std::vector<results::Answer> rivals;
+  for (size_t index = 0; index < readings.size(); ++index) {
+    const auto& [query, sums] = readings[index];
+    if (!is_sound(query)) return fail("{} is damaged", evidence_format.name);
+    auto rows = store::rows_of_sums(query, sums);
+    SOJOURN_TRY(rows);
+    rivals.push_back({.rows = std::move(*rows)});
+    if (index + 1 == readings.size() || readings[index + 1].query.start != query.start)
+      append_page(all, in_doubt(std::exchange(rivals, {})));
+  }
+  return std::move(all.rows);
+}
+
+results::Hash hash_of(const ReportInput& input, const SlaReport& report) {
+  ByteWriter out;
+  put(out, Claims::read(report_json(report)).map(&Claims::text).value_or(""));
+  for (const auto& [watch, readings] : input.readings) {
+    for (const SummedReading& reading : readings) {
+      for (const auto& [name, sum] : reading.sums) {
+        for (const std::string* text : {&watch, &name.src_site, &name.dst_site}) put(out, *text);
+        put(out, name.time);
+        put(out, sum.sheet);
+      }
+    }
+  }
+  return results::hash_of_sums(out.view());
+}
+
+}  // namespace
+
+Bytes encode_report_evidence(const ReportRequest& request, const ReportInput& input) {
+  Evidence evidence{request.query, request.carrier, {}, request.maintenance, request.now, request.crossings, input};
+  std::map<Prefix, uint32_t> numbers;
+  for (const auto& [since, network] : request.history)
+    evidence.history.emplace_back(since, what_reports_need(*network, numbers));
+  evidence.input.paths.rows.clear();
+  for (auto& [watch, answer] : evidence.input.watches) answer.rows.clear();
+  for (auto& [watch, readings] : evidence.input.readings) {
+    for (SummedReading& reading : readings) reading.query.flows.clear();
+  }
+  return pack(evidence_format, evidence);
+}
+
+Result<ProvenReport> prove_report(const SharedBytes& evidence) {
+  if (evidence.empty() || evidence.view().front() != evidence_format.version)
+    return fail("this is not the evidence of a report, or a later release made it");
+  auto read = unpack<Evidence>(evidence_format, evidence);
+  SOJOURN_TRY(read);
+  ReportRequest request{read->query, read->carrier, {}, read->maintenance, read->now, read->crossings};
+  bool is_whole = is_sound(request.query) && !read->history.empty();
+  for (auto& [since, network] : read->history) {
+    is_whole &= is_sound(network);
+    request.history.push_back({since, std::make_shared<const config::Network>(std::move(network))});
+  }
+  if (!is_whole) return fail("{} is damaged", evidence_format.name);
+  ReportInput& input = read->input;
+  const auto add_rows = [&](const std::string& watch, results::Answer& answer) {
+    return rows_of(input.readings[watch]).map([&](std::vector<results::Row> rows) { answer.rows = std::move(rows); });
+  };
+  SOJOURN_TRY(add_rows("", input.paths));
+  for (auto& [watch, answer] : input.watches) SOJOURN_TRY(add_rows(watch, answer));
+  ProvenReport proven{make_report(request, input)};
+  proven.hash = hash_of(input, proven.report);
+  return proven;
+}
+
+}  // namespace sojourn::reports

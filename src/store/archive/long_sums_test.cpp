@@ -1,0 +1,261 @@
+// Pools and shortcuts must give just what a plain sum of the seconds gives.
+#include <gmock/gmock.h>
+
+#include "samples/archive_rig.h"
+#include "store/archive/query/sums.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::Order;
+using results::Query;
+using results::RowKind;
+using samples::midnight;
+using samples::Replica;
+
+constexpr Second hour = 3600;
+constexpr Second day = 24 * hour;
+
+const config::FlowFilter watched{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
+
+config::History watching(const std::vector<config::Watch>& watches,
+                         const std::vector<config::Maintenance>& windows = {}) {
+  return {{0, std::make_shared<const config::Network>(config::Network{.watches = watches, .maintenance = windows})}};
+}
+
+size_t files_named(const Replica& replica, std::string_view part) {
+  return std::ranges::count_if(or_throw(replica.disk->list("")),
+                               [&](const FileInfo& file) { return file.name.find(part) != std::string::npos; });
+}
+
+void settle(Replica& replica, Nanos elapsed = 5min) {
+  for (const Nanos step : {elapsed, Nanos(5min)}) {
+    for (replica.maintain(step); replica.archive->has_work_left();) replica.maintain();
+  }
+}
+
+class StoredSums : public testing::Test {
+ protected:
+  void commit(std::span<const match::Verdict> verdicts) {
+    last_ = maker_.next(verdicts);
+    for (const Replica* one : {&replica_, &seconds_}) one->commit({&last_, 1});
+  }
+
+  /// A few flows last, and the others for a few minutes. Some of those come back.
+  void add_second(Second time, uint32_t flows = 12) {
+    std::array verdicts{samples::random_verdict(random_, time, "ops", "north", flows),
+                        samples::random_verdict(random_, time, "north", "ops", 2)};
+    for (FlowKey& flow : std::span(verdicts.front().flows).subspan(4))
+      flow.dst_port = static_cast<uint16_t>(time / 600 % 40);
+    commit(verdicts);
+  }
+
+  /// Some busy hours of three days.
+  void add_days() {
+    for (const Second start : {0 * hour, 7 * hour, 23 * hour, 24 * hour, 31 * hour, 50 * hour, 53 * hour}) {
+      for (Second time = start; time < start + hour; time += 170) add_second(midnight + time);
+    }
+  }
+
+  void expect_same(const Query& query) const {
+    const results::Answer answer = replica_.read(query);
+    EXPECT_THAT(texts_of(answer.unavailable), testing::IsEmpty());
+    EXPECT_THAT(answer.rows, testing::Not(testing::IsEmpty()));
+    EXPECT_EQ(answer.rows, seconds_.read(query).rows);
+  }
+
+  static Query whole(RowKind kind, uint32_t step = 0) {
+    return {.kind = kind, .start = midnight - day, .end = midnight + 3 * day, .step = step};
+  }
+
+  static Query of_the_watch() {
+    Query query = whole(RowKind::flow);
+    query.flows = {watched};
+    query.by_carrier = query.pools = true;
+    return query;
+  }
+
+  void expect_all_the_same() const {
+    expect_same(of_the_watch());
+    for (const RowKind kind : {RowKind::path, RowKind::flow}) {
+      Query ragged = whole(kind);
+      ragged.start = midnight + 1234;
+      for (Query query : {whole(kind), whole(kind, hour), whole(kind, day), ragged}) {
+        for (const Order order : {Order::time, Order::loss, Order::delay, Order::variation}) {
+          SCOPED_TRACE(fmt::format("kind {}, step {}, order {}", int(kind), query.step, int(order)));
+          query.order = order;
+          query.limit = order == Order::time ? 700 : 30;
+          expect_same(query);
+        }
+      }
+    }
+    Query one_host = whole(RowKind::flow);
+    one_host.flows = {{.src = Prefix{*parse_address("10.1.0.10"), 128}}};
+    expect_same(one_host);
+  }
+
+  std::mt19937_64 random_{5};
+  samples::ChainMaker maker_{0};
+  results::Block last_;
+  Replica replica_;
+  Replica seconds_{ArchiveLayout()};  ///< It is never maintained.
+};
+
+TEST_F(StoredSums, GiveThePlainSumsAlsoAfterARestart) {
+  replica_.archive->set_watches(watching({{"voice", watched}}));
+  add_days();
+  settle(replica_);
+  for (int starts = 0; starts < 2; ++starts, replica_.reopen()) {
+    for (const char* tier : {"pathdays", "pooldays", "episodedays", "flowdays"})
+      EXPECT_EQ(files_named(replica_, tier), 2);
+    EXPECT_EQ(files_named(replica_, "flowhours"), 6);
+    expect_all_the_same();
+  }
+}
+
+TEST_F(StoredSums, StandInForTheHoursOfTheirDays) {
+  replica_.archive->set_watches(watching({{"voice", watched}}));
+  add_days();
+  settle(replica_);
+  for (Query query : {whole(RowKind::path), of_the_watch()}) {
+    query.end = midnight + 2 * day;
+    int reads = 0;
+    std::ignore = replica_.archive->answer(query, samples::both_shards, {}, 0, [&] { return ++reads > 0; });
+    EXPECT_EQ(reads, 8) << "a file, a listing and two sheets for each day";
+    EXPECT_THAT(replica_.archive->answer(query, samples::both_shards, {}, 0, [] { return false; }).rows,
+                testing::IsEmpty());
+    EXPECT_FALSE(replica_.archive->suspects_damage(0));
+  }
+}
+
+TEST_F(StoredSums, AreNotUsedOnceALateSecondHasComeAndAreMadeAgain) {
+  replica_.archive->set_watches(watching({{"voice", watched}}));
+  add_days();
+  settle(replica_);
+  for (const Second late : {7 * hour + 1, 12 * hour}) add_second(midnight + late);
+  expect_all_the_same();
+  replica_.reopen();
+  expect_same(whole(RowKind::flow));
+  settle(replica_);
+  EXPECT_EQ(files_named(replica_, "flowhours"), 7);
+  EXPECT_EQ(files_named(replica_, "flowdays"), 2);
+  expect_all_the_same();
+}
+
+TEST_F(StoredSums, AreMadeAgainAfterDamageAndGoWithWhatTheyWereMadeFrom) {
+  add_days();
+  settle(replica_);
+  for (const FileInfo& file : or_throw(replica_.disk->list("results/0/flow")))
+    or_throw(or_throw(replica_.disk->open(file.name))->truncate(file.size / 2));
+  settle(replica_, 2h);
+  EXPECT_FALSE(replica_.archive->lacking(0));
+  expect_same(whole(RowKind::flow));
+
+  replica_.retention = {.flow_seconds = 1h, .flow_minutes = 1h};
+  settle(replica_, 2h);
+  EXPECT_EQ(files_named(replica_, "flowdays"), 0);
+  EXPECT_EQ(files_named(replica_, "pathdays"), 2);
+}
+
+TEST_F(StoredSums, RankManyFlowsExactly) {
+  for (Second time = 0; time < 52 * hour; time += 3 * hour + 17) add_second(midnight + time, 3000);
+  settle(replica_);
+  Query query = whole(RowKind::flow);
+  query.end = midnight + 2 * day;
+  for (const Order order : {Order::loss, Order::delay, Order::variation}) {
+    query.order = order;
+    for (const uint32_t limit : {1, 100}) {
+      query.limit = limit;
+      query.segment = limit == 1 ? std::nullopt : std::optional(results::Segment::wan);
+      expect_same(query);
+    }
+  }
+}
+
+TEST_F(StoredSums, OfANewWatchAreAddedToOldHoursAndOutliveTheFlowsOnEveryReplica) {
+  add_days();
+  settle(replica_);
+  replica_.archive->set_watches(watching({{"voice", watched}, {"all", {}}}));
+  expect_same(of_the_watch());
+  settle(replica_);
+  replica_.retention = {.flow_seconds = 1h, .flow_minutes = 1h};
+  settle(replica_, 2h);
+  ASSERT_THAT(replica_.read(whole(RowKind::flow)).rows, testing::IsEmpty());
+  replica_.reopen();
+  Query query = of_the_watch();
+  expect_same(query);
+  query.exclusions = {{midnight + 7 * hour, midnight + 24 * hour}};
+  expect_same(query);
+
+  Replica copy;
+  copy.commit({&last_, 1});
+  copy.backfill_from(replica_);
+  EXPECT_EQ(copy.read(query).rows, seconds_.read(query).rows);
+
+  // One that comes too late has no sums, and says so.
+  query.dscps = {46};
+  replica_.archive->set_watches(watching({{"voice", watched, 1, 46}}));
+  settle(replica_);
+  const results::Answer answer = replica_.read(query);
+  EXPECT_THAT(answer.rows, testing::IsEmpty());
+  EXPECT_TRUE(has_any(answer.unavailable, {results::Omission::Kind::expired}));
+}
+
+TEST_F(StoredSums, OfAReportAreTheSameBytesFromEveryTierEvenWhereAWindowCutsAnHour) {
+  const config::Maintenance window{midnight + 7 * hour + 600, midnight + 24 * hour + 1800};
+  add_days();
+  Query paths = whole(RowKind::path);
+  paths.by_carrier = true;
+  const auto expect_same_sums = [&] {
+    for (Query query : {paths, of_the_watch()}) {
+      query.sums = true;
+      query.exclusions = {{window.start, window.end}, {.start = midnight, .end = midnight + hour, .is_in_doubt = true}};
+      const results::Answer answer = replica_.archive->answer(query, samples::both_shards, {});
+      const results::Answer plain = seconds_.archive->answer(query, samples::both_shards, {});
+      EXPECT_EQ(answer.sums.size(), 8);
+      EXPECT_EQ(answer.rows, plain.rows);
+      EXPECT_TRUE(pack({"sums", 1}, answer.sums) == pack({"sums", 1}, plain.sums));
+      EXPECT_THAT(or_throw(rows_of_sums(query, answer.sums)), testing::UnorderedElementsAreArray(plain.rows));
+    }
+  };
+  settle(replica_);
+  expect_same_sums();
+  replica_.archive->set_watches(watching({{"voice", watched}}, {window}));
+  settle(replica_);
+  expect_same_sums();
+  replica_.retention = {.flow_seconds = 1h, .flow_minutes = 1h};
+  settle(replica_, 2h);
+  ASSERT_THAT(replica_.read(whole(RowKind::flow)).rows, testing::IsEmpty());
+  expect_same_sums();
+}
+
+TEST_F(StoredSums, HoldEachEpisodeOnceAndWhole) {
+  const std::vector<SlotRange> outages{{5 * hour, 5 * hour + 20},
+                                       {2 * day - 15, 2 * day + 15},
+                                       {3 * day + hour, 3 * day + hour + 9},
+                                       {4 * day + 5 * hour, 4 * day + 5 * hour + 9}};
+  for (const SlotRange& outage : outages) {
+    for (Second time = outage.begin - 10; time < outage.end + 10; ++time) {
+      match::Entry entry{.from = "ops-1", .circumstances = {{.one_in = 1}}};
+      (outage.contains(time) ? entry.path.counts.lost : entry.path.counts.delivered) = 50;
+      match::Verdict verdict{.time = midnight + time, .src_site = "ops", .dst_site = "north"};
+      verdict.segments.push_back({.segment = results::Segment::wan, .settled = true, .entries = {entry}});
+      commit({&verdict, 1});
+    }
+  }
+  Query query = whole(RowKind::path);
+  query.end = midnight + 5 * day;
+  query.state = results::State::final;
+  query.by_carrier = query.episodes = true;
+  settle(replica_);
+  EXPECT_EQ(files_named(replica_, "episodedays"), 4);
+  expect_same(query);
+  std::vector<SlotRange> found;
+  const results::Answer answer = replica_.read(query);
+  for (const results::Episode& one : answer.rows.at(0).episodes)
+    found.push_back({one.start - midnight, one.end - midnight});
+  EXPECT_EQ(found, outages);
+}
+
+}  // namespace
+}  // namespace sojourn::store

@@ -1,0 +1,159 @@
+#include "store/archive/query/day_episodes.h"
+
+#include "results/episodes/find.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::Episode;
+using results::Trouble;
+
+constexpr Format day_format{"a day's episodes", 1};
+constexpr Second day_length = resolution_of(Tier::episode_days);
+
+Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, results::Segments segments) {
+  EpisodesByRow found;
+  results::Labels labels;
+  results::MergeRules rules{.roll_up = true, .by_carrier = true, .traces = true};
+  rules.wants_label = [segments](const results::Label& label) {
+    return (segments & results::only(label.segment)) != 0;
+  };
+  const auto find = [&](const FlowKey&, std::span<const results::Figures* const> rows) {
+    for (const results::Figures* row : rows) found[row_name(*row, labels)] = find_episodes(row->trace, row->timeline);
+    return true;
+  };
+  SOJOURN_TRY(results::SheetMerger(labels).merge(sheets, rules, find));
+  return found;
+}
+
+bool any_crosses(const EpisodesByRow& all, Second time) {
+  const auto crosses = [time](const Episode& one) {
+    return one.start <= time && std::max(one.end, one.quiet_until) >= time;
+  };
+  return std::ranges::any_of(all, [&](const auto& row) { return std::ranges::any_of(row.second, crosses); });
+}
+
+EpisodesByRow starting_in(Range times, EpisodesByRow all) {
+  for (auto& [row, episodes] : all)
+    std::erase_if(episodes, [&](const Episode& one) { return !times.contains(one.start); });
+  std::erase_if(all, [](const auto& row) { return row.second.empty(); });
+  return all;
+}
+
+/// The order in which find_episodes() lists the kinds.
+auto place_of(const Episode& one) {
+  const int kind = one.watch != 0                   ? 3
+                   : one.trouble == Trouble::outage ? (one.suspected ? 2 : 0)
+                   : one.trouble == Trouble::loss   ? (one.suspected ? INT32_MAX : 1)
+                                                    : 2 + static_cast<int>(std::min(one.trouble, Trouble::moved));
+  return std::tuple<int, uint32_t, const match::Cause&>(kind, one.watch, one.cause);
+}
+
+class Finder {
+ public:
+  Finder(Plan& plan, const Walk::Ref& any) : plan_(plan), any_(any), window_(plan.grid().window()) {}
+
+  Result<> read_days(Walk& walk, std::span<const Walk::Ref> refs) {
+    std::set<Second> starts;
+    std::map<Second, const Walk::Ref*> stored;
+    for (const Walk::Ref& ref : refs) {
+      if (ref.table() == Table::episodes) {
+        stored[ref.entry->time] = &ref;
+      } else if (plan_.episode_days().contains(ref.entry->time)) {
+        starts.insert(round_down(ref.entry->time, day_length));
+      }
+    }
+    for (const Second start : starts) {
+      const Range period{start, start + day_length};
+      auto around = stored.contains(start) ? read_stored(walk, *stored[start]) : find_around(period);
+      SOJOURN_TRY(around);
+      if (!any_crosses(*around, period.begin) && !any_crosses(*around, period.end))
+        days_[start] = starting_in(period, std::move(*around));
+    }
+    return {};
+  }
+
+  Result<EpisodesByRow> find_all() && {
+    for (Second reached = window_.begin; reached < window_.end;) {
+      if (days_.contains(reached)) {
+        add(days_[reached]);
+        reached += day_length;
+      } else {
+        SOJOURN_TRY(add_stretch_from(reached).map([&](Second end) { reached = end; }));
+      }
+    }
+    for (auto& [row, episodes] : all_) std::ranges::stable_sort(episodes, {}, place_of);
+    return std::move(all_);
+  }
+
+ private:
+  Result<EpisodesByRow> read_stored(Walk& walk, const Walk::Ref& ref) const {
+    auto found = walk.sheets_of({&ref, 1}).front().load().and_then(
+        [](const SharedBytes& bytes) { return unpack<EpisodesByRow>(day_format, bytes); });
+    const results::Segments wanted = segments_of(plan_.query());
+    if (found) std::erase_if(*found, [&](const auto& row) { return (wanted & results::only(row.first.segment)) == 0; });
+    return found;
+  }
+
+  Result<EpisodesByRow> find_around(Range period) {
+    EpisodesByRow found;
+    const Range reach = reach_of(Tier::episode_days, period);
+    const auto find = [&](Walk& walk, std::span<const Walk::Ref> refs) {
+      return episodes_in(walk.sheets_of(refs), segments_of(plan_.query())).map([&](EpisodesByRow some) {
+        found = std::move(some);
+      });
+    };
+    SOJOURN_TRY(plan_.walk_behind(any_, reach, {.interval_at = [reach](Second) { return reach; }}, find));
+    return found;
+  }
+
+  /// It runs to a day that stands alone, and that none of its episodes lasts into. Returns its end.
+  Result<Second> add_stretch_from(Second start) {
+    for (Second least_end = start;;) {
+      const auto next = days_.lower_bound(least_end);
+      const Second end = next == days_.end() ? window_.end : next->first;
+      auto found = find_around({start, end});
+      SOJOURN_TRY(found);
+      const EpisodesByRow own =
+          starting_in({start == window_.begin ? all_time.begin : start, end == window_.end ? all_time.end : end},
+                      std::move(*found));
+      if (end == window_.end || !any_crosses(own, end)) {
+        add(own);
+        return end;
+      }
+      least_end = end + 3 * (end - start);
+    }
+  }
+
+  void add(const EpisodesByRow& more) {
+    for (const auto& [row, episodes] : more) std::ranges::copy(episodes, std::back_inserter(all_[row]));
+  }
+
+  Plan& plan_;
+  const Walk::Ref& any_;
+  Range window_;
+  std::map<Second, EpisodesByRow> days_;  ///< Those that stand alone, by start.
+  EpisodesByRow all_;
+};
+
+}  // namespace
+
+RowName row_name(const results::Figures& row, const results::Labels& labels) {
+  const results::Label& label = labels[row.terms.label];
+  return {label.segment, labels.probe(label.from), std::string(labels.carrier_of(row.terms.label))};
+}
+
+Result<Bytes> encode_episodes(std::span<const results::LazySheet> sheets) {
+  return episodes_in(sheets, results::every_segment).map([&](EpisodesByRow around) {
+    std::erase_if(around, [](const auto& row) { return row.second.empty(); });
+    return pack(day_format, around);
+  });
+}
+
+Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const Walk::Ref> refs) {
+  Finder finder(plan, refs.front());
+  SOJOURN_TRY(finder.read_days(walk, refs));
+  return std::move(finder).find_all();
+}
+
+}  // namespace sojourn::store

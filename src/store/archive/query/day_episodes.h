@@ -1,0 +1,30 @@
+// Finds the episodes of a long period day by day, so that each day's can be stored.
+//
+// A day's episodes are found with some hours on each side in view. If none crosses either midnight, the day stands
+// alone. The rest of the period is read in unbroken stretches. A day that has no shortcut is treated in just the same
+// way, so every replica finds the same episodes, whatever it has stored.
+#pragma once
+
+#include "store/archive/query/plan.h"
+
+namespace sojourn::store {
+
+/// Tells one direction's rows apart.
+struct RowName {
+  match::Segment segment = match::Segment::wan;
+  std::string from;
+  std::string carrier;
+
+  auto operator<=>(const RowName&) const = default;
+};
+[[nodiscard]] RowName row_name(const results::Figures& row, const results::Labels& labels);
+
+using EpisodesByRow = std::map<RowName, std::vector<results::Episode>>;
+
+/// For the table of episodes. `sheets` are one direction's paths, over the reach of a day.
+[[nodiscard]] Result<Bytes> encode_episodes(std::span<const results::LazySheet> sheets);
+
+/// Those of the plan's whole window. `refs` are one direction's paths and episodes in it.
+[[nodiscard]] Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const Walk::Ref> refs);
+
+}  // namespace sojourn::store

@@ -1,0 +1,56 @@
+"""`verify` makes a report again from its hashed sums."""
+
+import json
+
+from harness import sojourn
+from known_traffic import START
+from test_report import CASES, Traffic, network_of
+
+SETTINGS = """watch = [{name = "telecommand", dst = "10.1.0.9/32", dst_port = 7002}]
+sla = [{max_loss_percent = 5}, {watch = "telecommand", max_loss_percent = 1}]
+maintenance = [{carrier = "Blue", start = 2026-01-01T00:00:05Z, end = 2026-01-01T00:00:10Z}]
+"""
+
+
+def test_a_report_verifies_with_its_watches_and_an_edited_one_does_not(start_cluster, tmp_path):
+    cases = {"works": CASES["idle"], "plain": CASES["plain"]}
+    cluster = start_cluster(network_of(cases, SETTINGS), 1)
+    traffic = Traffic(cases)
+    for tick in range(1000):
+        time = tick / 50 + 0.005
+        traffic.send("works", time, lost=5 <= time < 14)
+        traffic.send("plain", time)
+        if tick % 25 == 0:
+            traffic.send("works", time + 0.001, lost=tick % 100 == 0, port=7002)
+    traffic.play(cluster, 0, 20)
+    live, evidence = ("--dir", cluster.dir), tmp_path / "evidence"
+
+    def report(*options):
+        return sojourn("report", *live, "--start", START, "--end", START + 20, *options).stdout
+
+    def verify(text, *source):
+        return sojourn("verify", "-", *source, input=text, check=False)
+
+    for options in (), ("--src-site", "works-a"), ("--segment", "end_to_end"), ("--carrier", "Blue"):
+        as_json, as_csv = report("--format", "json", *options), report(*options)
+        said = verify(as_json, *live, "--save-evidence", evidence)
+        assert said.returncode == 0, said
+        assert verify(as_csv, *live).stdout == said.stdout
+        assert verify(json.dumps(json.loads(as_json), indent=1), "--evidence", evidence).stdout == said.stdout
+    assert said.stdout.startswith("All 3 lines match")
+    assert bytes([10, 1, 0, 9]) not in evidence.read_bytes()
+
+    edits = {
+        'watch "telecommand": lost is 1, but the evidence has 8': lambda r: r["lines"][1].update(lost=1),
+        'outcome is "met"': lambda r: r["lines"][0].update(outcome="met"),
+        "outage_minutes is 9": lambda r: r.update(outage_minutes=9),
+        "gives no such line": lambda r: r["lines"].append(r["lines"][0]),
+    }
+    for finding, edit in edits.items():
+        edit(edited := json.loads(as_json))
+        for source in live, ("--evidence", evidence):
+            refused = verify(json.dumps(edited), *source)
+            assert refused.returncode == 1 and finding in refused.stdout, refused
+    assert verify(as_csv.replace("breached", "met"), *live).returncode == 1
+    evidence.write_bytes(evidence.read_bytes()[:-9])
+    assert "damaged" in verify(as_json, "--evidence", evidence).stderr
