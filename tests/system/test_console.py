@@ -62,7 +62,8 @@ def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path,
         page.keep_picture("overview")
 
         page.click("#worst tbody tr a")
-        assert "carrier-a lost " in page.text(".finding")
+        # The edges sample more than the hand-offs, so a burst can stand out end to end a redraw earlier.
+        page.text(".finding", "carrier-a lost ")
         page.text(".entry.alarm")
         page.until(".uplot canvas", lambda canvas: canvas.is_displayed())
         page.keep_picture("path")

@@ -47,12 +47,18 @@ const worstFirst = (a: Spell, b: Spell) => b.lost - a.lost;
 /** A spell of `whole` counts only where its `parts` lack much of its loss, as when a tunnel hides traffic from them. */
 function withoutRepeats(spells: Spell[], rows: Row[], whole: Segment, parts: Segment[]): Spell[] {
   const staged = spells.filter((spell) => parts.includes(spell.first.segment));
-  const lostInParts = ({ start, end }: Spell) =>
-    rows
-      .filter((row) => parts.includes(row.segment) && row.time <= end && start <= row.time + row.seconds)
-      .reduce((lost, row) => lost + row.lost, 0);
-  const isExplained = (one: Spell) =>
-    staged.some((spell) => spell.start <= one.end && one.start <= spell.end) && lostInParts(one) >= 0.75 * one.lost;
+  // Segments may sample at different rates, so their losses are compared in packets.
+  const packetsLost = (counts: (row: Row) => boolean) =>
+    rows.filter(counts).reduce((lost, row) => lost + row.lost * row.one_in, 0);
+  const isExplained = ({ first, start, end }: Spell) => {
+    const beside = staged.filter((spell) => spell.start <= end && start <= spell.end);
+    // A part that was losing when last decided may be losing still, while its newest seconds wait.
+    const decidedUntil = Math.min(end, ...beside.filter((spell) => spell.closesRows).map((spell) => spell.end));
+    const inParts = (row: Row) => parts.includes(row.segment) && row.time <= end && start <= row.time + row.seconds;
+    const inWhole = (row: Row) =>
+      row.segment === whole && row.from === first.from && start <= row.time && row.time < decidedUntil;
+    return beside.length > 0 && packetsLost(inParts) >= 0.75 * packetsLost(inWhole);
+  };
   return spells.filter((spell) => spell.first.segment === whole && !isExplained(spell));
 }
 
