@@ -1,6 +1,6 @@
 # probes-10: On thin links, resends take reports over 1% of the link
 
-State: open. The case that was found is fixed. Loss on a thin link can still take a rare window to 1.3%.
+State: fixed, but for two resends that were once seen in one window.
 
 Found by a model tester, with `link_mbps = 10` and 5% loss or brief cuts on the uplink: up to 2.5% of the link in 100 ms.
 
@@ -35,7 +35,24 @@ At 100 Mb/s a slightly earlier build read 0.83, 0.90 and 0.97%. The test below r
   It is slowed only for a run of losses now, and a turn counts from when a chunk really left.
 - Telling a resend only by its late departure missed one that came 2 ms behind a ping.
 
-**Left.** Bare acknowledgements, resets and the pings that TCP sends again are in no turn, and at 4 Mb/s they fill what a chunk leaves. Smaller chunks would not carry a batch's header.
-And two chunks, probably both resends, once left 39 ms apart: 1.28% of 10 Mb/s, in one of 36 runs of 100 s at 1 to 10% loss on links of 5 to 30 Mb/s.
+## The thinnest links
 
-**Tests.** `test_thin_link.py` and `ResendGuard`. What is left: `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent`.
+At 4 Mb/s a window holds 500 bytes, of which a chunk takes 250 to 300. A list of the segments in each window that went over showed two causes.
+
+| What filled the window | Change |
+|---|---|
+| The ping that asks for a resend, TCP's repeat of that ping, the resend, and an acknowledgement or two: 502 to 571 bytes | No such ping is sent where a chunk leaves under 400 bytes |
+| A backlog's larger chunk, and three bare acknowledgements of pongs and receipts: 515 bytes | A receipt waits for the next pong, which halves the replies |
+
+| The busiest 100 ms, in percent of the link, on a busy machine | Before, 4 runs | After, 12 runs |
+|---|---|---|
+| 4 Mb/s, with 20% and 25% loss | 1.10 to 1.14 | 0.86 to 0.88 |
+| 5 Mb/s, with brief cuts | 0.86 to 1.12 | 0.86 to 0.99 |
+| 10 Mb/s, with brief cuts | 0.87 to 0.92 | 0.81 to 0.94 |
+
+The two changes were not measured apart. In the first row the probe now sends 9.3 to 11.0 kB of new data in 20 s, where it sent 17.2 to 18.4, pings included.
+
+**Left.** Two chunks, probably both resends, once left 39 ms apart: 1.28% of 10 Mb/s, in one of 36 runs of 100 s at 1 to 10% loss on links of 5 to 30 Mb/s. Those runs were not repeated.
+
+**Tests.** `test_thin_link.py`, `ResendGuard` and `OnAVeryThinLinkAReceiptWaitsAWhileForAPong`.
+`test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` stays in `tests/known`, since it counts acknowledgements, which a busy machine can bunch up.

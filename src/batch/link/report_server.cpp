@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/thin_link.h"
 #include "batch/link/directory_codec.h"
 #include "batch/link/turnstile.h"
 #include "batch/multicast.h"
@@ -24,6 +25,9 @@ constexpr uint64_t least_reply_rate = 1000;
 constexpr uint64_t kernel_paced_rate = 250'000;
 constexpr Nanos spaced_piece_time = 100ms;
 constexpr Nanos piece_spacing = 110ms;
+/// Each reply costs the probe's link an acknowledgement that nothing paces. So on a very thin link a receipt waits for
+/// the next pong, at most this long, and shares its segment.
+constexpr Nanos longest_wait_for_a_pong = 500ms;
 
 /// The sink's directory, encoded once for all probes that hold the same network file.
 class PublishedDirectory {
@@ -143,6 +147,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle(const NewRate& wanted) {
     const uint64_t rate = std::max(wanted.bytes_per_second, least_reply_rate);
     connection_->limit_rate(rate);
+    holds_receipts_ = rate < two_chunks_bytes_per_second;
     spaces_pieces_ = rate < kernel_paced_rate;
     const Nanos time = spaces_pieces_ ? spaced_piece_time : directory_piece_time;
     piece_bytes_ = std::min<uint64_t>(rate / (1s / time), largest_directory_bytes / 2);
@@ -190,6 +195,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (status_ && level()) pong.reign = shared_.sink.welcome(probe_, *status_);
     if (status_ && pong.reign != 0 && pong.reign != status_->pin.reign) pong.succeeds = status_->pin.reign;
     if (std::exchange(owes_milestone_, false)) pong.milestone = shared_.sink.milestone();
+    release_receipts();
     for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pong);
   }
 
@@ -253,8 +259,18 @@ class Session : public std::enable_shared_from_this<Session> {
   void send_receipt(SlotRange slots, size_t size, const Result<>& outcome) {
     --unanswered_reports_;
     unanswered_bytes_ -= size;
-    Receipt receipt{slots, outcome ? std::nullopt : std::optional(outcome.error().message)};
-    reply(std::move(receipt));
+    held_receipts_.push_back({slots, outcome ? std::nullopt : std::optional(outcome.error().message)});
+    if (!holds_receipts_ || !outcome) return release_receipts();
+    if (held_receipts_.size() == 1)
+      receipt_timer_ = shared_.loop.after(longest_wait_for_a_pong, [this] { release_receipts(); });
+  }
+
+  void release_receipts() {
+    receipt_timer_.reset();
+    for (Receipt& receipt : held_receipts_) {
+      if (connection_) reply(std::move(receipt));
+    }
+    held_receipts_.clear();
   }
 
   [[nodiscard]] std::optional<Level> level() const {
@@ -293,6 +309,9 @@ class Session : public std::enable_shared_from_this<Session> {
   Nanos piece_sent_at_{};
   Timer piece_timer_;
   Timer pong_timer_;
+  bool holds_receipts_ = false;
+  std::vector<Receipt> held_receipts_;
+  Timer receipt_timer_;
   size_t unanswered_reports_ = 0;
   size_t unanswered_bytes_ = 0;
 };

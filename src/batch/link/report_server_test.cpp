@@ -31,7 +31,8 @@ class ReportServerTest : public testing::Test, public ReportSink {
   [[nodiscard]] ReignId welcome(config::ProbeId /*probe*/, const ProbeStatus& /*status*/) const override { return 1; }
 
   void note(const SharedBytes& bytes) {
-    receipts.push_back(std::get<Receipt>(or_throw(unpack<CollectorMessage>(link_format, bytes))));
+    const auto message = or_throw(unpack<CollectorMessage>(link_format, bytes));
+    if (!std::holds_alternative<Pong>(message)) receipts.push_back(std::get<Receipt>(message));
   }
   void send(const ProbeMessage& message) { connection->send(pack(link_format, message)); }
   void hello() { send(Hello{1, 1'000'000}); }
@@ -80,6 +81,20 @@ TEST_F(ReportServerTest, ALiveBatchOvertakesTheBacklog) {
   EXPECT_EQ(saved, (std::vector{fresh, old}));
   ASSERT_EQ(receipts.size(), 2);
   EXPECT_EQ(receipts[1].slots, slots_of(old));
+}
+
+TEST_F(ReportServerTest, OnAVeryThinLinkAReceiptWaitsAWhileForAPong) {
+  send(Hello{1, 2000});
+  world.run_for(2s);
+  report(batch_at(world.now()));
+  world.run_for(200ms);
+  EXPECT_EQ(std::pair(saved.size(), receipts.size()), std::pair(size_t{1}, size_t{0}));
+  send(Ping{});
+  world.run_for(100ms);
+  EXPECT_EQ(receipts.size(), 1);
+  report(batch_at(world.now()));
+  world.run_for(600ms);
+  EXPECT_EQ(receipts.size(), 2);
 }
 
 TEST_F(ReportServerTest, ASlowSinkGetsLiveBatchesAtOnceAndTheBacklogLaterWithNoRefusal) {

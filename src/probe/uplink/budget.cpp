@@ -73,6 +73,7 @@ Budget thin_budget(double share) {
   Budget budget{
       .share = share,
       .pauses_to_dial = true,
+      .prompts_resends = window_bytes - room >= unpaced_bytes,
       .chunk_spacing = (budget_window + jitter_allowance) / chunks,
       .chunk_bytes = batch::chunk_bytes_within(std::max(static_cast<size_t>(room / chunks), batch::chunk_cost(1)))};
   const double chunks_per_second = 1s / Seconds(budget.chunk_spacing + timer_slack);

@@ -22,7 +22,9 @@ struct Budget {
   double hurried_rate = 0;
   /// The link is so thin that a handshake fits only if reports pause for it.
   bool pauses_to_dial = false;
-  /// On a thinner one still both ends send a handshake in pieces, which earns a dial this much more time.
+  /// A window holds a resend beside the ping that brings it on, that ping's own resend, and acknowledgements.
+  bool prompts_resends = false;
+  /// On a very thin link both ends send a handshake in pieces, which earns a dial this much more time.
   Nanos handshake_time{};
   /// On a thin link, the least time between two chunks, so that a window holds a whole number of them.
   Nanos chunk_spacing{};

@@ -169,7 +169,7 @@ void Uplink::pump() {
     if (!has_remarks_to_send() && !channel) return;
     if (is_queued_up(*active_)) {
       // Its acknowledgement shows TCP what is lost, sooner than a timer would.
-      if (may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && !follows_chunk() &&
+      if (budget_.prompts_resends && may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && !follows_chunk() &&
           has_room_to_ping(*active_))
         ping(*active_);
       // A sprint that a cut holds up would leave in one burst, with the backlog right behind it.
