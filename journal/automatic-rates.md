@@ -40,9 +40,8 @@ One seed each. The share counts every flow's active seconds, from the first seco
 
 Sharing by lane is the same code with `even_part = 1`, so it has no commit of its own. With no part for lanes, a path's row would fall to the rate of its fastest flow, which leaves it a few samples.
 
-**The goal of 90% at the reference load is missed.** The budget, less the room for a backlog, holds about 30,500 records a second, or 2.4 for each flow. Random sampling needs 2.3 for 90%.
-But by the cost model the lists take about a quarter and the even samples a fifth, and then the sparser end's rate wins.
-The next gains would be to put the rate of a flow that has records into its run, and to choose each flow's smallest digest of a second in place of a threshold.
+That missed the goal of 90%. The budget, less the room for a backlog, held about 30,500 records a second, or 2.4 for each flow. Random sampling needs 2.3 for 90%.
+But by the cost model the lists took about a quarter and the even samples a fifth, and then the sparser end's rate wins.
 
 ## Room for a backlog only while there is one
 
@@ -55,11 +54,32 @@ The figures above left 36% of every batch empty. Now a probe aims at 90% less 50
 | 90% less 500 bytes (chosen) | 79.3% | 367,106 |
 | 90%, with an eighth for the even samples | 82.1% | 183,638 |
 
-So the goal is still missed. Collectors pay with about 40% more records. At a quarter of the load, keeping a flow whole up to 1.4 times its allowance gained nothing (50.6% against 50.7%).
+Collectors pay with about 40% more records. At a quarter of the load, keeping a flow whole up to 1.4 times its allowance gained nothing (50.6% against 50.7%).
 Without the 500 bytes, batches of 350 bytes went `over_budget` by chance.
 
 On kernel traffic with two probes on 100 Mb/s, a 30 s cut was final after 21 and 22 s (20 s before), and the site's busiest 100 ms took 0.87% of the link (0.88%).
 On 10 Mb/s it took 0.84% in catching up and 0.74% with 5% loss. Those are single runs, with no brief cuts.
+
+## Lists cross the link once
+
+One slot's list of thinned flows is nearly the last one's. The report link already remembers keys, so it now remembers those entries too, and sends one bit for each (`batch/list_coder.h`).
+Stored slices are unchanged, so a lost batch still cannot turn thinning into loss. Putting a rate into its flow's run was not built: it would spare only the flows that have a record in the slot, which are under half.
+
+The same load for 30 s, with a seed that nothing was tuned to. One run each.
+
+| | Flows' seconds with a timed packet | From the seventh second on |
+|---|---|---|
+| Before | 84.7% | not noted |
+| After | 89.3% | **92.5%**, and 89.5% in the worst second |
+
+The earlier runs of 16 s gave too much weight to the start. In its first five seconds a probe spends much of its budget on its flows' keys, and at a quarter of the load only 59 to 77% of flows were then timed.
+Collectors pay with about 20% more samples.
+
+## Why fixed rates keep their watch marks
+
+A watched flow's path sample could be those of its records that start with so many zeros, which needs no mark. But a probe that does not take the flow for watched selects by the other hash.
+That happens beyond a NAT, where a DSCP is remarked, and while a new network file spreads. The two ends would then keep different packets, where the mark lets them compare at the base rate.
+The spools of 0.6.0 have marks too, so the matcher could not drop its rules for them. This was argued, and not built.
 
 ## Flows with one core
 

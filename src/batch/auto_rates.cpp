@@ -38,7 +38,8 @@ constexpr double most_owed_slots = 3.0 * slots_per_second;
 // Costs, in bits.
 constexpr double record_bits = 74;
 constexpr double key_bits = 100;
-constexpr double listing_bits = 13;
+constexpr double listing_bits = 2;
+constexpr double first_listing_bits = 16;
 constexpr double slice_bits = 200;
 /// Overloaded collectors gain nothing from thinning a probe that has only a few records.
 constexpr double least_thinned_bits = 32 * record_bits;
@@ -256,7 +257,8 @@ double AutoRates::cost(const Allowances& allowed, bool watched_only) const {
     const double kept = flow.packets / static_cast<double>(1U << bits);
     if (is_pooled_) records[flow.lane] += kept;
     total += kept * record_bits + (flow.is_new ? std::min(kept, 1.0) * key_bits : 0);
-    if (bits > default_bits(lanes_[flow.lane], flow.watch_bits.has_value(), allowed)) total += listing_bits;
+    if (bits > default_bits(lanes_[flow.lane], flow.watch_bits.has_value(), allowed))
+      total += flow.is_new ? first_listing_bits : listing_bits;
   }
   // Otherwise nearly every direction has a slice, whatever its rate.
   for (const double expected : records) total -= std::expm1(-expected) * slice_bits;

@@ -30,6 +30,16 @@ class Maker {
       if (rarely(1) == 1) made.floods.push_back({record, static_cast<uint32_t>(random_()) >> random_() % 32});
     }
     made.evidence = evidence();
+    for (ThinnedFlows& thinned : made.thinned) {
+      // From few tags, so that one list has much in common with the last.
+      std::vector<ThinnedFlows::Flow> flows(random_() % 2 * (20 + random_() % 10));
+      for (ThinnedFlows::Flow& flow : flows)
+        flow = {static_cast<uint32_t>(random_() % 50 * 0x9e3779b1),
+                static_cast<uint8_t>(1 + rarely(most_shed_bits - 1))};
+      thinned = ThinnedFlows::of(flows);
+    }
+    for (int left = rarely(3); left > 0; --left) made.shared_cores.push_back(random_());
+    std::ranges::sort(made.shared_cores);
     return made;
   }
 
@@ -249,6 +259,24 @@ TEST(Wire, RefusesAnotherVersion) {
   bytes[0] = 4;
   EXPECT_EQ(WireDecoder().decode(SharedBytes(Bytes(bytes))).error().message,
             "a report came in wire format 4, but this release reads version 8; run one release throughout");
+}
+
+TEST(Wire, AFlowThatWasLatelyListedAsThinnedTakesOneBit) {
+  WireEncoder encoder;
+  WireDecoder decoder;
+  const auto bytes_for = [&](uint32_t first, uint32_t count) {
+    std::vector<ThinnedFlows::Flow> flows;
+    for (uint32_t flow = first; flow < first + count; ++flow) flows.push_back({flow * 0x9e3779b1, 2});
+    const Report batch =
+        Batch{.slices = {{1, Direction::outbound, encode_slice({.thinned = {ThinnedFlows::of(flows)}})}}};
+    const SharedBytes bytes = or_throw(encoder.encode(batch));
+    EXPECT_EQ(or_throw(decoder.decode(bytes)), batch);
+    return bytes.size();
+  };
+  EXPECT_GT(bytes_for(0, 8000), 12'000);
+  EXPECT_LT(bytes_for(0, 5000), 1100);
+  EXPECT_LT(bytes_for(100, 8000), 1400);
+  for (int round = 0; round < 2; ++round) EXPECT_GT(bytes_for(0, 300'000), 300'000) << "too many to remember";
 }
 
 TEST(Wire, AKeyCrossesOnce) {

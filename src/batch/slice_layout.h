@@ -18,6 +18,8 @@ inline constexpr uint16_t large_datagram_bit = 1 << 15;
 inline constexpr unsigned thinned_flows_bit = 4;
 inline constexpr unsigned shared_cores_bit = 8;
 inline constexpr unsigned watched_bit = 32;
+/// In a list of thinned flows.
+inline constexpr unsigned widest_tag = 32;
 
 /// A record is one word. The more records a run has, the fewer bits of each time it needs there, since a unary code
 /// gives the rest; and the bits that this frees are just those that the run's digests need in order to stay distinct.

@@ -7,6 +7,7 @@
 #include "batch/columns.h"
 #include "batch/copy_habit.h"
 #include "batch/flow_numbers.h"
+#include "batch/list_coder.h"
 #include "batch/reassembly.h"
 #include "batch/reminders.h"
 #include "batch/shedding.h"
@@ -298,6 +299,16 @@ struct Slicer::State {
     return bits / 8;
   }
 
+  /// By a connection that has carried the earlier batches. Call it once for each batch.
+  size_t bytes_saved_on_lists(const Batch& batch) {
+    ptrdiff_t saved = 0;
+    for (const EncodedSlice& slice : batch.slices) {
+      if (const auto shape = ListCoder::shape_with_lists(SliceFront::read(slice.bytes.view().subspan(1))->rest))
+        saved += std::ssize(*shape) - std::ssize(*lists.pack({slice.peer, slice.direction}, *shape));
+    }
+    return std::max<ptrdiff_t>(saved, 0);
+  }
+
   /// The far end learns a key only with a record.
   void forget_unsent_keys(bool sends_any) {
     for (Draft& draft : drafts) {
@@ -325,6 +336,7 @@ struct Slicer::State {
   RepeatFinder repeats;
   CopyHabit copy_habit;
   FlowNumbers numbers;
+  ListCoder lists;
   Reassembly reassembly;
   OutsideEnds outside_ends;
   TunnelCounter tunnels;
@@ -388,7 +400,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   }
 
   const int spill_bytes = loss_wait > longest_wait_for_one_word ? 1 : 0;
-  const size_t slice_bytes = state.encode(batch, spill_bytes);
+  size_t slice_bytes = state.encode(batch, spill_bytes);
+  if (is_auto) slice_bytes -= state.bytes_saved_on_lists(batch);
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   const size_t used_bytes = header_bytes + slice_bytes;

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "batch/slice_layout.h"
 #include "packet/outside.h"
 
 namespace sojourn::batch {
 namespace {
-
-constexpr unsigned widest_tag = 32;
 
 /// The low bits of each gap between tags that are written as they are. A unary code gives the rest.
 unsigned plain_gap_bits(unsigned tag_bits, size_t count) {

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "batch/flow_dictionary.h"
 #include "batch/key_coder.h"
+#include "batch/list_coder.h"
 
 namespace sojourn::batch {
 namespace {
@@ -25,6 +26,16 @@ uint64_t read_numbers(BitReader& in, uint32_t count, std::vector<uint32_t>& numb
     number = std::min<uint64_t>(next - 1, most_flow_numbers);
   }
   return next;
+}
+
+/// `bytes` with another shape. `front` and `shape` were read from them.
+Bytes with_shape(ByteView bytes, const SliceFront& front, ByteView shape, ByteView other) {
+  ByteWriter out;
+  out.reserve(bytes.size() + other.size());
+  out.raw(bytes.first(front.rest.data() - bytes.data()));
+  out.sized(other);
+  out.raw(bytes.subspan(shape.data() + shape.size() - bytes.data()));
+  return out.take();
 }
 
 /// A list of receivers seldom changes, so a connection carries it once, and then an empty one in its place.
@@ -88,6 +99,12 @@ struct WireEncoder::State {
           front->rest.size() < front->bytes_of_keys() + (front->runs[0] + size_t{front->runs[1]}) * sizeof(uint64_t))
         front.reset();
     }
+    const auto shape = front
+                           ? ListCoder::shape_with_lists(front->rest.first(front->rest.size() - front->bytes_of_keys()))
+                           : std::nullopt;
+    const auto packed = shape ? lists.pack({slice.peer, slice.direction}, *shape) : std::nullopt;
+    if (shape && !packed) front.reset();
+    Bytes shorter;
     BitWriter new_keys(key_bits);
     bool any_new = false;
     if (front) {
@@ -95,6 +112,7 @@ struct WireEncoder::State {
       bytes = bytes.subspan(1, bytes.size() - 1 - front->bytes_of_keys());
       any_new = write_new_keys<0>(slice, *front, keys, new_keys);
       any_new |= write_new_keys<1>(slice, *front, keys + front->runs[0] * key_bytes[0], new_keys);
+      if (packed) bytes = shorter = with_shape(bytes, *front, *shape, *packed);
     }
     out.varint(bytes.size() << slice_flag_bits | static_cast<uint8_t>(slice.direction) |
                (peer_is_new ? names_peer : 0) | (front ? 0 : verbatim) | (any_new ? has_new_keys : 0));
@@ -129,6 +147,7 @@ struct WireEncoder::State {
 
   FlowDictionary dictionary;
   KeyCoder coder;
+  ListCoder lists;
   KnownAudiences audiences;
   std::vector<uint32_t> numbers;
   Bytes key_bits;
@@ -165,6 +184,7 @@ struct WireDecoder::State {
     ByteView bytes;
     std::optional<SliceFront> front;  ///< Unset if the slice came verbatim.
     std::optional<BitReader> new_keys;
+    Bytes unpacked;  ///< Holds `bytes`, if it has lists.
 
     [[nodiscard]] size_t stored_size() const {
       return front ? 1 + bytes.size() + front->bytes_of_keys() : bytes.size();
@@ -185,6 +205,11 @@ struct WireDecoder::State {
       if ((start & verbatim) != 0) continue;
       arrival.front = SliceFront::read(arrival.bytes);
       if (!arrival.front) return false;
+      if (const auto packed = ListCoder::shape_with_lists(arrival.front->rest)) {
+        const auto shape = lists.unpack({arrival.peer, direction}, *packed);
+        if (!shape) return false;
+        arrival.bytes = arrival.unpacked = with_shape(arrival.bytes, *arrival.front, *packed, *shape);
+      }
       if ((start & has_new_keys) != 0) arrival.new_keys.emplace(in.sized());
     }
     return !in.failed() && in.rest().empty();
@@ -209,6 +234,7 @@ struct WireDecoder::State {
           {arrival.peer, arrival.direction, shared.share(shared.view().subspan(start, arrival.stored_size()))});
       start += arrival.stored_size();
     }
+    arrivals.clear();
     return true;
   }
 
@@ -236,6 +262,7 @@ struct WireDecoder::State {
 
   FlowDictionary dictionary;
   KeyCoder coder;
+  ListCoder lists;
   KnownAudiences audiences;
   std::vector<Arrival> arrivals;
   std::vector<uint32_t> numbers;
