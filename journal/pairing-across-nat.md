@@ -93,4 +93,15 @@ These are single runs of 60 s, on a machine with four times as much work as core
 | With all changes but that to the way back | 33 | 8 s |
 | With all | 33 | 2 s |
 
-So a translated lane is still several times dearer than a plain one. Keeping a window's pairs from one segment to the next is the first thing to try.
+### Pairs in the order of their records
+
+We guessed that windows were paired too often. A trace showed only two pairings a second, of about 313,000 groups each, which took 60% of the time.
+Kin were sorted by a hash, so checking, merging and undoing each pair missed the cache. They now keep the order of their records. The rows of 68 mixes with such a device are the same, byte for byte.
+
+These are the collectors' CPU seconds on that lane, in alternate runs of 30 s on a busy machine. Each collector's share is rounded down to a second.
+
+| Sorted by a hash | In the order of records | No NAT |
+|---|---|---|
+| 17, 15, 18 | 6, 9, 12 | 4, in one run |
+
+The largest cost left is that no translated group is regular, so every search for irregular ones reads them all. That is about a quarter of the time.

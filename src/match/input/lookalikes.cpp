@@ -59,6 +59,31 @@ int likeness(const Look& a, const Look& b, bool keeps_ports) {
   return may_be_one_renumbered(a, b) ? ends : 0;
 }
 
+uint32_t hash_of(uint64_t kinship) { return kinship * 0x9e3779b97f4a7c15 >> 32; }
+
+/// Gives each look its kinship's number, counting from 0 in order of first appearance.
+std::vector<uint32_t> number_kin(std::span<const Look> looks) {
+  constexpr size_t ahead = 16;
+  constexpr uint32_t vacant = UINT32_MAX;
+  std::vector<uint32_t> table(std::bit_ceil(looks.size() + looks.size() / 2 + 1), vacant);
+  // An entry's low bits are its first look's index. The others are from its hash, and save most visits to that look.
+  const uint32_t mask = table.size() - 1;
+  std::vector<uint32_t> numbers(looks.size());
+  for (uint32_t i = 0, next = 0; i < looks.size(); ++i) {
+    if (i + ahead < looks.size()) prefetch_line(&table[hash_of(looks[i + ahead].kinship()) & mask]);
+    const uint64_t kinship = looks[i].kinship();
+    const uint32_t hash = hash_of(kinship);
+    const auto is_its = [&](uint32_t entry) {
+      return (entry ^ hash) <= mask && looks[entry & mask].kinship() == kinship;
+    };
+    uint32_t at = hash & mask;
+    while (table[at] != vacant && !is_its(table[at])) at = (at + 1) & mask;
+    numbers[i] = table[at] == vacant ? next++ : numbers[table[at] & mask];
+    if (table[at] == vacant) table[at] = (hash & ~mask) | i;
+  }
+  return numbers;
+}
+
 class Matchmaker {
  public:
   Matchmaker(std::span<const Look> looks, const LookRules& rules) : rules_(rules) {
@@ -73,10 +98,12 @@ class Matchmaker {
   }
 
   std::vector<LookPair> run() {
-    for (auto first = sorted_.begin(); first != sorted_.end();) {
-      const auto end = std::find_if(first + 1, sorted_.end(),
-                                    [&](const Look* one) { return one->kinship() != (*first)->kinship(); });
-      propose({std::exchange(first, end), end});
+    pairs_.reserve(sorted_.size() / 2);
+    for (uint32_t begin = 0; const uint32_t end : kin_ends_) {
+      const std::span kin = std::span(sorted_).subspan(begin, end - begin);
+      if (kin.size() > 2) std::ranges::sort(kin, {}, &Look::portable);
+      propose(kin);
+      begin = end;
     }
     if (pairs_.empty()) return {};
     elect_partners();
@@ -124,20 +151,15 @@ class Matchmaker {
     return pair.left->portable != pair.came->portable || !same_bytes(renamed, *pair.came->seen);
   }
 
-  /// A counting sort on a hash, which leaves few looks in each bucket.
+  /// A counting sort. Kin keep the order of their first looks, so that all later steps find groups near each other in
+  /// memory.
   void gather_kin(std::span<const Look> looks) {
-    const uint32_t mask = std::bit_ceil(looks.size()) - 1;
-    const auto bucket_of = [&](const Look& look) { return look.kinship() * 0x9e3779b97f4a7c15 >> 32 & mask; };
-    std::vector<uint32_t> ends(size_t{mask} + 2);
-    for (const Look& look : looks) ++ends[bucket_of(look) + 1];
-    std::partial_sum(ends.begin(), ends.end(), ends.begin());
+    const std::vector<uint32_t> numbers = number_kin(looks);
+    kin_ends_.resize(looks.empty() ? 0 : std::ranges::max(numbers) + 1);
+    for (const uint32_t number : numbers) ++kin_ends_[number];
+    std::exclusive_scan(kin_ends_.begin(), kin_ends_.end(), kin_ends_.begin(), 0U);
     sorted_.resize(looks.size());
-    for (const Look& look : looks) sorted_[ends[bucket_of(look)]++] = &look;
-    const auto order_of = [](const Look* look) { return std::pair(look->kinship(), look->portable); };
-    for (uint32_t begin = 0; const uint32_t end : ends) {
-      if (end - begin > 2) std::ranges::sort(std::span(sorted_).subspan(begin, end - begin), {}, order_of);
-      begin = end;
-    }
+    for (size_t i = 0; i < looks.size(); ++i) sorted_[kin_ends_[numbers[i]]++] = &looks[i];
   }
 
   /// The look of the other stage that is likelier than any other, or null.
@@ -188,13 +210,27 @@ class Matchmaker {
     }
   }
 
-  /// Boyer and Moore's majority vote, which needs no table of pairs of flows.
   void elect_partners() {
+    hold_vote(pairs_, &LookPair::left, &LookPair::came, &Flow::onward);
+    hold_vote(pairs_, &LookPair::came, &LookPair::left, &Flow::backward);
+    // With no majority the order of votes decides. So those flows vote again, in an order that their digests give.
+    std::vector<LookPair> contested;
+    std::ranges::copy_if(pairs_, std::back_inserter(contested), [&](const LookPair& pair) {
+      const Election& election = flows_[pair.left->flow].onward;
+      return !election.is_won_by(election.partner);
+    });
+    std::ranges::stable_sort(contested, {}, [&](const LookPair& pair) {
+      return std::pair(hash_of(pair.left->kinship()) % std::bit_ceil(sorted_.size()), pair.left->kinship());
+    });
+    for (const LookPair& pair : contested) flows_[pair.left->flow].onward = {};
+    hold_vote(contested, &LookPair::left, &LookPair::came, &Flow::onward);
+  }
+
+  /// Boyer and Moore's majority vote, which needs no table of pairs of flows.
+  void hold_vote(std::span<const LookPair> pairs, const Look* LookPair::*voter, const Look* LookPair::*candidate,
+                 Election Flow::*ballot) {
     const auto for_each_vote = [&](auto count) {
-      for (const auto [left, came] : pairs_) {
-        count(flows_[left->flow].onward, came->flow);
-        count(flows_[came->flow].backward, left->flow);
-      }
+      for (const LookPair& pair : pairs) count(flows_[(pair.*voter)->flow].*ballot, (pair.*candidate)->flow);
     };
     for_each_vote([](Election& election, uint32_t flow) {
       if (election.lead == 0) election.partner = flow;
@@ -307,6 +343,7 @@ class Matchmaker {
   LookRules rules_;
   bool is_crowded_ = false;          // With so many losses and orphans that a lone pair may be chance.
   std::vector<const Look*> sorted_;  // Kin lie together, and within them those with the same bytes.
+  std::vector<uint32_t> kin_ends_;
   std::vector<Flow> flows_;
   std::bitset<256> crossing_protocols_;
   std::vector<LookPair> pairs_;
