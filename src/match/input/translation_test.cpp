@@ -81,7 +81,7 @@ TEST(Translation, ALegLosesNothingToItsDeviceWhileTheSourceIsBlind) {
       lab.see("ch2-blue", n * 20ms + 6ms, {.id = n, .hop_limit = 63});
       lab.see("bh-blue", n * 20ms + 11ms, device({n}));
     }
-    EXPECT_EQ(lab.sum(Segment::leg).counts, (Counts{700, 0, 50}));
+    EXPECT_EQ(lab.sum(Segment::leg).counts, Counts{750});
   }
 }
 
