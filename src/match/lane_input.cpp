@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/routes.h"
+#include "match/legs/hop_limits.h"
 
 namespace sojourn::match {
 namespace {
@@ -36,8 +37,10 @@ LaneInput::LaneInput(const config::Network& network, std::vector<SiteInput*> sit
       tracks_[1].add(opposite(stage), *taps_[node].holdings);
     });
   }
-  for (Track& track : std::span(tracks_).subspan(2))
+  for (Track& track : std::span(tracks_).subspan(2)) {
+    track.edit_slices_with(put_hop_limits_in_checks);
     for_each_node(route_.on_the_way, [&](Node node) { track.add(passing_stage, *taps_[node].holdings); });
+  }
   route_.network = &network;
   route_.taps = taps_;
   route_.track = tracks_.data();

@@ -3,6 +3,7 @@
 #include "match/fate/lone.h"
 #include "match/fate/loss/ledger.h"
 #include "match/legs/copies.h"
+#include "match/legs/hop_limits.h"
 
 namespace sojourn::match {
 namespace {
@@ -48,6 +49,8 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
       slack_(slack),
       shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots) {
   way_window_.slots = slots;
+  has_fragments_ = std::ranges::any_of(route.through->blocks(passing_stage, slots),
+                                       [](const Block& block) { return block.remarks.most_later_fragments() > 0; });
   shedding_.include(*route.through, passing_stage);
   customs_ = Customs(Spells(find_blindness()), find_feeders());
   if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack);
@@ -97,12 +100,12 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
   if (const Group* arrival = renamed_ && passing != nullptr ? renamed_->arrival_of(*passing) : nullptr)
     add(burst.arrived, *arrival, route_.arrival_stage(), route_.arrivals(), Role::comes);
   for (Visit& visit : burst.on_the_way) {
+    visit.hop_limit = hop_limit_of(*visit.seen);
+    if (!has_fragments_) continue;
     const Slot slot = visit.seen->slot;
     const Remark* remark =
         remark_on(route_.through->blocks(passing_stage, {slot, slot + 1}), *visit.group, *visit.seen);
-    if (remark == nullptr) continue;
-    visit.hop_limit = remark->hop_limit;
-    if (remark->later_fragments == 0) continue;
+    if (remark == nullptr || remark->later_fragments == 0) continue;
     // A tap counts a datagram's fragments once, however often it passes.
     for (Visit& other : burst.on_the_way) {
       if (other.node() == visit.node())
@@ -153,9 +156,27 @@ void Itinerary::learn_from_copies(const Burst& burst) {
   }
 }
 
+/// False unless its journey is plain and whole.
+bool Itinerary::survey_plain(GroupPair groups) {
+  Stops stops;
+  if (has_disputed_flows() || !find_plain(groups, stops) || stops.size() % 2 != 0 ||
+      std::ranges::any_of(stops, [](const Sighting* stop) { return stop->copies > 0; }) ||
+      (groups.passing != nullptr && stops.size() == 2))
+    return false;
+  if (!shedding_.keeps(*groups.at_ends, *stops[0])) return true;
+  learn(*groups.at_ends, stops);
+  slowest_ = std::max(slowest_, stops.back()->at() - stops[0]->at());
+  for (size_t index = 1; index < stops.size(); ++index) {
+    timetable_.learn(*stops[0], *stops[index], stops.size() > 2);
+    witnesses_.push_back({*stops[index - 1], *stops[index]});
+  }
+  return true;
+}
+
 /// Traces a sample of the packets that have no twin.
 void Itinerary::survey() {
   const auto look = [&](const Group* at_ends, const Group* passing) {
+    if (survey_plain({at_ends, passing})) return;
     Burst burst = gather(at_ends, passing);
     if (burst.sent.size() > 1) learn_from_copies(burst);
     const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
@@ -310,32 +331,42 @@ void Itinerary::note_gap(const Visit& near, const Visit& far, NodeSet missed_by)
   if (blindness().find(near.at() - slack_, far.at() + slack_, missed_by) == nullptr) customs_.add_leaky(missed_by);
 }
 
-void Itinerary::for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit) {
-  const Stage source = route_.departure_stage();
-  std::vector<std::pair<const Group*, const Group*>> unsent;  // At the ends, and on the way.
-  const auto is_on_the_way = [&](const Sighting& seen) { return route_.on_the_way.contains(seen.node); };
-  for (const Block& block : route_.through->blocks(passing_stage, seen_in)) {
-    if (!route_.on_the_way.contains(block.node)) continue;
-    for_each_group(block.groups, [&](const Group& group) {
-      if (!block.holds(*std::ranges::find_if(group.within(passing_stage, seen_in), is_on_the_way))) return;
-      const Group* at_ends = route_.track->groups().find(group.key);
-      if (at_ends == nullptr || at_ends->within(source, seen_in).empty()) unsent.emplace_back(at_ends, &group);
-    });
-  }
-  const auto is_stranger = [&](const auto& one) {
-    return (one.first == nullptr || one.first->within(source, slots_).empty()) &&
-           !one.second->within(passing_stage, way_window_.witness_slots()).empty();
+bool Itinerary::finds_renamed_among(std::span<const GroupPair> packets) {
+  if (renamed_) return false;
+  // The source would not have reported later ones yet.
+  SlotRange reported = way_window_.witness_slots();
+  for_each_node(route_.departures(),
+                [&](Node node) { reported.end = route_.taps[node].holdings->first_lacking(reported); });
+  const auto is_stranger = [&](GroupPair one) {
+    return one.passing != nullptr && !one.passing->within(passing_stage, reported).empty() &&
+           one.passing->leading_zeros >= shedding_.base_bits &&
+           (one.at_ends == nullptr || one.at_ends->within(route_.departure_stage(), slots_).empty());
   };
-  if (!renamed_ && std::ranges::any_of(unsent, is_stranger)) renamed_.emplace(route_, way_window_, slack_);
-  for (const Block& block : route_.track->blocks(source, seen_in)) {
-    for_each_group(block.groups, [&](const Group& group) {
-      if (block.holds(group.within(source, seen_in).front()))
-        split(gather(&group, route_.through->groups().find(group.key)), visit);
-    });
+  if (std::ranges::any_of(packets, is_stranger)) renamed_.emplace(route_, way_window_, slack_);
+  return renamed_.has_value();
+}
+
+void Itinerary::for_each_burst(std::span<const GroupPair> packets, const std::function<void(Burst&)>& visit) {
+  for (const auto [at_ends, passing] : packets) {
+    const bool is_anothers = renamed_ && passing != nullptr && renamed_->has(*passing) &&
+                             (at_ends == nullptr || at_ends->within(route_.departure_stage(), slots_).empty());
+    if (!is_anothers) split(gather(at_ends, passing), visit);
   }
-  for (const auto& [at_ends, passing] : unsent) {
-    if (!renamed_ || !renamed_->has(*passing)) split(gather(at_ends, passing), visit);
+}
+
+void Itinerary::learn_from_plain(const Group& group) {
+  Stops stops;
+  if (find_plain({&group, route_.through->groups().find(group.key)}, stops)) learn(group, stops);
+}
+
+void Itinerary::learn(const Group& group, const Stops& stops) {
+  if (stops.size() == 2 && route_.network->multicast.empty()) return;
+  Journey journey;
+  for (const Sighting* stop : stops) {
+    journey.push_back(visit_of(group, *stop, role_of_stop(journey.size())));
+    if (route_.on_the_way.contains(stop->node)) journey.back().hop_limit = hop_limit_of(*stop);
   }
+  customs_.learn(route_, group.flow, journey);
 }
 
 /// Identical packets are told apart where one leaves long after the last was seen.

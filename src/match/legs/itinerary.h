@@ -7,6 +7,7 @@
 #include "match/fate/fragments.h"
 #include "match/fate/spells.h"
 #include "match/input/own_traffic.h"
+#include "match/legs/plain_journey.h"
 #include "match/legs/renamed.h"
 #include "match/legs/residents.h"
 #include "match/legs/timetable.h"
@@ -18,8 +19,15 @@ class Itinerary {
   /// `window` is on the route's `wan`, and both of its tracks must be joined.
   Itinerary(const Route& route, Second second, SlotRange slots, Time slack);
 
-  /// Visits each burst with a sighting in `seen_in`, at the source or on the way.
-  void for_each_burst(SlotRange seen_in, const std::function<void(Burst&)>& visit);
+  void for_each_burst(std::span<const GroupPair> packets, const std::function<void(Burst&)>& visit);
+  /// Whether some of them are the first sign of packets with other headers on the way. It then pairs those.
+  [[nodiscard]] bool finds_renamed_among(std::span<const GroupPair> packets);
+  /// As PlainJourneys::find().
+  [[nodiscard]] bool find_plain(GroupPair groups, Stops& stops) {
+    return plain_.find(groups, stops) && (!renamed_ || renamed_->of(*groups.at_ends).empty());
+  }
+  /// For a packet that is not traced.
+  void learn_from_plain(const Group& group);
 
   /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
@@ -33,6 +41,7 @@ class Itinerary {
   [[nodiscard]] bool is_torn(const Visit& visit);
   /// Whether some of the path's probes may have left the flow out as a collector's, and others not.
   [[nodiscard]] bool is_disputed(FlowId flow) const { return own_traffic_.has(route_.track->flow(flow)); }
+  [[nodiscard]] bool has_disputed_flows() const { return own_traffic_.any(); }
 
   [[nodiscard]] const std::optional<RenamedOnTheWay>& renamed() const { return renamed_; }
   [[nodiscard]] const Customs& customs() const { return customs_; }
@@ -53,6 +62,8 @@ class Itinerary {
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
   [[nodiscard]] Feeders find_feeders();
   void survey();
+  [[nodiscard]] bool survey_plain(GroupPair groups);
+  void learn(const Group& group, const Stops& stops);
   void learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
@@ -68,8 +79,10 @@ class Itinerary {
   DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
   Customs customs_;
+  PlainJourneys plain_{route_, slots_, customs_};
   Timetable timetable_;
-  bool source_leaks_ = false;  // A packet that it did not see came to a hub, and went on.
+  bool has_fragments_ = false;  // On the way.
+  bool source_leaks_ = false;   // A packet that it did not see came to a hub, and went on.
   std::optional<std::array<Spells, 2>> ends_blind_;
   Time slowest_ = 0;  // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;

@@ -152,8 +152,9 @@ class LegJudge {
     const auto role = static_cast<size_t>(role_in(segment));
     Followed& followed = steps_.by_role[role];
     window.pursuers = &steps_.pursuers[role];
-    const Timing timing(window, followed, memo_,
-                        followed.packets.empty() ? std::span<const PlainPacket>() : witnesses());
+    const Timing timing(
+        window, followed, memo_,
+        followed.packets.size() + followed.plain.size() == 0 ? std::span<const PlainPacket>() : witnesses());
     const auto outcome = route_.outcomes->find(second_);
     static const WanOutcome unheard;
     const WanOutcome& wan = outcome != route_.outcomes->end() ? outcome->second : unheard;
@@ -161,6 +162,7 @@ class LegJudge {
     const NodeSet entrances = route_.on_the_way | (segment == Segment::leg ? route_.departures() : 0);
     NodeSet entries = 0;
     for (const Blindness& span : blind) entries |= span.nodes;
+    for (const PlainEntry& plain : followed.plain.entries()) entries |= only(plain.node);
     for (Packet& packet : followed.packets) {
       entries |= only(packet.sent->node);
       if (packet.fate == Fate::late) packet.fate = Fate::lost;

@@ -1,6 +1,7 @@
 #include "match/legs/residents.h"
 
 #include "match/fate/loss/ledger.h"
+#include "match/legs/hop_limits.h"
 
 namespace sojourn::match {
 namespace {
@@ -23,16 +24,12 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
   shedding.include(*route.through, passing_stage);
   const Window ends(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
   const Spells source_blind(ends.blindness(ends.from, slots));
-  const auto blocks = route.through->blocks(passing_stage, slots);
-  for (const Block& block : blocks) {
+  for (const Block& block : route.through->blocks(passing_stage, slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const auto all = group.within(passing_stage, slots);
       const Sighting& seen = all.front();
       if (!block.holds(seen) || !shedding.keeps(group, seen)) return;
-      const auto side_of = [&](const Sighting& one) {
-        const Remark* remark = remark_on(blocks, group, one);
-        return std::pair<Node, int>(+one.node, remark != nullptr ? remark->hop_limit : 0);
-      };
+      const auto side_of = [&](const Sighting& one) { return std::pair<Node, int>(+one.node, hop_limit_of(one)); };
       const Group* at_ends = route.track->groups().find(group.key);
       const auto passed = [&](Stage stage) { return at_ends != nullptr && !at_ends->within(stage, slots).empty(); };
       const FlowKey& flow = route.through->flow(group.flow);

@@ -3,6 +3,7 @@
 #include "match/fate/loss/ledger.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
+#include "match/legs/sieve.h"
 #include "match/legs/step_book.h"
 
 namespace sojourn::match {
@@ -42,46 +43,17 @@ class StepFollower {
   Steps run() {
     // At a leaky hub, only the whole journeys of a lone sighting's flow show which side of the hub it is.
     std::vector<Burst> lone;
-    itinerary_.for_each_burst(window_.own_slots, [&](Burst& burst) {
+    Sieve sieve(route_, window_, itinerary_, outcomes_, steps_);
+    itinerary_.for_each_burst(sieve.add_plain_steps(), [&](Burst& burst) {
       burst.on_the_way.size() == 1 && itinerary_.leaky() != 0 ? lone.push_back(burst) : follow(burst);
     });
     for (Burst& burst : lone) follow(burst);
     book_.close();
-    find_pursuers();
+    sieve.add_pursuers();
     return std::move(steps_);
   }
 
  private:
-  /// What overtakes a step begins no more than the spread of its delays later.
-  void find_pursuers() {
-    Time spread = 0;
-    for (const Followed& followed : steps_.by_role) {
-      ByNode<std::optional<DelayRange>> delays;
-      for (const Packet& packet : followed.packets) {
-        if (packet.arrival == nullptr) continue;
-        const Time delay = delay_of(packet);
-        std::optional<DelayRange>& range = delays[packet.sent->node];
-        range =
-            range ? DelayRange{std::min(range->least, delay), std::max(range->most, delay)} : DelayRange{delay, delay};
-        spread = std::max(spread, range->most - range->least);
-      }
-    }
-    const Time last = time_of(window_.own_slots.end) + spread + window_.slack + copy_spacing;
-    const SlotRange after{window_.own_slots.end, std::min(slot_holding(last) + 1, window_.slots.end)};
-    itinerary_.for_each_burst(after, [&](Burst& burst) {
-      if (burst.has_twins || burst.sent.size() != 1) return;
-      const Journey journey =
-          trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, burst.sent.data(),
-                        burst.on_the_way, burst.arrived.empty() ? nullptr : burst.arrived.data());
-      for (size_t index = 0; index + 1 < journey.size(); ++index) {
-        const Visit& from = journey[index];
-        const Visit& to = journey[index + 1];
-        if (after.contains(from.seen->slot) && from.role != to.role && !from.is_guess && !to.is_guess)
-          steps_.pursuers[static_cast<size_t>(from.role)].push_back({from.seen, to.seen, burst.group});
-      }
-    });
-  }
-
   [[nodiscard]] bool begins_a_step(const Burst& burst) const {
     const auto own = [&](const Visit& visit) { return book_.is_own(visit); };
     return std::ranges::any_of(burst.sent, own) || std::ranges::any_of(burst.on_the_way, own);
@@ -131,21 +103,16 @@ class StepFollower {
       const Second second = second_of(sent.seen->slot);
       if (asked && second <= *asked) continue;
       asked = second;
-      const auto outcome = outcomes_.find(second);
-      if (outcome == outcomes_.end()) {
-        steps_.unheard.insert(second);
-        is_heard = false;
-        continue;
-      }
-      steps_.open_until =
-          std::max(steps_.open_until, time_of(outcome->second.horizon) - window_.slack - copy_spacing - 1);
-      for (const Ruling& ruling : outcome->second.on(*burst.group)) {
+      const WanOutcome* wan = steps_.consult(outcomes_, window_, second);
+      is_heard &= wan != nullptr;
+      if (wan == nullptr) continue;
+      for (const Ruling& ruling : wan->on(*burst.group)) {
         const Visit* left = find_at(burst.sent, ruling.sent);
         const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
         if (left != nullptr)
           senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
       }
-      if (burst.sent.size() > 1) add_if_plain(burst, sent, outcome->second, senders);
+      if (burst.sent.size() > 1) add_if_plain(burst, sent, *wan, senders);
     }
     if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty()) {
       senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
@@ -521,7 +488,21 @@ class StepFollower {
 
 }  // namespace
 
+const WanOutcome* Steps::consult(const WanOutcomes& outcomes, const Window& window, Second second) {
+  const auto outcome = outcomes.find(second);
+  if (outcome == outcomes.end()) {
+    unheard.insert(second);
+    return nullptr;
+  }
+  open_until = std::max(open_until, time_of(outcome->second.horizon) - window.slack - copy_spacing - 1);
+  return &outcome->second;
+}
+
 Steps follow_steps(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes) {
+  const bool seemed_sound = itinerary.is_sound();
+  Steps steps = StepFollower(route, window, itinerary, outcomes).run();
+  if (itinerary.is_sound() == seemed_sound) return steps;
+  // A packet that seemed to go direct may have passed the tap that leaks.
   return StepFollower(route, window, itinerary, outcomes).run();
 }
 

@@ -17,6 +17,9 @@ struct Steps {
   /// The window must be closed up to here for none of them to be pending.
   Time open_until = INT64_MIN;
   std::set<Second> unheard;  ///< Some packets left in these seconds, of which `wan` has no outcome yet.
+
+  /// For a packet that left in that second. Null if it is unheard.
+  const WanOutcome* consult(const WanOutcomes& outcomes, const Window& window, Second second);
 };
 
 /// Leaves packets delivered, borderline, lost, unknown or pending. `window` is on all the route's hand-offs.

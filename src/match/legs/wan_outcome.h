@@ -1,6 +1,8 @@
 // What a settled verdict on `wan` found, kept so that the same second's legs and transits can say where it happened.
 #pragma once
 
+#include <bitset>
+
 #include "match/fate/follow.h"
 #include "match/rows/unsampled.h"
 
@@ -12,6 +14,10 @@ struct Ruling {
   Place sent{};
   std::optional<Place> arrival;
   Packet packet;  ///< Its pointers are null.
+
+  [[nodiscard]] bool is_in_doubt() const {
+    return packet.fate != Fate::delivered || !arrival || packet.count > 1 || packet.is_repeat || packet.stands_in;
+  }
 };
 
 struct WanOutcome {
@@ -19,18 +25,24 @@ struct WanOutcome {
   std::vector<Ruling> rulings;   ///< In order of key.
   std::vector<Blindness> blind;  ///< Of the source's probes.
   std::vector<std::pair<Node, Unsampled>> unsampled;
-  bool is_tentative = false;  ///< It holds only for the judgement in hand.
+  std::bitset<4096> may_doubt;  ///< By the remainders of keys. It only saves searching the rulings.
+  bool is_tentative = false;    ///< It holds only for the judgement in hand.
 
   void keep(std::span<const Packet> packets) {
     for (Packet packet : packets) {
       const Sighting* arrival = std::exchange(packet.arrival, nullptr);
       rulings.push_back({std::exchange(packet.group, nullptr)->key, *std::exchange(packet.sent, nullptr),
                          arrival != nullptr ? std::optional<Place>(*arrival) : std::nullopt, packet});
+      if (rulings.back().is_in_doubt()) may_doubt.set(rulings.back().group_key % may_doubt.size());
     }
     std::ranges::stable_sort(rulings, {}, &Ruling::group_key);
   }
   [[nodiscard]] std::span<const Ruling> on(const Group& group) const {
     return std::ranges::equal_range(rulings, group.key, {}, &Ruling::group_key);
+  }
+  /// Whether it found anything but one timed arrival.
+  [[nodiscard]] bool doubts(const Group& group) const {
+    return may_doubt[group.key % may_doubt.size()] && std::ranges::any_of(on(group), &Ruling::is_in_doubt);
   }
 };
 

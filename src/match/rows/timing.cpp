@@ -121,12 +121,21 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<
   for (const Packet& packet : followed.packets) {
     if (packet.arrival != nullptr) nodes |= only(packet.sent->node) | only(packet.arrival->node);
   }
+  for (const PlainEntry& plain : followed.plain.entries()) nodes |= only(plain.node) | plain.to;
   if (nodes == 0) return;
   for (const PlainPacket& witness : witnesses) nodes |= only(witness.sent.node) | only(witness.arrival.node);
   wrong_sources_ = wrong_sources_among(window, nodes, 0, nodes);
   include_nodes(nodes);
   for (const PlainPacket& witness : witnesses) add_crossing(witness.sent, witness.arrival);
-  solve(followed.packets);
+  if (std::ranges::all_of(timelines_, &clock::Timeline::stands_alone)) {
+    for (const PlainPacket& packet : followed.plain.extremes()) add_crossing(packet.sent, packet.arrival);
+    solve(followed.packets);
+  }
+  if (!solution_ || !solution_->anchors_sufficed()) {
+    crossings_.resize(witnesses.size());
+    add_crossings(followed.plain);
+    solve(followed.packets);
+  }
   if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
   time_packets(followed);
   decide_borderline(followed);

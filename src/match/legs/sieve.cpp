@@ -1,0 +1,212 @@
+#include "match/legs/sieve.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Visits each group of the block, with the one of `table` that has its key, or null.
+void for_each_with_its_like(const Block& block, const GroupTable& table, const auto& visit) {
+  std::array<const Group*, 64> found{};
+  for (std::span left(block.groups.data(), block.groups.size()); !left.empty();) {
+    const size_t count = std::min(left.size(), found.size());
+    table.find_like(left.first(count), found);
+    for (size_t at = 0; at < count; ++at) visit(*left[at], found[at]);
+    left = left.subspan(count);
+  }
+}
+
+/// Visits the index of each of a plain journey's stops that begins a step in the block.
+void for_each_step_in(const Block& block, const Stops& stops, const auto& visit) {
+  for (size_t index = 0; index + 1 < stops.size(); ++index) {
+    if (block.holds(*stops[index])) visit(index);
+  }
+}
+
+void add_datagrams(const Track& track, Stage stage, SlotRange slots, boost::unordered_flat_set<uint64_t>& keys) {
+  for (const Block& block : track.blocks(stage, slots)) {
+    if (block.remarks.most_later_fragments() == 0) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      for (const Sighting& seen : group.within(stage, {block.slot, block.slot + 1})) {
+        const Remark* remark = block.remarks.on(group, seen);
+        if (remark != nullptr && remark->later_fragments > 0) keys.insert(group.key);
+      }
+    });
+  }
+}
+
+}  // namespace
+
+/// Offers each packet that the source or a hub saw in these slots, once for each block that has it. Gives those that
+/// are not taken, each once.
+std::vector<GroupPair> Sieve::sift(SlotRange seen_in, const auto& takes) {
+  const Stage source = route_.departure_stage();
+  std::vector<GroupPair> others;
+  for (const Block& block : route_.track->blocks(source, seen_in)) {
+    for_each_with_its_like(block, route_.through->groups(), [&](const Group& group, const Group* passing) {
+      if (!takes(block, GroupPair{&group, passing}) && block.holds(group.within(source, seen_in).front()))
+        others.push_back({&group, passing});
+    });
+  }
+  const auto is_on_the_way = [&](const Sighting& seen) { return route_.on_the_way.contains(seen.node); };
+  for (const Block& block : route_.through->blocks(passing_stage, seen_in)) {
+    if (!route_.on_the_way.contains(block.node)) continue;
+    for_each_with_its_like(block, route_.track->groups(), [&](const Group& group, const Group* at_ends) {
+      if (!takes(block, GroupPair{at_ends, &group}) &&
+          (at_ends == nullptr || at_ends->within(source, seen_in).empty()) &&
+          block.holds(*std::ranges::find_if(group.within(passing_stage, seen_in), is_on_the_way)))
+        others.push_back({at_ends, &group});
+    });
+  }
+  return others;
+}
+
+bool Sieve::is_delivered_plainly(const Group& group, const Stops& stops) {
+  if (stops.size() % 2 != 0) return false;
+  Time closes = INT64_MIN;
+  for (size_t index = 0; index + 1 < stops.size(); ++index) {
+    const Time from = stops[index]->at();
+    const Time to = stops[index + 1]->at();
+    if (to - from < timely_.least || to - from > timely_.most || std::max(from, to) >= patience_.closed_before())
+      return false;
+    if (window_.own_slots.contains(stops[index]->slot))
+      closes = std::max(closes, std::min(std::max(from, to), deadline_of(window_, from)));
+  }
+  if (const Second second = second_of(stops[0]->slot); !wan_ || wan_->first != second)
+    wan_ = {second, steps_.consult(outcomes_, window_, second)};
+  if ((wan_->second != nullptr && wan_->second->doubts(group)) ||
+      (!datagrams_.empty() && datagrams_.contains(group.key)))
+    return false;
+  steps_.open_until = std::max(steps_.open_until, closes);
+  return true;
+}
+
+/// A block lists packets in the order in which they came. Those that turn round may leave in another.
+void Sieve::list(Role role, PairedPacket step) {
+  std::vector<PairedPacket>& list = lists_[static_cast<size_t>(role)][step.sent->node];
+  list.push_back(step);
+  for (auto last = list.end() - 1; last != list.begin(); --last) {
+    const PairedPacket& before = last[-1];
+    if (before.group->flow != step.group->flow || before.sent->slot != step.sent->slot ||
+        before.sent->offset_us <= step.sent->offset_us)
+      break;
+    std::iter_swap(last - 1, last);
+  }
+}
+
+std::vector<GroupPair> Sieve::list_plain_steps() {
+  for (ByEntrance& lists : lists_) lists.assign(route_.taps.size(), {});
+  const bool any_plain = itinerary_.is_sound() && !itinerary_.has_disputed_flows();
+  Stops stops;
+  return sift(window_.own_slots, [&](const Block& block, GroupPair groups) {
+    if (!any_plain || !itinerary_.find_plain(groups, stops)) return false;
+    if (!itinerary_.shedding().keeps(*groups.at_ends, *stops[0])) return true;
+    if (!is_delivered_plainly(*groups.at_ends, stops)) return false;
+    for_each_step_in(block, stops, [&](size_t at) {
+      list(role_of_stop(at), {groups.at_ends, stops[at], stops[at + 1]});
+    });
+    return true;
+  });
+}
+
+/// The other packets are read by what plain ones show: of each two probes, and of their own flows.
+void Sieve::teach_customs(std::span<const GroupPair> others) {
+  enum class Wanted : uint8_t { none, one, all };
+  std::vector<Wanted> by_flow(route_.track->groups().flows().size());
+  for (const auto [at_ends, passing] : others) {
+    if (passing == nullptr || passing->within(passing_stage, window_.slots).empty()) continue;
+    const FlowId flow = at_ends != nullptr ? at_ends->flow : route_.track->id_of(route_.through->flow(passing->flow));
+    // A missing packet of a group is taken to have gone the way of its nearest neighbours.
+    const bool is_missing = at_ends != nullptr && at_ends->within(route_.arrival_stage(), window_.slots).empty();
+    const bool wants_all = is_missing && outcomes_.contains(window_.second) && is_multicast(route_, flow);
+    if (flow < by_flow.size()) by_flow[flow] = std::max(by_flow[flow], wants_all ? Wanted::all : Wanted::one);
+  }
+  for (const ByEntrance& lists : lists_) {
+    for (const std::vector<PairedPacket>& list : lists) {
+      NodeSet known = 0;
+      for (const PairedPacket& step : list) {
+        Wanted& wanted = by_flow[step.group->flow];
+        if (wanted == Wanted::none && known.contains(step.arrival->node)) continue;
+        if (wanted == Wanted::one) wanted = Wanted::none;
+        known |= only(step.arrival->node);
+        itinerary_.learn_from_plain(*step.group);
+      }
+    }
+  }
+}
+
+void Sieve::hand_over(Role role) {
+  Followed& followed = steps_.by_role[static_cast<size_t>(role)];
+  PlainRules rules{.delays = timely_, .closed_before = patience_.closed_before(), .shedding = itinerary_.shedding()};
+  for_each_node(window_.route.stages[window_.from], [&](Node node) { rules.copies[node] = UINT8_MAX; });
+  std::vector<PairedPacket> others;
+  followed.plain.pick(window_, rules, lists_[static_cast<size_t>(role)], others);
+  followed.packets.reserve(others.size() + others.size() / 8);
+  for (const auto [group, sent, arrival] : others) {
+    followed.packets.push_back({.sent = sent,
+                                .arrival = arrival,
+                                .group = group,
+                                .to = only(arrival->node),
+                                .probes = only(arrival->node),
+                                .duplicates = static_cast<uint32_t>(sent->copies + arrival->copies),
+                                .fate = Fate::delivered});
+  }
+}
+
+std::vector<GroupPair> Sieve::add_plain_steps() {
+  add_datagrams(*route_.track, route_.departure_stage(), window_.own_slots, datagrams_);
+  add_datagrams(*route_.through, passing_stage, window_.own_slots, datagrams_);
+  std::vector<GroupPair> others = list_plain_steps();
+  if (itinerary_.finds_renamed_among(others)) others = list_plain_steps();
+  teach_customs(others);
+  for (const Role role : {Role::comes, Role::goes}) hand_over(role);
+  return others;
+}
+
+void Sieve::add_pursuers() {
+  // What overtakes a step begins no more than the spread of its delays later, and ends before the slowest can.
+  std::array<ByNode<std::optional<DelayRange>>, 2> delays;
+  Time spread = 0;
+  for (size_t role = 0; role < delays.size(); ++role) {
+    const auto note = [&](Node from, Time delay) {
+      std::optional<DelayRange>& range = delays[role][from];
+      range =
+          range ? DelayRange{std::min(range->least, delay), std::max(range->most, delay)} : DelayRange{delay, delay};
+      spread = std::max(spread, range->most - range->least);
+    };
+    for (const PlainPacket& packet : steps_.by_role[role].plain.extremes()) note(packet.sent.node, delay_of(packet));
+    for (const Packet& packet : steps_.by_role[role].packets) {
+      if (packet.arrival != nullptr) note(packet.sent->node, delay_of(packet));
+    }
+  }
+  const Time end = time_of(window_.own_slots.end) + window_.slack + copy_spacing;
+  const SlotRange after{window_.own_slots.end, std::min(slot_holding(end + spread) + 1, window_.slots.end)};
+  const auto add = [&](Role role, const Sighting& from, const Sighting& to, const Group* group) {
+    const auto index = static_cast<size_t>(role);
+    const std::optional<DelayRange>& range = std::as_const(delays)[index][from.node];
+    if (range && to.at() <= end + range->most) steps_.pursuers[index].push_back({&from, &to, group});
+  };
+
+  Stops stops;
+  const std::vector<GroupPair> others = sift(after, [&](const Block& block, GroupPair groups) {
+    if (groups.at_ends == nullptr || groups.at_ends->within(route_.departure_stage(), window_.slots).size() != 1)
+      return true;
+    if (!itinerary_.find_plain(groups, stops)) return false;
+    if (!itinerary_.shedding().keeps(*groups.at_ends, *stops[0])) return true;
+    for_each_step_in(block, stops,
+                     [&](size_t at) { add(role_of_stop(at), *stops[at], *stops[at + 1], groups.at_ends); });
+    return true;
+  });
+  itinerary_.for_each_burst(others, [&](Burst& burst) {
+    if (burst.has_twins || burst.sent.size() != 1) return;
+    const Journey journey =
+        trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, burst.sent.data(),
+                      burst.on_the_way, burst.arrived.empty() ? nullptr : burst.arrived.data());
+    for (size_t index = 0; index + 1 < journey.size(); ++index) {
+      const Visit& from = journey[index];
+      const Visit& to = journey[index + 1];
+      if (after.contains(from.seen->slot) && from.role != to.role && !from.is_guess && !to.is_guess)
+        add(from.role, *from.seen, *to.seen, burst.group);
+    }
+  });
+}
+
+}  // namespace sojourn::match
