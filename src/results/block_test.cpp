@@ -3,8 +3,8 @@
 #include <boost/json.hpp>
 
 #include "results/row_text.h"
+#include "results/sheets/roll_up_writer.h"
 #include "results/sheets/sheet_merge.h"
-#include "results/sheets/sheet_writer.h"
 #include "samples/archive_rig.h"
 
 namespace sojourn::results {
@@ -40,7 +40,7 @@ std::vector<Row> rolled_up_rows(const std::vector<Sheet>& sheets, std::vector<Sh
     if (sheet.outline) flows.push_back({midnight, sheet.outline->first, [&] { return sheet.bytes; }});
   }
   Labels labels;
-  SheetWriter writer(labels, rolled_up, true);
+  RollUpWriter writer(labels, rolled_up);
   writer.begin({midnight, "north", "ops"}, RowKind::flow);
   std::vector<Row> rows;
   or_throw(SheetMerger(labels).merge(flows, {.kind = RowKind::flow, .roll_up = true},
@@ -70,6 +70,32 @@ TEST(Block, PlainFlowsReadAsTheyWereWrittenInSecondsAndRollUps) {
     std::vector<Sheet> again;
     const std::vector<Row> from_seconds = rolled_up_rows(or_throw(sheets_of(body)), minute);
     ASSERT_EQ(rolled_up_rows(minute, again), from_seconds);
+  }
+}
+
+TEST(Block, DenseFlowsKeepEveryValueAndSurviveDamage) {
+  std::mt19937_64 random(7);
+  for (Second seconds = 1; seconds < 40; ++seconds) {
+    std::vector<match::Verdict> verdicts;
+    for (Second time = midnight; time < midnight + seconds; ++time)
+      verdicts.push_back(samples::random_verdict(random, time, "north", "ops", 20));
+    const std::vector<Sheet> all = or_throw(sheets_of(encode_body(verdicts)));
+    std::vector<Sheet> halves;
+    std::vector<Sheet> minute;
+    for (const auto half : {std::span(all).first(all.size() / 2), std::span(all).subspan(all.size() / 2)})
+      rolled_up_rows({half.begin(), half.end()}, halves);
+    ASSERT_EQ(rolled_up_rows(halves, minute), rolled_up_rows(all, minute));
+
+    Sheet damaged = *std::ranges::find(minute, Table::flows, [](const Sheet& sheet) { return sheet.name.table; });
+    Bytes bytes(damaged.bytes.view().begin(), damaged.bytes.view().end());
+    for (int flips = 0; flips < 20; ++flips) {
+      bytes[random() % bytes.size()] ^= 1U << random() % 8;
+      damaged.bytes = Bytes(bytes);
+      Labels labels;
+      std::ignore = for_each_row(damaged, labels, [](const Row& row) {
+        EXPECT_TRUE(!row.delay || (row.delay->min <= row.delay->p50 && row.delay->p50 <= row.delay->max));
+      });
+    }
   }
 }
 

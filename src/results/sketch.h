@@ -14,9 +14,15 @@
 
 #include "base/codec.h"
 
+namespace sojourn {
+class BitReader;
+class BitWriter;
+}  // namespace sojourn
+
 namespace sojourn::results {
 
 inline constexpr size_t most_sketch_buckets = 64;
+inline constexpr size_t most_flow_buckets = most_sketch_buckets / 2;
 
 /// After adding, call settle() before reading or writing it.
 class Sketch {
@@ -79,6 +85,20 @@ class Sketch {
   /// Adds `base` to every value.
   void read(ByteReader& in, int64_t base);
 
+  /// What write_bits() leaves to its caller to store.
+  struct Frame {
+    uint64_t count = 0;
+    int64_t min = 0;
+    int64_t max = 0;
+    bool has_buckets = false;
+    uint64_t others = 0;  ///< The values of a list that are written beside the minimum. The rest equal it.
+  };
+  /// If it `is_mostly_least`, the values that equal the minimum are only counted.
+  [[nodiscard]] Frame frame(bool is_mostly_least) const;
+  [[nodiscard]] bool fits_in_bits() const;
+  void write_bits(BitWriter& out, const Frame& frame) const;
+  void read_bits(BitReader& in, const Frame& frame);
+
  private:
   struct Bucket {
     int64_t index = 0;
@@ -111,6 +131,8 @@ class Sketch {
   bool sort_by_counting(std::span<const Value> values, size_t most_buckets);
   /// The buckets must be in order.
   void fold(size_t most_buckets);
+  /// How far all values together lie above the starts of their buckets.
+  [[nodiscard]] Sum sum_within_buckets() const;
   void write_buckets(ByteWriter& out) const;
   void read_buckets(ByteReader& in);
 

@@ -164,24 +164,27 @@ int64_t read_offset(ByteReader& in) { return tamed(static_cast<int64_t>(in.varin
 
 }  // namespace
 
-Form form_of(const Figures& figures) {
+bool has_only_delays(const Figures& figures) {
   const uint64_t timed = figures.delay.count();
-  const bool regular =
-      (figures.lost | figures.unknown | figures.pending | figures.duplicates | figures.vanished) == 0 &&
-      figures.delivered == timed && !figures.delay.has_buckets() &&
-      (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) && !figures.mixture &&
-      figures.extras == Extras() && figures.unsampled == Unsampled() && !figures.is_rowless() && !figures.traffic &&
-      figures.classes.empty();
-  if (!regular) return Form::full;
-  return timed == 1 ? Form::one_packet : Form::few;
+  return (figures.lost | figures.unknown | figures.pending | figures.vanished) == 0 && figures.delivered == timed &&
+         (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) &&
+         !figures.mixture && figures.extras == Extras() && figures.unsampled == Unsampled() && !figures.is_rowless() &&
+         !figures.traffic && figures.classes.empty();
+}
+
+Form form_of(const Figures& figures) {
+  if (figures.duplicates > 0 || figures.delay.has_buckets() || !has_only_delays(figures)) return Form::full;
+  return figures.delay.count() == 1 ? Form::one_packet : Form::few;
 }
 
 void write_figures(ByteWriter& out, const Figures& figures, Form form, Second time) {
   if (form == Form::one_packet) return put(out, figures.delay.min());
   figures.delay.write(out);
   if (figures.rolled_up) figures.variation.write(out);
-  if (form == Form::few) return;
+  if (form == Form::full) write_all_but_sketches(out, figures, time);
+}
 
+void write_all_but_sketches(ByteWriter& out, const Figures& figures, Second time) {
   write_counts(out, figures, time);
   if (figures.rolled_up) {
     out.varint(figures.variation_blur);
@@ -202,6 +205,10 @@ void read_figures(ByteReader& in, Figures& figures, Form form, unsigned version,
     figures.delay.read(in, base);
     if (figures.rolled_up) figures.variation.read(in, 0);
   }
+  read_all_but_sketches(in, figures, form, version, time);
+}
+
+void read_all_but_sketches(ByteReader& in, Figures& figures, Form form, unsigned version, Second time) {
   figures.variation_blur = 0;
   figures.vanished = 0;
   figures.extras = {};

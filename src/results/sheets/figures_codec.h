@@ -15,9 +15,15 @@ enum class Form : uint8_t {
 /// A row starts with its kind's number, and then this many bits for its form.
 inline constexpr unsigned form_bits = 2;
 
+/// Every packet was delivered and timed, and it has nothing else but perhaps duplicates.
+[[nodiscard]] bool has_only_delays(const Figures& figures);
 [[nodiscard]] Form form_of(const Figures& figures);
 void write_figures(ByteWriter& out, const Figures& figures, Form form, Second time);
 /// Sets all but the terms and `rolled_up`, which must be set already. `base` is 0 except in a sheet of version 1.
 void read_figures(ByteReader& in, Figures& figures, Form form, unsigned version, int64_t base, Second time);
+
+/// The ends of those two. Only the full form has one.
+void write_all_but_sketches(ByteWriter& out, const Figures& figures, Second time);
+void read_all_but_sketches(ByteReader& in, Figures& figures, Form form, unsigned version, Second time);
 
 }  // namespace sojourn::results

@@ -16,7 +16,8 @@ enum Start : uint16_t {
   is_second_version = 2,
   is_third_version = 64,
   is_fourth_version = 128,
-  is_fifth_version = 256
+  is_fifth_version = 256,
+  is_dense = 512
 };
 constexpr unsigned start_flag_bits = 2;
 
@@ -192,7 +193,7 @@ void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
   unsigned segments = 0;
   for (const Kind* kind : by_label) segments |= only(filed_under(labels[kind->terms.label].segment));
   out.varint(segments << start_flag_bits | is_second_version | is_third_version | is_fourth_version | is_fifth_version |
-             (legend.rolled_up ? is_rolled_up : 0));
+             (legend.rolled_up ? is_rolled_up : 0) | (legend.is_dense ? is_dense : 0));
   thread_local ByteWriter names;
   names.clear();
   Probes known;
@@ -200,7 +201,7 @@ void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
   out.sized(names.view());
 
   out.varint(legend.shapes.size());
-  for (const Kind* kind : std::span(by_label.data(), legend.shapes.empty() ? 0 : by_label.size())) {
+  for (const Kind* kind : std::span(by_label.data(), legend.shapes.empty() && !legend.is_dense ? 0 : by_label.size())) {
     put(out, kind->scale.base);
     put(out, kind->scale.order);
     if (legend.rolled_up) put(out, kind->scale.variation_order);
@@ -229,16 +230,18 @@ unsigned read_legend(ByteReader& in, Legend& legend, Labels& labels) {
   const ByteView sheet = in.rest();
   const uint64_t start = in.varint();
   legend.rolled_up = (start & is_rolled_up) != 0;
+  legend.is_dense = (start & is_dense) != 0;
+  if (legend.is_dense && !legend.rolled_up) in.reject();
   if (start < is_second_version) {
     read_first_version(in, legend, labels);
     return 1;
   }
-  if ((start & is_second_version) == 0 || start >= 2 * uint64_t{is_fifth_version}) in.reject();
+  if ((start & is_second_version) == 0 || start >= 2 * uint64_t{is_dense}) in.reject();
   const unsigned version = (start & is_fifth_version) != 0 ? 5 : (start & is_third_version) != 0 ? 3 : 2;
   const std::span<const LabelId> names = read_names(in, sheet, version, labels);
   const size_t shapes = in.count();
   boost::container::small_vector<Scale, 16> scales(names.size());
-  for (Scale& scale : std::span(scales.data(), shapes == 0 ? 0 : scales.size()))
+  for (Scale& scale : std::span(scales.data(), shapes == 0 && !legend.is_dense ? 0 : scales.size()))
     scale = {tamed(unzigzag(in.varint())), read_order(in), legend.rolled_up ? read_order(in) : uint8_t{0}};
 
   Terms terms;

@@ -43,6 +43,7 @@ inline constexpr unsigned newest_version = 5;
 
 struct Legend {
   bool rolled_up = false;
+  bool is_dense = false;  ///< Its bits hold dense flows, and not plain ones.
   boost::container::small_vector<Kind, 16> kinds;
   boost::container::small_vector<Shape, 8> shapes;
 };

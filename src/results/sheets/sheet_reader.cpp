@@ -81,8 +81,44 @@ bool SheetReader::next_plain_row(Figures& figures, PlainFlow& plain) {
   return false;
 }
 
+bool SheetReader::read_dense_heads() {
+  dense_bits_ = BitReader(packed_, packed_end_ - plain_bits_);
+  dense_start_.read(dense_bits_, legend_);
+  dense_rows_.read_heads(dense_bits_, dense_start_, legend_, labels_);
+  return dense_bits_.position() <= packed_end_ || reject();
+}
+
+bool SheetReader::skim_peaks(Outline& peaks) {
+  if (plain_bits_ == 0 || !legend_.is_dense || !read_dense_heads()) return false;
+  for (size_t row = 0; row < dense_start_.rows.size(); ++row) {
+    const DenseRows::Head& head = dense_rows_.head(row);
+    if (!head.copies) return false;
+    const Terms& terms = legend_.kinds[dense_start_.rows[row].kind].terms;
+    peaks.raise(static_cast<size_t>(labels_[terms.label].segment), terms.unbounded ? no_peak : as_peak(head.delay.max),
+                as_peak(head.variation.max));
+  }
+  return true;
+}
+
+bool SheetReader::next_dense_row(Figures& figures) {
+  auto& rows = dense_start_.rows;
+  if (plain_rows_read_ == 0) {
+    if (!read_dense_heads()) return false;
+    while (!rows.empty() && !wanted_[rows.back().kind]) rows.pop_back();
+  }
+  while (plain_rows_read_ < rows.size()) {
+    const uint32_t kind = rows[plain_rows_read_].kind;
+    figures.terms = legend_.kinds[kind].terms;
+    figures.allows_for_sampling = false;
+    dense_rows_.read(dense_bits_, plain_rows_read_++, figures, time_);
+    if (dense_bits_.position() > packed_end_) return reject();
+    if (wanted_[kind]) return true;
+  }
+  return false;
+}
+
 bool SheetReader::next_row(Figures& figures, PlainFlow& scratch) {
-  if (plain_bits_ > 0) return next_plain_row(figures, scratch);
+  if (plain_bits_ > 0) return legend_.is_dense ? next_dense_row(figures) : next_plain_row(figures, scratch);
   for (ByteReader in(rows_); !in.rest().empty();) {
     const uint64_t tag = in.varint();
     const uint64_t number = tag >> form_bits;

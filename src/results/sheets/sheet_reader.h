@@ -2,6 +2,7 @@
 #pragma once
 
 #include "results/sheet.h"
+#include "results/sheets/dense_flow.h"
 #include "results/sheets/flow_keys.h"
 #include "results/sheets/plain_flow.h"
 
@@ -22,6 +23,9 @@ class SheetReader {
   [[nodiscard]] bool next_row(Figures& figures, PlainFlow& scratch);
   /// In place of next_row(), for a roll-up of seconds: reads all rows of a plain flow. False if it is not one.
   [[nodiscard]] bool read_plain_second(PlainFlow& plain);
+  /// Before next_row(), and far cheaper: raises `peaks` by the flow's rows. True if that took them all, and none lost a
+  /// packet.
+  [[nodiscard]] bool skim_peaks(Outline& peaks);
   /// In place of next_row(), in a table that has no rows: what SheetBuilder::add_bytes() was given.
   [[nodiscard]] ByteView bytes_of_flow() const { return rows_; }
   /// Null if the kind's rows are passed over.
@@ -34,6 +38,8 @@ class SheetReader {
  private:
   [[nodiscard]] bool next_old_flow(const FlowKey& lowest);
   [[nodiscard]] bool next_plain_row(Figures& figures, PlainFlow& plain);
+  [[nodiscard]] bool read_dense_heads();
+  [[nodiscard]] bool next_dense_row(Figures& figures);
   [[nodiscard]] bool read_plain(PlainFlow& plain);
   bool reject();
 
@@ -57,6 +63,9 @@ class SheetReader {
   size_t plain_bits_ = 0;
   size_t plain_rows_read_ = 0;
   ByteView rows_;
+  BitReader dense_bits_{ByteView()};
+  DenseStart dense_start_;
+  DenseRows dense_rows_;
 };
 
 /// Visits the rows of a block's sheet, as final. A sheet of `losses` has none. `by_dscp` is as in Query.

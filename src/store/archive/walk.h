@@ -101,6 +101,7 @@ class Walk {
   /// The interval's sheets, one group for each direction, in order of name.
   [[nodiscard]] const std::vector<std::span<const Ref>>& groups() const { return groups_; }
 
+  [[nodiscard]] Result<SharedBytes> read(const Ref& ref);
   /// For a merge that ends before the walk moves on.
   [[nodiscard]] std::vector<results::LazySheet> sheets_of(std::span<const Ref> refs);
   /// Grows with the work done, about one for each byte read.
@@ -131,7 +132,6 @@ class Walk {
   Result<> open(const Waiting& waiting);
 
   [[nodiscard]] Result<> check_going_on() const;
-  Result<SharedBytes> read(const Ref& ref);
   void collect(Opened& opened);
   void group();
 

@@ -88,8 +88,8 @@ class Finder {
 
  private:
   Result<EpisodesByRow> read_stored(Walk& walk, const Walk::Ref& ref) const {
-    auto found = walk.sheets_of({&ref, 1}).front().load().and_then(
-        [](const SharedBytes& bytes) { return unpack<EpisodesByRow>(day_format, bytes); });
+    auto found =
+        walk.read(ref).and_then([](const SharedBytes& bytes) { return unpack<EpisodesByRow>(day_format, bytes); });
     const results::Segments wanted = segments_of(plan_.query());
     if (found) std::erase_if(*found, [&](const auto& row) { return (wanted & results::only(row.first.segment)) == 0; });
     return found;

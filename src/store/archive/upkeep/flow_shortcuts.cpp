@@ -130,11 +130,11 @@ class FlowJob : public ShortcutJob {
     mentions_.end_flow(flow);
   }
 
-  results::SheetWriter& sums() { return sums_; }
+  results::RollUpWriter& sums() { return sums_; }
   RankedLosses& losses() { return losses_; }
 
  private:
-  results::SheetWriter sums_{labels(), unwritten(), true};
+  results::RollUpWriter sums_{labels(), unwritten()};
   results::SheetBuilder mentions_{labels(), unwritten(), true};
   RankedLosses losses_{labels(), unwritten()};
   ByteWriter mention_;
@@ -167,6 +167,7 @@ class FlowHour final : public FlowJob {
     const auto take = [&](SheetReader& reader, const LazySheet& sheet) {
       flow.minutes.push_back(period_at(Tier::minutes, sheet.time).begin);
       flow.is_unweighed |= reader.version() < 3 && sheet.length > 1;
+      if (reader.skim_peaks(flow.peaks)) return;
       while (reader.next_row(row_, scratch_)) {
         flow.peaks.raise(index_of(labels()[row_.terms.label].segment), delay_peak(row_), variation_peak(row_));
         if (row_.lost > 0) losses().add(row_.terms.label, row_.estimates().lost);

@@ -23,6 +23,16 @@ Result<> PackJob::add_sums(Group group, const results::MergeRules& rules) {
   return {};
 }
 
+Result<> PackJob::add_copies(Group group) {
+  for (const Walk::Ref& ref : group) {
+    auto bytes = walk_->read(ref);
+    SOJOURN_TRY(bytes);
+    unwritten_.push_back({name_for(group, ref.table()),
+                          ref.outline != nullptr ? std::optional(*ref.outline) : std::nullopt, std::move(*bytes)});
+  }
+  return {};
+}
+
 Result<> PackJob::add_pool(Group group, const FlowPool& pool, std::span<const results::LazySheet> sheets) {
   results::SheetName name = name_for(group, pool.is_of_paths ? Table::paths : Table::pools);
   results::MergeRules rules{.kind = pool.is_of_paths ? results::RowKind::path : results::RowKind::flow,

@@ -1,7 +1,7 @@
 // Makes one pack from others, a little at a time: table by table, interval by interval and direction by direction.
 #pragma once
 
-#include "results/sheets/sheet_writer.h"
+#include "results/sheets/roll_up_writer.h"
 #include "store/archive/library.h"
 #include "store/archive/walk.h"
 
@@ -44,6 +44,7 @@ class PackJob {
 
   /// These add sheets of the group's direction and interval to unwritten(). `sheets` are of flows, or of that pool.
   [[nodiscard]] Result<> add_sums(Group group, const results::MergeRules& rules);
+  [[nodiscard]] Result<> add_copies(Group group);
   [[nodiscard]] Result<> add_pool(Group group, const FlowPool& pool, std::span<const results::LazySheet> sheets);
 
  private:
@@ -62,7 +63,7 @@ class PackJob {
   results::Labels labels_;
   results::SheetMerger merger_{labels_};
   std::vector<results::Sheet> unwritten_;
-  results::SheetWriter sheet_writer_{labels_, unwritten_, true};
+  results::RollUpWriter sheet_writer_{labels_, unwritten_};
   results::SheetBuilder pool_builder_{labels_, unwritten_, true};
   std::optional<Walk> walk_;  ///< Of the first stage.
   size_t next_group_ = 0;

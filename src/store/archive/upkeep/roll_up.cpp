@@ -68,6 +68,13 @@ std::optional<Recipe> short_hours(const History& history, const ArchiveLayout& l
   return std::nullopt;
 }
 
+/// When packs are joined, most of their intervals lie in only one of them.
+bool is_summed_already(std::span<const Walk::Ref> group, Tier tier) {
+  const Source* const source = group.front().opened->source;
+  return source->tier() == tier &&
+         std::ranges::all_of(group, [source](const Walk::Ref& ref) { return ref.opened->source == source; });
+}
+
 std::vector<Source> sources_of(const Recipe& recipe) {
   std::vector<Source> sources;
   for (const PackPtr& input : recipe.inputs) {
@@ -126,15 +133,22 @@ RollUp::RollUp(Library& library, const Recipe& recipe, PoolSources pool_sources,
   add_stage(sources_of(recipe), {.table = Table::paths}, std::bind_front(&RollUp::add_paths, this));
   if (recipe.tier == Tier::minutes)
     add_stage(sources_of(recipe), {.table = Table::flows}, std::bind_front(&RollUp::add_flows, this));
+  if (recipe.tier == Tier::minutes && !recipe.page && recipe.inputs.front()->tier == Tier::minutes)
+    add_stage(sources_of(recipe), {.table = Table::losses}, std::bind_front(&RollUp::copy_losses, this));
   add_stage(pool_sources_.sources(), {}, std::bind_front(&RollUp::add_pools, this));
 }
 
 Result<bool> RollUp::add_paths(Group group) {
+  if (is_summed_already(group, pack().tier)) return add_copies(group).map([] { return true; });
   SOJOURN_TRY(add_sums(group, {.roll_up = true, .by_carrier = true, .traces = true, .classes = true}));
   return true;
 }
 
 Result<bool> RollUp::add_flows(Group group) {
+  if (is_summed_already(group, pack().tier)) {
+    copied_[group.front().direction].add(walk().interval());
+    return add_copies(group).map([] { return true; });
+  }
   SOJOURN_TRY(add_sums(group, {.kind = RowKind::flow, .roll_up = true}));
   if (group.front().opened->source->tier() != Tier::seconds) return true;
   // Pools are made from the minute's flows and not from their seconds, so that they equal a reader's sum of the minute.
@@ -144,6 +158,11 @@ Result<bool> RollUp::add_flows(Group group) {
       flows.push_back({sheet.name.time, sheet.outline->first, [bytes = sheet.bytes] { return bytes; }});
   }
   for (const auto& [pool, gaps] : pools_) SOJOURN_TRY(add_pool(group, pool, flows));
+  return true;
+}
+
+Result<bool> RollUp::copy_losses(Group group) {
+  if (copied_[group.front().direction].contains(walk().interval())) SOJOURN_TRY(add_copies(group));
   return true;
 }
 
