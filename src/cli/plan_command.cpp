@@ -40,9 +40,11 @@ void print_collectors(const config::Network& network, const Options& options, do
   fmt::print(
       "\nFor {:.0f} records/s and catching up, each of {} collectors needs about:\n"
       "  {:.1f} cores\n  {:.0f} Mb/s each way to the other collectors\n  {:.0f} MB/s of disk writes\n"
-      "  {:.1f} GB for input, and {:.1f} GB for each day of flows by the second\n",
+      "  {:.1f} GB for input, and {:.1f} GB for results over their whole retention:\n"
+      "    {:.1f} for seconds, {:.1f} for minutes and {:.1f} for hours\n",
       records, count, each.cores, each.bytes_to_peers * 8 / 1e6, each.disk_bytes_written / 1e6, each.input_bytes / 1e9,
-      each.result_bytes_a_day / 1e9);
+      (each.second_bytes + each.minute_bytes + each.hour_bytes) / 1e9, each.second_bytes / 1e9, each.minute_bytes / 1e9,
+      each.hour_bytes / 1e9);
 }
 
 Result<> run(Options& options) {

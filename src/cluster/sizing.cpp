@@ -13,6 +13,13 @@ constexpr double seconds_a_record = 580e-9;
 // For each record, and one copy.
 constexpr double input_bytes = 17;
 constexpr double result_bytes = 4;
+// With the reference load's flows, and with the shortcuts (journal/dense-minutes.md).
+constexpr double minute_bytes_a_record = 0.38;
+constexpr double minute_bytes_a_direction = 1400;
+constexpr double hour_bytes_a_direction = 6000;
+constexpr double hour_bytes_a_pool = 900;
+/// The default cap's share of the disk.
+constexpr double usable_share = 0.8;
 // Between two collectors, each way and each second (journal/K83.md).
 constexpr double upkeep_bytes_a_probe = 1400;
 constexpr double most_etcd_bytes = 55e3;
@@ -33,10 +40,22 @@ Sizing size_collectors(const config::Network& network, double records_per_second
       idle_cores + batches * seconds_a_batch + directions * seconds_a_direction + records_per_second * seconds_a_record;
   // A batch may arrive at a collector that holds none of its shards. A block is made by one that holds it.
   const double sent = input_bytes * copies * (1 - 1 / working) + result_bytes * (copies - 1);
+  const auto kept = [&](double bytes_a_second, Nanos age) {
+    return bytes_a_second * static_cast<double>(age / 1s) * copies / working / usable_share;
+  };
+  std::map<std::string_view, double> watched_directions;
+  for (const config::Watch& watch : network.watches)
+    watched_directions[watch.name] += (watch.flows.src ? 1 : sites) * (watch.flows.dst ? 1 : sites);
+  double pools = 0;
+  for (const auto& [name, count] : watched_directions) pools += std::min(count, directions);
   return {.cores = catch_up * cores / working,
           .disk_bytes_written = catch_up * held * (input_bytes + 2 * result_bytes),
           .input_bytes = held * input_bytes * seconds_of_input_kept,
-          .result_bytes_a_day = held * result_bytes * (24h / 1s),
+          .second_bytes = kept(records_per_second * result_bytes, network.retention.flow_seconds),
+          .minute_bytes = kept(records_per_second * minute_bytes_a_record + directions * minute_bytes_a_direction / 60,
+                               network.retention.flow_minutes),
+          .hour_bytes = kept((directions * hour_bytes_a_direction + pools * hour_bytes_a_pool) / 3600,
+                             network.retention.path_hours),
           .bytes_to_peers = catch_up * records_per_second / working * sent};
 }
 

@@ -10,7 +10,10 @@ struct Sizing {
   double cores = 0;
   double disk_bytes_written = 0;
   double input_bytes = 0;  ///< On disk.
-  double result_bytes_a_day = 0;
+  /// The disk that results need for the file's retention, under the default cap.
+  double second_bytes = 0;
+  double minute_bytes = 0;
+  double hour_bytes = 0;
   double bytes_to_peers = 0;
 };
 
