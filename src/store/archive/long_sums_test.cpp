@@ -229,6 +229,42 @@ TEST_F(StoredSums, OfAReportAreTheSameBytesFromEveryTierEvenWhereAWindowCutsAnHo
   expect_same_sums();
 }
 
+TEST(LongRows, WithTooManySheetsAreReadInSlices) {
+  constexpr uint32_t flows = 1000;
+  constexpr Second seconds = 300;
+  std::vector<results::Sheet> sheets;
+  for (uint32_t number = 1; number <= flows; ++number) {
+    const match::Tally tally{.counts = {.lost = number}};
+    const match::Entry entry{"p", tally, {tally}, {{.one_in = 1}}};
+    const match::Verdict verdict{0,
+                                 "ops",
+                                 number % 9 == 0 ? "west" : "north",
+                                 0,
+                                 {{.src_port = static_cast<uint16_t>(number)}},
+                                 {{.settled = true, .entries = {entry}}}};
+    sheets.push_back(or_throw(results::sheets_of(results::encode_body(std::span(&verdict, 1)))).at(1));
+  }
+  Replica replica(ArchiveLayout{.page_blocks = 10, .fan = 1000, .quire_pages = 1000});
+  samples::ChainMaker maker(0);
+  for (Second time = midnight; time < midnight + seconds; ++time) {
+    for (results::Sheet& sheet : sheets) sheet.name.time = time;
+    replica.commit(std::array{maker.next({}, results::body_of(sheets))});
+  }
+  replica.maintain();
+  const Query query{.kind = RowKind::flow, .start = midnight, .end = midnight + day, .step = 0};
+  EXPECT_LT(replica.archive->answer(query, samples::both_shards, {}, 0, [] { return true; }).rows.size(), flows);
+  const std::vector<results::Row> rows = replica.read(query).rows;
+  EXPECT_EQ(rows.size(), flows);
+  for (const results::Row& row : rows) ASSERT_EQ(row.lost, seconds * row.flow.value().src_port);
+
+  Query ranking = query;
+  ranking.order = Order::loss;
+  for (const results::Row& row : rows) ranking.leaders.push_back(position_of(row));
+  std::vector<results::Row> ranked = replica.read(ranking).rows;
+  std::ranges::sort(ranked, std::bind_front(results::comes_first, Order::time));
+  EXPECT_TRUE(ranked == rows);
+}
+
 TEST_F(StoredSums, HoldEachEpisodeOnceAndWhole) {
   const std::vector<SlotRange> outages{{5 * hour, 5 * hour + 20},
                                        {2 * day - 15, 2 * day + 15},

@@ -12,12 +12,24 @@ constexpr uint64_t fetch_cost = 512;
 
 /// Bounds the memory of one interval, at about 200 bytes an entry.
 constexpr size_t most_open_entries = 1'000'000;
+constexpr size_t most_entries_a_slice = most_open_entries / 4;
 
 Second start_of(const Source* source) { return source->times.hull().begin; }
 
 bool is_done(const Walk::Opened& opened) {
   const auto& entries = opened.listing->entries;
   return opened.position == entries.size() || entries[opened.position].time >= opened.source->times.hull().end;
+}
+
+auto place_of(const results::Position& position) {
+  return std::tie(position.src_site, position.dst_site, position.flow);
+}
+
+/// The first at which the sheet may have a row.
+auto place_of(const Listing& listing, size_t index) {
+  static constexpr FlowKey any;
+  const Direction& direction = listing.directions[listing.entries[index].direction];
+  return std::tie(direction.first, direction.second, listing.outlines.empty() ? any : listing.outlines[index].first);
 }
 
 bool has_any_within(std::span<const FlowKey> flows, const results::Outline& outline) {
@@ -96,11 +108,12 @@ Result<> Walk::queue_slabs(const Source& source, Table table) {
 Result<> Walk::open(const Waiting& waiting) {
   SOJOURN_TRY(check_going_on());
   const Source& source = *waiting.source;
-  if (!source.provisional && source.block == nullptr && !waiting.slab) return queue_slabs(source);
+  if (source.pack() != nullptr && !waiting.slab) return queue_slabs(source);
   auto opened = std::make_unique<Opened>(Opened{&source, waiting.slab ? waiting.table : rules_.table});
   const size_t table = index_of(rules_.table);
-  if (source.provisional) {
-    opened->loose = encode(*source.provisional);
+  if (source.pooled) opened->table = Table::pools;
+  if (source.provisional || source.pooled) {
+    opened->loose = source.provisional ? encode(*source.provisional) : source.pooled;
     if (!opened->loose) return {};
     opened->listing = ListingPtr(opened->loose, &opened->loose->listings[table]);
   } else if (source.block != nullptr) {
@@ -124,7 +137,8 @@ Result<> Walk::open(const Waiting& waiting) {
   }
   const Range interval = rules_.interval_at(waiting.start);
   const bool is_long = interval.end - interval.begin > resolution_of(Tier::hours);
-  if (is_long && waiting.slab && !whole.outlines.empty() && rules_.wants_outline) keep_only_wanted(*opened);
+  if (is_long && waiting.slab && rules_.wants_outline && (!whole.outlines.empty() || rules_.slice_start))
+    keep_only_wanted(*opened);
   const Listing& listing = *opened->listing;
   opened->position =
       std::ranges::lower_bound(listing.entries, start_of(&source), {}, &Entry::time) - listing.entries.begin();
@@ -135,6 +149,7 @@ Result<> Walk::open(const Waiting& waiting) {
     open_entries_ += listing.entries.size();
     open_.push_back(std::move(opened));
   }
+  if (is_long && rules_.slice_start && open_entries_ > entries_after_halving_ + most_entries_a_slice) halve_slice();
   if (open_entries_ > most_open_entries) return fail("one row would cover too much data; use a smaller step");
   return {};
 }
@@ -158,6 +173,7 @@ Result<bool> Walk::next() {
     SOJOURN_TRY(open(next));
   }
   if (open_.empty()) return false;
+  if (horizon_) horizon_->time = interval_.begin;
   for (const auto& opened : open_) collect(*opened);
   group();
   return true;
@@ -195,19 +211,64 @@ void Walk::keep_only_wanted(Opened& opened) const {
     if (opened.directions[index] != unwanted) only[index] = rules_.only_flows(all.directions[index]);
   }
   Listing few{.directions = all.directions, .ids = all.ids};
-  for (size_t index = 0; index < all.entries.size(); ++index) {
-    if (!wants(opened, index)) continue;
-    if (rules_.only_flows && !has_any_within(only[all.entries[index].direction], all.outlines[index])) continue;
+  const bool has_outlines = !all.outlines.empty();
+  for (size_t index = std::exchange(opened.position, 0); index < all.entries.size(); ++index) {
+    if (!wants(opened, index) || !is_in_slice(all, index)) continue;
+    if (has_outlines && rules_.only_flows && !has_any_within(only[all.entries[index].direction], all.outlines[index]))
+      continue;
     few.entries.push_back(all.entries[index]);
-    few.outlines.push_back(all.outlines[index]);
+    if (has_outlines) few.outlines.push_back(all.outlines[index]);
   }
   opened.listing = std::make_shared<const Listing>(std::move(few));
+}
+
+bool Walk::is_in_slice(const Listing& listing, size_t index) const {
+  if (horizon_ && place_of(listing, index) >= place_of(*horizon_)) return false;
+  const auto& start = rules_.slice_start;
+  if (!start || start->src_site.empty() || rules_.interval_at(listing.entries[index].time).begin > start->time)
+    return true;
+  const auto& [src_site, dst_site] = listing.directions[listing.entries[index].direction];
+  return std::tie(src_site, dst_site, listing.outlines.empty() ? start->flow : listing.outlines[index].last) >=
+         place_of(*start);
+}
+
+void Walk::halve_slice() {
+  const results::Position start = rules_.slice_start.value_or(results::Position());
+  std::vector<std::pair<const Listing*, size_t>> later;
+  for (const auto& opened : open_) {
+    for (size_t index = opened->position; index < opened->listing->entries.size(); ++index) {
+      const auto place = place_of(*opened->listing, index);
+      if (place > place_of(start) && (!horizon_ || place < place_of(*horizon_)))
+        later.emplace_back(opened->listing.get(), index);
+    }
+  }
+  if (!later.empty()) {
+    const auto middle = later.begin() + std::ssize(later) / 2;
+    std::ranges::nth_element(later, middle, {}, [](const auto& sheet) { return place_of(*sheet.first, sheet.second); });
+    const auto [src_site, dst_site, flow] = place_of(*middle->first, middle->second);
+    horizon_ = {interval_.begin, src_site, dst_site, flow};
+    open_entries_ = 0;
+    for (const auto& opened : open_) {
+      if (opened->source->pack() != nullptr) keep_only_wanted(*opened);
+      open_entries_ += opened->listing->entries.size();
+    }
+  }
+  entries_after_halving_ = open_entries_;
+}
+
+void Walk::keep_to_slice(const Direction& direction, results::MergeRules& rules) const {
+  const auto cuts_it = [&](const results::Position& place) {
+    return place.time == interval_.begin && place.src_site == direction.first && place.dst_site == direction.second;
+  };
+  if (rules_.slice_start && cuts_it(*rules_.slice_start))
+    rules.first_flow = std::max(rules.first_flow, rules_.slice_start->flow);
+  if (horizon_ && cuts_it(*horizon_)) rules.end_flow = horizon_->flow;
 }
 
 void Walk::collect(Opened& opened) {
   const Listing& listing = *opened.listing;
   for (size_t& at = opened.position; at < listing.entries.size() && listing.entries[at].time < interval_.end; ++at) {
-    if (!wants(opened, at)) continue;
+    if (!wants(opened, at) || (rules_.slice_start && !is_in_slice(listing, at))) continue;
     const Entry& entry = listing.entries[at];
     refs_.push_back({&opened, &entry, listing.outlines.empty() ? nullptr : &listing.outlines[at],
                      opened.directions[entry.direction],

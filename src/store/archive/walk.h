@@ -29,10 +29,11 @@ struct Provisional {
 struct Source {
   RangeSet times;  ///< The sheets to take from it. Not empty.
   Holder holder;
-  const PagedBlock* block = nullptr;       ///< Set if the holder is a page.
-  std::optional<Provisional> provisional;  ///< If set, there is no holder.
-  std::optional<Table> table;              ///< In place of the walk's.
-  std::optional<FlowKey> pool;             ///< The key of the only one to take.
+  const PagedBlock* block = nullptr;          ///< Set if the holder is a page.
+  std::optional<Provisional> provisional;     ///< If set, there is no holder.
+  std::optional<Table> table;                 ///< In place of the walk's.
+  std::shared_ptr<const LooseSheets> pooled;  ///< If set, there is no holder, and its flows are pools.
+  std::optional<FlowKey> pool;                ///< The key of the only one to take.
 
   /// Null unless the holder is one.
   [[nodiscard]] const Pack* pack() const {
@@ -88,6 +89,9 @@ class Walk {
     /// In the table of flows: what is read of the flows that a shortcut has not summed.
     std::optional<Table> brief_flows = Table::mentions;
     std::function<bool()> goes_on;  ///< If given, it is asked before each read, which fails if it says no.
+    /// An interval of over an hour may have more sheets than fit in memory. With this, the walk then takes them only up
+    /// to a horizon(). It skips what lies before this place in the interval that starts at its time.
+    std::optional<results::Position> slice_start;
   };
 
   /// All three must outlive the walk.
@@ -98,6 +102,10 @@ class Walk {
   /// Calls `visit` after each next(), to the end or the first failure.
   [[nodiscard]] Result<> for_each_interval(const std::function<Result<>()>& visit);
   [[nodiscard]] Range interval() const { return interval_; }
+  /// If set, the interval's groups lack the flows from here on, and the walk must go no further.
+  [[nodiscard]] const std::optional<results::Position>& horizon() const { return horizon_; }
+  /// Keeps a merge of one direction's group to the flows that it has whole.
+  void keep_to_slice(const Direction& direction, results::MergeRules& rules) const;
   /// The interval's sheets, one group for each direction, in order of name.
   [[nodiscard]] const std::vector<std::span<const Ref>>& groups() const { return groups_; }
 
@@ -129,6 +137,8 @@ class Walk {
   Result<> queue_slabs(const Source& source, Table table);
   [[nodiscard]] bool wants(const Opened& opened, size_t index) const;
   void keep_only_wanted(Opened& opened) const;
+  [[nodiscard]] bool is_in_slice(const Listing& listing, size_t index) const;
+  void halve_slice();
   Result<> open(const Waiting& waiting);
 
   [[nodiscard]] Result<> check_going_on() const;
@@ -141,7 +151,9 @@ class Walk {
   std::priority_queue<Waiting> waiting_;
   std::vector<std::unique_ptr<Opened>> open_;
   size_t open_entries_ = 0;
+  size_t entries_after_halving_ = 0;
   Range interval_;
+  std::optional<results::Position> horizon_;
   Stretches stretches_{reader_};
   std::vector<Ref> refs_;
   std::vector<std::span<const Ref>> groups_;

@@ -1,6 +1,7 @@
 #include "store/archive/query/inquiry.h"
 
 #include "store/archive/query/scan.h"
+#include "store/archive/query/sums.h"
 
 namespace sojourn::store {
 
@@ -35,7 +36,11 @@ Result<Answer> Inquiry::read(Plan& plan) {
   std::vector<Answer> answers(1, {.unavailable = plan.unavailable(), .expired = plan.expired()});
   size_t unmerged_rows = 0;
   for (const std::vector<Source>& sources : plan.parts()) {
-    Scanner scanner(plan, sources);
+    const bool is_a_long_pool =
+        query_.pools && query_.step == 0 && !query_.notes_unseen && plan.grid().length() > resolution_of(Tier::hours);
+    const auto pooled = is_a_long_pool ? with_minutes_pooled(plan, sources) : std::vector<Source>();
+    SOJOURN_TRY(pooled);
+    Scanner scanner(plan, is_a_long_pool ? *pooled : sources);
     auto answer = query_.order == results::Order::time ? list_rows(scanner) : rank_rows(scanner);
     SOJOURN_TRY(answer);
     answer->unseen = scanner.unseen();

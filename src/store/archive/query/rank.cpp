@@ -170,8 +170,7 @@ Result<std::vector<results::Leader>> find_leaders(Scanner& scanner) {
                                                            : Table::flows;
   Walk::Rules rules = scanner.walk_rules(table);
   rules.brief_flows = Table::peaks;
-  Walk walk = scanner.walk(std::move(rules));
-  const auto offer_interval = [&]() -> Result<> {
+  const auto offer_interval = [&](Walk& walk) -> Result<> {
     if (table == Table::flows) return offer_peaks(scanner, walk, leaders);
     // The direction with the most sheets is likely to set the highest mark for the others.
     std::vector<Refs> groups = walk.groups();
@@ -179,7 +178,7 @@ Result<std::vector<results::Leader>> find_leaders(Scanner& scanner) {
     for (const Refs group : groups) SOJOURN_TRY(offer_sums(scanner, walk, group, leaders));
     return {};
   };
-  return walk.for_each_interval(offer_interval).map([&] { return leaders.worst_first(); });
+  return scanner.for_each_slice(std::move(rules), offer_interval).map([&] { return leaders.worst_first(); });
 }
 
 /// `leaders` are in order.
@@ -193,8 +192,8 @@ Result<> read_leaders(Scanner& scanner, std::span<const Position> leaders, std::
   }
   for (auto& [direction, flows] : shortlist) std::ranges::sort(flows);
   if (wanted.empty()) return {};
-  Walk walk = scanner.walk(results::table_of(scanner.query().kind), &shortlist);
-  return walk.for_each_interval([&]() -> Result<> {
+  const Walk::Rules rules = scanner.walk_rules(results::table_of(scanner.query().kind), &shortlist);
+  return scanner.for_each_slice(rules, [&](Walk& walk) -> Result<> {
     for (const auto& group : walk.groups()) {
       const auto& by_time = wanted.at(scanner.direction_of(group.front()));
       const auto found = by_time.find(walk.interval().begin);

@@ -48,6 +48,10 @@ std::optional<std::pair<Address, Address>> sources_of(const Query& query) {
   return sources;
 }
 
+bool may_slice(const Plan& plan) {
+  return plan.query().kind == RowKind::flow && !plan.query().pools && plan.grid().length() > resolution_of(Tier::hours);
+}
+
 using Waits = RowMaker::Waits;
 
 Waits waits_in(std::span<const Walk::Ref> refs) {
@@ -87,6 +91,16 @@ Walk::Rules Scanner::walk_rules(Table table, const Shortlist* only) const {
       return std::span(only->at(id_of(direction.first, direction.second)));
     };
   return rules;
+}
+
+Result<> Scanner::for_each_slice(Walk::Rules rules, const std::function<Result<>(Walk&)>& visit) {
+  if (query().step == 0 && may_slice(plan_)) rules.slice_start.emplace();
+  do {
+    Walk slice = walk(rules);
+    SOJOURN_TRY(slice.for_each_interval([&] { return visit(slice); }));
+    rules.slice_start = slice.horizon();
+  } while (rules.slice_start);
+  return {};
 }
 
 results::Segments Scanner::final_segments(const Walk& walk, uint32_t direction) {
@@ -157,6 +171,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
 
   RowMaker maker(std::move(subject), labels_, selection.filter, visit);
   results::MergeRules rules = rules_for(selection);
+  walk.keep_to_slice(plan_.directions()[direction], rules);
   const bool compares = query().notes_unseen && !may_lack_rows;
   rules.wants_label = [&](const results::Label& label) {
     return (compares && label.segment <= match::Segment::wan) || maker.is_listed(label);
@@ -183,7 +198,9 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
   results::Answer answer;
   // A reader who is paging will most likely get a full page.
   if (!query.cursor.empty()) answer.rows.reserve(std::min(query.limit, Query().limit));
-  Walk walk = scanner.walk(results::table_of(query.kind));
+  Walk::Rules rules = scanner.walk_rules(results::table_of(query.kind));
+  if (may_slice(scanner.plan())) rules.slice_start = *resume;
+  Walk walk = scanner.walk(std::move(rules));
   const uint64_t budget = scanner.plan().can_be_stopped() ? UINT64_MAX : page_budget;
   for (bool progressed = false;;) {
     const auto more = walk.next();
@@ -227,6 +244,10 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
       }));
       if (!answer.next.empty()) return answer;
       progressed = true;
+    }
+    if (const auto& horizon = walk.horizon()) {
+      answer.next = results::cursor_at(*horizon);
+      return answer;
     }
     progressed = progressed || time > resume->time;
   }

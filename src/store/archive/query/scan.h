@@ -29,11 +29,12 @@ class Scanner {
   using Shortlist = std::map<DirectionId, std::vector<FlowKey>>;
 
   /// Skips what the query's sites and flows rule out, and what `only`, if given, lacks. It must outlive the walk.
-  [[nodiscard]] Walk walk(Table table, const Shortlist* only = nullptr) { return walk(walk_rules(table, only)); }
   [[nodiscard]] Walk::Rules walk_rules(Table table, const Shortlist* only = nullptr) const;
   [[nodiscard]] Walk walk(Walk::Rules rules) {
     return {plan_.reader(), plan_.directions(), sources_, std::move(rules)};
   }
+  /// Visits each interval. One that is the whole period may come in several slices.
+  [[nodiscard]] Result<> for_each_slice(Walk::Rules rules, const std::function<Result<>(Walk&)>& visit);
   /// In the walk's interval.
   [[nodiscard]] results::Segments final_segments(const Walk& walk, uint32_t direction);
   /// `refs` are of one direction, in the walk's interval.

@@ -1,6 +1,7 @@
 #include "store/archive/query/sums.h"
 
 #include "results/sheets/sheet_builder.h"
+#include "store/archive/query/scan.h"
 
 namespace sojourn::store {
 namespace {
@@ -56,6 +57,37 @@ Result<> add_sums(const RowMaker::Subject& subject, std::span<const LazySheet> s
     if (!written.empty()) sums[{start, src_site, dst_site}] = {written.front().bytes, subject.final_segments};
   }
   return {};
+}
+
+Result<std::vector<Source>> with_minutes_pooled(Plan& plan, const std::vector<Source>& sources) {
+  std::vector<Source> minutes;
+  std::vector<Source> others;
+  std::ranges::partition_copy(sources, std::back_inserter(minutes), std::back_inserter(others),
+                              [](const Source& source) { return source.tier() == Tier::minutes && !source.pool; });
+  const Range window = plan.grid().window();
+  const Scanner scanner(plan, minutes);
+  Walk::Rules rules = scanner.walk_rules(Table::flows);
+  rules.interval_at = [window](Second time) { return (RangeSet(period_at(Tier::hours, time)) & window).hull(); };
+  Walk walk(plan.reader(), plan.directions(), minutes, std::move(rules));
+  results::Sums sums;
+  SOJOURN_TRY(walk.for_each_interval([&]() -> Result<> {
+    for (const auto& group : walk.groups()) {
+      const Direction& direction = plan.directions()[group.front().direction];
+      SOJOURN_TRY(add_sums({plan.query(), direction, walk.interval()}, walk.sheets_of(group), sums));
+    }
+    return {};
+  }));
+  if (walk.unweighed_sheets() > 0) return sources;
+  const auto pooled = std::make_shared<LooseSheets>();
+  ListingBuilder listing;
+  for (const auto& [name, sum] : sums) {
+    listing.add({{name.time, name.src_site, name.dst_site, Table::pools}, results::Outline(), sum.sheet}, 0,
+                pooled->sheets.size());
+    pooled->sheets.push_back(sum.sheet);
+  }
+  pooled->listings[index_of(Table::flows)] = listing.finish();
+  if (!sums.empty()) others.push_back({.times = window, .pooled = pooled});
+  return others;
 }
 
 Result<std::vector<results::Row>> rows_of_sums(const results::Query& query, const results::Sums& sums) {

@@ -12,6 +12,10 @@ namespace sojourn::store {
 [[nodiscard]] Result<> add_sums(const RowMaker::Subject& subject, std::span<const results::LazySheet> sheets,
                                 results::Sums& sums);
 
+/// For a long period of a pool that roll-ups lack, whose flows' listings would not fit in memory together: the same
+/// sources, but with those minutes summed hour by hour.
+[[nodiscard]] Result<std::vector<Source>> with_minutes_pooled(Plan& plan, const std::vector<Source>& sources);
+
 /// The rows that the query gave beside these sums.
 [[nodiscard]] Result<std::vector<results::Row>> rows_of_sums(const results::Query& query, const results::Sums& sums);
 
