@@ -76,6 +76,14 @@ Target& Target::add(std::string_view name, std::string_view value) {
   return *this;
 }
 
+Target& Target::set(std::string_view name, std::string_view value) {
+  const size_t found = std::min(text_.find(fmt::format("?{}=", name)), text_.find(fmt::format("&{}=", name)));
+  if (found == std::string::npos) return add(name, value);
+  const size_t start = found + name.size() + 2;
+  text_.replace(start, text_.find('&', start) - start, boost::urls::encode(value, boost::urls::unreserved_chars));
+  return *this;
+}
+
 struct Client::State {
   ClientSettings settings;
   Endpoint server;
@@ -158,6 +166,8 @@ Result<Page> parse_page(std::string_view body) {
       for (const json::value& path : unseen->as_array())
         page.unseen.emplace_back(path.at("src_site").as_string(), path.at("dst_site").as_string());
     }
+    if (const json::value* progress = answer.as_object().if_contains("progress"))
+      page.progress = progress->to_number<double>();
     page.rows.reserve(answer.at("rows").as_array().size());
     for (const json::value& item : answer.at("rows").as_array()) {
       auto row = results::row_from_json(item);

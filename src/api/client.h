@@ -17,6 +17,8 @@ class Target {
 
   Target& add(std::string_view name, std::string_view value);
   Target& add(std::string_view name, int64_t value) { return add(name, std::to_string(value)); }
+  /// Like add(), in place of any value that it had.
+  Target& set(std::string_view name, std::string_view value);
   [[nodiscard]] const std::string& text() const { return text_; }
 
  private:
@@ -28,6 +30,7 @@ struct Page {
   std::optional<std::string> next;
   results::Omissions unavailable;
   std::vector<std::pair<std::string, std::string>> unseen;  ///< The paths on which `wan` does not see all packets.
+  std::optional<double> progress;
 };
 
 struct ClientSettings {

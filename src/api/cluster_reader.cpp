@@ -11,6 +11,10 @@ constexpr size_t most_rows_of_a_kind = 60'000;
 constexpr uint32_t rows_of_a_sum = 25'000;
 /// An answer this short fits in its socket, so even every connection can have one.
 constexpr uint32_t short_page_rows = 200;
+constexpr Nanos relay_period = 250ms;
+/// After this a query lets the next one start, so that a few long ones keep nobody waiting for minutes.
+constexpr Nanos longest_turn = 10s;
+constexpr size_t most_lingering = 4;
 
 size_t rows_of(const results::Query& query) { return query.limit == results::no_limit ? rows_of_a_sum : query.limit; }
 
@@ -27,15 +31,14 @@ bool may_be_short(const results::Query& query) {
   return query.order == results::Order::time && query.limit != results::no_limit && !has_whole_blocks(query);
 }
 
-std::string too_slow_note(const results::Query& query) {
-  const results::Position next = results::resume_position(query).value_or(results::Position{});
-  return fmt::format("{}: there was too much to read in time; ask for a shorter period",
-                     next.src_site.empty() ? "every path"
-                                           : fmt::format("the path from {} to {}, and those after it in order of name",
-                                                         next.src_site, next.dst_site));
-}
-
 }  // namespace
+
+Errand errand_of(std::vector<Reply> readers) {
+  return {[readers] { return !std::ranges::all_of(readers, &Reply::abandoned); },
+          [readers](double share) {
+            for (const Reply& reader : readers) reader.advance(share);
+          }};
+}
 
 template <typename T>
 std::function<void(T)> ClusterReader::back_here(std::function<void(T)> done) {
@@ -65,10 +68,30 @@ void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Over
   });
 }
 
-void ClusterReader::query(results::Query query, Answered done) {
-  service_loop_.post([this, query = std::move(query), done = back_here(std::move(done))]() mutable {
+void ClusterReader::relay(const std::weak_ptr<Errand>& errand, const cluster::ProgressPtr& progress) {
+  loop_.schedule(relay_period, [this, errand, progress] {
+    const auto unanswered = errand.lock();
+    if (!unanswered) return;
+    unanswered->advance(progress->share);
+    if (!unanswered->is_wanted()) progress->is_dropped = true;
+    relay(errand, progress);
+  });
+}
+
+void ClusterReader::query(results::Query query, const Errand& errand, Answered done) {
+  cluster::ProgressPtr progress;
+  if (!query.after) {
+    progress = std::make_shared<cluster::Progress>();
+    const auto kept = std::make_shared<Errand>(errand);
+    relay(kept, progress);
+    done = [kept, done = std::move(done)](results::Answer answer) {
+      if (answer.next.empty()) kept->advance(1);
+      done(std::move(answer));
+    };
+  }
+  service_loop_.post([this, progress, query = std::move(query), done = back_here(std::move(done))]() mutable {
     if (query.step != 1) query.rates = rates_for(query, service_.history());
-    service_.query(std::move(query), std::move(done));
+    service_.query(std::move(query), std::move(done), std::move(progress));
   });
 }
 
@@ -133,33 +156,52 @@ void ClusterReader::start(Queue& queue, Waiting waiting) {
       self->start_queued(queue);
     });
   };
-  query(std::move(waiting.query), [this, &queue, end_turn, place = queue.running.insert(std::move(waiting.key)),
-                                   readers = std::move(waiting.readers),
-                                   respond = std::move(waiting.respond)](results::Answer answer) {
-    queue.running.erase(place);
-    respond(std::move(answer), [readers, turn = std::shared_ptr<void>(nullptr, end_turn)](const Response& response) {
-      for (const Reply& reader : readers) reader(response);
+  const auto lingers = std::make_shared<bool>(false);
+  const auto give_way = std::make_shared<Timer>();
+  if (!waiting.query.after)
+    *give_way = loop_.after(longest_turn, [this, &queue, rows, lingers] {
+      if (queue.lingering == most_lingering) return;
+      *lingers = true;
+      ++queue.lingering;
+      --queue.turns;
+      queue.rows -= rows;
+      start_queued(queue);
     });
-    start_queued(queue);
-  });
+  const Errand errand = errand_of(waiting.readers);
+  query(std::move(waiting.query), errand,
+        [this, &queue, rows, lingers, give_way, end_turn, place = queue.running.insert(std::move(waiting.key)),
+         readers = std::move(waiting.readers), respond = std::move(waiting.respond)](results::Answer answer) {
+          queue.running.erase(place);
+          if (*lingers) {
+            --queue.lingering;
+            ++queue.turns;
+            queue.rows += rows;
+          }
+          *give_way = nullptr;
+          respond(std::move(answer),
+                  [readers, turn = std::shared_ptr<void>(nullptr, end_turn)](const Response& response) {
+                    for (const Reply& reader : readers) reader(response);
+                  });
+          start_queued(queue);
+        });
 }
 
-void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline,
-                                    Answered done, results::Answer so_far) {
-  if (is_past(deadline)) {
-    so_far.unavailable.push_back({too_slow_note(query), results::Omission::Kind::unfinished});
+void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader,
+                                    const Errand& errand, Answered done, results::Answer so_far) {
+  if (!errand.is_wanted()) {
+    so_far.unavailable.push_back(cluster::dropped_reading());
     return done(std::move(so_far));
   }
-  Answered on_page = [this, query = query, reader, deadline, done = std::move(done),
+  Answered on_page = [this, query = query, reader, errand, done = std::move(done),
                       all = std::move(so_far)](results::Answer page) mutable {
     query.cursor = std::move(page.next);
     append_page(all, std::move(page));
     if (query.cursor.empty()) return done(std::move(all));
-    query_all_pages(query, reader, deadline, std::move(done), std::move(all));
+    query_all_pages(query, reader, errand, std::move(done), std::move(all));
   };
-  reader ? queue_query(query, *reader,
+  reader ? queue_query(query, reader->advancing(errand.advance),
                        [on_page = std::move(on_page)](results::Answer page, const auto&) { on_page(std::move(page)); })
-         : this->query(query, std::move(on_page));
+         : this->query(query, errand, std::move(on_page));
 }
 
 void ClusterReader::self(std::function<void(cluster::CollectorView)> done) {

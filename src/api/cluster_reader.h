@@ -11,8 +11,12 @@
 
 namespace sojourn::api {
 
+using reports::Errand;
 using reports::HistoryPtr;
 using reports::Overview;
+
+/// Wanted while any of them waits.
+[[nodiscard]] Errand errand_of(std::vector<Reply> readers);
 
 /// Use only on `loop`'s thread, where every callback runs. It calls `service` on `service_loop`.
 class ClusterReader final : public reports::Source {
@@ -27,7 +31,8 @@ class ClusterReader final : public reports::Source {
 
   [[nodiscard]] bool has_room() const { return has_room_(); }
 
-  void query(results::Query query, Answered done) override;
+  void query(results::Query query, Answered done) override { this->query(std::move(query), {}, std::move(done)); }
+  void query(results::Query query, const Errand& errand, Answered done);
   /// Waits its turn among queries of its kind, and is dropped if `reader` has gone by then. The turn lasts until the
   /// function that `respond` is given has been destroyed, so answers cannot pile up before they are rendered.
   /// While there is no room, a page is cut short, and a large answer that cannot be waits.
@@ -38,13 +43,14 @@ class ClusterReader final : public reports::Source {
   /// and then share one query and one response. So none gets an answer from before it asked.
   void share_query(std::string key, results::Query query, const Reply& reader, Respond respond);
   /// Follows `next` to the last page, and hands over all rows at once. Pages wait their turn if they are for one
-  /// reader. No page is begun after `deadline`, and the rest is then named as unavailable.
-  void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline, Answered done,
-                       results::Answer so_far = {});
-  void query_all_pages(const results::Query& query, Nanos deadline, Answered done) override {
-    query_all_pages(query, std::nullopt, deadline, std::move(done));
+  /// reader.
+  void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, const Errand& errand,
+                       Answered done, results::Answer so_far = {});
+  void query_all_pages(const results::Query& query, const Errand& errand, Answered done) override {
+    query_all_pages(query, std::nullopt, errand, std::move(done));
   }
-  [[nodiscard]] Nanos steady_now() const override { return loop_.steady_now(); }
+  [[nodiscard]] Nanos deadline(Nanos within) const { return loop_.steady_now() + within; }
+  [[nodiscard]] bool is_past(Nanos deadline) const { return loop_.steady_now() >= deadline; }
 
   void self(std::function<void(cluster::CollectorView)> done);
   void history(SharedAnswer<HistoryPtr>::Done done) override { history_.get(std::move(done)); }
@@ -63,10 +69,13 @@ class ClusterReader final : public reports::Source {
     std::list<Waiting> waiting;
     std::multiset<std::string> running;  ///< The keys of those that the cluster has not answered.
     size_t turns = 0;
-    size_t rows = 0;  ///< The most that those turns may hold.
+    size_t lingering = 0;  ///< Queries that have taken so long that they gave up their turns.
+    size_t rows = 0;       ///< The most that those turns may hold.
     Timer retry;
   };
 
+  /// Passes progress one way and the wish to stop the other, until the query is answered.
+  void relay(const std::weak_ptr<Errand>& errand, const cluster::ProgressPtr& progress);
   static void jump_the_queue(std::list<Waiting>& queue, Waiting waiting);
   void start_queued(Queue& queue);
   void start(Queue& queue, Waiting waiting);

@@ -23,7 +23,8 @@ class FakeService final : public cluster::Service {
 
   void use(config::NetworkPtr network) { network_ = std::move(network); }
 
-  void query(results::Query query, std::function<void(results::Answer)> done) override {
+  void query(results::Query query, std::function<void(results::Answer)> done, cluster::ProgressPtr progress) override {
+    last_progress = std::move(progress);
     queries.push_back(query);
     loop_.schedule(latency, [this, query, done] {
       done(query.after ? follow(query) : answer_to ? answer_to(query) : answer);
@@ -48,6 +49,7 @@ class FakeService final : public cluster::Service {
   cluster::Status state{.answered_by = "c1", .now = 2000s, .newest_final = 999};
   cluster::CollectorView view{.name = "c1", .ready = true};
   cluster::CommitEvents events;
+  cluster::ProgressPtr last_progress;
 
  private:
   [[nodiscard]] results::Answer follow(const results::Query& query) const {

@@ -47,22 +47,24 @@ void PageWriter::add_json(std::string_view row) {
 }
 
 std::string PageWriter::finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
-                               const std::map<results::Direction, double>& unseen) && {
+                               const std::map<results::Direction, double>& unseen, std::optional<double> progress) && {
   body_ += fmt::format(R"(],"next":{},{})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
                        omission_members(unavailable));
   boost::json::array paths;
   for (const auto& [direction, share] : unseen)
     paths.push_back({{"src_site", direction.first}, {"dst_site", direction.second}, {"share", share}});
   if (!paths.empty()) body_ += R"(,"unseen":)" + reports::write_json(paths);
+  if (progress) body_ += fmt::format(R"(,"progress":{:.2f})", *progress);
   body_ += '}';
   return std::move(body_);
 }
 
-std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next) {
+std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next,
+                       std::optional<double> progress) {
   PageWriter page;
   page.reserve(answer.rows.size());
   for (const results::Row& row : answer.rows) page.add(row);
-  return std::move(page).finish(next, answer.unavailable, answer.unseen);
+  return std::move(page).finish(next, answer.unavailable, answer.unseen, progress);
 }
 
 }  // namespace sojourn::api

@@ -30,13 +30,15 @@ class PageWriter {
   void add_json(std::string_view row);
   [[nodiscard]] size_t rows() const { return rows_; }
   [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
-                                   const std::map<results::Direction, double>& unseen = {}) &&;
+                                   const std::map<results::Direction, double>& unseen = {},
+                                   std::optional<double> progress = {}) &&;
 
  private:
   std::string body_ = R"({"rows":[)";
   size_t rows_ = 0;
 };
 
-[[nodiscard]] std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next);
+[[nodiscard]] std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next,
+                                     std::optional<double> progress = {});
 
 }  // namespace sojourn::api

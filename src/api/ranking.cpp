@@ -9,7 +9,8 @@ namespace {
 constexpr Second most_ranked_seconds = 3600;
 
 bool lacks_open_sums(const results::Query& query, const results::Answer& answer) {
-  return query.step == 0 && query.order != results::Order::time && !query.state &&
+  return !has_any(answer.unavailable, {results::Omission::Kind::unfinished}) && query.step == 0 &&
+         query.order != results::Order::time && !query.state &&
          has_any(answer.unavailable, {results::Omission::Kind::provisional});
 }
 

@@ -76,6 +76,14 @@ bool read_cursor(Parameters& parameters, results::Query& query, Window& window) 
   return true;
 }
 
+/// The share of its window, up to the present, that lies before a cursor.
+std::optional<double> progress_of(const std::optional<Cursor>& next, Second now) {
+  if (!next) return std::nullopt;
+  const Second reached = results::resume_position({.cursor = next->position}).value_or(results::Position{}).time;
+  const Second length = std::max<Second>(std::min(next->end, now) - next->start, 1);
+  return std::clamp(static_cast<double>(reached - next->start) / static_cast<double>(length), 0.0, 0.99);
+}
+
 /// What an answer cannot cover, as far as the question alone shows.
 results::Omissions foreseen_gaps(const results::Query& query, const config::History& history) {
   results::Omissions gaps = renamings(query, history);
@@ -174,13 +182,19 @@ void Routes::handle(const Request& request, const Reply& reply) {
         file ? *file
              : error_response(404, fmt::format("there is no {}; /api/v1/openapi.json lists the routes", request.path)));
   }
-  cluster_.history([this, route = found->second, request, reply](const HistoryPtr& history) {
-    const config::NetworkPtr& network = history->back().network;
-    if (!network) return reply(error_response(503, "this collector is still starting"));
-    Parameters parameters(request);
-    const Result<> accepted = (this->*route)({parameters, network, history, reply});
-    if (!accepted) reply(error_response(400, accepted.error().message));
-  });
+  const Route route = found->second;
+  const auto follow = [this, route](const Request& asked, const Reply& reader) {
+    cluster_.history([this, route, request = asked, reply = reader](const HistoryPtr& history) {
+      const config::NetworkPtr& network = history->back().network;
+      if (!network) return reply(error_response(503, "this collector is still starting"));
+      Parameters parameters(request);
+      const Result<> accepted = (this->*route)({parameters, network, history, reply});
+      if (!accepted) reply(error_response(400, accepted.error().message));
+    });
+  };
+  constexpr std::array may_take_long{&Routes::paths, &Routes::flows, &Routes::matrix, &Routes::report,
+                                     &Routes::incidents};
+  std::ranges::count(may_take_long, route) > 0 ? long_requests_.handle(request, reply, follow) : follow(request, reply);
 }
 
 void Routes::with_window(Window window, results::Query query, std::function<void(results::Query)> next) {
@@ -240,8 +254,8 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
           const auto next =
               answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
           const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
-          auto write = [answer = std::move(answer), next] {
-            return make_response(json_type, write_page(answer, next));
+          auto write = [progress = progress_of(next, loop_.wall_now() / 1s), answer = std::move(answer), next] {
+            return make_response(json_type, write_page(answer, next, progress));
           };
           loop_.compute(pool, std::move(write), std::move(send));
         };
@@ -329,16 +343,20 @@ Result<> Routes::matrix(const Call& call) {
     call.reply(error_response(429, "too many different matrices are being asked for; try again in a few seconds"));
     return {};
   }
-  const auto fetch = [this, window, segment](const auto& done) { fetch_matrix(window, segment, done); };
-  matrices_.try_emplace(key, loop_, 900ms, 2500ms, fetch, matrix_busy_share).first->second.get(call.reply);
+  const auto fetch = [this, window, segment](const Errand& errand, const auto& done) {
+    fetch_matrix(window, segment, errand, done);
+  };
+  matrices_.try_emplace(key, loop_, 900ms, 2500ms, fetch, matrix_busy_share)
+      .first->second.get(errand_of({call.reply}), call.reply);
   return {};
 }
 
-void Routes::fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done) {
+void Routes::fetch_matrix(Window window, results::Segment segment, const Errand& errand,
+                          const std::function<void(Response)>& done) {
   const results::Query cells{
       .step = 0, .segment = segment, .limit = results::no_limit, .with_egress = segment == results::Segment::wan};
-  with_window(window, cells, [this, done](results::Query query) {
-    cluster_.query_all_pages(query, std::nullopt, cluster_.deadline(), [this, query, done](results::Answer answer) {
+  with_window(window, cells, [this, errand, done](results::Query query) {
+    cluster_.query_all_pages(query, errand, [this, query, done](results::Answer answer) {
       auto rows = std::make_shared<const results::Answer>(std::move(answer));
       cluster_.history([this, query, rows, done](const HistoryPtr& history) {
         render(
@@ -369,12 +387,13 @@ Result<> Routes::report(const Call& call) {
     reply(std::move(response));
   };
   with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
-    const auto read_all = [this, reply](const results::Query& query, Nanos deadline, ClusterReader::Answered done) {
-      cluster_.query_all_pages(query, reply, deadline, std::move(done));
+    const auto read_all = [this, reply](const results::Query& query, const Errand& errand,
+                                        ClusterReader::Answered done) {
+      cluster_.query_all_pages(query, reply, errand, std::move(done));
     };
     reports::gather_report(
         cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s}, read_all,
-        [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
+        errand_of({reply}), [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
           auto write = [form, request = std::move(request), input = std::move(input)] {
             const reports::SlaReport report = reports::make_report(request, input);
             const Result<> names = check_names(request.query, request.history, request.carrier);
@@ -414,7 +433,7 @@ Result<> Routes::incidents(const Call& call) {
                 wanted.src_site = config::all_names(*history, period.src_site, period.start, period.end);
                 wanted.dst_site = config::all_names(*history, period.dst_site, period.start, period.end);
                 wanted.site = config::all_names(*history, site, period.start, period.end);
-                finder_.find(wanted, [this, period, names, reply](reports::IncidentList list) {
+                finder_.find(wanted, errand_of({reply}), [this, period, names, reply](reports::IncidentList list) {
                   if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
                   render(
                       json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/final_stream.h"
+#include "api/long_requests.h"
 #include "api/metrics/inherited_ways.h"
 #include "api/metrics/metrics.h"
 #include "api/metrics/watch_counters.h"
@@ -48,7 +49,8 @@ class Routes {
 
   /// Calls `next` with the query's start and end set.
   void with_window(Window window, results::Query query, std::function<void(results::Query)> next);
-  void fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done);
+  void fetch_matrix(Window window, results::Segment segment, const Errand& errand,
+                    const std::function<void(Response)>& done);
   /// Makes the body on another thread, since it may be large.
   template <typename Write>
   void render(std::string_view content_type, Write write, std::function<void(Response)> done);
@@ -66,7 +68,8 @@ class Routes {
   cluster::Paced status_;
   SharedAnswer<Response> metrics_;
   SharedAnswer<Unseen> lately_unseen_;
-  std::map<MatrixKey, SharedAnswer<Response>> matrices_;
+  std::map<MatrixKey, reports::SharedErrand<Response>> matrices_;
+  LongRequests long_requests_{loop_};
 };
 
 }  // namespace sojourn::api

@@ -285,19 +285,92 @@ TEST(Routes, RankByPartsOnlyTheLanesThatWait) {
   }
 }
 
-TEST(Routes, NameWhatWasTooMuchToReadInTimeAndStopReading) {
-  for (const char* route : {"incidents?", "matrix?", "report?", "report?carrier=Blue&"}) {
+constexpr std::array long_routes{
+    "incidents?", "matrix?", "report?", "report?carrier=Blue&", "flows?step=all&order=loss&", "paths?step=all&"};
+
+std::string next_of(const Response& response) {
+  return boost::json::parse(*response.body).at("next").as_string().c_str();
+}
+
+TEST(Routes, ShowTheProgressOfALongQueryAndGiveItsWholeAnswerInTheEnd) {
+  for (const char* route : long_routes) {
+    const std::string target = fmt::format("/api/v1/{}start=0&end=999", route);
+    Rig quick;
     Rig rig;
-    rig.service.latency = 4s;
-    rig.service.answer = {.next = results::cursor_at({0, "north", "ops"})};
-    std::string body;
-    const auto sink =
-        rig.send(fmt::format("/api/v1/{}start=0&end=999", route), [&](const Response& given) { body = *given.body; });
-    ASSERT_TRUE(rig.world.run_until([&] { return !body.empty(); }, 59s)) << route;
-    EXPECT_THAT(body, HasSubstr("the path from north to ops, and those after it in order of name: there was too much"));
-    const size_t asked = rig.service.queries.size();
-    EXPECT_FALSE(rig.world.run_until([&] { return rig.service.queries.size() > asked; }, 20s)) << route;
+    quick.service.answer = rig.service.answer = {{path_row(0)}};
+    const Response expected = quick.get(target);
+    rig.service.latency = 100s;
+    Response response = rig.get(target + "&wait=20");
+    std::vector<double> shares;
+    for (; response.status == 202; response = rig.get(target + "&wait=20&cursor=" + next_of(response))) {
+      shares.push_back(boost::json::parse(*response.body).at("progress").to_number<double>());
+      rig.service.last_progress->share = 0.5;
+      rig.world.run_for(25s);
+    }
+    EXPECT_EQ(*response.body, *expected.body) << route;
+    EXPECT_EQ(rig.service.queries.size(), quick.service.queries.size()) << route;
+    EXPECT_TRUE(std::ranges::is_sorted(shares) && shares.at(0) == 0 && shares.back() > 0) << route;
   }
+}
+
+TEST(Routes, LeadAReaderWhoGaveNoWaitOnToTheWholeAnswer) {
+  Rig rig;
+  rig.service.answer = {{path_row(0)}};
+  rig.service.latency = 70s;
+  const Response ranking = rig.get("/api/v1/paths?start=0&end=999&order=loss");
+  ASSERT_EQ(std::pair(ranking.status, ranking.headers.at(0).first), std::pair(307U, std::string("Location")));
+  EXPECT_EQ(rig.page("/api/v1/paths" + ranking.headers[0].second).rows.size(), 1);
+
+  const Page empty = rig.page("/api/v1/paths?start=0&end=999");
+  EXPECT_TRUE(empty.rows.empty() && empty.unavailable.empty());
+  EXPECT_EQ(rig.page("/api/v1/paths?start=0&end=999&cursor=" + empty.next.value()).rows.size(), 1);
+}
+
+TEST(Routes, BeginAPageAgainForACursorOfAnotherCollectorOrQuestion) {
+  Rig rig;
+  rig.service.answer = {.next = results::cursor_at({.time = 500})};
+  const std::string target = "/api/v1/paths?start=0&end=1000&wait=1&cursor=";
+  const Page first = rig.page(target);
+  EXPECT_EQ(first.progress, 0.5);
+  rig.service.latency = 10s;
+  const std::string cursor = next_of(rig.get(target + first.next.value()));
+  std::ignore = rig.get(target + cursor + "&src_site=ops");
+  EXPECT_EQ(rig.service.queries.back().src_site, "ops");
+  Rig other;
+  EXPECT_EQ(other.get(target + cursor).status, 200);
+  EXPECT_EQ(other.service.queries.at(0).cursor, rig.service.answer.next);
+}
+
+TEST(Routes, StopReadingOnceNobodyWaitsOrReturns) {
+  for (const char* route : long_routes) {
+    for (const bool has_a_cursor : {false, true}) {
+      Rig rig;
+      rig.service.latency = 40s;
+      rig.service.answer = {.next = results::cursor_at({0, "north", "ops"})};
+      const std::string target = fmt::format("/api/v1/{}start=0&end=999", route);
+      auto sink = rig.send(target + (has_a_cursor ? "&wait=1" : ""), [](const Response&) {});
+      rig.world.run_for(2s);
+      sink.reset();
+      rig.world.run_for(2s);
+      EXPECT_EQ(rig.service.last_progress->is_dropped, !has_a_cursor) << route;
+      rig.world.run_for(37s);
+      EXPECT_TRUE(rig.service.last_progress->is_dropped) << route;
+      EXPECT_EQ(rig.service.queries.size(), 1) << route;
+      rig.service.latency = 1ms;
+      rig.service.answer = {};
+      EXPECT_THAT(*rig.get(target).body, HasSubstr(R"("unavailable":[])")) << route;
+    }
+  }
+}
+
+TEST(Routes, LetAReportPassQueriesThatTakeMinutes) {
+  Rig rig;
+  rig.service.latency = 40s;
+  const auto one = rig.send("/api/v1/flows?start=0&end=999&order=loss", [](const Response&) {});
+  const auto other = rig.send("/api/v1/flows?start=0&end=999&order=delay", [](const Response&) {});
+  rig.world.run_for(11s);
+  rig.service.latency = 1ms;
+  EXPECT_EQ(rig.get("/api/v1/report?start=0&end=999&wait=1").status, 200);
 }
 
 TEST(Routes, KnowNoIncidentsOfTimeThatAnOldReleaseRolledUp) {
@@ -338,6 +411,7 @@ TEST(Routes, NameTheCauseOfEveryBadRequest) {
       {"paths?start=5&end=4", "end (4) is before start (5)"},
       {"paths?start=5&start=6", "start is given twice"},
       {"paths?start=5&last=6", "either last"},
+      {"report?wait=51", "wait must be a whole number from 0 to 50"},
       {"paths?step=0", "step must be"},
       {"paths?start=-9&step=all", "start must be 0 or later"},
       {"paths?limit=50001", "limit must be a whole number from 1 to 50000"},

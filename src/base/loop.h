@@ -15,7 +15,7 @@ using Task = std::function<void()>;
 using Timer = std::shared_ptr<Task>;
 
 /// Separate sets of threads, so that neither a slow disk nor a greedy reader delays matching.
-enum class Pool : uint8_t { disk, compute, read };
+enum class Pool : uint8_t { disk, compute, read, survey };
 
 /// Runs every callback on one thread, and never inside the call that registered it. A loop is stopped, and its pools
 /// drained, before the objects that use it are destroyed.

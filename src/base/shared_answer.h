@@ -40,10 +40,13 @@ class SharedAnswer {
     });
   }
 
+  /// Whether get() would call `done` at once.
+  [[nodiscard]] bool is_usable() const { return value_ && loop_.steady_now() - fetched_ < usable_ + grace_; }
+  void forget() { value_.reset(); }
   /// It must not be destroyed meanwhile.
   [[nodiscard]] bool is_fetching() const { return fetching_; }
   /// Destroying it now would lose nothing.
-  [[nodiscard]] bool is_spent() const { return !fetching_ && loop_.steady_now() - fetched_ >= usable_ + grace_; }
+  [[nodiscard]] bool is_spent() const { return !fetching_ && !is_usable(); }
 
  private:
   static constexpr Nanos longest_grace = 5s;

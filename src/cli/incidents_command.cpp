@@ -80,7 +80,7 @@ void add_incidents_command(CLI::App& app) {
   add_format_option(command, options->format);
   command.callback([options] {
     const json::value answer = json::parse(
-        Collectors(options->api, /*persist=*/false).get(target_of("/api/v1/incidents", options->parameters)));
+        Collectors(options->api, /*persist=*/false).await(target_of("/api/v1/incidents", options->parameters)));
     using enum results::TextFormat;
     const auto write = options->format == table ? table_of : options->format == csv ? csv_of : lines_of;
     write_out(write(answer.at("incidents").as_array()));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/json.hpp>
 #include <deque>
 #include <fstream>
 #include <thread>
@@ -26,6 +27,8 @@ constexpr size_t usual_ranking_rows = 20;
 /// A collector works on a query for up to 60 s. Giving up sooner would only set the next one the same work.
 constexpr Nanos query_patience = 65s;
 constexpr Nanos follower_patience = 40s;
+constexpr std::string_view wait_seconds = "2";
+constexpr Nanos progress_period = 5s;
 
 template <typename T>
 T value_of(const std::string& option, Result<T> parsed) {
@@ -135,10 +138,28 @@ std::string Collectors::get(const api::Target& target) {
   return get([&] { return target; });
 }
 
+std::string Collectors::await(api::Target target) { return get(target.set("wait", wait_seconds)); }
+
+void Collectors::show_progress(double share) {
+  if (std::chrono::steady_clock::now() - shown_at_ < progress_period) return;
+  shown_at_ = std::chrono::steady_clock::now();
+  spdlog::info("still reading: {:.0f}% done", 100 * share);
+}
+
+Result<api::Client::Reply> Collectors::wait_on(api::Target target) {
+  for (;;) {
+    auto reply = clients_[current_].request(target.text());
+    if (!reply || reply->status != 202) return reply;
+    const boost::json::value word = boost::json::parse(reply->body);
+    target.set("cursor", word.at("next").as_string());
+    show_progress(progress_of_pages_.value_or(word.at("progress").to_number<double>()));
+  }
+}
+
 std::string Collectors::get(const std::function<api::Target()>& target) {
   for (size_t tries = 1;; ++tries, current_ = (current_ + 1) % clients_.size()) {
     const auto began = std::chrono::steady_clock::now();
-    auto reply = clients_[current_].request(target().text());
+    auto reply = wait_on(target());
     // On a slow link the same page would fail again, for ever.
     if (!reply) page_rows_ = std::max(page_rows_ / 4, least_page_rows);
     if (reply && std::chrono::steady_clock::now() - began < quick_page)
@@ -154,12 +175,16 @@ std::string Collectors::get(const std::function<api::Target()>& target) {
 
 api::Page Collectors::get_page(const api::Target& target, size_t most_rows, bool ranked) {
   const auto limited = [&] {
-    return api::Target(target).add("limit", static_cast<int64_t>(ranked ? most_rows : std::min(most_rows, page_rows_)));
+    return api::Target(target)
+        .set("wait", wait_seconds)
+        .add("limit", static_cast<int64_t>(ranked ? most_rows : std::min(most_rows, page_rows_)));
   };
   using enum results::Omission::Kind;
   std::optional<api::Page> best;
   for (size_t tries = 0; tries < clients_.size(); ++tries, current_ = (current_ + 1) % clients_.size()) {
     api::Page page = or_throw(api::parse_page(get(limited)));
+    progress_of_pages_ = page.progress;
+    if (page.progress) show_progress(*page.progress);
     if (!has_any(page.unavailable, {cut_off, unreachable})) return page;
     if (!best || page.rows.size() > best->rows.size()) best = std::move(page);
   }
@@ -239,7 +264,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
   const std::string noun = kind == results::RowKind::path ? "path" : "flow";
   const std::string route = options.follow ? "/api/v1/stream" : fmt::format("/api/v1/{}s", noun);
   ApiParameters parameters = options.parameters;
-  if (options.follow) parameters.insert({{"kind", noun}, {"wait", "2"}});
+  if (options.follow) parameters.emplace("kind", noun);
   Bookmark bookmark(options, sink.unsure_for);
   if (!bookmark.sure().empty()) parameters["cursor"] = bookmark.sure();
   const bool ranked = parameters.contains("order") && parameters["order"] != "time";

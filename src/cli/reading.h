@@ -30,14 +30,20 @@ class Collectors {
   Collectors(const ApiOptions& options, bool persist);
 
   [[nodiscard]] std::string get(const api::Target& target);
+  /// For the routes that may take long. It waits for as long as it takes, and logs the progress.
+  [[nodiscard]] std::string await(api::Target target);
   /// Also moves on from one that answers, but is cut off from the rest.
   /// Adds a `limit` of at most `most_rows`, which falls while pages fail to arrive, unless the answer is `ranked`.
   [[nodiscard]] api::Page get_page(const api::Target& target, size_t most_rows, bool ranked);
 
  private:
   [[nodiscard]] std::string get(const std::function<api::Target()>& target);
+  [[nodiscard]] Result<api::Client::Reply> wait_on(api::Target target);
+  void show_progress(double share);
 
   size_t page_rows_;
+  std::chrono::steady_clock::time_point shown_at_ = std::chrono::steady_clock::now();
+  std::optional<double> progress_of_pages_;
   std::vector<api::Client> clients_;
   size_t current_ = 0;
   bool persist_;

@@ -18,7 +18,7 @@ void add_report_command(CLI::App& app) {
   command.add_option("--format", options->parameters["format"], "The default is csv; html is a page to print")
       ->check(CLI::IsMember({"csv", "html", "json"}));
   command.callback([options] {
-    write_out(Collectors(options->api, /*persist=*/false).get(target_of("/api/v1/report", options->parameters)));
+    write_out(Collectors(options->api, /*persist=*/false).await(target_of("/api/v1/report", options->parameters)));
   });
 }
 

@@ -45,7 +45,8 @@ class Node final : public Collector {
         store_(std::move(opened.input.store)),
         archive_(std::move(opened.archive)),
         agreement_(std::move(agreement)),
-        scheduler_(loop, {std::clamp(settings.cores, 3U, 7U) - 1, settings.memory, settings.gauge}),
+        scheduler_(loop, {std::clamp(settings.cores, 3U, 7U) - 1, settings.memory, settings.gauge,
+                          std::clamp(settings.cores, 1U, 12U)}),
         peers_(loop, transport, *agreement_, settings.memory),
         chains_(loop, scheduler_, *agreement_, peers_, *archive_),
         ledger_(loop, disk, *agreement_, peers_),
@@ -60,7 +61,7 @@ class Node final : public Collector {
         upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_},
                 opened.recalled.memory),
         answerer_(loop, scheduler_, *agreement_, peers_, chains_, roles_, *store_, *archive_),
-        gatherer_(loop, *agreement_, peers_, answerer_),
+        gatherer_(loop, scheduler_, *agreement_, peers_, answerer_),
         succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
                   opened.recalled.memory.generation > 0),
@@ -133,7 +134,7 @@ class Node final : public Collector {
     return welcome_ ? welcome_->of(probe, status) : 0;
   }
 
-  void query(results::Query query, std::function<void(results::Answer)> done) override {
+  void query(results::Query query, std::function<void(results::Answer)> done, ProgressPtr progress) override {
     if (query.start <= agreement_->charter().reign.founded_at && succession_.hears_of_a_former_cluster()) {
       done = [done = std::move(done)](results::Answer answer) {
         answer.unavailable.push_back({"any results of the cluster to which the probes reported before this one",
@@ -143,8 +144,8 @@ class Node final : public Collector {
     }
     fit_page(query, scheduler_);
     const Nanos wait = roles_.dispatcher().note_query(query);
-    if (wait == 0ns) return gatherer_.query(std::move(query), std::move(done));
-    loop_.schedule(wait, [this, query = std::move(query), done = std::move(done)] { gatherer_.query(query, done); });
+    if (wait == 0ns) return gatherer_.query(std::move(query), std::move(done), std::move(progress));
+    loop_.schedule(wait, [=, this, query = std::move(query)] { gatherer_.query(query, done, progress); });
   }
 
   void status(std::function<void(Status)> done) override {

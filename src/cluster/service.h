@@ -1,6 +1,7 @@
 // What a collector offers its readers.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "base/etcd_member.h"
@@ -100,11 +101,22 @@ struct Status {
   LevelView level;
 };
 
-/// Whether it sums or ranks a long period, all in one page. That can take many seconds.
+/// Whether it sums or ranks a long period, all in one page. That may take any time.
 [[nodiscard]] inline bool is_survey(const results::Query& query) {
   constexpr Second longest_glance = 600;
-  return !query.after && (query.step == 0 || query.order != results::Order::time) &&
+  return !query.after && (query.step == 0 || query.step > longest_glance || query.order != results::Order::time) &&
          query.end - longest_glance > query.start;
+}
+
+/// Of one survey. Any thread may use it.
+struct Progress {
+  std::atomic<double> share = 0;         ///< Of the work, from 0 to 1.
+  std::atomic<bool> is_dropped = false;  ///< Set it to get an unfinished answer soon.
+};
+using ProgressPtr = std::shared_ptr<Progress>;
+
+[[nodiscard]] inline results::Omission dropped_reading() {
+  return {"what was still to be read when its reader left; ask again", results::Omission::Kind::unfinished};
 }
 
 /// Called on the loop.
@@ -115,13 +127,14 @@ struct CommitEvents {
   std::function<void(std::vector<std::shared_ptr<const match::Verdict>>)> on_own_commit;
 };
 
-/// Use only on the loop's thread. Every call is answered once, within a few seconds.
+/// Use only on the loop's thread. Every call is answered once, and but for a long query within a few seconds.
 class Service {
  public:
   virtual ~Service() = default;
 
   /// Covers the whole cluster, and names what it could not reach.
-  virtual void query(results::Query query, std::function<void(results::Answer)> done) = 0;
+  virtual void query(results::Query query, std::function<void(results::Answer)> done,
+                     ProgressPtr progress = nullptr) = 0;
   virtual void status(std::function<void(Status)> done) = 0;
   [[nodiscard]] virtual CollectorView self() const = 0;
   /// The newest version.

@@ -31,6 +31,15 @@ void give_way_to_the_loop() {
 /// As `top -H` and `perf` show it.
 void name_this_thread(const char* name) { pthread_setname_np(pthread_self(), name); }
 
+/// The scheduler bounds its work. It may fill every core, so it gets a tenth of the share that matching does.
+ThreadPool survey_pool() {
+  constexpr unsigned most_threads = 32;
+  return {most_threads, [] {
+            name_this_thread("survey");
+            [[maybe_unused]] const int niceness = nice(15);
+          }};
+}
+
 ThreadPool pool_named(const char* name, unsigned threads, Manners manners) {
   return {threads, [name, manners] {
             name_this_thread(name);
@@ -49,7 +58,7 @@ struct SideLoop {
 struct EventLoop::State {
   explicit State(unsigned threads)
       : pools{pool_named("disk", threads, {}), pool_named("compute", threads, {.gives_way = true}),
-              pool_named("read", threads, {.gives_way = true})} {
+              pool_named("read", threads, {.gives_way = true}), survey_pool()} {
     std::random_device device;
     std::seed_seq seed{device(), device(), device(), device()};
     random.seed(seed);
@@ -82,7 +91,7 @@ struct EventLoop::State {
 
   std::vector<SideLoop> sides;  // First, since a task that is left on this loop may own a socket of theirs.
   asio::io_context context{1};
-  std::array<ThreadPool, 3> pools;  // In the order of Pool.
+  std::array<ThreadPool, 4> pools;  // In the order of Pool.
   std::optional<asio::signal_set> signals;
   Task on_signal;
   std::mt19937_64 random;

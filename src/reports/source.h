@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/service.h"
+#include "reports/errand.h"
 
 namespace sojourn::reports {
 
@@ -31,18 +32,12 @@ class Source {
 
   /// One page. Starts at once, so it is for queries that readers share.
   virtual void query(results::Query query, Answered done) = 0;
-  /// Follows `next` to the last page, and hands over all rows at once. No page is begun after `deadline`, and the rest
-  /// is then named as unavailable.
-  virtual void query_all_pages(const results::Query& query, Nanos deadline, Answered done) = 0;
+  /// Follows `next` to the last page, and hands over all rows at once.
+  virtual void query_all_pages(const results::Query& query, const Errand& errand, Answered done) = 0;
   virtual void history(std::function<void(const HistoryPtr&)> done) = 0;
   virtual void overview(std::function<void(const OverviewPtr&)> done) = 0;
   /// Made after this call, where overview() may give one from a moment ago.
   virtual void fresh_overview(std::function<void(OverviewPtr)> done) = 0;
-  [[nodiscard]] virtual Nanos steady_now() const = 0;
-
-  /// For a request that begins now. It leaves time to answer before the listener gives up.
-  [[nodiscard]] Nanos deadline(Nanos within = 45s) const { return steady_now() + within; }
-  [[nodiscard]] bool is_past(Nanos deadline) const { return steady_now() >= deadline; }
 };
 
 }  // namespace sojourn::reports

@@ -71,7 +71,7 @@ void add_omissions(Omissions& all, Omissions more);
 
 template <>
 struct fmt::formatter<sojourn::results::Omission> : formatter<string_view> {
-  auto format(const sojourn::results::Omission& omission, format_context& context) const {
+  auto format(const sojourn::results::Omission& omission, auto& context) const {
     return formatter<string_view>::format(omission.text, context);
   }
 };

@@ -56,7 +56,7 @@ class FakeHost final : public Host {
   bool lost_power = false;
   Nanos paused_until{};
   Nanos clock_offset{};
-  std::array<Nanos, 3> pool_delays{2ms, 2ms, 2ms};
+  std::array<Nanos, 4> pool_delays{2ms, 2ms, 2ms, 2ms};
   std::function<void(std::unique_ptr<Connection>)> on_accept;
   uint32_t banner = 0;
 
@@ -77,7 +77,7 @@ class FakeHost final : public Host {
   Effort effort_;
   Nanos busy_until_{};
   std::deque<Task> waiting_tasks_;
-  std::array<std::deque<Job>, 3> waiting_jobs_;  // By Pool. The first of each is running.
+  std::array<std::deque<Job>, 4> waiting_jobs_;  // By Pool. The first of each is running.
 };
 
 struct World::State {

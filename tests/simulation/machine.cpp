@@ -16,6 +16,7 @@ void Machine::supervise() {
   if (host_ == nullptr) return;
   if (identity_.role == Role::collector) host_->set_clock_offset(clock_skew + ailments.clock_offset);
   for (const Pool pool : {Pool::disk, Pool::compute, Pool::read}) host_->set_pool_delay(pool, ailments.delay_of(pool));
+  host_->set_pool_delay(Pool::survey, ailments.delay_of(Pool::read));
   host_->set_slowness(slowness, *disk_);
   if (!starting) return;
   spdlog::info("* {} starts", name());

@@ -39,20 +39,32 @@ class Reply {
   using Sink = std::function<void(Response)>;
 
   /// `has_left` is called only while `sink` lives.
-  explicit Reply(const std::shared_ptr<Sink>& sink, std::function<bool()> has_left = {}, const Address& peer = {})
-      : sink_(sink), has_left_(std::move(has_left)), peer_(peer) {}
+  explicit Reply(const std::shared_ptr<Sink>& sink, std::function<bool()> has_left = {}, const Address& peer = {},
+                 std::function<void(double)> advance = {})
+      : sink_(sink), has_left_(std::move(has_left)), peer_(peer), advance_(std::move(advance)) {}
 
   void operator()(Response response) const {
     if (const auto sink = sink_.lock()) (*sink)(std::move(response));
   }
   /// Nobody waits any longer, so the work may be skipped.
   [[nodiscard]] bool abandoned() const { return sink_.expired() || (has_left_ && has_left_()); }
+  /// Notes the share of the work that is done, from 0 to 1.
+  void advance(double share) const {
+    if (advance_) advance_(share);
+  }
+  /// The same reader, whose progress goes to `advance`.
+  [[nodiscard]] Reply advancing(std::function<void(double)> advance) const {
+    Reply copy = *this;
+    copy.advance_ = std::move(advance);
+    return copy;
+  }
   [[nodiscard]] const Address& peer() const { return peer_; }
 
  private:
   std::weak_ptr<Sink> sink_;
   std::function<bool()> has_left_;
   Address peer_;
+  std::function<void(double)> advance_;
 };
 
 using Handler = std::function<void(const Request&, Reply)>;

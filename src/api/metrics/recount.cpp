@@ -145,7 +145,7 @@ void read_minutes(ClusterReader& cluster, results::Query rest, results::Answer s
   results::Query minute = rest;
   rest.start = minute.end = std::min<Second>(rest.start + 60, rest.end);
   cluster.query_all_pages(
-      minute, std::nullopt, cluster.deadline(),
+      minute, std::nullopt, {},
       [&cluster, rest, done](results::Answer all) { read_minutes(cluster, rest, std::move(all), done); },
       std::move(so_far));
 }
@@ -225,7 +225,7 @@ class CloserLook : public std::enable_shared_from_this<CloserLook> {
     for (const SlotRange& others : RangeSet({query.start, query.end}) - way.mapped())
       query.exclusions.push_back({others.begin, others.end});
     cluster_.query_all_pages(
-        query, std::nullopt, cluster_.deadline(),
+        query, std::nullopt, {},
         [=, self = shared_from_this()](results::Answer all) { self->read_ways(index, deadline, std::move(all)); },
         std::move(sums));
   }
@@ -418,7 +418,7 @@ void Recount::read(const config::NetworkPtr& network, const Readings& readings, 
     std::make_shared<CloserLook>(cluster_, network, reading.watch, std::move(doubts), std::move(so_far), go_on)
         ->read_path(0, deadline);
   };
-  cluster_.query_all_pages(reading.query, std::nullopt, cluster_.deadline(),
+  cluster_.query_all_pages(reading.query, std::nullopt, {},
                            [=, this](results::Answer sums) { split_crossings(reading, std::move(sums), judge); });
 }
 

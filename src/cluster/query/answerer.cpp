@@ -13,13 +13,13 @@ constexpr Nanos longest_wait = 600ms;
 constexpr Nanos longest_wait_for_a_copy = 50ms;
 constexpr Nanos longest_wait_to_judge = 2s;
 constexpr Nanos longest_queueing = 4s;
-constexpr Nanos longest_queueing_of_a_survey = 40s;
 constexpr Nanos summaries_kept_for = 2s;
 constexpr size_t most_summaries = 16;
 
-QueryWeight weight_of(const results::Query& query) {
+QueryWeight weight_of(const ShardQuery& request) {
   using enum QueryWeight;
-  if (is_survey(query)) return survey;
+  const results::Query& query = request.query;
+  if (request.survey != 0) return survey;
   if (query.kind != results::RowKind::path) return heavy;
   if (query.after) return query.evidence ? heavy : path_stream;
   return query.step == 1 && query.order == results::Order::time ? light : heavy;
@@ -123,13 +123,6 @@ Answerer::Answerer(Loop& loop, Scheduler& scheduler, const Agreement& agreement,
       archive_(archive),
       judging_budget_(scheduler.budget().query_input()),
       serve_(loop, 0ns, [this] { serve(); }) {
-  peers.serve<ShardQuery>([this](ShardQuery request, Peers::Respond<ShardQuery> respond) {
-    accept({std::move(request),
-            [respond = std::move(respond)](Found found) {
-              respond({std::move(found.packed), found.declined});
-            },
-            true});
-  });
   for (Signal* signal : {&chains.on_advance, &roles.dispatcher().on_rows()}) {
     signal->listen([this] {
       if (!waiting_.empty()) serve_.request();
@@ -233,7 +226,7 @@ results::Query Answerer::provisional_part(results::Query query) const {
 
 bool Answerer::has_room_for(const Waiting& waiting) const {
   const results::Query& query = waiting.request.query;
-  return scheduler_.has_place_for(work_of(query), weight_of(query), loop_.steady_now() - waiting.since);
+  return scheduler_.has_place_for(work_of(query), weight_of(waiting.request), loop_.steady_now() - waiting.since);
 }
 
 void Answerer::serve() {
@@ -247,7 +240,7 @@ void Answerer::serve() {
       for (const Shard shard : each(asked)) lacks_rows |= roles_.worker(shard).prepare(query);
     }
     const bool is_due = (shards == asked && !lacks_rows) || now - waiting.since > patience(waiting, asked & ~shards);
-    if (now - waiting.since > (is_survey(waiting.request.query) ? longest_queueing_of_a_survey : longest_queueing)) {
+    if (waiting.pulse ? now > waiting.pulse->wanted_until.load() : now - waiting.since > longest_queueing) {
       start(waiting, 0);
     } else if (!has_room_for(waiting) || !is_due || !start(waiting, shards)) {
       waiting_.push_back(std::move(waiting));
@@ -286,8 +279,8 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   return provisional;
 }
 
-Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                               const Atlas& atlas) const {
+Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
+                               const Atlas& atlas, Pulse* pulse, const std::function<void(size_t)>& judged) const {
   if (request.query.lives_until != earliest_slot) request.query.lives = lives_in(atlas);
   const auto others_may_know_better = [&](Shard shard) {
     return !request.last_resort && (archive_.suspects_damage(shard) || archive_.lacks_for(request.query, shard));
@@ -295,26 +288,38 @@ Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional 
   Found found;
   for (const Shard shard : each(shards)) found.declined |= others_may_know_better(shard) ? only(shard) : 0;
   if (found.declined != 0) leave_out(provisional, found.declined);
-  found.judged_bytes = judge_dockets(store_, provisional, judging_bytes);
+  judged(judge_dockets(store_, provisional, judging_bytes));
+  bool is_stopped = false;
+  const auto beat = [&] {
+    const Nanos now = loop_.steady_now();
+    if (now - pulse->last_beat.load() > 100ms) pulse->last_beat = now;
+    is_stopped |= now > pulse->wanted_until.load() || (pulse->halted & shards) != 0;
+    return !is_stopped;
+  };
   const auto listed = each(shards & ~found.declined);
   // A loss is never taken back, and another replica may know less than this one. So a packet that is lost in a later
   // second than all have reached is shown as pending until its row is final.
-  found.answer =
-      archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts, provisional.losses_before);
-  if (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better))
+  found.answer = archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts,
+                                 provisional.losses_before, pulse != nullptr ? beat : std::function<bool()>());
+  if (is_stopped || (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better)))
     return {.declined = shards};
   name_lost_time(found.answer, request.query, {listed.data(), listed.size()}, atlas, archive_);
   name_lanes_of_shards(found.answer.unavailable, atlas, request.query);
   found.answer.silences = silences_left(provisional, request.query);
-  name_silences(found.answer, atlas);
-  const std::set<config::Lane>& incomplete = provisional.incomplete;
-  if (incomplete.empty()) return found;
-  leave_out_short_rows(found.answer, provisional);
-  results::Omission open_rows =
-      omit_lanes(results::Omission::Kind::provisional, atlas, {incomplete.begin(), incomplete.end()}, request.query);
-  open_rows.text.insert(0, "some provisional rows of ");
-  found.answer.unavailable.push_back(std::move(open_rows));
+  if (!provisional.incomplete.empty()) leave_out_short_rows(found.answer, provisional);
+  found.incomplete = std::move(provisional.incomplete);
   return found;
+}
+
+void Answerer::Found::finish(const Atlas& atlas, const results::Query& query, bool packs) {
+  name_silences(answer, atlas);
+  if (!incomplete.empty()) {
+    answer.unavailable.push_back(
+        omit_lanes(results::Omission::Kind::provisional, atlas, {incomplete.begin(), incomplete.end()}, query));
+    answer.unavailable.back().text.insert(0, "some provisional rows of ");
+  }
+  is_whole = answer.unavailable.empty();
+  if (packs) packed = pack(answer_format, std::exchange(answer, {}));
 }
 
 bool Answerer::start(Waiting& waiting, ShardSet shards) {
@@ -331,26 +336,42 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   if (waiting.request.query.step != 1 && agreement_.atlas()->eras().size() > 1)
     waiting.request.query.lives_until = end_of_final_seconds();
   const bool judges = !provisional.dockets.empty();
-  const QueryWeight weight = weight_of(waiting.request.query);
+  const QueryWeight weight = weight_of(waiting.request);
   const Work work = work_of(waiting.request.query);
   judging_ |= judges;
   fit_page(waiting.request.query, scheduler_);
   scheduler_.begin_query(weight, work);
+  const std::shared_ptr<Pulse> pulse = waiting.pulse;
+  const Nanos began = loop_.steady_now();
+  size_t budget = judging_budget_.bytes(began);
+  if (pulse) {
+    ++pulse->readings;
+    pulse->last_beat = began;
+    budget -= std::min(budget, pulse->judged_bytes);
+  }
+  const auto end_judging = [this, judges, began, pulse](size_t bytes) {
+    judging_ &= !judges;
+    judging_budget_.note(bytes, began, loop_.steady_now());
+    if (pulse) pulse->judged_bytes += bytes;
+  };
   loop_.compute(
-      Pool::read,
+      pulse ? Pool::survey : Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
-       budget = judging_budget_.bytes(loop_.steady_now()), atlas = agreement_.atlas()]() mutable {
-        Found found = read(std::move(request), shards, std::move(provisional), budget, *atlas);
-        found.is_whole = found.answer.unavailable.empty();
-        if (packs) found.packed = pack(answer_format, std::exchange(found.answer, {}));
-        return found;
+       budget, pulse, end_judging, atlas = agreement_.atlas()]() mutable {
+        size_t judged_bytes = 0;
+        // A survey may go on for minutes, in which others must be able to judge.
+        const auto judged = [&](size_t bytes) {
+          pulse ? loop_.post(std::bind_front(end_judging, bytes)) : void(judged_bytes = bytes);
+        };
+        Found found = read(request, shards, std::move(provisional), budget, *atlas, pulse.get(), judged);
+        if (!pulse) found.finish(*atlas, request.query, packs);
+        return std::pair(std::move(found), judged_bytes);
       },
-      [this, shards, declined, judges, weight, work, began = loop_.steady_now(), drops = chains_.drops(shards),
-       respond = std::move(waiting.respond)](Found found) {
-        const Nanos now = loop_.steady_now();
-        scheduler_.end_query(weight, now - began, work);
-        judging_ &= !judges;
-        judging_budget_.note(found.judged_bytes, began, now);
+      [this, shards, declined, weight, work, began, pulse, end_judging, drops = chains_.drops(shards),
+       respond = std::move(waiting.respond)](std::pair<Found, size_t> outcome) {
+        auto& [found, judged_bytes] = outcome;
+        scheduler_.end_query(weight, loop_.steady_now() - began, work);
+        pulse ? void(--pulse->readings) : end_judging(judged_bytes);
         // A shard that moved away during the read may have been read as empty.
         if (chains_.drops(shards) != drops) found = {.declined = shards};
         found.declined |= declined;

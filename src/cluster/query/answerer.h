@@ -12,8 +12,20 @@ class Answerer {
     results::Answer answer;
     SharedBytes packed;  ///< In place of the answer, for a peer or for sharing.
     ShardSet declined = 0;
-    bool is_whole = false;  ///< It names nothing as unavailable.
-    size_t judged_bytes = 0;
+    bool is_whole = false;              ///< It names nothing as unavailable.
+    std::set<config::Lane> incomplete;  ///< They lack provisional rows.
+    std::optional<ShardSet> unread;     ///< As in ShardQuery::Reply.
+
+    /// Names the silences and the incomplete lanes, once all shards are in the answer.
+    void finish(const Atlas& atlas, const results::Query& query, bool packs);
+  };
+  /// What the readings of one survey's shards share.
+  struct Pulse {
+    std::atomic<Nanos> wanted_until{};  ///< After this they stop, and are declined.
+    std::atomic<ShardSet> halted = 0;   ///< The same for some shards, at once.
+    std::atomic<Nanos> last_beat{};     ///< When one last got something from the disk.
+    size_t judged_bytes = 0;            ///< Use this and the next only on the loop.
+    int readings = 0;                   ///< Those that have a thread.
   };
   using Respond = std::function<void(Found)>;
 
@@ -21,7 +33,13 @@ class Answerer {
            ShardRoles& roles, store::InputStore& store, const store::Archive& archive);
 
   /// The answer reaches at least the heads known now. A shard that cannot do so soon is declined.
-  void answer(ShardQuery request, Respond respond) { accept({std::move(request), std::move(respond)}); }
+  void answer(ShardQuery request, Respond respond, bool for_peer) {
+    accept({std::move(request), std::move(respond), for_peer});
+  }
+  /// The same for a part of a survey, which the caller merges and finishes.
+  void answer_part(ShardQuery request, std::shared_ptr<Pulse> pulse, Respond respond) {
+    enqueue({.request = std::move(request), .respond = std::move(respond), .pulse = std::move(pulse)});
+  }
   /// The seconds from `start` up to this one are final on every path of `shards`, in the blocks that were held here
   /// at most `fresh_for` ago.
   [[nodiscard]] Second final_until(ShardSet shards, Second start, Nanos fresh_for = 500ms);
@@ -34,6 +52,7 @@ class Answerer {
     bool packs = for_peer;
     std::array<uint64_t, shard_count> heights{};
     Nanos since{};
+    std::shared_ptr<Pulse> pulse;  ///< Set in a survey.
   };
 
   /// The seconds that were final on all of a shard's lanes.
@@ -65,9 +84,9 @@ class Answerer {
   [[nodiscard]] Provisional collect(const ShardQuery& request, ShardSet shards);
   /// Leaves `waiting` as it is and returns false if it must wait its turn to judge.
   bool start(Waiting& waiting, ShardSet shards);
-  /// Runs off the loop.
-  [[nodiscard]] Found read(ShardQuery request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                           const Atlas& atlas) const;
+  /// Runs off the loop. Calls `judged` as soon as it has no more input to read.
+  [[nodiscard]] Found read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
+                           const Atlas& atlas, Pulse* pulse, const std::function<void(size_t)>& judged) const;
 
   Loop& loop_;
   Scheduler& scheduler_;

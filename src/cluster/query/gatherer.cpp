@@ -12,9 +12,14 @@ namespace {
 constexpr Nanos echo_patience = 50ms;
 constexpr Nanos follower_trust = 250ms;
 constexpr Nanos answer_limit = 8s;
-constexpr Nanos survey_limit = 50s;
+/// A replica replies within a second, but its answer may be large.
+constexpr Nanos survey_call_limit = 20s;
 constexpr Nanos hedge_pause = 8s;
 constexpr Nanos quick_answer = 1s;
+constexpr int64_t fewest_rows_of_a_full_page = 1000;
+constexpr int64_t most_pages_in_one = 256;
+/// Of the work of a ranking.
+constexpr double scouting_share = 0.9;
 
 ShardSet shard_between(config::SiteId src_site, config::SiteId dst_site) {
   return only(store::shard_of(config::Lane::between(src_site, dst_site)));
@@ -59,13 +64,26 @@ struct Gatherer::Gathering {
   std::vector<results::Answer> parts;
   std::vector<SharedBytes> packed_parts;
   results::Omissions unavailable;
+  ProgressPtr survey;  ///< Set if it is one. It then has no deadline and no hedge, since a stalled replica declines.
+  std::pair<double, double> shares{0, 1};  ///< Of its progress, before and after this gathering.
+  ShardSet surveyed = 0;
+  ShardSet read = 0;
 };
 
-Gatherer::Gatherer(Loop& loop, Agreement& agreement, Peers& peers, Answerer& answerer)
-    : loop_(loop), agreement_(agreement), peers_(peers), answerer_(answerer), begin_(loop, 2ms, [this] {
-        begin_round();
-      }) {
+Gatherer::Gatherer(Loop& loop, const Scheduler& scheduler, Agreement& agreement, Peers& peers, Answerer& answerer)
+    : loop_(loop),
+      agreement_(agreement),
+      peers_(peers),
+      answerer_(answerer),
+      surveyor_(loop, scheduler, agreement, answerer),
+      begin_(loop, 2ms, [this] { begin_round(); }) {
   peers.on_echo.listen([this] { check_echoes(); });
+  peers.serve<ShardQuery>([this](ShardQuery request, Peers::Respond<ShardQuery> respond) {
+    const auto reply = [respond = std::move(respond)](Answerer::Found found) {
+      respond({std::move(found.packed), found.declined, found.unread});
+    };
+    answer_here(std::move(request), reply, true);
+  });
 }
 
 void Gatherer::confirm(std::function<void(bool)> done) {
@@ -120,9 +138,51 @@ ShardSet Gatherer::shards_of(const results::Query& query) const {
   return shards & shard_between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
 }
 
-void Gatherer::query(results::Query query, std::function<void(results::Answer)> done) {
-  const Nanos deadline = loop_.steady_now() + (is_survey(query) ? survey_limit : answer_limit);
-  const auto gathering = std::make_shared<Gathering>(Gathering{std::move(query), std::move(done), deadline});
+void Gatherer::answer_here(ShardQuery request, Answerer::Respond respond, bool for_peer) {
+  request.survey != 0 ? surveyor_.answer(std::move(request), std::move(respond), for_peer)
+                      : answerer_.answer(std::move(request), std::move(respond), for_peer);
+}
+
+std::optional<Second> Gatherer::end_of_fuller_page(const results::Query& query, const results::Answer& page) const {
+  const auto rows = std::ssize(page.rows);
+  if (page.next.empty() || rows >= std::min<int64_t>((query.limit + 1) / 2, fewest_rows_of_a_full_page))
+    return std::nullopt;
+  // One lane has one thread in any case.
+  if (const auto directions = directions_of_flows(*agreement_.atlas(), query); directions && directions->size() <= 2)
+    return std::nullopt;
+  const auto start = results::resume_position(query);
+  const auto reached = results::resume_position({.cursor = page.next});
+  if (!start || !reached) return std::nullopt;
+  const Second steps = std::max<Second>((reached->time - std::max(start->time, query.start)) / query.step, 1);
+  return reached->time +
+         steps * query.step * (rows == 0 ? most_pages_in_one : std::min(query.limit / rows - 1, most_pages_in_one));
+}
+
+void Gatherer::query(results::Query query, std::function<void(results::Answer)> done, ProgressPtr progress) {
+  if (!progress) progress = std::make_shared<Progress>();
+  if (is_survey(query)) return gather(std::move(query), std::move(done), std::move(progress));
+  const bool may_be_sparse = (!query.flows.empty() || !query.dscps.empty()) && !query.after && query.step != 0 &&
+                             query.order == results::Order::time && !(query.src_site && query.dst_site);
+  if (!may_be_sparse) return gather(std::move(query), std::move(done), nullptr);
+  // A search for rare flows is read again as a survey, of as much time as should fill the page.
+  const auto fill = [this, query, progress, done = std::move(done)](results::Answer page) {
+    const std::optional<Second> end = end_of_fuller_page(query, page);
+    if (!end) return done(std::move(page));
+    results::Query fuller = query;
+    fuller.end = std::min(*end, query.end);
+    const auto lead_on = [done, end, is_last = *end >= query.end](results::Answer all) {
+      if (all.next.empty() && !is_last) all.next = results::cursor_at({.time = *end});
+      done(std::move(all));
+    };
+    gather(std::move(fuller), lead_on, progress);
+  };
+  gather(std::move(query), fill, nullptr);
+}
+
+void Gatherer::gather(results::Query query, std::function<void(results::Answer)> done, ProgressPtr survey) {
+  const auto gathering =
+      std::make_shared<Gathering>(Gathering{std::move(query), std::move(done), loop_.steady_now() + answer_limit});
+  gathering->survey = std::move(survey);
   // A follower of the chains gets later blocks next time, so it need only learn when this collector is cut off.
   const results::Query& asked = gathering->query;
   if (asked.after && !asked.after->empty() && !asked.evidence && loop_.steady_now() < confirmed_until_ &&
@@ -188,7 +248,9 @@ void Gatherer::begin(const GatheringPtr& gathering, ShardSet shards) {
 void Gatherer::scout(const GatheringPtr& gathering, ShardSet shards) {
   const auto scouting = std::make_shared<Gathering>(*gathering);
   scouting->query.scouts = true;
+  scouting->shares.second = gathering->shares.first = scouting_share;
   scouting->done = [this, gathering, shards](results::Answer scouted) {
+    if (has_any(scouted.unavailable, {results::Omission::Kind::unfinished})) return gathering->done(std::move(scouted));
     // Rows with nothing to rank them by fill a list that would be short.
     if (scouted.leaders.size() < gathering->query.limit) return ask(gathering, shards);
     const auto reading = std::make_shared<Gathering>(*gathering);
@@ -237,10 +299,7 @@ Answerer::Respond Gatherer::await(const GatheringPtr& gathering, ShardSet shards
   const auto is_over = std::make_shared<bool>(false);
   const auto take_first = [this, gathering, shards, is_over](Answerer::Found found) {
     if (std::exchange(*is_over, true)) return;
-    --gathering->outstanding;
-    if (found.declined != shards && found.packed.empty()) gathering->parts.push_back(std::move(found.answer));
-    if (found.declined != shards && !found.packed.empty()) gathering->packed_parts.push_back(std::move(found.packed));
-    ask(gathering, found.declined & shards);
+    take(gathering, shards, std::move(found));
   };
   const auto hedge = std::make_shared<Timer>(loop_.after(left * 3 / 8, [this, gathering, shards, take_first] {
     // If all replicas are slow, asking more of them would only keep them so. A quick answer shows that they are not.
@@ -265,7 +324,9 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
   const Nanos left = gathering->deadline - loop_.steady_now();
   std::map<std::pair<std::string, bool>, ShardSet> asked;
   for (const Shard shard : each(shards)) {
-    const std::vector<std::string> names = respondents(shard, gathering->stored_only);
+    // Those that act share the shards evenly, so a survey goes to them.
+    const bool is_spread = gathering->survey && std::popcount(shards) > 1;
+    const std::vector<std::string> names = respondents(shard, gathering->stored_only && !is_spread);
     auto next =
         std::ranges::find_if(names, [&](const std::string& name) { return !has(gathering->tried[name], shard); });
     if (next == names.end() && !has(gathering->retried, shard) && !gathering->is_hedge) {
@@ -273,7 +334,7 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
       for (auto& [name, tried] : gathering->tried) tried &= ~only(shard);
       next = names.begin();
     }
-    if (next == names.end() || left <= 0ns) {
+    if (next == names.end() || (left <= 0ns && !gathering->survey)) {
       gathering->unreached |= only(shard);
       continue;
     }
@@ -283,17 +344,45 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
   gathering->outstanding += asked.size();
   if (gathering->outstanding == 0) return finish(gathering);
   for (const auto& [respondent, some] : asked) {
-    const auto note = await(gathering, some, left);
     ShardQuery request{gathering->query, some, respondent.second, gathering->stored_only};
-    if (Peer* peer = peers_.find(respondent.first)) {
-      peers_.call(*peer, std::move(request), left, [note, some = some](std::optional<ShardQuery::Reply> reply) {
-        note(reply ? Answerer::Found{{}, std::move(reply->answer), reply->declined}
-                   : Answerer::Found{.declined = some});
-      });
+    if (gathering->survey) {
+      request.survey = loop_.random() | 1;
+      follow_survey(gathering, respondent.first, std::move(request));
     } else {
-      answerer_.answer(std::move(request), note);
+      call(respondent.first, std::move(request), left, await(gathering, some, left));
     }
   }
+}
+
+void Gatherer::call(const std::string& replica, ShardQuery request, Nanos limit, Answerer::Respond respond) {
+  Peer* peer = peers_.find(replica);
+  if (peer == nullptr) return answer_here(std::move(request), std::move(respond), false);
+  const ShardSet shards = request.shards;
+  peers_.call(*peer, std::move(request), limit,
+              [respond = std::move(respond), shards](std::optional<ShardQuery::Reply> reply) {
+                if (!reply) return respond({.declined = shards});
+                respond({.packed = std::move(reply->answer), .declined = reply->declined, .unread = reply->unread});
+              });
+}
+
+void Gatherer::follow_survey(const GatheringPtr& gathering, const std::string& replica, ShardQuery request) {
+  gathering->surveyed |= request.shards;
+  call(replica, request, survey_call_limit, [this, gathering, replica, request](Answerer::Found found) {
+    gathering->read |= request.shards & ~found.unread.value_or(found.declined);
+    const auto [from, to] = gathering->shares;
+    gathering->survey->share = from + (to - from) * std::popcount(gathering->read) / std::popcount(gathering->surveyed);
+    if (!found.unread) return take(gathering, request.shards, std::move(found));
+    if (!gathering->survey->is_dropped) return follow_survey(gathering, replica, request);
+    call(replica, {.survey = request.survey}, survey_call_limit, [](const Answerer::Found&) {});
+    take(gathering, request.shards, {{.unavailable = {dropped_reading()}}});
+  });
+}
+
+void Gatherer::take(const GatheringPtr& gathering, ShardSet shards, Answerer::Found found) {
+  --gathering->outstanding;
+  if (found.declined != shards && found.packed.empty()) gathering->parts.push_back(std::move(found.answer));
+  if (found.declined != shards && !found.packed.empty()) gathering->packed_parts.push_back(std::move(found.packed));
+  ask(gathering, found.declined & shards);
 }
 
 void Gatherer::finish(const GatheringPtr& gathering) {
@@ -316,7 +405,7 @@ void Gatherer::finish(const GatheringPtr& gathering) {
     }
     return results::merge(gathering->query, std::move(gathering->parts));
   };
-  loop_.compute(Pool::read, merge, deliver);
+  loop_.compute(gathering->survey ? Pool::survey : Pool::read, merge, deliver);
 }
 
 }  // namespace sojourn::cluster

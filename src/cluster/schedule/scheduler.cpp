@@ -266,7 +266,18 @@ bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const
   const Places& places = places_.at(static_cast<size_t>(weight));
   if (gives_way(work) && waited < longest_giving_way) return places.taken == 0 && now() >= places.rested_at;
   const size_t bytes = bytes_promised_to_queries() + query_bytes.at(static_cast<size_t>(weight));
-  return places.taken < (has_bytes_for(work, bytes) ? places_of_a_weight : 1);
+  const size_t most = places_of_a_weight + (weight == QueryWeight::survey ? resources_.survey_threads : 0);
+  return places.taken < (has_bytes_for(work, bytes) ? most : 1);
+}
+
+size_t Scheduler::threads_for_surveys() const {
+  if (gives_way(Work::queries)) return 1;
+  constexpr auto surveys = static_cast<size_t>(QueryWeight::survey);
+  const size_t others = resident_bytes_ + bytes_promised_to_queries() - places_[surveys].taken * query_bytes[surveys];
+  const size_t ceiling = memory_ceiling(Work::queries, budget());
+  return std::clamp<size_t>((ceiling - std::min(ceiling, others)) / query_bytes[surveys], 2,
+                            resources_.survey_threads + 1) -
+         1;
 }
 
 uint32_t Scheduler::rows_for_a_page() const {

@@ -33,6 +33,7 @@ struct Resources {
   size_t matching_threads = 2;
   MemoryBudget memory;
   MemoryGauge* gauge = nullptr;
+  size_t survey_threads = 2;
 };
 
 class Scheduler {
@@ -90,6 +91,8 @@ class Scheduler {
   [[nodiscard]] Nanos end_piece(PieceSize& size, Nanos took, const Load& source) const;
   [[nodiscard]] Nanos rest_before_backup_piece() const;
   [[nodiscard]] bool has_place_for(Work work, QueryWeight weight, Nanos waited) const;
+  /// How many shards all surveys together may read at once. It leaves a place for the first shard of another.
+  [[nodiscard]] size_t threads_for_surveys() const;
   void begin_query(QueryWeight weight, Work work = Work::queries);
   void end_query(QueryWeight weight, Nanos took, Work work = Work::queries);
   /// The most rows that there is room for in one page.

@@ -11,9 +11,6 @@
 namespace sojourn::reports {
 namespace {
 
-/// A request has little more left once its rows are read.
-constexpr Nanos longest_looking = 8s;
-
 struct Doubt {
   size_t row = 0;
   results::Episode episode;
@@ -52,9 +49,10 @@ results::Query query_for(const Doubts::value_type& doubts, const results::Answer
 struct Looking {
   results::Answer answer;
   Doubts doubts;
-  Nanos deadline{};
+  Errand errand;
   Source::Answered done;
   bool is_short = false;
+  size_t looks = 0;
 };
 
 void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
@@ -77,22 +75,23 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
 }
 
 void look_on(Source& cluster, const std::shared_ptr<Looking>& looking) {
-  if (looking->doubts.empty() || cluster.is_past(looking->deadline)) {
+  if (looking->doubts.empty() || !looking->errand.is_wanted()) {
     if (looking->is_short || !looking->doubts.empty()) {
       looking->answer.unavailable.push_back(
-          {"the carrier of some incidents on paths that crossed two: the minutes around them were gone, out of reach "
-           "or "
-           "too many to read in time",
+          {"the carrier of some incidents on paths that crossed two: the minutes around them were gone or out of reach",
            results::Omission::Kind::unattributed});
     }
     return looking->done(std::move(looking->answer));
   }
   const results::Query query = query_for(*looking->doubts.begin(), looking->answer);
   const std::vector<Doubt> doubts = std::move(looking->doubts.extract(looking->doubts.begin()).mapped());
-  cluster.query_all_pages(query, cluster.deadline(), [&cluster, looking, doubts](const results::Answer& then) {
-    for (const Doubt& doubt : doubts) settle(doubt, then, *looking);
-    look_on(cluster, looking);
-  });
+  const auto looks = static_cast<double>(looking->looks++);
+  const double share = looks / (looks + 1 + static_cast<double>(looking->doubts.size()));
+  cluster.query_all_pages(query, looking->errand.part(share, share),
+                          [&cluster, looking, doubts](const results::Answer& then) {
+                            for (const Doubt& doubt : doubts) settle(doubt, then, *looking);
+                            look_on(cluster, looking);
+                          });
 }
 
 }  // namespace
@@ -102,7 +101,8 @@ SlotRange time_around(SlotRange seconds, Second unit) {
           (seconds.end + results::longest_silence + unit - 1) / unit * unit};
 }
 
-void narrow_crossings(Source& cluster, const config::History& history, results::Answer answer, Source::Answered done) {
+void narrow_crossings(Source& cluster, const config::History& history, results::Answer answer, const Errand& errand,
+                      Source::Answered done) {
   Doubts doubts;
   for (size_t index = 0; index < answer.rows.size(); ++index) {
     const results::Row& row = answer.rows[index];
@@ -113,8 +113,7 @@ void narrow_crossings(Source& cluster, const config::History& history, results::
         doubts[{time_around({episode.start, episode.end}, 60), row.segment}].push_back({index, episode});
     }
   }
-  look_on(cluster, std::make_shared<Looking>(Looking{std::move(answer), std::move(doubts),
-                                                     cluster.deadline(longest_looking), std::move(done)}));
+  look_on(cluster, std::make_shared<Looking>(Looking{std::move(answer), std::move(doubts), errand, std::move(done)}));
 }
 
 }  // namespace sojourn::reports

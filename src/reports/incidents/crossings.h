@@ -11,6 +11,7 @@ namespace sojourn::reports {
 
 /// Moves each episode around which its path crossed no other carrier to a row that names none. `answer` has path rows
 /// with their episodes.
-void narrow_crossings(Source& cluster, const config::History& history, results::Answer answer, Source::Answered done);
+void narrow_crossings(Source& cluster, const config::History& history, results::Answer answer, const Errand& errand,
+                      Source::Answered done);
 
 }  // namespace sojourn::reports

@@ -1,6 +1,7 @@
 #include "reports/incidents/incident_finder.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "reports/incidents/crossings.h"
@@ -14,10 +15,12 @@ constexpr Second hour = 3600;
 constexpr size_t most_contexts = 16;
 constexpr Nanos longest_wait_for_room = 10s;
 constexpr double busy_share = 0.25;
+/// Of the work, for showing progress.
+constexpr double rows_share = 0.8;
 /// Each makes the context four times as long.
 constexpr int most_widenings = 3;
-/// After a look that took longer, the next would not end in time.
-constexpr Nanos longest_look_to_widen = 8s;
+/// Each waits for the other collectors twice, and few take long to read.
+constexpr size_t searches_at_once = 8;
 constexpr size_t most_incidents_with_flows = 50;
 constexpr Second longest_search_for_flows = 300;
 /// A second is usually final this long after its loss wait.
@@ -116,14 +119,46 @@ results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
           .limit = flows};
 }
 
+/// Names the worst flows of some incidents of a list.
+struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
+  void search_next(Source& cluster) {
+    if (waiting.empty()) return;
+    Incident& incident = *waiting.back();
+    waiting.pop_back();
+    ++running;
+    search(cluster, incident, 1);
+  }
+
+  void search(Source& cluster, Incident& incident, Second unit) {
+    const results::Query query = flows_of(incident, flows, unit);
+    cluster.query(query,
+                  [self = shared_from_this(), &cluster, &incident, unit, end = query.end](results::Answer answer) {
+                    // Minutes are kept far longer than seconds.
+                    if (answer.rows.empty() && unit == 1) return self->search(cluster, incident, 60);
+                    if (incident.kind != Trouble::delay)
+                      std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+                    incident.flows_partial = !answer.unavailable.empty() || end < incident.end;
+                    if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
+                    self->search_next(cluster);
+                    if (--self->running == 0) self->done(std::move(self->list));
+                  });
+  }
+
+  IncidentList list;
+  uint32_t flows = 0;
+  IncidentFinder::Done done;
+  std::vector<Incident*> waiting;
+  size_t running = 0;
+};
+
 }  // namespace
 
-void IncidentFinder::find(const IncidentQuery& query, Done done) {
+void IncidentFinder::find(const IncidentQuery& query, const Errand& errand, Done done) {
   // What begins late in the period may show only with what follows.
   look(query,
        {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + 2 * hour,
         query.segment == results::Segment::wan, query.only},
-       most_widenings, std::move(done));
+       most_widenings, errand, std::move(done));
 }
 
 /// A finished list is kept only in case it is asked for again, so it gives way to one that is wanted now.
@@ -136,7 +171,8 @@ bool IncidentFinder::make_room_for(const Context& context) {
   return true;
 }
 
-void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited) {
+void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, const Errand& errand, Done done,
+                          Nanos waited) {
   context.start = std::clamp<Second>(context.start, 0, last_second);
   context.end = std::clamp<Second>(context.end, context.start, last_second);
   if (!make_room_for(context)) {
@@ -144,14 +180,14 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
       return done({.unavailable = {{"too many different periods are being asked for; try again in a few seconds",
                                     results::Omission::Kind::busy}}});
     constexpr Nanos pause = 50ms;
-    return loop_.schedule(pause, [=, this] { look(query, context, widenings, done, waited + pause); });
+    return loop_.schedule(pause, [=, this] { look(query, context, widenings, errand, done, waited + pause); });
   }
   // The status comes first, so that the rows have all that it calls final.
-  const auto fetch_anew = [this, context](std::function<void(Shared)> fetched) {
-    cluster_.overview([=, this](const OverviewPtr& overview) { fetch(context, overview, fetched); });
+  const auto fetch_anew = [this, context](const Errand& for_all, std::function<void(Shared)> fetched) {
+    cluster_.overview([=, this](const OverviewPtr& overview) { fetch(context, overview, for_all, fetched); });
   };
   auto& list = lists_.try_emplace(context, loop_, 1s, 1s, fetch_anew, busy_share).first->second;
-  list.get([this, query, context, widenings, began = loop_.steady_now(), done = std::move(done)](const Shared& all) {
+  list.get(errand, [this, query, context, widenings, errand, done = std::move(done)](const Shared& all) {
     IncidentList wanted{.unavailable = all->unavailable};
     Context wider = context;
     const Second more = 3 * (context.end - context.start);
@@ -162,21 +198,16 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
       if (context.start > 0 && incident.start < context.start + results::usual_span) wider.start = context.start - more;
       if (incident.end + results::longest_silence >= context.end && !incident.ongoing) wider.end = context.end + more;
     }
-    if (wider != context && loop_.steady_now() - began > longest_look_to_widen) {
-      wanted.unavailable.push_back(
-          {"the true start or end of incidents that reach far beyond the period: there was too much to read in time",
-           results::Omission::Kind::unfinished});
-      wider = context;
-    }
     // The shared answer is still in use, and the next look may discard it.
     loop_.post([=, this]() mutable {
-      wider != context&& widenings > 0 ? look(query, wider, widenings - 1, done)
-                                       : add_flows(std::move(wanted), 0, query.flows, done);
+      wider != context&& widenings > 0 ? look(query, wider, widenings - 1, errand, done)
+                                       : add_flows(std::move(wanted), query.flows, done);
     });
   });
 }
 
-void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done) {
+void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, const Errand& errand,
+                           std::function<void(Shared)> done) {
   const results::Query query{.start = context.start,
                              .end = context.end,
                              .step = 0,
@@ -189,17 +220,18 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
                              .with_legs = true,
                              .episodes = true};
   cluster_.query_all_pages(
-      query, cluster_.deadline(),
-      [this, overview, only = context.only, done = std::move(done)](results::Answer answer) {
+      query, errand.part(0, rows_share),
+      [this, overview, errand, only = context.only, done = std::move(done)](results::Answer answer) {
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from;
         });
-        cluster_.history([this, overview, done,
+        cluster_.history([this, overview, errand, done,
                           rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
-          narrow_crossings(cluster_, *history, std::move(*rows), [=, this](results::Answer narrowed) {
-            make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
-          });
+          narrow_crossings(
+              cluster_, *history, std::move(*rows), errand.part(rows_share, 1), [=, this](results::Answer narrowed) {
+                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
+              });
         });
       });
 }
@@ -223,22 +255,16 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
   loop_.compute(Pool::read, group, done);
 }
 
-void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {
-  const size_t end = flows == 0 ? 0 : std::min(list.incidents.size(), most_incidents_with_flows);
-  const auto harms_flows = [](const Incident& incident) { return incident.kind <= Trouble::delay; };
-  while (index < end && !harms_flows(list.incidents[index])) ++index;
-  if (index >= end) return done(std::move(list));
-  const results::Query query = flows_of(list.incidents[index], flows, unit);
-  cluster_.query(query, [=, this, list = std::move(list)](results::Answer answer) mutable {
-    // Minutes are kept far longer than seconds.
-    if (answer.rows.empty() && unit == 1) return add_flows(std::move(list), index, flows, done, 60);
-    Incident& incident = list.incidents[index];
-    if (incident.kind != Trouble::delay)
-      std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
-    incident.flows_partial = !answer.unavailable.empty() || query.end < incident.end;
-    if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
-    add_flows(std::move(list), index + 1, flows, done);
-  });
+void IncidentFinder::add_flows(IncidentList list, uint32_t flows, Done done) {
+  const auto search = std::make_shared<FlowSearch>();
+  search->list = std::move(list);
+  search->flows = flows;
+  for (Incident& incident : search->list.incidents | std::views::take(flows == 0 ? 0 : most_incidents_with_flows)) {
+    if (incident.kind <= Trouble::delay) search->waiting.push_back(&incident);
+  }
+  if (search->waiting.empty()) return done(std::move(search->list));
+  search->done = std::move(done);
+  for (size_t count = 0; count < searches_at_once; ++count) search->search_next(cluster_);
 }
 
 }  // namespace sojourn::reports

@@ -2,7 +2,6 @@
 // roll-ups, so the list needs no agreement of its own, takes in late seconds, and lasts as long as path hours do.
 #pragma once
 
-#include "base/shared_answer.h"
 #include "reports/incidents/incident.h"
 #include "reports/source.h"
 
@@ -47,7 +46,7 @@ class IncidentFinder {
 
   IncidentFinder(Loop& loop, Source& cluster) : loop_(loop), cluster_(cluster) {}
 
-  void find(const IncidentQuery& query, Done done);
+  void find(const IncidentQuery& query, const Errand& errand, Done done);
 
  private:
   /// Whole hours, which readers of different periods can share.
@@ -59,19 +58,20 @@ class IncidentFinder {
 
     auto operator<=>(const Context&) const = default;
   };
-  using OverviewPtr = std::shared_ptr<const Overview>;
   using Shared = std::shared_ptr<const IncidentList>;
 
   [[nodiscard]] bool make_room_for(const Context& context);
-  void look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited = {});
-  void fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done);
+  void look(const IncidentQuery& query, Context context, int widenings, const Errand& errand, Done done,
+            Nanos waited = {});
+  void fetch(const Context& context, const OverviewPtr& overview, const Errand& errand,
+             std::function<void(Shared)> done);
   void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
                  const OverviewPtr& overview, const std::function<void(Shared)>& done);
-  void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
+  void add_flows(IncidentList list, uint32_t flows, Done done);
 
   Loop& loop_;
   Source& cluster_;
-  std::map<Context, SharedAnswer<Shared>> lists_;
+  std::map<Context, SharedErrand<Shared>> lists_;
 };
 
 }  // namespace sojourn::reports

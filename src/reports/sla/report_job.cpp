@@ -13,6 +13,10 @@
 namespace sojourn::reports {
 namespace {
 
+/// Of the work, for showing progress. Incidents take the rest.
+constexpr double paths_share = 0.25;
+constexpr double watches_share = 0.5;
+
 /// As against rows that are gone for good, or never were.
 bool is_out_of_reach(const results::Answer& answer) {
   using enum results::Omission::Kind;
@@ -31,12 +35,14 @@ std::vector<results::SitePair> directions_of(const auto& paths) {
 
 class Job : public std::enable_shared_from_this<Job> {
  public:
-  Job(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
+  Job(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all, const Errand& errand,
       std::function<void(ReportRequest, ReportInput)> done)
       : cluster_(cluster),
         finder_(finder),
         request_(std::move(request)),
         read_all_(std::move(read_all)),
+        errand_(errand),
+        step_(errand.part(0, paths_share)),
         done_(std::move(done)) {
     const results::Query& query = request_.query;
     const config::Network& network = *request_.history.back().network;
@@ -92,7 +98,7 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void read(const std::shared_ptr<Reading>& reading) {
-    read_all_(reading->query, deadline_, [self = shared_from_this(), reading](results::Answer answer) {
+    read_all_(reading->query, step_, [self = shared_from_this(), reading](results::Answer answer) {
       if (fit_to_kept_rows(reading->query.exclusions, answer.expired)) return self->read(reading);
       reading->answer = std::move(answer);
       self->place_windows(reading);
@@ -132,7 +138,7 @@ class Job : public std::enable_shared_from_this<Job> {
       }
       self->place_windows(reading);
     };
-    read_all_(query, deadline_, std::move(place));
+    read_all_(query, errand_.part(0, 0), std::move(place));
   }
 
   /// Notes the carriers that each path crossed in the least time around the period in which any of its packets arrived.
@@ -158,7 +164,7 @@ class Job : public std::enable_shared_from_this<Job> {
       if (!paths.empty() && is_out_of_reach(answer)) self->note_unknown_ways(paths);
       self->look_around(std::move(paths), 4 * reach);
     };
-    read_all_(query, deadline_, std::move(note));
+    read_all_(query, errand_.part(0, 0), std::move(note));
   }
 
   void note_unknown_ways(const Paths& paths) {
@@ -181,11 +187,13 @@ class Job : public std::enable_shared_from_this<Job> {
     look_around(std::move(dark));
   }
 
-  /// These come last, since a long period's flows can take all the time that there is.
   void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
     if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
     const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
     if (part == parts.size()) return ask_for_watch(std::next(watch));
+    const double each = watches_share / static_cast<double>(input_.watches.size());
+    const double before = 1 - each * static_cast<double>(std::distance(watch, input_.watches.end()));
+    step_ = errand_.part(before, before + each);
     const bool is_last_reading = part + 1 == parts.size() || parts[part + 1].start != parts[part].start;
     const auto take = [=, self = shared_from_this(), is_split = parts.size() > 1](Reading& reading) {
       results::Answer& answer = reading.answer;
@@ -210,11 +218,6 @@ class Job : public std::enable_shared_from_this<Job> {
       input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
                                           results::Omission::Kind::unattributed});
     if (!request_.carrier) return ask_for_watch(input_.watches.begin());
-    if (cluster_.is_past(deadline_)) {
-      input_.incidents_unavailable = {
-          {"there was no time left to read them; ask for a shorter period", results::Omission::Kind::unfinished}};
-      return ask_for_watch(input_.watches.begin());
-    }
     const results::Query& asked = request_.query;
     finder_.find(
         {.start = asked.start,
@@ -223,6 +226,7 @@ class Job : public std::enable_shared_from_this<Job> {
          .or_shared = true,
          .segment = asked.segment,
          .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from, asked.segment}},
+        errand_.part(paths_share, input_.watches.empty() ? 1 : 1 - watches_share),
         [self = shared_from_this()](IncidentList list) {
           self->input_.incidents = std::move(list.incidents);
           self->input_.incidents_unavailable = std::move(list.unavailable);
@@ -234,11 +238,12 @@ class Job : public std::enable_shared_from_this<Job> {
   IncidentFinder& finder_;
   ReportRequest request_;
   ReadAll read_all_;
+  Errand errand_;
+  Errand step_;  ///< The part of it that is under way.
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
   std::vector<results::Answer> readings_;  ///< Of one part of the period, for the watch that is being read.
   bool lacks_ways_ = false;
-  Nanos deadline_ = cluster_.deadline();
 };
 
 }  // namespace
@@ -270,8 +275,9 @@ results::Answer in_doubt(std::vector<results::Answer> readings) {
 }
 
 void gather_report(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
-                   std::function<void(ReportRequest, ReportInput)> done) {
-  std::make_shared<Job>(cluster, finder, std::move(request), std::move(read_all), std::move(done))->ask_for_status();
+                   const Errand& errand, std::function<void(ReportRequest, ReportInput)> done) {
+  std::make_shared<Job>(cluster, finder, std::move(request), std::move(read_all), errand, std::move(done))
+      ->ask_for_status();
 }
 
 }  // namespace sojourn::reports

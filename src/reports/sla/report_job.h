@@ -7,7 +7,7 @@
 namespace sojourn::reports {
 
 /// As Source::query_all_pages(), in one reader's turn.
-using ReadAll = std::function<void(const results::Query&, Nanos deadline, Source::Answered)>;
+using ReadAll = std::function<void(const results::Query&, const Errand&, Source::Answered)>;
 
 /// A watch's rows of one minute, read under each definition that it had then. Unless they agree, it is not known which
 /// of the packets were its own.
@@ -15,6 +15,6 @@ using ReadAll = std::function<void(const results::Query&, Nanos deadline, Source
 
 /// The request that `done` gets has the maintenance windows that were left out.
 void gather_report(Source& cluster, IncidentFinder& finder, ReportRequest request, ReadAll read_all,
-                   std::function<void(ReportRequest, ReportInput)> done);
+                   const Errand& errand, std::function<void(ReportRequest, ReportInput)> done);
 
 }  // namespace sojourn::reports

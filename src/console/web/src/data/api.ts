@@ -223,12 +223,22 @@ export function urlOf(route: string, parameters: Parameters = {}): string {
 /** Asking again would not help: the collector understood the request and turned it down. */
 export class Refusal extends Error {}
 
-/** Summing or ranking a long period is slow, and asking again would only add to the work. */
-const patienceMs = (route: string) => (route === "status" || route === "network" ? 10_000 : 65_000);
+/** Who is told, for the requests that a signal cancels, what share of their work is done. */
+export const progressListeners = new WeakMap<AbortSignal, (share: number) => void>();
 
+/** A long query is waited for as long as it takes. The collector tells its progress every two seconds. */
 export async function get<Answer>(route: string, parameters: Parameters, cancel: AbortSignal): Promise<Answer> {
-  const signal = AbortSignal.any([cancel, AbortSignal.timeout(patienceMs(route))]);
-  const reply = await fetch(urlOf(route, parameters), { signal });
+  const isQuick = route === "status" || route === "network";
+  const ask = (more: Parameters) => {
+    const signal = AbortSignal.any([cancel, AbortSignal.timeout(isQuick ? 10_000 : 65_000)]);
+    return fetch(urlOf(route, { ...parameters, wait: isQuick ? undefined : 2, ...more }), { signal });
+  };
+  let reply = await ask({});
+  while (reply.status === 202) {
+    const { next, progress } = await reply.json();
+    progressListeners.get(cancel)?.(progress);
+    reply = await ask({ cursor: next });
+  }
   if (reply.status === 400) throw new Refusal((await reply.json()).error);
   if (reply.status === 504) throw new Error((await reply.json()).error);
   if (!reply.ok) throw new Error(`the collector answered ${reply.status}`);

@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Refusal } from "./api";
+import { Refusal, progressListeners } from "./api";
 
 export interface Live<Data> {
   data?: Data;
@@ -8,6 +8,8 @@ export interface Live<Data> {
   /** When `data` arrived, in seconds by the collector's clock. */
   received?: number;
   error?: Error;
+  /** The share of a long query that is done, while it goes on. */
+  progress?: number;
 }
 
 let collectorAhead = 0;
@@ -35,6 +37,7 @@ export function useLive<Data>(
     const leaving = new AbortController();
     let timer: number | undefined;
     const note = (news: Live<Data>) => setLive((before) => ({ ...(before.key === key ? before : { key }), ...news }));
+    progressListeners.set(leaving.signal, (progress) => note({ progress }));
     const refresh = async () => {
       if (lateMs) timer = setTimeout(() => note({ error: new Error("the collector is not answering") }), lateMs);
       const outcome = await latest.current.load(leaving.signal).then(
@@ -43,7 +46,7 @@ export function useLive<Data>(
       );
       if (leaving.signal.aborted) return;
       clearTimeout(timer);
-      note(outcome);
+      note({ ...outcome, progress: undefined });
       if (outcome.error instanceof Refusal) return;
       timer = setTimeout(refresh, outcome.error ? 1000 : latest.current.everyMs);
     };

@@ -87,6 +87,13 @@ export function Caveats({ live }: { live: Live<{ omissions?: Omission[] }> }) {
     const age = live.received ? `Stale since ${clockTime(live.received)} UTC` : "No answer";
     return <p class="notice">{`${age}: ${live.error.message}. Trying again.`}</p>;
   }
+  if (live.progress !== undefined && !live.data) {
+    return (
+      <p class="notice">
+        <progress value={live.progress} aria-label="Progress" /> Reading: {Math.round(100 * live.progress)}% done.
+      </p>
+    );
+  }
   const unavailable = live.data?.omissions?.map(({ text }) => text) ?? [];
   if (unavailable.length === 0) return null;
   const [first = "", ...others] = unavailable;

@@ -23,7 +23,7 @@ export function ReportView(view: ViewProps) {
     For: (carrier) => <b>{carrier || "All carriers, for your own use"}</b>,
     Report: (carrier) => (
       <span class="links">
-        <a href={urlOf("report", link(carrier, "html"))}>Open</a>
+        <a href={urlOf("report", { ...link(carrier, "html"), wait: 2 })}>Open</a>
         {["csv", "json"].map((format) => (
           <a key={format} href={urlOf("report", link(carrier, format))} download={`sla-${carrier || "all"}.${format}`}>
             {format.toUpperCase()}
