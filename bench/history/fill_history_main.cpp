@@ -90,6 +90,8 @@ class ShardFiller {
     or_throw(archive_->sync());
     open({});
     maintain();
+    // A day is summed only once it has stayed the same for a while.
+    maintain();
     return folder_;
   }
 
@@ -102,6 +104,7 @@ class ShardFiller {
   void open(store::ArchiveLayout layout) {
     archive_.reset();
     archive_ = or_throw(store::Archive::open(*disk_, layout));
+    archive_->set_watches({{second_of(earliest_slot), network_}});
   }
 
   void add_hour(Second start) {
@@ -136,7 +139,8 @@ class ShardFiller {
       for (const FileInfo& file : or_throw(disk_->list("results/"))) bytes += file.size;
       return bytes;
     };
-    for (uint64_t before = 0, after = 1; before != after; before = std::exchange(after, bytes_on_disk()))
+    for (uint64_t before = 0, after = 1; before != after || archive_->has_work_left();
+         before = std::exchange(after, bytes_on_disk()))
       or_throw(archive_->maintain(clock_, retention));
   }
 
