@@ -110,7 +110,8 @@ class Trial:
         self.folder = home / "-".join(map(str, shape.values()))
         if not (self.folder / "facts.json").exists():
             flags = [f"--{name}={value}" for name, value in shape.items()]
-            subprocess.run([options.filler, self.folder, f"--threads={options.cores}", *flags], check=True)
+            # It mostly waits for the disk to sync.
+            subprocess.run([options.filler, self.folder, f"--threads={4 * options.cores}", *flags], check=True)
         self.sums = PlainSums(options.duckdb, self.folder / "rows", options.cores)
         facts = json.loads((self.folder / "facts.json").read_text())
         self.questions = [one for one in questions(facts, self.sums) if options.only in one.name]

@@ -163,12 +163,7 @@ def questions(facts: Any, sums: PlainSums) -> Iterator[Question]:
 
     yield ranking("Other filter: a port's worst, by delay", None, start, end, "delay", sums, dst_port=53)
     port = sums.rows("SELECT max(src_port) AS src_port FROM flows WHERE " + during(start, end))[0]
-    sql = flow_sums(start, end, "src_port = {src_port}".format(**port))
-    yield Question(
-        "Other filter: a rare port's month",
-        None,
-        "flows",
-        {**month, **port, "segment": "wan", "step": "all"},
-        sql,
-        compare_flows,
-    )
+    for name, step in (("Other filter: a rare port's month", 0), ("Other filter: the same by the minute", 60)):
+        sql = flow_sums(start, end, "src_port = {src_port}".format(**port), step)
+        parameters = {**month, **port, "segment": "wan", "step": step or "all"}
+        yield Question(name, None, "flows", parameters, sql, compare_flows)

@@ -405,7 +405,7 @@ void Gatherer::finish(const GatheringPtr& gathering) {
     }
     return results::merge(gathering->query, std::move(gathering->parts));
   };
-  loop_.compute(gathering->survey ? Pool::survey : Pool::read, merge, deliver);
+  loop_.compute(Pool::read, merge, deliver);
 }
 
 }  // namespace sojourn::cluster

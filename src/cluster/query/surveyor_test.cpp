@@ -9,6 +9,13 @@ using results::Query;
 using results::RowKind;
 using testing::IsEmpty;
 
+struct Gauge : MemoryGauge {
+  [[nodiscard]] size_t resident_bytes() const override { return bytes; }
+  void give_back() override {}
+
+  size_t bytes = 0;
+};
+
 class Surveying : public testing::Test {
  protected:
   Surveying() {
@@ -29,6 +36,7 @@ class Surveying : public testing::Test {
     return rig.world.run_until([this] { return answer.has_value(); }, limit);
   }
 
+  Gauge gauge;
   Rig rig{1, 3, 7};
   /// The probes began less than 10 minutes before its end, so a plain query can give the same sums.
   Query hour{.kind = RowKind::flow, .start = rig_start + 6 - 3600, .end = rig_start + 6, .step = 0};
@@ -69,6 +77,23 @@ TEST_F(Surveying, ShowsItsProgressAndOutlastsAReplicaThatDiesOrHangs) {
   rig.crash("c2", false);
   ASSERT_TRUE(ends_within(200s));
   EXPECT_EQ(answer->unavailable, expected.unavailable);
+  EXPECT_TRUE(answer->rows == expected.rows);
+}
+
+TEST_F(Surveying, ReadsAgainTheShardsThatItHaltedForMemory) {
+  rig.crash("c1", false);
+  rig.servers["c1"].gauge = &gauge;
+  rig.start("c1");
+  ASSERT_TRUE(rig.await_settled(60s));
+  const results::Answer expected = rig.ask("c1", hour);
+  // No other replica can make up for a shard that is dropped.
+  for (const char* name : {"c2", "c3"}) rig.crash(name, false);
+  rig.world.run_for(3s);
+  slow_down("c1", 2s);
+  begin(hour);
+  ASSERT_FALSE(ends_within(200ms));
+  gauge.bytes = MemoryBudget().bytes;
+  ASSERT_TRUE(ends_within(100s));
   EXPECT_TRUE(answer->rows == expected.rows);
 }
 
