@@ -44,7 +44,7 @@ Result<std::optional<int64_t>> take_wait(Request& request) {
   std::ranges::copy_if(request.parameters, std::back_inserter(only_wait.parameters), is_wait);
   std::erase_if(request.parameters, is_wait);
   Parameters parameters(only_wait);
-  const auto wait = parameters.integer("wait", 0, longest_wait_seconds);
+  const auto wait = parameters.integer("wait", 1, longest_wait_seconds);
   return parameters.check().map([&] { return wait; });
 }
 
@@ -56,7 +56,7 @@ void LongRequests::handle(Request request, const Reply& reader, const Handler& r
   std::optional<uint64_t> known;
   const auto cursor = std::ranges::find(request.parameters, "cursor", &std::pair<std::string, std::string>::first);
   if (cursor != request.parameters.end()) known = take_number(cursor->second);
-  if (known && cursor->second.empty()) request.parameters.erase(cursor);
+  if (cursor != request.parameters.end() && cursor->second.empty()) request.parameters.erase(cursor);
   if (const auto found = known ? work_.find(*known) : work_.end();
       found != work_.end() && found->second.request.path == request.path &&
       std::ranges::is_permutation(found->second.request.parameters, request.parameters)) {

@@ -411,7 +411,7 @@ TEST(Routes, NameTheCauseOfEveryBadRequest) {
       {"paths?start=5&end=4", "end (4) is before start (5)"},
       {"paths?start=5&start=6", "start is given twice"},
       {"paths?start=5&last=6", "either last"},
-      {"report?wait=51", "wait must be a whole number from 0 to 50"},
+      {"report?wait=51", "wait must be a whole number from 1 to 50"},
       {"paths?step=0", "step must be"},
       {"paths?start=-9&step=all", "start must be 0 or later"},
       {"paths?limit=50001", "limit must be a whole number from 1 to 50000"},

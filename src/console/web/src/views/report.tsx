@@ -19,11 +19,13 @@ export function ReportView(view: ViewProps) {
   const present = network.probes.flatMap((probe) => probe.carrier ?? []).sort(byName);
   const carriers = segment === "wan" || segment === "leg" ? distinct([former, present].flat()) : [];
   const link = (carrier: string, format: string): Parameters => ({ ...question, carrier, format });
+  // The page then shows its progress until the report is ready.
+  const wait = period.range > 86400 ? 2 : undefined;
   const columns: Columns<string> = {
     For: (carrier) => <b>{carrier || "All carriers, for your own use"}</b>,
     Report: (carrier) => (
       <span class="links">
-        <a href={urlOf("report", { ...link(carrier, "html"), wait: 2 })}>Open</a>
+        <a href={urlOf("report", { ...link(carrier, "html"), wait })}>Open</a>
         {["csv", "json"].map((format) => (
           <a key={format} href={urlOf("report", link(carrier, format))} download={`sla-${carrier || "all"}.${format}`}>
             {format.toUpperCase()}
