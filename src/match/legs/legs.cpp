@@ -35,8 +35,11 @@ class LegJudge {
   std::array<SegmentJudgement, 2> run(FlowIndex& flows) {
     hear_wan(second_);
     const auto wan = whole_route_.outcomes->find(second_);
-    const Slot first =
-        std::max(first_horizon(second_), wan != whole_route_.outcomes->end() ? wan->second.horizon : earliest_slot);
+    WanOutcome* const own = wan != whole_route_.outcomes->end() ? &wan->second : nullptr;
+    if (own != nullptr) {
+      for (const Second second : own->legs_need) hear_wan(second);
+    }
+    const Slot first = std::max(first_horizon(second_), own != nullptr ? own->horizon : earliest_slot);
     for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
       itinerary_.emplace(route_, second_, window_->slots, window_->slack);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
@@ -52,6 +55,7 @@ class LegJudge {
                    full_window(second_, window_->loss_wait, window_->slack).end);
       if (window_->lacking() != 0 || !awaited_.empty()) break;
       if (!steps_.unheard.empty()) {
+        if (own != nullptr) own->legs_need.insert(steps_.unheard.begin(), steps_.unheard.end());
         for (const Second second : std::exchange(steps_.unheard, {})) hear_wan(second);
       } else if (closing > horizon) {
         progress_ = {horizon = closing, window_->slots.begin};

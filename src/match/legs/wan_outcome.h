@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "match/fate/follow.h"
 #include "match/rows/unsampled.h"
@@ -26,6 +27,7 @@ struct WanOutcome {
   std::vector<Blindness> blind;  ///< Of the source's probes.
   std::vector<std::pair<Node, Unsampled>> unsampled;
   std::bitset<4096> may_doubt;  ///< By the remainders of keys. It only saves searching the rulings.
+  std::set<Second> legs_need;   ///< The others whose outcomes this second's legs have asked for.
   bool is_tentative = false;    ///< It holds only for the judgement in hand.
 
   void keep(std::span<const Packet> packets) {
