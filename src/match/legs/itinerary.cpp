@@ -281,9 +281,19 @@ const std::array<Spells, 2>& Itinerary::ends_blind() {
   return *ends_blind_;
 }
 
-bool Itinerary::is_sound() {
-  return leaky() == 0 && blindness().empty() && std::ranges::all_of(ends_blind(), &Spells::empty);
+NodeSet Itinerary::may_have_passed_unseen(const Sighting& from, const Sighting& to) {
+  const Tap& tap = route_.taps[from.node];
+  if (tap.site.contains(to.node)) return 0;
+  const int fit = plain_.fit(from.node, to.node);
+  NodeSet between = 0;
+  for_each_node(tap.partners & route_.on_the_way & ~route_.taps[to.node].site,
+                [&](Node node) { between |= fit <= 0 || plain_.fit(from.node, node) >= fit ? only(node) : 0; });
+  const bool may_miss = between != 0 && ((between & leaky()) != 0 ||
+                                         blindness().find(from.at() - slack_, to.at() + slack_, between) != nullptr);
+  return may_miss ? between : 0;
 }
+
+bool Itinerary::is_sound() { return hubs_see_all() && std::ranges::all_of(ends_blind(), &Spells::empty); }
 
 /// Whether the source's taps vouch for the time of such a trip before the sighting, and the window holds it.
 bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {

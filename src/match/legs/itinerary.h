@@ -51,7 +51,11 @@ class Itinerary {
   [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
   /// The same of the source's hand-offs, and of the destination's.
   [[nodiscard]] const std::array<Spells, 2>& ends_blind();
-  /// No hand-off was blind, and none on the way has been seen to miss a packet so far.
+  /// No probe on the way was blind, or has been seen to miss a packet so far.
+  [[nodiscard]] bool hubs_see_all() const { return leaky() == 0 && blindness().empty(); }
+  /// The probes that may lie between a step's two, if one of them may have missed it.
+  [[nodiscard]] NodeSet may_have_passed_unseen(const Sighting& from, const Sighting& to);
+  /// The hubs see all, and neither end's hand-offs were blind.
   [[nodiscard]] bool is_sound();
   [[nodiscard]] NodeSet leaky() const { return customs_.leaky(); }
   /// Steps of some packets with no twin, which tie the clocks together.

@@ -50,19 +50,20 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
 
 /// For a group on a route with one hub, which either passed it on to this receiver or only got its own copy.
 bool PlainJourneys::keep_own_branch(FlowId flow, const Sighting& arrival, Stops& stops) {
-  const int direct = fit(*stops[0], arrival);
+  const int direct = fit(stops[0]->node, arrival.node);
   if (stops.size() > 3 || (route_.on_the_way & ~route_.taps[stops[1]->node].site) != 0) return false;
-  if (stops.size() == 3) return fit(*stops[0], *stops[1]) >= direct && fit(*stops[2], arrival) >= direct;
+  if (stops.size() == 3)
+    return fit(stops[0]->node, stops[1]->node) >= direct && fit(stops[2]->node, arrival.node) >= direct;
   const Visit copy{.seen = stops[1], .hop_limit = hop_limit_of(*stops[1])};
   stops.pop_back();
-  return fit(*stops[0], *copy.seen) <= direct && !customs_.role_of(flow, copy) &&
+  return fit(stops[0]->node, copy.seen->node) <= direct && !customs_.role_of(flow, copy) &&
          customs_.usual_role_of(copy) != Role::goes;
 }
 
-int PlainJourneys::fit(const Sighting& from, const Sighting& to) {
+int PlainJourneys::fit(Node from, Node to) {
   fits_.resize(route_.taps.size() * route_.taps.size());
-  std::optional<int8_t>& known = fits_[from.node * route_.taps.size() + to.node];
-  if (!known) known = static_cast<int8_t>(affinity(route_, from.node, to.node));
+  std::optional<int8_t>& known = fits_[from * route_.taps.size() + to];
+  if (!known) known = static_cast<int8_t>(affinity(route_, from, to));
   return *known;
 }
 

@@ -26,10 +26,11 @@ class PlainJourneys {
   /// False unless the packet's is plain, and trace_journey() would give the same. It may lack its arrival, and then has
   /// an odd number of stops.
   [[nodiscard]] bool find(GroupPair groups, Stops& stops);
+  /// As affinity().
+  [[nodiscard]] int fit(Node from, Node to);
 
  private:
   [[nodiscard]] bool keep_own_branch(FlowId flow, const Sighting& arrival, Stops& stops);
-  [[nodiscard]] int fit(const Sighting& from, const Sighting& to);
 
   const Route& route_;
   SlotRange slots_;

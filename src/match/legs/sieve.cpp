@@ -1,5 +1,7 @@
 #include "match/legs/sieve.h"
 
+#include <ranges>
+
 namespace sojourn::match {
 namespace {
 
@@ -67,6 +69,7 @@ bool Sieve::is_delivered_plainly(const Group& group, const Stops& stops) {
     const Time to = stops[index + 1]->at();
     if (to - from < timely_.least || to - from > timely_.most || std::max(from, to) >= patience_.closed_before())
       return false;
+    if (!hubs_see_all_ && itinerary_.may_have_passed_unseen(*stops[index], *stops[index + 1]) != 0) return false;
     if (window_.own_slots.contains(stops[index]->slot))
       closes = std::max(closes, std::min(std::max(from, to), deadline_of(window_, from)));
   }
@@ -94,7 +97,7 @@ void Sieve::list(Role role, PairedPacket step) {
 
 std::vector<GroupPair> Sieve::list_plain_steps() {
   for (ByEntrance& lists : lists_) lists.assign(route_.taps.size(), {});
-  const bool any_plain = itinerary_.is_sound() && !itinerary_.has_disputed_flows();
+  const bool any_plain = !itinerary_.has_disputed_flows();
   Stops stops;
   return sift(window_.own_slots, [&](const Block& block, GroupPair groups) {
     if (!any_plain || !itinerary_.find_plain(groups, stops)) return false;
@@ -112,7 +115,6 @@ void Sieve::teach_customs(std::span<const GroupPair> others) {
   enum class Wanted : uint8_t { none, one, all };
   std::vector<Wanted> by_flow(route_.track->groups().flows().size());
   for (const auto [at_ends, passing] : others) {
-    if (passing == nullptr || passing->within(passing_stage, window_.slots).empty()) continue;
     const FlowId flow = at_ends != nullptr ? at_ends->flow : route_.track->id_of(route_.through->flow(passing->flow));
     // A missing packet of a group is taken to have gone the way of its nearest neighbours.
     const bool is_missing = at_ends != nullptr && at_ends->within(route_.arrival_stage(), window_.slots).empty();
@@ -121,9 +123,12 @@ void Sieve::teach_customs(std::span<const GroupPair> others) {
   }
   for (const ByEntrance& lists : lists_) {
     for (const std::vector<PairedPacket>& list : lists) {
+      if (list.empty()) continue;
       NodeSet known = 0;
-      for (const PairedPacket& step : list) {
-        Wanted& wanted = by_flow[step.group->flow];
+      std::vector<Wanted> still = by_flow;
+      // Only a later packet shows that a flow still gets across.
+      for (const PairedPacket& step : std::views::reverse(list)) {
+        Wanted& wanted = still[step.group->flow];
         if (wanted == Wanted::none && known.contains(step.arrival->node)) continue;
         if (wanted == Wanted::one) wanted = Wanted::none;
         known |= only(step.arrival->node);

@@ -91,18 +91,9 @@ bool StepBook::await(Packet& packet, Time time) {
 
 /// A site whose taps saw neither side of a packet leaves two legs looking like one.
 void StepBook::doubt_a_direct_leg(Packet& packet) const {
-  if (packet.arrival == nullptr || (itinerary_.blindness().empty() && itinerary_.leaky() == 0)) return;
-  const Node from = packet.sent->node;
-  const Node to = packet.arrival->node;
-  if (route_.taps[from].site.contains(to)) return;
-  const int fit = affinity(route_, from, to);
-  NodeSet between = 0;
-  for_each_node(route_.taps[from].partners & route_.on_the_way & ~route_.taps[to].site,
-                [&](Node node) { between |= fit <= 0 || affinity(route_, from, node) >= fit ? only(node) : 0; });
-  if ((between & itinerary_.leaky()) == 0 &&
-      itinerary_.blindness().find(packet.sent->at() - window_.slack, packet.arrival->at() + window_.slack, between) ==
-          nullptr)
-    return;
+  if (packet.arrival == nullptr || itinerary_.hubs_see_all()) return;
+  const NodeSet between = itinerary_.may_have_passed_unseen(*packet.sent, *packet.arrival);
+  if (between == 0) return;
   packet.arrival = nullptr;
   packet.to = 0;
   packet.seen_later = true;

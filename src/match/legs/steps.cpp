@@ -499,11 +499,11 @@ const WanOutcome* Steps::consult(const WanOutcomes& outcomes, const Window& wind
 }
 
 Steps follow_steps(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes) {
-  const bool seemed_sound = itinerary.is_sound();
-  Steps steps = StepFollower(route, window, itinerary, outcomes).run();
-  if (itinerary.is_sound() == seemed_sound) return steps;
-  // A packet that seemed to go direct may have passed the tap that leaks.
-  return StepFollower(route, window, itinerary, outcomes).run();
+  // A packet that seemed to go direct may have passed a tap that turns out to leak.
+  for (NodeSet leaky = itinerary.leaky();; leaky = itinerary.leaky()) {
+    Steps steps = StepFollower(route, window, itinerary, outcomes).run();
+    if (itinerary.leaky() == leaky) return steps;
+  }
 }
 
 }  // namespace sojourn::match
