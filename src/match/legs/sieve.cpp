@@ -37,26 +37,43 @@ void add_datagrams(const Track& track, Stage stage, SlotRange slots, boost::unor
 
 }  // namespace
 
-/// Offers each packet that the source or a hub saw in these slots, once for each block that has it. Gives those that
-/// are not taken, each once.
+/// Null unless it is plain. One that passes a hub is kept for its other sightings. Valid until the next call.
+Sieve::Plain* Sieve::find_plain(GroupPair groups) {
+  if (!itinerary_.find_plain(groups, latest_.stops)) return nullptr;
+  latest_.group = groups.at_ends;
+  latest_.is_kept = itinerary_.shedding().keeps(*groups.at_ends, *latest_.stops[0]);
+  latest_.is_delivered.reset();
+  if (latest_.stops.size() <= 2) return &latest_;
+  by_passing_group_.emplace(groups.passing, passers_.size());
+  return &passers_.emplace_back(latest_);
+}
+
+/// Offers each plain packet that the source or a hub saw in these slots, once for each block that has it. Gives the
+/// others and those that are not taken, each once.
 std::vector<GroupPair> Sieve::sift(SlotRange seen_in, const auto& takes) {
   const Stage source = route_.departure_stage();
+  const auto is_done = [&](const Block& block, Plain* plain) {
+    return plain != nullptr && (!plain->is_kept || takes(block, *plain));
+  };
   std::vector<GroupPair> others;
   for (const Block& block : route_.track->blocks(source, seen_in)) {
     for_each_with_its_like(block, route_.through->groups(), [&](const Group& group, const Group* passing) {
-      if (!takes(block, GroupPair{&group, passing}) && block.holds(group.within(source, seen_in).front()))
+      if (!is_done(block, find_plain({&group, passing})) && block.holds(group.within(source, seen_in).front()))
         others.push_back({&group, passing});
     });
   }
   const auto is_on_the_way = [&](const Sighting& seen) { return route_.on_the_way.contains(seen.node); };
   for (const Block& block : route_.through->blocks(passing_stage, seen_in)) {
     if (!route_.on_the_way.contains(block.node)) continue;
-    for_each_with_its_like(block, route_.track->groups(), [&](const Group& group, const Group* at_ends) {
-      if (!takes(block, GroupPair{at_ends, &group}) &&
-          (at_ends == nullptr || at_ends->within(source, seen_in).empty()) &&
-          block.holds(*std::ranges::find_if(group.within(passing_stage, seen_in), is_on_the_way)))
-        others.push_back({at_ends, &group});
-    });
+    for (const Group* group : block.groups) {
+      const auto known = by_passing_group_.find(group);
+      if (known != by_passing_group_.end() && is_done(block, &passers_[known->second])) continue;
+      const Group* at_ends = route_.track->groups().find(group->key);
+      if (known == by_passing_group_.end() && is_done(block, find_plain({at_ends, group}))) continue;
+      if ((at_ends == nullptr || at_ends->within(source, seen_in).empty()) &&
+          block.holds(*std::ranges::find_if(group->within(passing_stage, seen_in), is_on_the_way)))
+        others.push_back({at_ends, group});
+    }
   }
   return others;
 }
@@ -97,15 +114,17 @@ void Sieve::list(Role role, PairedPacket step) {
 
 std::vector<GroupPair> Sieve::list_plain_steps() {
   for (ByEntrance& lists : lists_) lists.assign(route_.taps.size(), {});
+  const size_t likely = records_in(route_.through->blocks(passing_stage, window_.own_slots)) * 3 / 4;
+  passers_.clear();
+  passers_.reserve(likely);
+  by_passing_group_.clear();
+  by_passing_group_.reserve(likely);
   const bool any_plain = !itinerary_.has_disputed_flows();
-  Stops stops;
-  return sift(window_.own_slots, [&](const Block& block, GroupPair groups) {
-    if (!any_plain || !itinerary_.find_plain(groups, stops)) return false;
-    if (!itinerary_.shedding().keeps(*groups.at_ends, *stops[0])) return true;
-    if (!is_delivered_plainly(*groups.at_ends, stops)) return false;
-    for_each_step_in(block, stops, [&](size_t at) {
-      list(role_of_stop(at), {groups.at_ends, stops[at], stops[at + 1]});
-    });
+  return sift(window_.own_slots, [&](const Block& block, Plain& plain) {
+    const Stops& stops = plain.stops;
+    if (!plain.is_delivered) plain.is_delivered = any_plain && is_delivered_plainly(*plain.group, stops);
+    if (!*plain.is_delivered) return false;
+    for_each_step_in(block, stops, [&](size_t at) { list(role_of_stop(at), {plain.group, stops[at], stops[at + 1]}); });
     return true;
   });
 }
@@ -190,15 +209,13 @@ void Sieve::add_pursuers() {
     if (range && to.at() <= end + range->most) steps_.pursuers[index].push_back({&from, &to, group});
   };
 
-  Stops stops;
-  const std::vector<GroupPair> others = sift(after, [&](const Block& block, GroupPair groups) {
-    if (groups.at_ends == nullptr || groups.at_ends->within(route_.departure_stage(), window_.slots).size() != 1)
-      return true;
-    if (!itinerary_.find_plain(groups, stops)) return false;
-    if (!itinerary_.shedding().keeps(*groups.at_ends, *stops[0])) return true;
-    for_each_step_in(block, stops,
-                     [&](size_t at) { add(role_of_stop(at), *stops[at], *stops[at + 1], groups.at_ends); });
+  std::vector<GroupPair> others = sift(after, [&](const Block& block, const Plain& plain) {
+    const Stops& stops = plain.stops;
+    for_each_step_in(block, stops, [&](size_t at) { add(role_of_stop(at), *stops[at], *stops[at + 1], plain.group); });
     return true;
+  });
+  std::erase_if(others, [&](GroupPair one) {
+    return one.at_ends == nullptr || one.at_ends->within(route_.departure_stage(), window_.slots).size() != 1;
   });
   itinerary_.for_each_burst(others, [&](Burst& burst) {
     if (burst.has_twins || burst.sent.size() != 1) return;

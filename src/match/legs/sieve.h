@@ -19,7 +19,14 @@ class Sieve {
 
  private:
   using ByEntrance = std::vector<std::vector<PairedPacket>>;
+  struct Plain {
+    const Group* group = nullptr;  // At the ends.
+    Stops stops;
+    bool is_kept = false;  // By shedding.
+    std::optional<bool> is_delivered;
+  };
 
+  [[nodiscard]] Plain* find_plain(GroupPair groups);
   [[nodiscard]] std::vector<GroupPair> sift(SlotRange seen_in, const auto& takes);
   [[nodiscard]] bool is_delivered_plainly(const Group& group, const Stops& stops);
   void list(Role role, PairedPacket step);
@@ -35,6 +42,9 @@ class Sieve {
   bool hubs_see_all_ = itinerary_.hubs_see_all();
   Patience patience_{window_};
   DelayRange timely_{-window_.slack, patience_.longest_timely_delay()};
+  Plain latest_;
+  std::vector<Plain> passers_;
+  boost::unordered_flat_map<const Group*, size_t> by_passing_group_;
   std::array<ByEntrance, 2> lists_;                          // By role.
   boost::unordered_flat_set<uint64_t> datagrams_;            // The keys of the packets that have later fragments.
   std::optional<std::pair<Second, const WanOutcome*>> wan_;  // The last that was asked for.
