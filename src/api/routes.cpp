@@ -54,6 +54,13 @@ results::RowKind read_kind(Parameters& parameters) {
   return parameters.choice<results::RowKind>("kind", {"path", "flow"}).value_or(results::RowKind::path);
 }
 
+/// LongRequests has taken `wait`, and any cursor of its own. This has errors list the two among the known parameters.
+void read_waiting(Parameters& parameters, bool has_pages = false) {
+  std::ignore = parameters.text("wait");
+  if (!has_pages && parameters.text("cursor"))
+    parameters.refuse("cursor must be the next of an earlier answer, unchanged");
+}
+
 void read_limit(Parameters& parameters, results::Query& query) {
   query.limit = parameters.integer("limit", 1, most_rows).value_or(query.limit);
 }
@@ -229,6 +236,7 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
       (kind == results::RowKind::path ? query.segment.value_or(results::Segment::wan) == results::Segment::wan
                                       : may_miss);
   read_limit(parameters, query);
+  read_waiting(parameters, true);
   const bool resumed = read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
   if (query.step == 0) SOJOURN_TRY(check_one_row(window));
@@ -333,6 +341,7 @@ Result<> Routes::evidence(const Call& call) {
 }
 
 Result<> Routes::matrix(const Call& call) {
+  read_waiting(call.parameters);
   const Window window = read_window(call.parameters, usual_matrix_window);
   const auto segment = read_segment(call.parameters).value_or(results::Segment::wan);
   SOJOURN_TRY(call.parameters.check());
@@ -368,6 +377,7 @@ void Routes::fetch_matrix(Window window, results::Segment segment, const Errand&
 }
 
 Result<> Routes::report(const Call& call) {
+  read_waiting(call.parameters);
   results::Query query = read_filters(call.parameters, results::RowKind::path, *call.network);
   query.segment = query.segment.value_or(results::Segment::wan);
   query.step = 0;
@@ -411,6 +421,7 @@ Result<> Routes::report(const Call& call) {
 }
 
 Result<> Routes::incidents(const Call& call) {
+  read_waiting(call.parameters);
   Parameters& parameters = call.parameters;
   const Window window = read_window(parameters, usual_report_window);
   const results::Query ends{.src_site = parameters.text("src_site"), .dst_site = parameters.text("dst_site")};
