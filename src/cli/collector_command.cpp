@@ -64,12 +64,12 @@ cluster::CollectorSettings settings_of(const Options& options) {
   return settings;
 }
 
-io::SideLoops add_side_loops(io::EventLoop& loop, const config::Network& network) {
+io::SideLoops add_side_loops(io::EventLoop& loop, const config::Network& network, size_t collectors) {
   io::SideLoops sides{&loop.add_loop("handshakes", {.gives_way = true}),
                       &loop.add_loop("probes", {.beat = cluster::input_beat(network)})};
-  // A smaller network leaves the loop time for this, and is spared a wake-up for each message.
-  constexpr size_t many_probes = 128;
-  if (network.probes.size() >= many_probes) sides.collectors = &loop.add_loop("collectors");
+  // With fewer probes to a collector the loop has time for this, and is spared a wake-up for each message.
+  constexpr size_t many_probes = 42;
+  if (network.probes.size() >= many_probes * collectors) sides.collectors = &loop.add_loop("collectors");
   return sides;
 }
 
@@ -89,7 +89,7 @@ void run(Options& options) {
   const auto disk = or_throw(io::open_folder(options.data_dir));
   // Input, results, the ledger and housekeeping may each be waiting for the disk, even on a small machine.
   io::EventLoop loop(std::clamp(settings.cores, 6U, 8U));
-  const io::SideLoops sides = add_side_loops(loop, *settings.network);
+  const io::SideLoops sides = add_side_loops(loop, *settings.network, settings.founders.size());
   settings.probe_loop = sides.probes;
   const Identity self{Role::collector, api.collector};
   const auto transport = or_throw(io::open_tls_transport(loop, api.secrets, self, sides));

@@ -11,6 +11,10 @@ namespace {
 constexpr Nanos least_sync_spacing = 4ms;
 constexpr Nanos sync_spacing_per_peer = 1ms;
 constexpr int gatherings_in_a_beat = 5;
+/// A message this large stays in the processor's cache from being packed until it is encrypted.
+constexpr size_t delivery_bytes = 128 << 10;
+constexpr Nanos oldest_live = 2s;
+constexpr Nanos backlog_lasts = 2s;
 /// No row waits for an acknowledgement.
 constexpr Nanos acknowledgement_spacing = 10ms;
 /// A refused report is sent again, which is the last thing that a busy cluster needs. A probe that tires of waiting
@@ -97,7 +101,7 @@ Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreemen
 }
 
 Nanos Intake::beat_for(const config::Network& network) {
-  return std::clamp<Nanos>(100us * std::ssize(network.probes), 4ms, 16ms);
+  return 1ms * std::bit_floor(std::clamp<size_t>(network.probes.size() / 10, 4, 16));
 }
 
 void Intake::note_changes(const Notice& notice) {
@@ -229,14 +233,27 @@ bool Intake::deliver(const store::Parcel& parcel) {
     const ShardSet shards = peer->shards & ~shards_at(peer, id.probe, id.slot);
     if (shards != 0 && !peers_.congested(*peer)) addressees[shards].push_back(peer);
   }
-  const auto cut = [&parcel](ShardSet shards) {
-    std::vector<store::Parcel> parcels;
-    parcels.push_back(store::cut_parcel(parcel, shards));
-    return parcels;
-  };
-  for (const auto& [shards, peers] : addressees) peers_.send(peers, Delivery{cut(shards)});
-  if (const ShardSet shards = agreement_.held() & ~shards_at(nullptr, id.probe, id.slot)) write(cut(shards), {});
+  for (const auto& [shards, peers] : addressees) send_soon(peers, store::cut_parcel(parcel, shards));
+  if (const ShardSet shards = agreement_.held() & ~shards_at(nullptr, id.probe, id.slot)) {
+    std::vector<store::Parcel> own;
+    own.push_back(store::cut_parcel(parcel, shards));
+    write(std::move(own), {});
+  }
   return true;
+}
+
+void Intake::send_soon(const std::vector<Peer*>& peers, store::Parcel part) {
+  if (outgoing_.empty()) {
+    loop_.post([this] {
+      for (auto& [addressees, rest] : std::exchange(outgoing_, {})) {
+        if (!rest.delivery.parts.empty()) peers_.send(addressees, std::move(rest.delivery));
+      }
+    });
+  }
+  const auto found = std::ranges::find(outgoing_, peers, &decltype(outgoing_)::value_type::first);
+  Outgoing& outgoing = (found != outgoing_.end() ? *found : outgoing_.emplace_back(peers, Outgoing())).second;
+  outgoing.bytes += outgoing.delivery.parts.emplace_back(std::move(part)).bytes();
+  if (outgoing.bytes >= delivery_bytes) peers_.send(peers, std::exchange(outgoing, {}).delivery);
 }
 
 /// A disk that is nearly full still takes what fills holes in its input, or it could never finish and delete any.
@@ -354,13 +371,22 @@ void Intake::note_written(const std::vector<store::Parcel>& parcels, const Resul
 }
 
 void Intake::note_held(std::vector<store::Holding> holdings) {
+  const Nanos now = loop_.steady_now();
+  const Slot live_from = slot_at(peers_.wall_now() - oldest_live);
   Notice notice{std::move(holdings)};
   for (const store::Holding& holding : notice.added) {
     inventory_.add(holding);
     unread_.remove(holding);
+    if (holding.slots.hull().begin < live_from) backlog_until_ = now + backlog_lasts;
   }
   note_changes(notice);
-  peers_.broadcast(std::move(notice));
+  // A peer that shares no shard needs it only for its receipts. No row waits for those, but a backlog's pace does.
+  std::vector<Peer*> soon;
+  std::vector<Peer*> later;
+  for (Peer* peer : peers_.all())
+    (now < backlog_until_ || (peer->shards & agreement_.held()) != 0 ? soon : later).push_back(peer);
+  if (!later.empty()) peers_.send_with_next(later, notice);
+  peers_.send(soon, std::move(notice));
   on_input.raise();
 }
 

@@ -94,10 +94,17 @@ class Intake {
     bool met_failure = false;  // Its parts may have been dropped, even if the disks are well again.
   };
 
+  struct Outgoing {
+    Delivery delivery;
+    size_t bytes = 0;
+  };
+
   [[nodiscard]] Result<> admit(config::ProbeId probe, std::optional<config::SiteId> site) const;
   void refuse(Error why, Done done);
   /// Returns false if the batch cannot reach two disks now.
   [[nodiscard]] bool deliver(const store::Parcel& parcel);
+  /// The parts of one turn of the loop share a message.
+  void send_soon(const std::vector<Peer*>& peers, store::Parcel part);
   [[nodiscard]] bool has_room_for(Slot slot) const;
   [[nodiscard]] bool disks_are_failing() const;
   /// Those that are surely durable there.
@@ -128,6 +135,9 @@ class Intake {
   size_t probes_behind_ = 0;
   uint64_t usual_part_bytes_ = 0;
   std::vector<Awaited> awaited_;
+
+  std::vector<std::pair<std::vector<Peer*>, Outgoing>> outgoing_;
+  Nanos backlog_until_{};  // Some has been saved lately.
 
   std::vector<store::Parcel> queue_;
   std::vector<Task> queue_callers_;

@@ -1,16 +1,6 @@
 #include "cluster/input/probe_gateway.h"
 
 namespace sojourn::cluster {
-namespace {
-
-/// A second's last packets arrive in the first two slots of the next, and the slowest rows end their loss wait in a
-/// last slot. So rows seldom wait for the one between, and it can be saved in fewer, larger groups.
-constexpr Slot unhurried_slot = 2;
-/// On the Unix clock, so that all collectors' groups reach a disk together.
-constexpr Nanos group_period = 50ms;
-constexpr Slot live_slots = 4;
-
-}  // namespace
 
 void ProbeGateway::brief(const batch::Allowance& allowance, const ClockVote& clock_vote,
                          std::optional<batch::Milestone> milestone) {
@@ -74,31 +64,36 @@ void ProbeGateway::save(batch::Report report, std::function<void(Result<>)> done
   Intake::Done answer = [this, done = std::move(done)](Result<> outcome) mutable {
     front_.post([done = std::move(done), outcome = std::move(outcome)] { done(outcome); });
   };
-  if (const auto* gap = std::get_if<batch::Gap>(&report))
-    return logic_.post([this, gap = *gap, answer = std::move(answer)] { hooks_.save_gap(gap, answer); });
-  const auto& batch = std::get<batch::Batch>(report);
-  group_.emplace_back(Arrival(batch), std::move(answer));
   const Nanos now = front_.wall_now();
-  const Slot slot = batch.header.slot;
-  if (slot < slot_at(now) - live_slots || slot - first_slot_of(second_of(slot)) != unhurried_slot) {
-    // After the other sockets that are ready.
-    if (!std::exchange(hurrying_, true)) group_timer_ = front_.after(0ns, [this] { hand_over(); });
-  } else if (!group_timer_) {
-    group_timer_ = front_.after(group_period - now % group_period, [this] { hand_over(); });
-  }
+  if (const auto* gap = std::get_if<batch::Gap>(&report))
+    return add_to_group([this, gap = *gap, answer = std::move(answer)] { hooks_.save_gap(gap, answer); }, now);
+  const auto& batch = std::get<batch::Batch>(report);
+  add_to_group([this, arrival = Arrival(batch),
+                answer = std::move(answer)]() mutable { hooks_.save_batch(arrival, std::move(answer)); },
+               newest_ ? timing_.due(batch.header.slot, newest_->loss_wait, now) : now);
+}
+
+void ProbeGateway::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) {
+  const Nanos now = front_.wall_now();
+  add_to_group([this, probe, incarnation, status] { hooks_.hear(probe, incarnation, status); },
+               welcome(probe, status) != 0 ? GroupTiming::next_group(now) : now);
+}
+
+void ProbeGateway::add_to_group(Task task, Nanos due) {
+  group_.push_back(std::move(task));
+  const Nanos wait = std::clamp(due - front_.wall_now(), 0ns, GroupTiming::period);
+  if (group_timer_ && group_due_ <= front_.steady_now() + wait + 1ms) return;
+  group_due_ = front_.steady_now() + wait;
+  // Even with no wait, the other sockets that are ready are read first.
+  group_timer_ = front_.after(wait, [this] { hand_over(); });
 }
 
 void ProbeGateway::hand_over() {
   group_timer_ = nullptr;
-  hurrying_ = false;
-  logic_.post([this, group = std::exchange(group_, {}), save_times = std::exchange(save_times_, {})]() mutable {
+  logic_.post([this, group = std::exchange(group_, {}), save_times = std::exchange(save_times_, {})] {
     for (const Nanos took : save_times) hooks_.note_live_save(took);
-    for (auto& [arrival, answer] : group) hooks_.save_batch(arrival, std::move(answer));
+    for (const Task& task : group) task();
   });
-}
-
-void ProbeGateway::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) {
-  logic_.post([this, probe, incarnation, status] { hooks_.hear(probe, incarnation, status); });
 }
 
 }  // namespace sojourn::cluster

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "cluster/input/group_timing.h"
 #include "cluster/input/intake.h"
 #include "cluster/input/welcome.h"
 
@@ -47,14 +48,17 @@ class ProbeGateway final : private batch::ReportSink {
   [[nodiscard]] bool knows_time() const override;
   [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] std::optional<batch::Milestone> milestone() const override;
+  /// Adds to what the logic is given together, in order, by the Unix time `due` at the latest.
+  void add_to_group(Task task, Nanos due);
   void hand_over();
 
   Loop& front_;
   Loop& logic_;
   Hooks hooks_;
-  std::vector<std::pair<Arrival, Intake::Done>> group_;
+  GroupTiming timing_;
+  std::vector<Task> group_;
   Timer group_timer_;
-  bool hurrying_ = false;
+  Nanos group_due_{};              // On the steady clock.
   std::vector<Nanos> save_times_;  // They go with the next group, to spare the logic a wake-up.
   mutable std::mutex mutex_;       // Guards the next three.
   batch::Allowance allowance_;

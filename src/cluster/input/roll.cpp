@@ -125,9 +125,13 @@ std::vector<const Roll::Heard*> Roll::copies_heard(config::ProbeId probe, Nanos 
   return copies;
 }
 
-std::vector<uint64_t> Roll::origins_in_touch(config::ProbeId probe) const {
-  std::vector<uint64_t> origins;
-  for (const Heard* heard : copies_heard(probe, copy_silence)) origins.push_back(heard->status.origin);
+boost::container::small_vector<uint64_t, 2> Roll::origins_in_touch(config::ProbeId probe) const {
+  boost::container::small_vector<uint64_t, 2> origins;
+  if (const auto found = heard_.find(probe); found != heard_.end()) {
+    for (const auto& [origin, heard] : found->second) {
+      if (loop_.steady_now() - heard.at < copy_silence) origins.push_back(origin);
+    }
+  }
   return origins;
 }
 

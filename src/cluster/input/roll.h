@@ -31,7 +31,7 @@ class Roll {
   /// One for each data folder with which it has been heard `within` this time.
   [[nodiscard]] std::vector<const Heard*> copies_heard(config::ProbeId probe, Nanos within) const;
   /// The origins of the data folders with which it has just been heard.
-  [[nodiscard]] std::vector<uint64_t> origins_in_touch(config::ProbeId probe) const;
+  [[nodiscard]] boost::container::small_vector<uint64_t, 2> origins_in_touch(config::ProbeId probe) const;
 
   /// Since when the probe has counted as retired: it is silent, and was retired or taken out of the network file.
   [[nodiscard]] std::optional<Nanos> retired_since(config::ProbeId probe) const;
@@ -63,7 +63,7 @@ class Roll {
   Agreement& agreement_;
   Ledger& ledger_;
   Nanos started_;
-  std::map<config::ProbeId, std::map<uint64_t, Heard>> heard_;  // By origin.
+  boost::unordered_flat_map<config::ProbeId, std::map<uint64_t, Heard>> heard_;  // By origin.
   std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;
   RangeSet overdue_;

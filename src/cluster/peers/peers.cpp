@@ -38,6 +38,12 @@ bool is_any_of(const Body& body) {
   return (std::holds_alternative<Kinds>(body) || ...);
 }
 
+/// New input means the same whatever the heads are, and is most of what is said.
+bool is_new_input(const Message& message) {
+  const auto* notice = std::get_if<Notice>(&message.body);
+  return notice != nullptr ? notice->removed.empty() : is_any_of<Delivery>(message.body) && !message.is_reply;
+}
+
 /// Saves growing the buffer, and copying it each time.
 SharedBytes encode(const Message& message, Level level) {
   size_t bytes = 256;
@@ -61,7 +67,9 @@ struct Peers::Stream {
   bool open = false;
   size_t sent_bytes = 0;  // Since queued_bytes was last looked at.
   size_t queued_bytes = 0;
+  std::vector<SharedBytes> waiting;  // They go ahead of the next message.
   uint64_t told_changes = 0;
+  uint64_t told_arrangements = 0;
   uint64_t told_charter = 0;
   std::array<std::pair<uint64_t, uint64_t>, shard_count> told_records{};  // The height, and the placement's version.
 };
@@ -137,6 +145,7 @@ Peer* Peers::find(const std::string& name) const {
 }
 
 void Peers::follow_charter() {
+  ++arrangements_;
   const Charter& charter = agreement_.charter();
   for (const Seat& seat : charter.seats) {
     if (seat.member.name == agreement_.self() || links_.contains(seat.member.name)) continue;
@@ -256,14 +265,18 @@ Nanos Peers::sound() {
 }
 
 void Peers::tell_news(Link& link, Stream& stream) {
-  if (!stream.open || std::exchange(stream.told_changes, agreement_.changes()) == agreement_.changes()) return;
+  if (!stream.open) return;
+  stream.told_arrangements = arrangements_;
+  if (std::exchange(stream.told_changes, agreement_.changes()) == agreement_.changes()) return;
   News news;
   const uint64_t version = agreement_.charter().version;
   if (std::exchange(stream.told_charter, version) != version) news.charter = agreement_.encoded_charter();
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const ShardRecord& record = agreement_.records()[shard];
     const std::pair current(record.head.height, record.placement.version);
-    if (std::exchange(stream.told_records[shard], current) != current) news.records[shard] = record;
+    const auto told = std::exchange(stream.told_records[shard], current);
+    if (told != current)
+      news.records[shard] = told.second != current.second ? record : ShardRecord{.head = record.head};
   }
   put(link, stream, encode({0, false, std::move(news)}, agreement_.level()));
 }
@@ -275,13 +288,25 @@ void Peers::transmit(std::span<Peer* const> peers, const Message& message) {
   for (Peer* peer : peers) {
     auto& link = static_cast<Link&>(*peer);
     Stream& stream = link.choose_stream(message.body, encoded.size(), loop_.steady_now());
-    tell_news(link, stream);
+    if (!is_new_input(message) || stream.told_arrangements != arrangements_) tell_news(link, stream);
     put(link, stream, encoded);
+  }
+}
+
+void Peers::send_with_next(std::span<Peer* const> peers, Body body) {
+  const SharedBytes encoded = encode({0, false, std::move(body)}, agreement_.level());
+  for (Peer* peer : peers) {
+    if (Stream& control = static_cast<Link*>(peer)->control(); control.open) control.waiting.push_back(encoded);
   }
 }
 
 void Peers::put(Link& link, Stream& stream, const SharedBytes& encoded) {
   if (!stream.open) return;
+  for (SharedBytes& earlier : stream.waiting) {
+    stream.sent_bytes += earlier.size();
+    stream.out->send(std::move(earlier));
+  }
+  stream.waiting.clear();
   stream.out->send(encoded);
   // Asking costs a system call, and a queue does not get this long quickly.
   stream.sent_bytes += encoded.size();

@@ -57,6 +57,8 @@ class Peers {
   void send(Peer& peer, Body body) { transmit(peer, {0, false, std::move(body)}); }
   void send(std::span<Peer* const> peers, Body body) { transmit(peers, {0, false, std::move(body)}); }
   void broadcast(Body body) { send(members_, std::move(body)); }
+  /// For a message of the control connection that can wait for the next, which a beat brings within 100 ms.
+  void send_with_next(std::span<Peer* const> peers, Body body);
   /// So much is queued that data which the peer can fetch later should be left out.
   [[nodiscard]] bool congested(const Peer& peer) const;
   /// Asks every peer for an echo. Once its heard_through reaches the time returned, all that it knew now is known here.
@@ -138,6 +140,7 @@ class Peers {
   MemoryBudget budget_;
   uint64_t session_;
   uint64_t last_call_;
+  uint64_t arrangements_ = 0;  // Counts the changes of the charter and of placements.
   Nanos last_beat_{};
   int beats_with_one_peer_ = 0;
   bool hearing_news_ = false;
