@@ -79,6 +79,8 @@ class CaptureSource {
   /// Waits at most `patience` for frames, and may return none.
   [[nodiscard]] virtual Result<CaptureBlock> read(Nanos patience) = 0;
   [[nodiscard]] virtual CaptureKind kind() const = 0;
+  /// How long it can now go unread, and have room for the frames even if they surge.
+  [[nodiscard]] virtual Nanos safe_pause() const { return 0ns; }
 };
 
 /// pcap or pcapng, plain or gzip, of any size. "-" is standard input. A pipe is a live stream.

@@ -41,6 +41,7 @@ class RecordReader {
   }
 
   [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] Nanos safe_pause() const { return input_.safe_pause(); }
   /// A stream whose writer has not begun says nothing about the tap, so it is not caught up.
   [[nodiscard]] bool caught_up() const { return ended_ || (parser_ && parser_->has_read_header() && !input_.ready()); }
   [[nodiscard]] bool may_record_drops_late() const { return !parser_ || parser_->records_drops_late(); }
@@ -157,6 +158,7 @@ class FileCapture final : public CaptureSource {
   }
 
   [[nodiscard]] CaptureKind kind() const override { return scout_ ? CaptureKind::file : CaptureKind::stream; }
+  [[nodiscard]] Nanos safe_pause() const override { return reader_.safe_pause(); }
 
  private:
   void warn_of_late_drops() {

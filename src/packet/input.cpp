@@ -41,7 +41,11 @@ std::span<uint8_t> Input::Buffer::make_room() {
 }
 
 Input::Input(Descriptor descriptor, bool is_file, off_t start)
-    : descriptor_(std::move(descriptor)), is_file_(is_file), start_(start), position_(start) {}
+    : descriptor_(std::move(descriptor)),
+      is_file_(is_file),
+      start_(start),
+      position_(start),
+      headroom_(std::max(fcntl(descriptor_.get(), F_GETPIPE_SZ), 0)) {}
 
 Result<Input> Input::open(const std::filesystem::path& path) {
   Descriptor descriptor(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
@@ -87,7 +91,12 @@ Result<> Input::read_into(Buffer& buffer) {
                                 : read(descriptor_.get(), room.data(), room.size());
   if (size < 0 && (errno == EINTR || errno == EAGAIN)) return {};
   if (size < 0) return fail("cannot read it: {}", errno_text());
-  if (!is_file_ && size < small_read_bytes) gathered_at_ = std::chrono::steady_clock::now() + gathering_time;
+  if (!is_file_) {
+    const auto now = std::chrono::steady_clock::now();
+    if (size < small_read_bytes) gathered_at_ = now + gathering_time;
+    headroom_.note_read(size, now.time_since_epoch());
+    has_drained_ = size < std::ssize(room);
+  }
   position_ += size;
   buffer.end += size;
   ended_ = size == 0;

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/result.h"
-#include "base/time.h"
+#include "packet/pipe_headroom.h"
 
 struct z_stream_s;  // NOLINT(readability-identifier-naming): zlib's name.
 
@@ -34,6 +34,8 @@ class Input {
   [[nodiscard]] bool cut_off() const { return ended_ && inside_member_; }
   /// Whether fill() could do something without waiting.
   [[nodiscard]] bool ready() const;
+  /// As CaptureSource::safe_pause(). Only a pipe has any.
+  [[nodiscard]] Nanos safe_pause() const { return has_drained_ && !more_to_unpack_ ? headroom_.safe_pause() : 0ns; }
 
  private:
   struct Buffer {
@@ -56,6 +58,8 @@ class Input {
   off_t start_;
   off_t position_;
   std::chrono::steady_clock::time_point gathered_at_;
+  PipeHeadroom headroom_;
+  bool has_drained_ = false;  // The last read took all that there was.
   Buffer plain_;
   Buffer packed_;
   std::shared_ptr<z_stream_s> gzip_;

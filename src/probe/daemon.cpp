@@ -33,6 +33,9 @@ Result<> capture(const std::stop_token& stop, packet::CaptureSource& source, Pro
     }
     probe.consume(*block, now);
     if (block->ended) break;
+    // Waking up is most of a quiet tap's cost, so frames are left to gather while no batch waits for them.
+    if (const Nanos pause = source.safe_pause(); pause > 0ns && !block->frames.empty())
+      std::this_thread::sleep_for(std::min(pause, probe.next_batch_due() - read_host_time().steady));
   }
   return {};
 }

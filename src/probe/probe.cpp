@@ -95,6 +95,10 @@ class Probe::State {
     });
   }
 
+  [[nodiscard]] Nanos next_batch_due() {
+    return handover_.with_sealer([](const Sealer& sealer) { return sealer.next_batch_due(); });
+  }
+
   [[nodiscard]] bool has_room() const { return !awaits_directory_ && spool_has_room_ && handover_.has_room(); }
 
   void stop() {
@@ -544,6 +548,7 @@ Result<std::unique_ptr<Probe>> Probe::start(Loop& loop, Disk& disk, Transport& t
 Probe::Probe(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Probe::~Probe() = default;
 void Probe::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
+Nanos Probe::next_batch_due() const { return state_->next_batch_due(); }
 bool Probe::has_room() const { return state_->has_room(); }
 void Probe::stop() { state_->stop(); }
 void Probe::note_certificate(Second expires) { state_->note_certificate(expires); }

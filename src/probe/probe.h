@@ -47,6 +47,8 @@ class Probe {
   /// As Sealer::consume(), with `now.steady` on the loop's clock. One thread at a time may call it, the loop's or
   /// another. It never waits for the disk or the network: what cannot be held becomes a gap.
   void consume(const packet::CaptureBlock& block, HostTime now);
+  /// As Sealer::next_batch_due(). Any thread may call it.
+  [[nodiscard]] Nanos next_batch_due() const;
   /// Whoever reads a file waits for this before each block, and then nothing is ever dropped. Any thread may call it.
   [[nodiscard]] bool has_room() const;
 

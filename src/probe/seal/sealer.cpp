@@ -411,6 +411,12 @@ std::optional<batch::Gap> Sealer::frameless_gap() const {
              : std::optional(batch::Gap{settings.probe, slots, settings.incarnation, batch::frameless_reason});
 }
 
+Nanos Sealer::next_batch_due() const {
+  const Progress& progress = state_->clock->progress();
+  if (!state_->cursor || !progress.settled) return 0ns;
+  return state_->cursor->start + state_->next_length() + progress.to_steady;
+}
+
 std::optional<Nanos> Sealer::present() const {
   if (!state_->newest || !state_->renumbering) return std::nullopt;
   return *state_->newest + state_->offset_at(*state_->newest).offset;

@@ -40,6 +40,8 @@ class Sealer {
   /// Call for every block, empty ones too, and for a live capture at least every 100 ms. `now` is the time just after
   /// the block was read, and is ignored for a file. A block that ends the capture seals the rest.
   void consume(const packet::CaptureBlock& block, HostTime now);
+  /// On the steady clock: no block that is read before this finishes a batch. 0 if that is not known.
+  [[nodiscard]] Nanos next_batch_due() const;
   /// The reports finished since the last call, in order of time.
   [[nodiscard]] std::vector<Sealed> take();
   /// What the operator should know of frames that cannot be read, since the last call.
