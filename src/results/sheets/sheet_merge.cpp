@@ -3,6 +3,35 @@
 #include <algorithm>
 
 namespace sojourn::results {
+namespace {
+
+bool next_among(SheetReader& reader, std::span<const FlowKey> only, const FlowKey& first) {
+  for (const FlowKey* lowest = &std::max(first, only.front()); reader.next_flow(*lowest);) {
+    const auto candidate = std::ranges::lower_bound(only, reader.flow());
+    if (candidate == only.end()) return false;
+    if (*candidate == reader.flow()) return true;
+    lowest = &*candidate;
+  }
+  return false;
+}
+
+bool next_wanted_flow(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
+  if (!sheet.chosen_flows.empty()) return next_among(reader, sheet.chosen_flows, {});
+  const std::span<const FlowKey> only = rules.only_flows;
+  while (only.empty() ? reader.next_flow(rules.first_flow) : next_among(reader, only, rules.first_flow)) {
+    const FlowKey& flow = reader.flow();
+    if (rules.last_source && compare_addresses(flow.src, *rules.last_source) > 0) return false;
+    if (rules.end_flow && flow >= *rules.end_flow) return false;
+    if (!rules.wants_flow || rules.wants_flow(flow)) return true;
+  }
+  return false;
+}
+
+auto undecodable(const char* what, const LazySheet& sheet) {
+  return fail("{} of time {} cannot be decoded", what, sheet.time);
+}
+
+}  // namespace
 
 /// The sheets, ordered by the next flow that each may hold.
 class SheetMerger::Inputs {
@@ -27,9 +56,8 @@ class SheetMerger::Inputs {
   Result<> advance() {
     Input& input = *heap_.front().input;
     if (!input.reader) SOJOURN_TRY(open(input));
-    const std::span<const FlowKey> chosen = input.sheet->chosen_flows;
-    const bool more = chosen.empty() ? next_wanted_flow(*input.reader) : next_among(*input.reader, chosen, {});
-    if (input.reader->failed()) return fail("rows of time {} cannot be decoded", input.sheet->time);
+    const bool more = next_wanted_flow(*input.reader, *input.sheet, rules_);
+    if (input.reader->failed()) return undecodable("rows", *input.sheet);
 
     if (more) {
       input.next = input.reader->flow();
@@ -67,27 +95,6 @@ class SheetMerger::Inputs {
     heap_[hole] = place;
   }
 
-  static bool next_among(SheetReader& reader, std::span<const FlowKey> only, const FlowKey& first) {
-    for (const FlowKey* lowest = &std::max(first, only.front()); reader.next_flow(*lowest);) {
-      const auto candidate = std::ranges::lower_bound(only, reader.flow());
-      if (candidate == only.end()) return false;
-      if (*candidate == reader.flow()) return true;
-      lowest = &*candidate;
-    }
-    return false;
-  }
-
-  bool next_wanted_flow(SheetReader& reader) const {
-    const std::span<const FlowKey> only = rules_.only_flows;
-    while (only.empty() ? reader.next_flow(rules_.first_flow) : next_among(reader, only, rules_.first_flow)) {
-      const FlowKey& flow = reader.flow();
-      if (rules_.last_source && compare_addresses(flow.src, *rules_.last_source) > 0) return false;
-      if (rules_.end_flow && flow >= *rules_.end_flow) return false;
-      if (!rules_.wants_flow || rules_.wants_flow(flow)) return true;
-    }
-    return false;
-  }
-
   Result<> open(Input& input) {
     auto bytes = input.sheet->load();
     SOJOURN_TRY(bytes);
@@ -106,19 +113,32 @@ class SheetMerger::Inputs {
 };
 
 Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules& rules, const Visitor& visit) {
-  Inputs inputs(sheets, rules, labels_);
   used_ = 0;
   class_sums_.clear();
+  // One sum needs no order of flows. In the order given, which is mostly that of time, its timeline needs no sorting.
+  if (rules.pools || rules.kind == RowKind::path) {
+    for (const LazySheet& sheet : sheets) {
+      auto bytes = sheet.load();
+      SOJOURN_TRY(bytes);
+      SheetReader reader(std::move(*bytes), sheet.time, labels_, rules.wants_label);
+      while (next_wanted_flow(reader, sheet, rules)) {
+        if (!take_rows(reader, sheet, rules)) return undecodable("classes", sheet);
+      }
+      if (reader.failed()) return undecodable("rows", sheet);
+    }
+    visit_rows({}, rules, visit);
+    return {};
+  }
+  Inputs inputs(sheets, rules, labels_);
   while (inputs.first() != nullptr) {
     const FlowKey flow = inputs.first()->next;
     for (Inputs::Input* input = inputs.first(); input != nullptr && input->next == flow; input = inputs.first()) {
       if (input->reader && !take_rows(*input->reader, *input->sheet, rules))
-        return fail("classes of time {} cannot be decoded", input->sheet->time);
+        return undecodable("classes", *input->sheet);
       SOJOURN_TRY(inputs.advance());
     }
-    if (!rules.pools && !visit_rows(flow, rules, visit)) break;
+    if (!visit_rows(flow, rules, visit)) break;
   }
-  if (rules.pools) visit_rows({}, rules, visit);
   return {};
 }
 

@@ -180,5 +180,52 @@ TEST_P(ArchiveFormat, ReadsWhole) {
   expect_rows_of(GetParam(), copy);
 }
 
+/// A carrier may hold a hash that was made from these bytes.
+TEST(ReportSums, KeepTheirBytesFromReleaseToRelease) {
+  samples::Replica replica;
+  load(replica, "tests/fixtures/archive-v4");
+  results::Query query = samples::everything(RowKind::path, 0);
+  query.by_carrier = query.sums = true;
+  ByteWriter all;
+  for (const auto& [name, sum] : replica.archive->answer(query, samples::both_shards, {}).sums) put(all, sum.sheet);
+  EXPECT_GT(all.view().size(), 1000);
+  EXPECT_EQ(results::to_hex(results::hash_of_sums(all.view())),
+            "f45ff4b6f28d6699313051d7ada63f76b787101a04cf697b33eb602e2a30b238");
+}
+
+TEST_P(ArchiveFormat, GainsLongSumsThatGiveTheSameRows) {
+  samples::Replica replica;
+  load(replica, GetParam());
+  const Tip tip = *replica.archive->tip(0);
+  FinalRanges later = tip.final_ranges;
+  later.add(config::Lane::between(1, 2), SlotRange{samples::midnight + 200'000, samples::midnight + 200'001});
+  replica.commit(
+      std::array{results::Block{{0, tip.header.height + 1, tip.hash, results::hash_of_body({}), later.encode()}}});
+
+  const results::Query paths{.start = samples::midnight,
+                             .end = samples::midnight + 86'400,
+                             .step = 0,
+                             .rates = {{0, 2 * samples::midnight, 1}}};
+  results::Query flows = paths;
+  flows.kind = RowKind::flow;
+  // The first minutes have expired.
+  flows.start = (replica.read(samples::everything(RowKind::flow, 60)).rows.at(0).time / 3600 + 1) * 3600;
+  results::Query watch = flows;
+  watch.flows = {{}};
+  watch.pools = watch.by_carrier = true;
+  const auto all_rows = [&] {
+    return std::array{replica.read(paths).rows, replica.read(flows).rows, replica.read(watch).rows};
+  };
+  const auto before = all_rows();
+  EXPECT_THAT(before, testing::Each(testing::Not(testing::IsEmpty())));
+  replica.archive->set_watches({{0, std::make_shared<const config::Network>(config::Network{.watches = {{"all"}}})}});
+  replica.maintain(1h);
+  for (const char* made : {"flowhours", "episodedays", "_1.v1"}) {
+    EXPECT_THAT(or_throw(replica.disk->list("")),
+                testing::Contains(testing::Field(&FileInfo::name, testing::HasSubstr(made))));
+  }
+  EXPECT_EQ(all_rows(), before);
+}
+
 }  // namespace
 }  // namespace sojourn::store

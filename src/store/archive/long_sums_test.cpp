@@ -293,5 +293,32 @@ TEST_F(StoredSums, HoldEachEpisodeOnceAndWhole) {
   EXPECT_EQ(found, outages);
 }
 
+TEST_F(StoredSums, GiveTheEpisodesThatOneLookAtTheWholePeriodFinds) {
+  for (Second start = 0; start <= 4 * day; start += day) {
+    for (Second time = start - 20; time < start + 20; ++time) {
+      const match::Tally tally{.counts = {.delivered = 4}, .timed = 4};
+      match::Entry entry{"ops-1", tally, {}, {{.one_in = 1, .delay_error = 5ms}}, {9, 9, 9, 9}};
+      entry.circumstances.front().unknown_because = {{Reason::capture_drops, "north-1"}};
+      match::Verdict verdict{.time = midnight + time, .src_site = "ops", .dst_site = "north"};
+      verdict.segments.push_back({.segment = results::Segment::wan, .settled = true, .entries = {entry}});
+      // This circuit's traffic is away for three days.
+      match::Entry other{.from = "ops-2", .circumstances = {{.one_in = 1}}};
+      other.rowless = other.deserted = time == 15;
+      other.path.counts.delivered = other.deserted ? 0 : 50;
+      if (time <= 15 || time > 3 * day) verdict.segments.back().entries.push_back(other);
+      commit({&verdict, 1});
+    }
+  }
+  settle(replica_);
+  Query query = whole(RowKind::path);
+  query.end = midnight + 5 * day;
+  query.by_carrier = query.episodes = true;
+  const std::vector<results::Row> at_once = seconds_.read(query).rows;
+  ASSERT_EQ(at_once.at(0).episodes.size(), 10);
+  ASSERT_EQ(at_once.at(1).episodes.at(0).end, midnight + 3 * day + 1);
+  query.state = results::State::final;
+  EXPECT_EQ(replica_.read(query).rows, at_once);
+}
+
 }  // namespace
 }  // namespace sojourn::store

@@ -313,12 +313,8 @@ std::vector<results::LazySheet> Walk::sheets_of(std::span<const Ref> refs) {
     const auto& provisional = ref.opened->source->provisional;
     sheets.back().losses_pending = provisional && !provisional->shows_losses;
     sheets.back().length = resolution_of(ref.opened->source->tier());
-    if (ref.table() != Table::pools) continue;
-    if (is_pool_of_paths(ref.outline->first)) {
-      sheets.back().first = {};
-    } else {
+    if (ref.table() == Table::pools && !is_pool_of_paths(ref.outline->first))
       sheets.back().chosen_flows = {&ref.outline->first, 1};
-    }
   }
   return sheets;
 }

@@ -11,7 +11,27 @@ using results::Trouble;
 constexpr Format day_format{"a day's episodes", 1};
 constexpr Second day_length = resolution_of(Tier::episode_days);
 
-Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, results::Segments segments) {
+/// These can last for months, and are plain runs of seconds. So they are cut at midnight and joined again.
+bool is_a_run(const Episode& one) { return one.trouble == Trouble::blind_tap || one.trouble == Trouble::bad_clock; }
+
+std::vector<Episode> episodes_around(Range period, const results::Figures& row) {
+  std::vector<Episode> episodes = find_episodes(row.trace, row.timeline);
+  std::erase_if(episodes, [&](const Episode& one) {
+    return one.trouble == Trouble::moved || one.trouble == Trouble::relief ||
+           (is_a_run(one) && !overlap(period, {one.start, one.end}));
+  });
+  for (Episode& one : episodes) {
+    if (!is_a_run(one) || (one.start >= period.begin && one.end <= period.end)) continue;
+    one.start = std::max(one.start, period.begin);
+    one.end = std::min(one.end, period.end);
+    if (one.trouble == Trouble::bad_clock)
+      one.sent = static_cast<uint64_t>(results::Volumes(row.trace.volumes).between(one.start, one.end));
+  }
+  return episodes;
+}
+
+Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, Range period,
+                                  results::Segments segments) {
   EpisodesByRow found;
   results::Labels labels;
   results::MergeRules rules{.roll_up = true, .by_carrier = true, .traces = true};
@@ -19,7 +39,7 @@ Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, re
     return (segments & results::only(label.segment)) != 0;
   };
   const auto find = [&](const FlowKey&, std::span<const results::Figures* const> rows) {
-    for (const results::Figures* row : rows) found[row_name(*row, labels)] = find_episodes(row->trace, row->timeline);
+    for (const results::Figures* row : rows) found[row_name(*row, labels)] = episodes_around(period, *row);
     return true;
   };
   SOJOURN_TRY(results::SheetMerger(labels).merge(sheets, rules, find));
@@ -28,7 +48,7 @@ Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, re
 
 bool any_crosses(const EpisodesByRow& all, Second time) {
   const auto crosses = [time](const Episode& one) {
-    return one.start <= time && std::max(one.end, one.quiet_until) >= time;
+    return !is_a_run(one) && one.start <= time && std::max(one.end, one.quiet_until) >= time;
   };
   return std::ranges::any_of(all, [&](const auto& row) { return std::ranges::any_of(row.second, crosses); });
 }
@@ -82,7 +102,6 @@ class Finder {
         SOJOURN_TRY(add_stretch_from(reached).map([&](Second end) { reached = end; }));
       }
     }
-    for (auto& [row, episodes] : all_) std::ranges::stable_sort(episodes, {}, place_of);
     return std::move(all_);
   }
 
@@ -99,7 +118,7 @@ class Finder {
     EpisodesByRow found;
     const Range reach = reach_of(Tier::episode_days, period);
     const auto find = [&](Walk& walk, std::span<const Walk::Ref> refs) {
-      return episodes_in(walk.sheets_of(refs), segments_of(plan_.query())).map([&](EpisodesByRow some) {
+      return episodes_in(walk.sheets_of(refs), period, segments_of(plan_.query())).map([&](EpisodesByRow some) {
         found = std::move(some);
       });
     };
@@ -126,7 +145,22 @@ class Finder {
   }
 
   void add(const EpisodesByRow& more) {
-    for (const auto& [row, episodes] : more) std::ranges::copy(episodes, std::back_inserter(all_[row]));
+    for (const auto& [row, episodes] : more) {
+      std::vector<Episode>& earlier = all_[row];
+      for (const Episode& one : episodes) {
+        const auto is_its_start = [&](const Episode& other) {
+          return other.end == one.start && other.trouble == one.trouble && other.cause == one.cause;
+        };
+        const bool may_be_cut = is_a_run(one) && one.start % day_length == 0;
+        const auto start = may_be_cut ? std::find_if(earlier.rbegin(), earlier.rend(), is_its_start) : earlier.rend();
+        if (start == earlier.rend()) {
+          earlier.push_back(one);
+        } else {
+          start->end = one.end;
+          start->sent += one.sent;
+        }
+      }
+    }
   }
 
   Plan& plan_;
@@ -143,8 +177,8 @@ RowName row_name(const results::Figures& row, const results::Labels& labels) {
   return {label.segment, labels.probe(label.from), std::string(labels.carrier_of(row.terms.label))};
 }
 
-Result<Bytes> encode_episodes(std::span<const results::LazySheet> sheets) {
-  return episodes_in(sheets, results::every_segment).map([&](EpisodesByRow around) {
+Result<Bytes> encode_episodes(Range day, std::span<const results::LazySheet> sheets) {
+  return episodes_in(sheets, day, results::every_segment).map([&](EpisodesByRow around) {
     std::erase_if(around, [](const auto& row) { return row.second.empty(); });
     return pack(day_format, around);
   });
@@ -154,6 +188,12 @@ Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const W
   Finder finder(plan, refs.front());
   SOJOURN_TRY(finder.read_days(walk, refs));
   return std::move(finder).find_all();
+}
+
+std::vector<Episode> with_moves(std::vector<Episode> episodes, const results::Timeline& timeline) {
+  std::ranges::move(results::find_moves(timeline.states()), std::back_inserter(episodes));
+  std::ranges::stable_sort(episodes, {}, place_of);
+  return episodes;
 }
 
 }  // namespace sojourn::store

@@ -1,8 +1,8 @@
 // Finds the episodes of a long period day by day, so that each day's can be stored.
 //
-// A day's episodes are found with some hours on each side in view. If none crosses either midnight, the day stands
-// alone. The rest of the period is read in unbroken stretches. A day that has no shortcut is treated in just the same
-// way, so every replica finds the same episodes, whatever it has stored.
+// A day's episodes are found with some hours on each side in view. If no outage, loss or delay crosses either midnight,
+// the day stands alone. The rest of the period is read in unbroken stretches. A day that has no shortcut is treated in
+// just the same way, so every replica finds the same episodes, whatever it has stored.
 #pragma once
 
 #include "store/archive/query/plan.h"
@@ -21,10 +21,13 @@ struct RowName {
 
 using EpisodesByRow = std::map<RowName, std::vector<results::Episode>>;
 
-/// For the table of episodes. `sheets` are one direction's paths, over the reach of a day.
-[[nodiscard]] Result<Bytes> encode_episodes(std::span<const results::LazySheet> sheets);
+/// For the table of episodes. `sheets` are one direction's paths, over the reach of `day`.
+[[nodiscard]] Result<Bytes> encode_episodes(Range day, std::span<const results::LazySheet> sheets);
 
-/// Those of the plan's whole window. `refs` are one direction's paths and episodes in it.
+/// Those of the plan's whole window, but for moves. `refs` are one direction's paths and episodes in it.
 [[nodiscard]] Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const Walk::Ref> refs);
+/// Completes one row's. Moves may last any time, and need only the timeline, which days keep.
+[[nodiscard]] std::vector<results::Episode> with_moves(std::vector<results::Episode> episodes,
+                                                       const results::Timeline& timeline);
 
 }  // namespace sojourn::store

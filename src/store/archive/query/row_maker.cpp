@@ -78,7 +78,7 @@ bool RowMaker::take_row(const FlowKey& flow, const Figures& figures, std::option
   if (filter_ && !filter_(flow, figures)) return true;
   std::vector<results::Episode> episodes;
   if (query_.episodes) {
-    episodes = subject_.episodes ? (*subject_.episodes)[row_name(figures, labels_)]
+    episodes = subject_.episodes ? with_moves((*subject_.episodes)[row_name(figures, labels_)], figures.timeline)
                                  : find_episodes(figures.trace, figures.timeline);
     if (episodes.empty() && !may_hide_trouble(figures, subject_.interval.end)) return true;
   }

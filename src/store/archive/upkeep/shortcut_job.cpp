@@ -56,7 +56,7 @@ class EpisodeDay final : public ShortcutJob {
   Result<> add_stages(const WantedPools& /*pools*/) override {
     const Range reach = reach_of(Tier::episode_days, pack().times);
     return add_stage_for({}, {.interval_at = [reach](Second) { return reach; }}, [this](Group group) {
-      return encode_episodes(walk().sheets_of(group)).map([&](Bytes bytes) {
+      return encode_episodes(pack().times, walk().sheets_of(group)).map([&](Bytes bytes) {
         unwritten().push_back({name_for(group, Table::episodes), std::nullopt, std::move(bytes)});
         unwritten().back().name.time = pack().times.begin;
         return true;
