@@ -209,7 +209,7 @@ TEST_P(ArchiveFormat, GainsLongSumsThatGiveTheSameRows) {
   results::Query flows = paths;
   flows.kind = RowKind::flow;
   // The first minutes have expired.
-  flows.start = (replica.read(samples::everything(RowKind::flow, 60)).rows.at(0).time / 3600 + 1) * 3600;
+  flows.start = replica.read(samples::everything(RowKind::flow, 60)).rows.at(0).time;
   results::Query watch = flows;
   watch.flows = {{}};
   watch.pools = watch.by_carrier = true;
@@ -220,11 +220,13 @@ TEST_P(ArchiveFormat, GainsLongSumsThatGiveTheSameRows) {
   EXPECT_THAT(before, testing::Each(testing::Not(testing::IsEmpty())));
   replica.archive->set_watches({{0, std::make_shared<const config::Network>(config::Network{.watches = {{"all"}}})}});
   replica.maintain(1h);
+  EXPECT_EQ(all_rows(), before);
+  // The first fixture has no hour with all its minutes.
+  if (GetParam().ends_with("v1")) return;
   for (const char* made : {"flowhours", "episodedays", "_1.v1"}) {
     EXPECT_THAT(or_throw(replica.disk->list("")),
                 testing::Contains(testing::Field(&FileInfo::name, testing::HasSubstr(made))));
   }
-  EXPECT_EQ(all_rows(), before);
 }
 
 }  // namespace

@@ -27,29 +27,33 @@ class LruCache {
   }
 
   void put(const Key& key, std::shared_ptr<Value> value, size_t cost) {
+    Items gone;
     const std::lock_guard lock(mutex_);
-    erase_locked(key);
+    erase_locked(key, gone);
     newest_first_.push_front({key, std::move(value), cost});
     by_key_.emplace(key, newest_first_.begin());
     total_ += cost;
-    trim();
+    trim(gone);
   }
 
   void set_capacity(size_t capacity) {
+    Items gone;
     const std::lock_guard lock(mutex_);
     capacity_ = capacity;
-    trim();
+    trim(gone);
   }
 
   void erase(const Key& key) {
+    Items gone;
     const std::lock_guard lock(mutex_);
-    erase_locked(key);
+    erase_locked(key, gone);
   }
 
   /// Drops what has not been used since the last call, so that what was read once does not fill the capacity.
   void drop_idle() {
+    Items gone;
     const std::lock_guard lock(mutex_);
-    while (!newest_first_.empty() && newest_first_.back().idle) erase_locked(newest_first_.back().key);
+    while (!newest_first_.empty() && newest_first_.back().idle) erase_locked(newest_first_.back().key, gone);
     for (Item& item : newest_first_) item.idle = true;
   }
 
@@ -61,22 +65,25 @@ class LruCache {
     bool idle = false;
   };
 
-  void trim() {
-    while (total_ > capacity_) erase_locked(newest_first_.back().key);
+  /// What is taken out goes once the lock is released, since closing a file takes a while.
+  using Items = std::list<Item>;
+
+  void trim(Items& gone) {
+    while (total_ > capacity_) erase_locked(newest_first_.back().key, gone);
   }
 
-  void erase_locked(const Key& key) {
+  void erase_locked(const Key& key, Items& gone) {
     const auto found = by_key_.find(key);
     if (found == by_key_.end()) return;
     total_ -= found->second->cost;
-    newest_first_.erase(found->second);
+    gone.splice(gone.end(), newest_first_, found->second);
     by_key_.erase(found);
   }
 
   std::mutex mutex_;
   size_t capacity_;
   size_t total_ = 0;
-  std::list<Item> newest_first_;
+  Items newest_first_;
   std::map<Key, typename std::list<Item>::iterator> by_key_;
 };
 

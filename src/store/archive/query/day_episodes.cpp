@@ -14,6 +14,11 @@ constexpr Second day_length = resolution_of(Tier::episode_days);
 /// These can last for months, and are plain runs of seconds. So they are cut at midnight and joined again.
 bool is_a_run(const Episode& one) { return one.trouble == Trouble::blind_tap || one.trouble == Trouble::bad_clock; }
 
+bool may_have_moved(const results::Figures& row) {
+  return std::ranges::any_of(row.timeline.states().minutes(),
+                             [](const results::Minutes& run) { return ((run.good | run.unclear) & run.proven) != 0; });
+}
+
 std::vector<Episode> episodes_around(Range period, const results::Figures& row) {
   std::vector<Episode> episodes = find_episodes(row.trace, row.timeline);
   std::erase_if(episodes, [&](const Episode& one) {
@@ -39,7 +44,11 @@ Result<EpisodesByRow> episodes_in(std::span<const results::LazySheet> sheets, Ra
     return (segments & results::only(label.segment)) != 0;
   };
   const auto find = [&](const FlowKey&, std::span<const results::Figures* const> rows) {
-    for (const results::Figures* row : rows) found[row_name(*row, labels)] = episodes_around(period, *row);
+    for (const results::Figures* row : rows) {
+      std::vector<Episode> episodes = episodes_around(period, *row);
+      if (!episodes.empty() || may_hide_trouble(*row) || may_have_moved(*row))
+        found[row_name(*row, labels)] = std::move(episodes);
+    }
     return true;
   };
   SOJOURN_TRY(results::SheetMerger(labels).merge(sheets, rules, find));
@@ -56,7 +65,6 @@ bool any_crosses(const EpisodesByRow& all, Second time) {
 EpisodesByRow starting_in(Range times, EpisodesByRow all) {
   for (auto& [row, episodes] : all)
     std::erase_if(episodes, [&](const Episode& one) { return !times.contains(one.start); });
-  std::erase_if(all, [](const auto& row) { return row.second.empty(); });
   return all;
 }
 
@@ -178,8 +186,7 @@ RowName row_name(const results::Figures& row, const results::Labels& labels) {
 }
 
 Result<Bytes> encode_episodes(Range day, std::span<const results::LazySheet> sheets) {
-  return episodes_in(sheets, day, results::every_segment).map([&](EpisodesByRow around) {
-    std::erase_if(around, [](const auto& row) { return row.second.empty(); });
+  return episodes_in(sheets, day, results::every_segment).map([](const EpisodesByRow& around) {
     return pack(day_format, around);
   });
 }

@@ -19,6 +19,12 @@ struct RowName {
 };
 [[nodiscard]] RowName row_name(const results::Figures& row, const results::Labels& labels);
 
+/// A reader of episodes must learn of tunnels, and of time that has no trace, or it would take them for no trouble.
+[[nodiscard]] inline bool may_hide_trouble(const results::Figures& row) {
+  return row.extras.unseen != 0 || row.timeline.has_unrecorded();
+}
+
+/// A row with none is there too if it may have a move, or hide trouble. Any other is of no interest to that reader.
 using EpisodesByRow = std::map<RowName, std::vector<results::Episode>>;
 
 /// For the table of episodes. `sheets` are one direction's paths, over the reach of `day`.

@@ -20,11 +20,6 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
-/// A reader of episodes must learn of tunnels, and of time that has no trace, or it would take them for no trouble.
-bool may_hide_trouble(const Figures& figures, Second end) {
-  return figures.extras.unseen != 0 || figures.timeline.availability(end, 1).unrecorded != 0;
-}
-
 }  // namespace
 
 bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
@@ -80,7 +75,7 @@ bool RowMaker::take_row(const FlowKey& flow, const Figures& figures, std::option
   if (query_.episodes) {
     episodes = subject_.episodes ? with_moves((*subject_.episodes)[row_name(figures, labels_)], figures.timeline)
                                  : find_episodes(figures.trace, figures.timeline);
-    if (episodes.empty() && !may_hide_trouble(figures, subject_.interval.end)) return true;
+    if (episodes.empty() && !may_hide_trouble(figures)) return true;
   }
   Row row = row_of(flow, figures, false);
   row.dscp = dscp;

@@ -163,8 +163,10 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
                             waits_in(refs)};
   std::vector<Walk::Ref> paths;
   if (!plan_.episode_days().empty()) {
-    SOJOURN_TRY(
-        episodes_by_days(plan_, walk, refs).map([&](EpisodesByRow found) { subject.episodes = std::move(found); }));
+    auto found = episodes_by_days(plan_, walk, refs);
+    SOJOURN_TRY(found);
+    if (found->empty()) return {};
+    subject.episodes = std::move(*found);
     refs = paths = refs_within(refs, Table::paths, {});
   }
   if (query().sums) SOJOURN_TRY(add_sums(subject, walk.sheets_of(refs), sums_));
