@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 namespace sojourn::batch {
 namespace {
@@ -9,14 +10,27 @@ namespace {
 constexpr uint64_t checks_last_slots = 10min / slot_length;
 /// Past this many flows, more get no checks, and their repeats stay ambiguous.
 constexpr size_t most_checked_flows = 65536;
-/// That is 16 MiB, which lasts for 40,000 samples a second.
-constexpr size_t most_buckets = 1 << 18;
+/// That is 16 MiB, which lasts for 65,000 samples a second.
+constexpr size_t most_buckets = 1 << 17;
 /// At this load, fewer than one digest in 100 is forgotten before its time.
-constexpr double newcomers_in_a_bucket = 2.5;
+constexpr double newcomers_in_a_bucket = 8;
 
 FlowKey without_dscp(FlowKey flow) {
   flow.dscp = 0;
   return flow;
+}
+
+/// The item at `place` makes way.
+template <typename Item, size_t Size>
+[[gnu::always_inline]] inline void put_first(std::array<Item, Size>& items, size_t place, Item item) {
+  if (place == Size - 1) [[likely]] {
+    // By way of a copy, which takes a few vector moves and no library call.
+    const std::array<Item, Size> old = items;
+    std::memcpy(&items[1], old.data(), sizeof old - sizeof item);
+  } else {
+    std::copy_backward(items.begin(), &items[place], &items[place + 1]);
+  }
+  items[0] = item;
 }
 
 }  // namespace
@@ -36,7 +50,11 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples, Nano
   groups_.assign(std::bit_ceil(4 * samples.size()), {});
   for (size_t index = 0; index < by_time_.size(); ++index) {
     constexpr size_t lookahead = 16;
-    if (index + lookahead < by_time_.size()) __builtin_prefetch(&bucket_of(*by_time_[index + lookahead]));
+    if (index + lookahead < by_time_.size()) {
+      const Bucket& bucket = bucket_of(*by_time_[index + lookahead]);
+      __builtin_prefetch(&bucket.tags);
+      __builtin_prefetch(&bucket.memos);
+    }
     add(*by_time_[index]);
   }
   return kept_;
@@ -44,12 +62,13 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples, Nano
 
 void RepeatFinder::make_room(size_t samples) {
   const auto newcomers = static_cast<double>(samples * ((loss_wait_ + repeat_memory_beyond_wait) / slot_length));
-  for (size_t size = recent_.size();
-       size < most_buckets && newcomers > newcomers_in_a_bucket * static_cast<double>(size); size *= 2) {
-    // A digest's new bucket is one of the two that begin as its old one.
-    recent_.resize(2 * size);
-    std::copy_n(recent_.data(), size, &recent_[size]);
-  }
+  const size_t size = std::min(std::bit_ceil(static_cast<size_t>(newcomers / newcomers_in_a_bucket)), most_buckets);
+  if (size <= recent_.size()) return;
+  // A digest's new bucket is one of those that begin as its old one.
+  std::vector<Bucket> larger;
+  larger.reserve(size);
+  while (larger.size() < size) larger.insert(larger.end(), recent_.begin(), recent_.end());
+  recent_ = std::move(larger);
 }
 
 [[gnu::always_inline]] inline RepeatFinder::Group& RepeatFinder::group_of(const packet::Sample& sample) {
@@ -95,16 +114,19 @@ void RepeatFinder::make_room(size_t samples) {
 
 [[gnu::always_inline]] inline void RepeatFinder::recall(Kept& kept, Group& group) {
   const packet::Sample& sample = *kept.sample;
-  auto& memos = bucket_of(sample).memos;
+  auto& [tags, memos] = bucket_of(sample);
   const uint32_t tag = std::max(static_cast<uint32_t>(scattered(sample.digest) >> 8), 1U);
+  uint32_t matches = 0;
+#pragma GCC unroll 1  // Unrolled, it would not become vector code.
+  for (const uint32_t other : tags) matches += other == tag ? 1 : 0;
   // Without one of its own, it takes the place of the oldest.
-  auto* const place = std::ranges::find(memos.begin(), memos.end() - 1, tag, &Memo::tag);
-  const Memo earlier = *place;
-  const bool is_same = earlier.tag == tag && earlier.check == sample.check;
+  const size_t place = matches == 0 ? tags.size() - 1 : std::ranges::find(tags, tag) - tags.begin();
+  const Memo earlier = memos[place];
+  const bool is_same = matches > 0 && earlier.check == sample.check;
   group.highest_limit = std::max({group.highest_limit, sample.hop_limit, is_same ? earlier.highest_limit : uint8_t{0}});
-  std::copy_backward(memos.begin(), place, place + 1);
-  memos[0] = {tag, sample.check, group.highest_limit, static_cast<uint8_t>(slots_ / slots_per_second)};
-  if (earlier.tag != tag) return;
+  put_first(tags, place, tag);
+  put_first(memos, place, {sample.check, group.highest_limit, static_cast<uint8_t>(slots_ / slots_per_second)});
+  if (matches == 0) return;
   kept.repeated = true;
   const std::chrono::seconds age(static_cast<uint8_t>(memos[0].second - earlier.second));
   kept.is_late_repeat = is_same && age > 0s && age + 1s > loss_wait_;

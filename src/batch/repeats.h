@@ -49,14 +49,14 @@ class RepeatFinder {
 
   /// What is remembered of a digest.
   struct Memo {
-    uint32_t tag = 0;
     uint16_t check = 0;
     uint8_t highest_limit = 0;
     uint8_t second = 0;  ///< When it last passed. It wraps round.
   };
-  /// One cache line, with the latest first.
-  struct alignas(64) Bucket {
-    std::array<Memo, 8> memos;
+  /// Two cache lines, with the latest first. A smaller bucket would have to stay emptier, or chance would overfill it.
+  struct alignas(128) Bucket {
+    std::array<uint32_t, 16> tags{};
+    std::array<Memo, 16> memos;
   };
 
   void make_room(size_t samples);
@@ -71,7 +71,7 @@ class RepeatFinder {
   std::vector<Kept> kept_;
   /// By digest and check, with linear probing. At most a quarter full.
   std::vector<Group> groups_;
-  std::vector<Bucket> recent_ = std::vector<Bucket>(1 << 14);
+  std::vector<Bucket> recent_ = std::vector<Bucket>(1 << 13);
   Nanos loss_wait_{};
   boost::unordered_flat_map<FlowKey, uint64_t> checked_until_;  ///< Without DSCP, and in slots since the start.
   uint64_t slots_ = 0;
