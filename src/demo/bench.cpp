@@ -81,13 +81,16 @@ class Costs {
   [[nodiscard]] std::string describe_links(uint64_t records) const {
     double least = 0;
     double most = 0;
+    Nanos lateness{};
     for (size_t site = 0; const LinkMeter& meter : run_.relay().meters()) {
       const double one_percent = emulation_.scenario().group_of(site++).link_mbps * 1e4;
       least = std::max(least, meter.least_peak_bits_per_second() / one_percent);
+      if (meter.peak_bits_per_second() / one_percent > most) lateness = meter.peak_lateness();
       most = std::max(most, meter.peak_bits_per_second() / one_percent);
     }
-    return fmt::format("peak report rate in any 100 ms: at least {:.3f}% of its link, and {:.3f}% as read\n", least,
-                       most) +
+    return fmt::format(
+               "peak report rate in any 100 ms: at least {:.3f}% of its link, and {:.3f}% as read, up to {} ms late\n",
+               least, most, lateness / 1ms) +
            fmt::format("wire bytes per record: {:.2f}\n",
                        per(static_cast<double>(wire_bytes() - bytes_before_), records));
   }

@@ -20,15 +20,25 @@ class LinkMeter {
   [[nodiscard]] double peak_bits_per_second() const { return as_read_.bits_per_second(); }
   /// The same, counting in each window only the bytes that surely came within it. Late reads lower it.
   [[nodiscard]] double least_peak_bits_per_second() const { return surely_.bits_per_second(); }
+  /// The longest that any byte of the first of those two peaks may have lain unread.
+  [[nodiscard]] Nanos peak_lateness() const { return as_read_.lateness(); }
 
  private:
   class Peak {
    public:
-    void add(Nanos since, Nanos now, uint64_t bytes);
+    void add(Nanos since, Nanos now, uint64_t bytes, Nanos lateness);
     [[nodiscard]] double bits_per_second() const;
+    [[nodiscard]] Nanos lateness() const { return lateness_; }
 
    private:
-    std::deque<std::pair<Nanos, uint64_t>> recent_;
+    struct Read {
+      Nanos since;
+      uint64_t bytes;
+      Nanos lateness;
+    };
+
+    std::deque<Read> recent_;
+    Nanos lateness_{};
     uint64_t recent_bytes_ = 0;
     uint64_t most_bytes_ = 0;
   };

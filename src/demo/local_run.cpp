@@ -1,7 +1,9 @@
 #include "demo/local_run.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json.hpp>
@@ -48,6 +50,12 @@ void raise_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // The kernel stops a thread for tens of milliseconds to enlarge the table of descriptors. In the relay that would
+  // read as a burst of reports, so it is enlarged now.
+  constexpr rlim_t ample = 1 << 14;
+  if (const int high = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(limit.rlim_cur, ample) - 1));
+      high >= 0)
+    close(high);
 }
 
 Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {

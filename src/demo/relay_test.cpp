@@ -31,6 +31,7 @@ TEST(LinkMeter, BytesReadAfterAStallNeedNotBeABurst) {
   EXPECT_EQ(meter.wire_bytes(), 1052 + 152);
   EXPECT_EQ(meter.peak_bits_per_second(), (1052 + 152) * 80);
   EXPECT_EQ(meter.least_peak_bits_per_second(), 152 * 80);
+  EXPECT_EQ(meter.peak_lateness(), 300ms);
 }
 
 class Relaying : public testing::Test {
