@@ -99,6 +99,10 @@ Trimmings read_trimmings(const IpPacket& packet, uint32_t limit) {
     trimmings.is_syn_without_id = packet.id == 0;
     return trimmings;
   }
+  // Nearly all segments have no options, or only two bytes of padding and their timestamps.
+  const uint32_t option_bytes = tcp_data_start(hashed) - tcp_header_bytes;
+  if (option_bytes == 0 || (option_bytes == 12 && load<uint32_t>(&hashed[tcp_header_bytes]) == 0x0a080101)) [[likely]]
+    return trimmings;
   constexpr uint64_t odd = 0x9e3779b97f4a7c15;
   for (const uint8_t byte : find_options(hashed).sack_edges)
     trimmings.numbers = (std::rotl(trimmings.numbers, 32) ^ byte) * odd;
