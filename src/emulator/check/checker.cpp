@@ -106,6 +106,13 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
     if (!passage.watch_only) cells[ordinal].path.truth.add(passage, sure);
     if (with_flows) cells[ordinal].flows[passage.flow].truth.add(passage, sure);
   }
+  if (second_ == flows_from_ && passage.first < second_) {
+    // A guessed second may put it in the first flow rows that are read, or before them.
+    Passage unsure = passage;
+    unsure.may_be_absent = true;
+    unsure.measurable = false;
+    totals.evenness[1].count(unsure);
+  }
   if (passage.first != second_) return;
   if (total_flows_) totals.flows[passage.flow].truth.count(passage, !passage.may_be_absent);
   if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
