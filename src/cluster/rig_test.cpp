@@ -105,6 +105,8 @@ batch::Batch Rig::batch_of(const std::string& name, Slot slot) const {
   for (int other = 0; other < sites; ++other) {
     if (other == probe.site) continue;
     for (const auto direction : {batch::Direction::outbound, batch::Direction::inbound}) {
+      if (!(direction == batch::Direction::outbound ? sends(probe.site, other, slot) : sends(other, probe.site, slot)))
+        continue;
       const batch::Slice slice = direction == batch::Direction::outbound
                                      ? slice_of(probe.site, other, slot, probe.edge ? 0 : 1)
                                      : slice_of(other, probe.site, slot, probe.edge ? 3 : 2);

@@ -83,6 +83,8 @@ class Rig {
   std::map<std::string, Server> servers;
   std::map<std::string, Probe> probes;
   int sites;
+  /// Whether one site sends to another in a slot. fault_in() takes it that all always do.
+  std::function<bool(int, int, Slot)> sends = [](int, int, Slot) { return true; };
   /// The longest that keep_reading() has seen from a second's end until its row was final.
   Nanos worst_time_to_final{};
 

@@ -1,35 +1,62 @@
 #include "store/final_ranges.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "store/inventory.h"
 
 namespace sojourn::store {
 namespace {
-constexpr Format format{"a block's final ranges", 1};
-/// The same, and then the write-offs. A shard with none keeps to version 1, so that earlier releases read its blocks.
-constexpr Format format_with_write_offs{format.name, 2};
-/// The same again, where a set of segments takes more than a byte: only while a lane with legs is partly final.
-constexpr Format format_with_legs{format.name, 3};
 
-/// In one byte, all the main segments stand for all.
-void write_set(ByteWriter& out, match::SegmentSet segments, const RangeSet& seconds, bool is_wide) {
-  is_wide ? put(out, segments) : put(out, static_cast<uint8_t>(segments));
-  put(out, seconds);
+constexpr Format format{"a block's final ranges", 3};
+constexpr uint8_t first_version_with_write_offs = 2;
+
+/// Few of the values differ. Each is written as its number among those, and the first of its kind follows that number.
+template <typename T>
+void put_numbered(ByteWriter& out, const std::vector<T>& values) {
+  boost::unordered_flat_map<Bytes, size_t> numbers;
+  size_t number = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    bool is_new = false;
+    if (index == 0 || values[index] != values[index - 1]) {
+      ByteWriter value;
+      put(value, values[index]);
+      const auto entry = numbers.try_emplace(value.take(), numbers.size());
+      std::tie(number, is_new) = std::pair(entry.first->second, entry.second);
+    }
+    out.varint(number);
+    if (is_new) put(out, values[index]);
+  }
 }
 
-std::pair<match::SegmentSet, RangeSet> read_set(ByteReader& in, bool is_wide) {
-  const uint64_t segments = is_wide ? in.varint() : in.fixed<uint8_t>();
-  if (segments > match::all_segments) in.reject();
-  RangeSet seconds;
-  get(in, seconds);
-  return {!is_wide && segments == match::main_segments ? match::all_segments : segments, std::move(seconds)};
+template <typename T>
+void get_numbered(ByteReader& in, size_t count, std::vector<T>& values) {
+  std::vector<T> kinds;
+  values.reserve(count);
+  while (values.size() < count && !in.failed()) {
+    const uint64_t number = in.varint();
+    if (number > kinds.size()) return in.reject();
+    if (number == kinds.size()) get(in, kinds.emplace_back());
+    values.push_back(kinds[number]);
+  }
 }
 
 }  // namespace
+
+size_t FinalRanges::place_of(config::SiteId site) {
+  const ptrdiff_t place = std::ranges::lower_bound(sites_, site) - sites_.begin();
+  if (place == std::ssize(sites_) || sites_[place] != site) {
+    sites_.insert(sites_.begin() + place, site);
+    site_seconds_.emplace(site_seconds_.begin() + place);
+  }
+  return place;
+}
 
 FinalRanges::Seconds& FinalRanges::seconds_of(config::Lane lane) {
   const auto place = std::ranges::lower_bound(lanes_, lane);
   const auto seconds = seconds_.begin() + (place - lanes_.begin());
   if (place != lanes_.end() && *place == lane) return *seconds;
+  for (const config::SiteId site : {lane.low, lane.high}) place_of(site);
   lanes_.insert(place, lane);
   return *seconds_.emplace(seconds);
 }
@@ -39,44 +66,91 @@ const FinalRanges::Seconds* FinalRanges::find(config::Lane lane) const {
   return place != lanes_.end() && *place == lane ? &seconds_[place - lanes_.begin()] : nullptr;
 }
 
+const RangeSet& FinalRanges::of_site(config::SiteId site) const {
+  static const RangeSet none;
+  const auto place = std::ranges::lower_bound(sites_, site);
+  return place != sites_.end() && *place == site ? site_seconds_[place - sites_.begin()] : none;
+}
+
+RangeSet FinalRanges::of_both_sites(config::Lane lane) const {
+  return lane.low < lane.high && shard_of(lane) == shard_ ? of_site(lane.low) & of_site(lane.high) : RangeSet();
+}
+
+RangeSet FinalRanges::withheld(config::Lane lane) const {
+  const Seconds* held = find(lane);
+  return held != nullptr ? held->withheld : RangeSet();
+}
+
 void FinalRanges::Seconds::take_from_partly(const RangeSet& taken) {
   for (auto& [segments, seconds] : partly) seconds -= taken;
   std::erase_if(partly, [](const auto& set) { return set.second.empty(); });
 }
 
 void FinalRanges::add(config::Lane lane, Second second, match::SegmentSet segments) {
+  const SlotRange just{second, second + 1};
+  if (segments == match::all_segments) return add(lane, just);
   const match::SegmentSet before = at(lane, second);
   const match::SegmentSet after = before | segments;
   if (after == before) return;
+  if (after == match::all_segments) return add(lane, just);
   Seconds& seconds = seconds_of(lane);
-  if (before != 0) seconds.take_from_partly(SlotRange{second, second + 1});
-  if (after == match::all_segments) return seconds.wholly.add(second);
+  if (before != 0) seconds.take_from_partly(just);
   auto place = std::ranges::lower_bound(seconds.partly, after, {}, [](const auto& set) { return set.first; });
   if (place == seconds.partly.end() || place->first != after) place = seconds.partly.emplace(place, after, RangeSet());
   place->second.add(second);
 }
 
 void FinalRanges::add(config::Lane lane, const RangeSet& seconds) {
+  if (seconds.empty()) return;
   Seconds& held = seconds_of(lane);
   held.take_from_partly(seconds);
+  held.withheld -= seconds;
   held.wholly |= seconds;
 }
 
+void FinalRanges::withhold(config::Lane lane, const RangeSet& seconds) {
+  if (const RangeSet open = seconds - this->seconds(lane); !open.empty()) seconds_of(lane).withheld |= open;
+}
+
+void FinalRanges::add_to_site(uint32_t shard, config::SiteId site, const RangeSet& seconds) {
+  shard_ = shard;
+  const size_t place = place_of(site);
+  site_seconds_[place] |= seconds;
+}
+
+void FinalRanges::shorten() {
+  size_t kept = 0;
+  for (size_t index = 0; index < lanes_.size(); ++index) {
+    Seconds& held = seconds_[index];
+    const RangeSet implied = of_both_sites(lanes_[index]) - held.withheld;
+    held.wholly -= implied;
+    held.take_from_partly(implied);
+    if (held == Seconds()) continue;
+    if (kept != index) std::tie(lanes_[kept], seconds_[kept]) = std::pair(lanes_[index], std::move(held));
+    ++kept;
+  }
+  lanes_.resize(kept);
+  seconds_.resize(kept);
+}
+
 match::SegmentSet FinalRanges::at(config::Lane lane, Second second) const {
-  const Seconds* held = find(lane);
-  if (held == nullptr) return 0;
-  if (held->wholly.contains(second)) return match::all_segments;
-  for (const auto& [segments, seconds] : held->partly) {
+  static const Seconds unlisted;
+  const Seconds* found = find(lane);
+  const Seconds& held = found != nullptr ? *found : unlisted;
+  if (held.wholly.contains(second) || (!held.withheld.contains(second) && of_both_sites(lane).contains(second)))
+    return match::all_segments;
+  for (const auto& [segments, seconds] : held.partly) {
     if (seconds.contains(second)) return segments;
   }
   return 0;
 }
 
 RangeSet FinalRanges::seconds(config::Lane lane, match::SegmentSet segments) const {
+  RangeSet result = of_both_sites(lane);
   const Seconds* held = find(lane);
-  if (held == nullptr) return {};
-  RangeSet result = held->wholly;
-  if (segments == match::all_segments) return result;
+  if (held == nullptr) return result;
+  result -= held->withheld;
+  result |= held->wholly;
   for (const auto& [finished, seconds] : held->partly) {
     if ((segments & ~finished) == 0) result |= seconds;
   }
@@ -84,65 +158,100 @@ RangeSet FinalRanges::seconds(config::Lane lane, match::SegmentSet segments) con
 }
 
 Second FinalRanges::end() const {
-  Second end = second_of(earliest_slot);
-  for (const Seconds& held : seconds_) {
-    if (!held.wholly.empty()) end = std::max(end, held.wholly.hull().end);
-    for (const auto& [segments, seconds] : held.partly) end = std::max(end, seconds.hull().end);
-  }
-  return end;
+  const RangeSet all = gained_since({});
+  return all.empty() ? second_of(earliest_slot) : all.hull().end;
 }
 
 RangeSet FinalRanges::gained_since(const FinalRanges& before) const {
   RangeSet gained;
+  const auto include = [&](config::Lane lane) { gained |= seconds(lane) - before.seconds(lane); };
+  std::ranges::for_each(before.lanes_, include);
   for (size_t index = 0; index < lanes_.size(); ++index) {
     gained |= seconds_[index].wholly - before.seconds(lanes_[index]);
     for (const auto& [segments, seconds] : seconds_[index].partly)
       gained |= seconds - before.seconds(lanes_[index], segments);
   }
+  for (size_t place = 0; place < sites_.size(); ++place) {
+    if (before.sites_.empty()) {
+      gained |= site_seconds_[place];
+    } else if (!(site_seconds_[place] - before.of_site(sites_[place]) - gained).empty()) {
+      for (const config::SiteId other : sites_) {
+        if (const auto lane = config::Lane::between(sites_[place], other); shard_of(lane) == shard_) include(lane);
+      }
+    }
+  }
   return gained;
 }
 
 Bytes FinalRanges::encode() const {
-  constexpr size_t usual_bytes_for_a_lane = 32;
+  constexpr size_t usual_bytes_for_each = 6;
   ByteWriter out;
-  out.reserve(lanes_.size() * usual_bytes_for_a_lane);
-  const bool is_wide = std::ranges::any_of(seconds_, [](const Seconds& held) {
-    return !held.partly.empty() && held.partly.back().first >= match::main_segments;
-  });
-  out.fixed((is_wide ? format_with_legs : write_offs.empty() ? format : format_with_write_offs).version);
+  out.reserve((sites_.size() + lanes_.size()) * usual_bytes_for_each);
+  out.fixed(format.version);
+  out.varint(shard_);
+  out.varint(sites_.size());
+  for (config::SiteId previous = 0; const config::SiteId site : sites_)
+    out.varint(site - std::exchange(previous, site));
+  put_numbered(out, site_seconds_);
   out.varint(lanes_.size());
-  for (size_t index = 0; index < lanes_.size(); ++index) {
-    const Seconds& held = seconds_[index];
-    put(out, lanes_[index]);
-    out.varint(held.partly.size() + (held.wholly.empty() ? 0 : 1));
-    for (const auto& [segments, seconds] : held.partly) write_set(out, segments, seconds, is_wide);
-    if (!held.wholly.empty()) write_set(out, match::all_segments, held.wholly, is_wide);
+  for (auto previous = sites_.begin(); const config::Lane lane : lanes_) {
+    const auto low = std::ranges::lower_bound(sites_, lane.low);
+    out.varint(low - std::exchange(previous, low));
+    out.varint(std::ranges::lower_bound(sites_, lane.high) - sites_.begin());
   }
-  if (is_wide || !write_offs.empty()) put(out, write_offs);
+  put_numbered(out, seconds_);
+  put(out, fingerprints);
+  put(out, write_offs);
   return out.take();
+}
+
+void FinalRanges::read_sites_and_lanes(ByteReader& in) {
+  get(in, shard_);
+  sites_.resize(in.count());
+  for (config::SiteId previous = 0; config::SiteId & site : sites_) site = previous += in.varint();
+  get_numbered(in, sites_.size(), site_seconds_);
+  lanes_.resize(in.count());
+  for (uint64_t low = 0; config::Lane & lane : lanes_) {
+    low += in.varint();
+    const uint64_t high = in.varint();
+    if (std::max(low, high) >= sites_.size()) return in.reject();
+    lane = {sites_[low], sites_[high]};
+  }
+  get_numbered(in, lanes_.size(), seconds_);
+  get(in, fingerprints);
+}
+
+void FinalRanges::read_every_lane(ByteReader& in) {
+  lanes_.resize(in.count());
+  seconds_.reserve(lanes_.size());
+  for (config::Lane& lane : lanes_) {
+    get(in, lane);
+    sites_.insert(sites_.end(), {lane.low, lane.high});
+    Seconds& held = seconds_.emplace_back();
+    for (size_t left = in.count(); left > 0 && !in.failed(); --left) {
+      // In one byte, all the main segments stand for all.
+      const match::SegmentSet segments = in.fixed<uint8_t>();
+      get(in, segments == match::main_segments ? held.wholly : held.partly.emplace_back(segments, RangeSet()).second);
+    }
+  }
+  std::ranges::sort(sites_);
+  sites_.erase(std::ranges::unique(sites_).begin(), sites_.end());
+  site_seconds_.resize(sites_.size());
 }
 
 Result<FinalRanges> FinalRanges::decode(ByteView bytes) {
   ByteReader in(bytes);
   const auto version = in.fixed<uint8_t>();
-  if (version < format.version || version > format_with_legs.version)
-    return fail("{} have version {}, and this release reads up to {}", format.name, version, format_with_legs.version);
+  if (version == 0 || version > format.version)
+    return fail("{} have version {}, and this release reads up to {}", format.name, version, format.version);
   FinalRanges ranges;
-  ranges.lanes_.resize(in.count());
-  ranges.seconds_.reserve(ranges.lanes_.size());
-  for (config::Lane& lane : ranges.lanes_) {
-    get(in, lane);
-    Seconds& held = ranges.seconds_.emplace_back();
-    for (size_t left = in.count(); left > 0 && !in.failed(); --left) {
-      auto set = read_set(in, version == format_with_legs.version);
-      set.first == match::all_segments ? void(held.wholly = std::move(set.second))
-                                       : held.partly.push_back(std::move(set));
-    }
-  }
-  if (version >= format_with_write_offs.version) get(in, ranges.write_offs);
+  version == format.version ? ranges.read_sites_and_lanes(in) : ranges.read_every_lane(in);
+  if (version >= first_version_with_write_offs) get(in, ranges.write_offs);
   if (in.failed() || !in.rest().empty()) return fail("{} are damaged", format.name);
-  if (std::ranges::adjacent_find(ranges.lanes_, std::greater_equal()) != ranges.lanes_.end())
-    return fail("{} are out of order", format.name);
+  const auto is_in_order = [](const auto& all) {
+    return std::ranges::adjacent_find(all, std::greater_equal()) == all.end();
+  };
+  if (!is_in_order(ranges.sites_) || !is_in_order(ranges.lanes_)) return fail("{} are out of order", format.name);
   return ranges;
 }
 

@@ -5,6 +5,7 @@
 
 #include "batch/roster.h"
 #include "match/matcher.h"
+#include "match/quiet.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -61,11 +62,12 @@ Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const 
     SOJOURN_TRY(file);
     const config::NetworkPtr& network = (atlas->files_[revision.version] = *file)->network;
     if (!atlas->eras_.empty()) atlas->eras_.back().seconds.end = revision.in_force_from;
-    atlas->eras_.push_back({revision.version,
-                            network,
-                            {revision.in_force_from, second_of(latest_slot)},
-                            {match::reach(*network, 0, 0ns), match::reach(*network, 0, 24h)},
-                            batch::short_addresses((*file)->addresses)});
+    atlas->eras_.push_back(
+        {revision.version,
+         network,
+         {revision.in_force_from, second_of(latest_slot)},
+         {match::reach(*network, 0, 0ns), match::reach(*network, 0, 24h), match::quiet_reach(*network)},
+         batch::short_addresses((*file)->addresses)});
   }
   for (const config::Revision& revision : withdrawn) {
     const auto file = file_of(revision, previous);
@@ -94,12 +96,44 @@ void Atlas::add_lanes() {
       }
     }
   }
-  for (auto low = lives.begin(); low != lives.end(); ++low) {
-    for (auto high = std::next(low); high != lives.end(); ++high) {
+  LaneEnds indices{};
+  for (auto low = lives.begin(); low != lives.end(); ++low, ++indices[0]) {
+    indices[1] = indices[0] + 1;
+    for (auto high = std::next(low); high != lives.end(); ++high, ++indices[1]) {
       const LaneLife life{{low->first, high->first}, low->second & high->second};
-      if (!life.seconds.empty()) lanes_[store::shard_of(life.lane)].push_back(life);
+      if (life.seconds.empty()) continue;
+      lanes_[store::shard_of(life.lane)].push_back(life);
+      ends_[store::shard_of(life.lane)].push_back(indices);
     }
   }
+  for (Shard shard = 0; shard < shard_count; ++shard) place_sites(shard, lives);
+}
+
+/// Turns the lanes' ends from indices among all sites into places.
+void Atlas::place_sites(Shard shard, const std::map<config::SiteId, RangeSet>& lives) {
+  lanes_[shard].shrink_to_fit();
+  std::vector<ShardSite>& sites = shard_sites_[shard];
+  for (const auto& [id, life] : lives) sites.push_back({id, static_cast<uint32_t>(sites.size()), life});
+  for (uint32_t index = 0; index < ends_[shard].size(); ++index) {
+    for (const uint32_t end : ends_[shard][index]) sites[end].lanes.push_back(index);
+  }
+  const auto find = [&](config::SiteId id) { return std::ranges::lower_bound(sites, id, {}, &ShardSite::id); };
+  std::vector<std::pair<config::SiteId, config::SiteId>> vias;
+  std::set<config::SiteId> on_the_way;
+  for (const auto& [site, via] : vias_) {
+    if (!find(site)->lanes.empty()) on_the_way.insert(vias.emplace_back(site, via).second);
+  }
+  std::erase_if(sites, [&](const ShardSite& site) { return site.lanes.empty() && !on_the_way.contains(site.id); });
+  for (const auto& [site, via] : vias) find(site)->vias.push_back(find(via) - sites.begin());
+  std::vector<SitePlace> places(lives.size());
+  for (SitePlace place = 0; place < sites.size(); ++place) places[sites[place].index] = place;
+  for (LaneEnds& ends : ends_[shard]) ends = {places[ends[0]], places[ends[1]]};
+}
+
+std::optional<uint32_t> Atlas::index_of(Shard shard, config::Lane lane) const {
+  const auto found = std::ranges::lower_bound(lanes_[shard], lane, {}, &LaneLife::lane);
+  if (found == lanes_[shard].end() || found->lane != lane) return std::nullopt;
+  return found - lanes_[shard].begin();
 }
 
 std::vector<config::SiteId> Atlas::sites_of(config::Lane lane) const {
@@ -138,12 +172,17 @@ void Atlas::add_floors(const LostTime& lost) {
   }
 }
 
+const BelowFloors* Atlas::below_floors(config::SiteId site) const {
+  const auto found = below_floors_.find(site);
+  return found != below_floors_.end() ? &found->second : nullptr;
+}
+
 BelowFloors Atlas::below_floors(config::Lane lane) const {
   BelowFloors both;
   for (const config::SiteId site : {lane.low, lane.high}) {
-    const auto found = below_floors_.find(site);
-    if (found == below_floors_.end()) continue;
-    const BelowFloors& one = found->second;
+    const BelowFloors* found = below_floors(site);
+    if (found == nullptr) continue;
+    const BelowFloors& one = *found;
     both = {both.all | one.all, both.settled | one.settled, both.sent | one.sent, both.unkept | one.unkept,
             both.unlisted | one.unlisted};
   }

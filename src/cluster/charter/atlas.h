@@ -9,14 +9,14 @@ namespace sojourn::cluster {
 
 inline constexpr SlotRange all_time{earliest_slot, latest_slot};
 
-/// How far a verdict reads: with good clocks, or with the worst.
-enum class Reach : uint8_t { usual, widest };
+/// How far a verdict reads: with good clocks, with the worst, or to find that a lane is quiet (match/quiet.h).
+enum class Reach : uint8_t { usual, widest, quiet };
 
 struct Era {
   uint64_t version = 0;
   config::NetworkPtr network;
   SlotRange seconds;
-  std::array<SlotRange, 2> reaches;  ///< Of second 0, by Reach.
+  std::array<SlotRange, 3> reaches;  ///< Of second 0, by Reach.
   uint16_t addresses = 0;            ///< batch::short_addresses() of its network.
 
   [[nodiscard]] SlotRange reach(Second second, Reach how) const;
@@ -44,6 +44,19 @@ using KeptFilePtr = std::shared_ptr<const KeptFile>;
 struct LaneLife {
   config::Lane lane;
   RangeSet seconds;  ///< Those in which both sites exist.
+};
+
+/// A site's number among those of one shard.
+using SitePlace = uint32_t;
+using LaneEnds = std::array<SitePlace, 2>;
+
+/// A site that some of a shard's lanes read.
+struct ShardSite {
+  config::SiteId id = 0;
+  uint32_t index = 0;           ///< Among all of the atlas's sites.
+  RangeSet seconds;             ///< Those in which it exists.
+  std::vector<uint32_t> lanes;  ///< The indices of those that end here.
+  std::vector<SitePlace> vias;  ///< The sites that are on their way in any era.
 };
 
 /// The seconds that lie below the floors of a site's or a lane's probes. `all` holds `settled`, which holds `sent`.
@@ -75,6 +88,11 @@ class Atlas {
   /// See Charter.
   [[nodiscard]] uint64_t last_unnamed_version() const { return last_unnamed_version_; }
   [[nodiscard]] const std::vector<LaneLife>& lanes(Shard shard) const { return lanes_[shard]; }
+  [[nodiscard]] std::optional<uint32_t> index_of(Shard shard, config::Lane lane) const;
+  /// By place, which is in order of id.
+  [[nodiscard]] std::span<const ShardSite> sites_in(Shard shard) const { return shard_sites_[shard]; }
+  /// By lane index.
+  [[nodiscard]] std::span<const LaneEnds> ends(Shard shard) const { return ends_[shard]; }
   /// Its two ends, and then every site that is on its way in any era.
   [[nodiscard]] std::vector<config::SiteId> sites_of(config::Lane lane) const;
   /// For each site, every probe that it has in any era.
@@ -84,6 +102,8 @@ class Atlas {
   [[nodiscard]] std::string site_name(config::SiteId id) const;
 
   [[nodiscard]] BelowFloors below_floors(config::Lane lane) const;
+  /// Null if it has none.
+  [[nodiscard]] const BelowFloors* below_floors(config::SiteId site) const;
   /// The probes that have a part in some lost time, and no floor in it.
   [[nodiscard]] const std::set<config::ProbeId>& floorless() const { return floorless_; }
   [[nodiscard]] std::optional<uint64_t> height_at_last_loss(Shard shard) const {
@@ -97,12 +117,15 @@ class Atlas {
 
  private:
   void add_lanes();
+  void place_sites(Shard shard, const std::map<config::SiteId, RangeSet>& lives);
   void add_floors(const LostTime& lost);
 
   std::vector<Era> eras_;
   std::map<uint64_t, KeptFilePtr> files_;
   uint64_t last_unnamed_version_ = 0;
   std::array<std::vector<LaneLife>, shard_count> lanes_;
+  std::array<std::vector<ShardSite>, shard_count> shard_sites_;
+  std::array<std::vector<LaneEnds>, shard_count> ends_;
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
   std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
   std::map<config::SiteId, BelowFloors> below_floors_;

@@ -21,10 +21,14 @@ match::SegmentSet segments_in(const Unfinished& entry) {
 
 }  // namespace
 
+RangeSet older_part_of(const RangeSet& span) {
+  return span & SlotRange{earliest_slot, span.hull().end - newest_seconds};
+}
+
 std::vector<Unfinished> unfinished_in(const store::FinalRanges& final, const RangeSet& span,
                                       std::span<const LaneLife> lanes) {
   std::vector<Unfinished> found;
-  const RangeSet older = span & SlotRange{earliest_slot, span.hull().end - newest_seconds};
+  const RangeSet older = older_part_of(span);
   for (const auto& [lane, life] : lanes) {
     RangeSet open = (older - final.seconds(lane)) & life;
     if (open.empty()) continue;

@@ -14,6 +14,9 @@ struct Unfinished {
   RangeSet seconds;
 };
 
+/// Without its newest seconds.
+[[nodiscard]] RangeSet older_part_of(const RangeSet& span);
+
 /// It may leave some out, and always those of the newest seconds: a healthy shard then has nothing to write.
 [[nodiscard]] std::vector<Unfinished> unfinished_in(const store::FinalRanges& final, const RangeSet& span,
                                                     std::span<const LaneLife> lanes);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/matcher.h"
+#include "store/final_ranges.h"
 
 namespace sojourn::cluster {
 
@@ -25,6 +26,14 @@ struct Finding {
   std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews.
   bool is_in_touch = false;                 ///< Its probes could all hear notices, so it waits only for late scouts.
   bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
+};
+
+/// What turns final with no rows, and with no verdict.
+struct Rowless {
+  std::map<config::Lane, RangeSet> lanes;
+  std::vector<std::pair<config::SiteId, RangeSet>> sites;
+  std::vector<std::pair<config::Lane, RangeSet>> withheld;  ///< Their lanes that have traffic about then.
+  store::Fingerprints fingerprints;                         ///< That those sites had.
 };
 
 }  // namespace sojourn::cluster

@@ -1,6 +1,9 @@
 #include "cluster/commit/proposer.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "cluster/charter/final_lanes.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -25,28 +28,35 @@ VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::Segmen
 
 }  // namespace
 
-Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
-                     const std::map<config::Lane, RangeSet>& idle) {
+Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
+                     const Rowless& rowless) {
   Proposal proposal;
   store::FinalRanges final = *parent.final;
   std::vector<const match::Verdict*> verdicts;
   for (const Finding& finding : findings) {
     const Question& question = finding.question;
     const match::SegmentSet newly_final = finding.settled & ~parent.final->at(question.lane, question.second);
-    final.add(question.lane, question.second, newly_final);
     for (int direction = 0; direction < 2; ++direction) {
       const VerdictPtr& verdict = finding.verdicts[direction];
       if (verdict)
         verdicts.push_back(proposal.verdicts.emplace_back(without_final(verdict, direction, newly_final)).get());
     }
   }
-  for (const auto& [lane, seconds] : idle) final.add(lane, seconds);
+  // In order of lane, which is quickest.
+  for (const Finding& finding : findings | std::views::reverse)
+    final.add(finding.question.lane, finding.question.second, finding.settled);
+  for (const auto& [lane, seconds] : rowless.lanes) final.add(lane, seconds);
+  for (const auto& [lane, seconds] : rowless.withheld) final.withhold(lane, seconds);
+  for (const auto& [site, seconds] : rowless.sites) final.add_to_site(shard, site, seconds);
+  for (const auto& [fingerprint, seconds] : rowless.fingerprints) final.fingerprints[fingerprint] |= seconds;
+  move_to_sites(atlas, shard, final);
   const SharedBytes body = results::encode_body(verdicts);
   proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
                     body};
   proposal.hash = results::hash_of(proposal.block.header);
   proposal.span = final.gained_since({});
-  proposal.final_after = std::make_shared<const store::FinalRanges>(std::move(final));
+  proposal.unfinished =
+      unfinished_in(final, proposal.span, lanes_open_in(atlas, shard, final, older_part_of(proposal.span)));
   return proposal;
 }
 
@@ -58,12 +68,11 @@ Proposer::Proposer(Loop& loop, Agreement& agreement, Peers& peers, Chains& chain
 void Proposer::propose(Proposal proposal, const ShardRecord& base, uint64_t charter_version,
                        std::function<void(bool)> done) {
   const Shard shard = proposal.block.header.shard;
-  auto unfinished = unfinished_in(*proposal.final_after, proposal.span, agreement_.atlas()->lanes(shard));
   const Agreement::Change change{shard,
                                  base,
                                  {{proposal.block.header.height, proposal.hash}, base.placement},
                                  std::move(proposal.span),
-                                 std::move(unfinished)};
+                                 std::move(proposal.unfinished)};
   unstaged_.push_back(
       std::make_shared<Attempt>(Attempt{std::move(proposal), change, charter_version, std::move(done)}));
   if (--expected_ == 0) return stage();

@@ -13,13 +13,12 @@ struct Proposal {
   results::Hash hash{};
   RangeSet span;                     ///< The seconds in which anything is final with this block.
   std::vector<VerdictPtr> verdicts;  ///< Their settled segments are exactly what the block makes final.
-  std::shared_ptr<const store::FinalRanges> final_after;
+  std::vector<Unfinished> unfinished;
 };
 
-/// `findings` have settled segments that are not final at `parent`. `idle` seconds turn final with no rows. Any
-/// thread may call this.
-[[nodiscard]] Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
-                                   const std::map<config::Lane, RangeSet>& idle);
+/// `findings` have settled segments that are not final at `parent`. Any thread may call this.
+[[nodiscard]] Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
+                                   std::span<const Finding> findings, const Rowless& rowless);
 
 class Proposer {
  public:

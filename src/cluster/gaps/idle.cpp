@@ -23,6 +23,12 @@ RollUps roll_ups_for(Second step) {
 
 Second end_of_roll_ups(Second second) { return round_up(second + 1, hour); }
 
+RangeSet whole_roll_ups(const RangeSet& seconds) {
+  RangeSet whole;
+  for (const SlotRange range : seconds) whole.add({round_down(range.begin, hour), round_up(range.end, hour)});
+  return whole;
+}
+
 RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted, Second spooled_from) {
   const Second last = near.hull().end;
   // Probes that report the present will not be given files of the time that they missed.

@@ -15,6 +15,9 @@ enum class RollUps : uint8_t { none, minutes, hours };
 /// The end of the longest roll-up that has `second` in it.
 [[nodiscard]] Second end_of_roll_ups(Second second);
 
+/// All the seconds of the longest roll-ups that have any of these.
+[[nodiscard]] RangeSet whole_roll_ups(const RangeSet& seconds);
+
 /// The seconds that may turn final if they are idle. `near` are those with a batch in reach, whose end has not moved
 /// for `quiet_for`. `now` is the present second. No reader closes those from `spooled_from` on, which live probes may
 /// yet report.

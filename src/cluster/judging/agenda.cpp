@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "config/routes.h"
-
 namespace sojourn::cluster {
 namespace {
 
@@ -11,7 +9,6 @@ namespace {
 constexpr Nanos first_shown_by = 830ms;
 /// Or at this try, if that is sooner: what has not settled by then has probably lost a packet.
 constexpr Slot first_shown_slots = 2;
-constexpr Nanos watch_lasts = 600ms;
 constexpr Second live_margin_seconds = 4;
 /// Every verdict on a site with no clock source reads about this much further back than is likely.
 constexpr Slot loose_clock_slots = 4;
@@ -27,27 +24,27 @@ constexpr Nanos ripe_backlog_quiet = 300ms;
 constexpr Nanos unripe_backlog_quiet = 1500ms;
 constexpr Nanos longest_gathering = 8s;
 constexpr Nanos gathering_check_period = 100ms;
+/// Most batches are skimmed on the way, by a job that judges or scouts.
+constexpr Nanos longest_wait_to_skim = 120ms;
+/// Lets a backlog that trickles in gather, and a batch that cannot be read be forgotten.
+constexpr Nanos skimming_rest = 250ms;
+constexpr Slot skimmed_at_once = 4 * slots_per_second;
 constexpr size_t most_questions = 16'384;
 
-SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
 SlotRange just(Second second) { return {second, second + 1}; }
-/// The first second whose end is not yet `slots` behind when the probes have reported through `progress`.
-Second first_short_of(Slot slots, Slot progress) { return second_of(progress - slots); }
-
-/// The position of the probes that first see the segment's packets.
-size_t entry_of(match::Segment segment) {
-  const bool is_first = segment == match::Segment::egress || segment == match::Segment::end_to_end;
-  return static_cast<size_t>(is_first ? config::Position::edge : config::Position::handoff);
-}
 
 }  // namespace
 
-Agenda::Agenda(AtlasPtr atlas, Shard shard)
-    : atlas_(std::move(atlas)), shard_(shard), survey_(*atlas_, shard), states_(lanes().size()) {}
+Agenda::Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo)
+    : atlas_(std::move(atlas)),
+      shard_(shard),
+      survey_(*atlas_, shard, memo),
+      quiet_(*atlas_, shard, survey_),
+      states_(lanes().size()) {}
 
-void Agenda::review(const Coverage& coverage, const store::FinalRanges& final, const Climate& climate) {
+void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Climate& climate) {
   const bool wants_more = climate.roll_ups > std::exchange(climate_, climate).roll_ups;
-  opened_older_ = false;
+  final_ = final;
   survey_.update(coverage, climate.wall_now, climate.reader_waits);
   wait_slots_ = atlas_->era_at(second_of(survey_.front())).reach(0, Reach::usual).end - slots_per_second;
   overdue_before_ = first_short_of(wait_slots_, survey_.front());
@@ -61,51 +58,125 @@ void Agenda::review(const Coverage& coverage, const store::FinalRanges& final, c
     gathering_checked_at_ = climate.now;
     is_gathering_ = false;
   }
+  const bool knew_chain = std::exchange(knows_chain_, true);
+  if (!knew_chain) quiet_.forget_contents(*final);
+  quiet_.review({final, climate.now, second_of(slot_at(climate.wall_now)), overdue_before_ - 1, climate.roll_ups,
+                 climate.thrifty},
+                sweeping);
+  for (const config::Lane lane : knew_chain ? std::span<const config::Lane>() : final->listed())
+    note_busy(lane, final->withheld(lane));
+  if (!skim_by_ && quiet_.unread().overlaps({old_slots().end, latest_slot}))
+    skim_by_ = climate.now + (knew_chain ? longest_wait_to_skim : 0ns);
   if (!sweeping && !gathers && !survey_.has_news()) return;
-  for (size_t index = 0; index < states_.size(); ++index) {
+  for (const uint32_t index : awake_) {
     if (sweeping || std::ranges::any_of(survey_.sites(index), &Survey::Site::has_news) ||
-        (gathers && states_[index].stale.overlaps(seconds_before(live_from_))))
-      review_lane(index, final, sweeping);
+        (gathers && states_[index]->stale.overlaps(seconds_before(live_from_))))
+      review_lane(index, sweeping);
   }
+  wake_odd_lanes();
+  if (sweeping) put_lanes_to_sleep();
   if (lag() > longest_lag_seconds) shed_lag();
   if (climate.thrifty) stop_pressing_late_seconds();
 }
 
-void Agenda::review_lane(size_t index, const store::FinalRanges& final, bool sweeping) {
-  const Survey::Site& low = survey_.site(index, 0);
-  const Survey::Site& high = survey_.site(index, 1);
-  LaneState& lane = states_[index];
-  review_open(index, final);
+bool Agenda::has_opened_older_seconds() {
+  opened_older_ |= quiet_.take_oldest_opened() < shown_before_;
+  return std::exchange(opened_older_, false);
+}
+
+void Agenda::note_contents(Contents contents, bool is_whole) {
+  if (!is_whole) old_skims_rest_until_ = skims_rest_until_ = climate_.now + 2 * skimming_rest;
+  quiet_.note(contents.batches);
+  std::ranges::sort(contents.traffic);
+  for (auto next = contents.traffic.begin(); next != contents.traffic.end();) {
+    const config::Lane lane = next->first;
+    RangeSet slots;
+    for (; next != contents.traffic.end() && next->first == lane; ++next) slots.add(next->second);
+    note_busy(lane, atlas_->readers(slots, Reach::quiet));
+  }
+  wake_odd_lanes();
+}
+
+void Agenda::note_busy(config::Lane lane, const RangeSet& seconds) {
+  const std::optional<uint32_t> index = seconds.empty() ? std::nullopt : atlas_->index_of(shard_, lane);
+  if (index) states_[*index] ? void(states_[*index]->busy |= seconds) : try_waking(*index, seconds);
+}
+
+void Agenda::try_waking(uint32_t index, RangeSet busy) {
+  const bool had_opened_older = opened_older_;
+  states_[index] = std::make_unique<LaneState>();
+  states_[index]->busy = std::move(busy);
+  review_open(index);
+  if (!has_work_of_its_own(index)) {
+    opened_older_ = had_opened_older;
+    states_[index] = nullptr;
+    idle_.erase(index);
+    return;
+  }
+  awake_.insert(std::ranges::lower_bound(awake_, index), index);
+  quiet_.note_lane(index, true);
+  review_lane(index, false);
+  press_recent(index, states_[index]->open);
+}
+
+void Agenda::wake_odd_lanes() {
+  quiet_.for_each_odd_lane([this](uint32_t index) {
+    if (!states_[index]) try_waking(index);
+  });
+}
+
+bool Agenda::has_work_of_its_own(uint32_t index) const {
+  const LaneState& lane = *states_[index];
+  if (!lane.busy.empty()) return true;
+  const RangeSet unfinished = idle_.contains(index) ? lane.open | idle_.at(index) : lane.open;
+  return !(unfinished & quiet_.odd_seconds(index)).empty();
+}
+
+void Agenda::put_lanes_to_sleep() {
+  std::erase_if(awake_, [this](uint32_t index) {
+    if (has_work_of_its_own(index) || !states_[index]->asked.empty()) return false;
+    states_[index] = nullptr;
+    idle_.erase(index);
+    quiet_.note_lane(index, false);
+    return true;
+  });
+}
+
+void Agenda::review_lane(size_t index, bool sweeping) {
+  const Outline& low = survey_.outline(index, 0);
+  const Outline& high = survey_.outline(index, 1);
+  LaneState& lane = *states_[index];
+  review_open(index);
   RangeSet changed;
   for (const Survey::Site& site : survey_.sites(index)) {
-    changed |= site.changed;
-    if (!lane.wide.empty()) changed |= lane.wide & site.changed_widely;
+    if (!site.has_news) continue;
+    const Outline& news = *site.outline;
+    changed |= news.changed;
+    if (!lane.wide.empty()) changed |= lane.wide & news.changed_widely;
+    if (!lane.shown.empty() && (&news == &low || &news == &high)) lane.premature |= news.filled & lane.shown;
   }
   changed &= lane.open;
   lane.stale |= changed;
-  if (!lane.shown.empty()) lane.premature |= (low.filled | high.filled) & lane.shown;
   if (!lane.resting.empty()) lane.resting -= changed;
   if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
   lane.holed = (low.holed | high.holed) & lane.shown;
-  make_due(lane, (live_due(lane, std::min(low.progress, high.progress), sweeping) & lane.stale) | backlog_due(lane));
-  if (changed.overlaps(seconds_before(overdue_before_))) {
-    const RangeSet recent = lane.wide | SlotRange{overdue_before_ - pressing_seconds, overdue_before_};
-    press(lane, changed & recent & low.nearly_complete & high.nearly_complete);
-  }
+  const Slot progress = std::min(survey_.site(index, 0).progress, survey_.site(index, 1).progress);
+  make_due(lane, (live_due(lane, progress, sweeping) & lane.stale) | backlog_due(lane));
+  press_recent(index, changed);
   if (sweeping) lane.resting |= (lane.stale & SlotRange{live_from_, shown_before_}) - lane.due;
   is_gathering_ |= lane.stale.overlaps(seconds_before(live_from_));
 }
 
-void Agenda::review_open(size_t index, const store::FinalRanges& final) {
-  const Survey::Site& low = survey_.site(index, 0);
-  const Survey::Site& high = survey_.site(index, 1);
+void Agenda::review_open(size_t index) {
+  const Outline& low = survey_.outline(index, 0);
+  const Outline& high = survey_.outline(index, 1);
   const LaneLife& life = lanes()[index];
-  LaneState& lane = states_[index];
+  LaneState& lane = *states_[index];
   const RangeSet near = low.near | high.near;
-  const RangeSet finished = final.seconds(life.lane);
+  const RangeSet finished = final_->seconds(life.lane);
   RangeSet unfinished = life.seconds - finished;
   const RangeSet complete = unfinished & low.complete & high.complete;
-  if (std::exchange(lane.near_end, near.hull().end) != near.hull().end) lane.near_end_at = climate_.now;
+  lane.busy &= unfinished;
   const Barred barred = barred_seconds(index, unfinished);
   unfinished -= barred.all;
   if (RangeSet open = (near & unfinished) | review_idle(index, near, complete - near, finished, barred);
@@ -122,8 +193,15 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
       if (!set->empty()) *set &= lane.open;
     }
   }
-  lane.ripe = complete & lane.open;
-  for (const Survey::Site& site : survey_.on_the_way(index)) lane.ripe &= site.complete | site.unlisted;
+  lane.ripe = ripe_among(index, lane.open);
+}
+
+RangeSet Agenda::ripe_among(size_t index, RangeSet seconds) const {
+  for (const Survey::Site& site : survey_.sites(index)) {
+    const Outline& outline = *site.outline;
+    outline.unlisted.empty() ? seconds &= outline.complete : seconds &= outline.complete | outline.unlisted;
+  }
+  return seconds;
 }
 
 /// An operator who replays a capture into lost time wants its rows, so only what was surely sent is barred from that.
@@ -132,18 +210,20 @@ Agenda::Barred Agenda::barred_seconds(size_t index, const RangeSet& unfinished) 
   const BelowFloors below = atlas_->below_floors(lanes()[index].lane);
   const RangeSet left = below.all & unfinished;
   if (left.empty()) return {};
-  const RangeSet replayed = survey_.site(index, 0).replayed | survey_.site(index, 1).replayed;
+  const RangeSet replayed = survey_.outline(index, 0).replayed | survey_.outline(index, 1).replayed;
   const RangeSet all = left - (replayed - below.sent);
-  const bool is_live = replayed.empty() && states_[index].near_end > below.all.hull().end;
+  const bool is_live = replayed.empty() &&
+                       std::max(quiet_.site(index, 0).near_end, quiet_.site(index, 1).near_end) > below.all.hull().end;
   return {all, all - below.settled, all & (is_live ? below.settled : below.sent)};
 }
 
 RangeSet Agenda::review_idle(size_t index, RangeSet near, RangeSet unseen, const RangeSet& final,
                              const Barred& barred) {
-  unseen -= barred.undecided;
+  unseen = (unseen & quiet_.known_hours()) - barred.undecided;
+  if (unseen.empty() && barred.closable.empty() && idle_.empty()) return {};
   RangeSet absent;
   for (const size_t end : {0, 1}) {
-    for (const RangeSet& some : survey_.site(index, end).absent) absent |= unseen & some;
+    for (const RangeSet& some : survey_.outline(index, end).absent) absent |= unseen & some;
   }
   absent -= barred.all;
   // The batches beside an absence may be deleted before all of it has been judged.
@@ -151,15 +231,19 @@ RangeSet Agenda::review_idle(size_t index, RangeSet near, RangeSet unseen, const
   const auto closable = [&](RollUps wanted) {
     const Second present = second_of(slot_at(climate_.wall_now));
     const Second spooled_from =
-        std::min(survey_.site(index, 0).may_resume_from, survey_.site(index, 1).may_resume_from);
-    return unseen & closable_seconds(near, climate_.now - states_[index].near_end_at, present, wanted, spooled_from);
+        std::min(survey_.outline(index, 0).may_resume_from, survey_.outline(index, 1).may_resume_from);
+    const auto near_end_of = [&](size_t end) {
+      return std::pair(quiet_.site(index, end).near_end, quiet_.site(index, end).near_end_at);
+    };
+    const Nanos quiet_for = climate_.now - std::max(near_end_of(0), near_end_of(1)).second;
+    return unseen & closable_seconds(near, quiet_for, present, wanted, spooled_from);
   };
   RangeSet idle = closable(RollUps::hours);
   if (!idle.empty()) {
     const RangeSet most = std::exchange(idle, closable(climate_.roll_ups));
     spares_idle_ |= idle != most;
   }
-  absent &= idle | states_[index].open;
+  absent &= idle | states_[index]->open;
   idle -= absent;
   idle |= barred.closable;
   if (idle.empty()) {
@@ -229,18 +313,25 @@ void Agenda::press(LaneState& lane, const RangeSet& seconds) {
   any_pressing_ |= old;
 }
 
+void Agenda::press_recent(size_t index, const RangeSet& changed) {
+  if (!changed.overlaps(seconds_before(overdue_before_))) return;
+  LaneState& lane = *states_[index];
+  const RangeSet recent = lane.wide | SlotRange{overdue_before_ - pressing_seconds, overdue_before_};
+  press(lane, changed & recent & survey_.outline(index, 0).nearly_complete & survey_.outline(index, 1).nearly_complete);
+}
+
 /// Each try reads a whole window for one second, and makes the live ones join theirs anew. These seconds are still
 /// stale, so the backlog gathers them.
 void Agenda::stop_pressing_late_seconds() {
   const SlotRange late = seconds_before(overdue_before_ - pressing_seconds);
   if (!any_pressing_.overlaps(late)) return;
-  for (LaneState& lane : states_) lane.pressing -= late;
+  for (LaneState& lane : states()) lane.pressing -= late;
   any_pressing_ -= late;
 }
 
 void Agenda::shed_lag() {
   const SlotRange late = seconds_before(overdue_before_);
-  for (LaneState& lane : states_) {
+  for (LaneState& lane : states()) {
     lane.backlog |= lane.due & late;
     lane.stale -= lane.due & late;
     lane.due -= late;
@@ -255,21 +346,35 @@ std::optional<Second> Agenda::next_live() const {
   return any_due_.empty() ? std::nullopt : std::optional(any_due_.hull().begin);
 }
 
-RangeSet Agenda::unread() const {
-  const SlotRange old = seconds_before(live_from_);
-  RangeSet unread = survey_.unannounced() & old;
-  const bool has_overdue = has_backlog() || lag() > 1;
-  for (const LaneState& lane : states_) {
-    if (lane.stale.overlaps(old)) unread |= lane.stale & old;
-    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) - lane.reviewed;
-  }
-  return unread;
+SlotRange Agenda::old_slots() const {
+  return {earliest_slot, atlas_->era_at(live_from_).reach(live_from_, Reach::quiet).begin};
+}
+
+bool Agenda::must_skim(Nanos now) const { return skim_by_ && now >= std::max(*skim_by_, skims_rest_until_); }
+
+std::optional<Docket> Agenda::with_skims(std::optional<Docket> docket) {
+  skim_by_.reset();
+  std::vector<Skim> skims = quiet_.skims({old_slots().end, latest_slot});
+  if (skims.empty()) return docket;
+  if (!docket) docket = Docket{atlas_->era_at(overdue_before_), {}};
+  docket->skims = std::move(skims);
+  return docket;
+}
+
+std::optional<Second> Agenda::next_old_skim() const {
+  if (climate_.now < old_skims_rest_until_ || !quiet_.unread().overlaps(old_slots())) return std::nullopt;
+  return second_of(quiet_.unread().hull().begin);
+}
+
+std::optional<Second> Agenda::next_backlog() const {
+  if (any_backlog_.empty()) return next_old_skim();
+  return std::min(any_backlog_.hull().begin, next_old_skim().value_or(latest_slot));
 }
 
 Slot Agenda::oldest_live_slot() const {
   Second oldest = std::min(overdue_before_, next_live().value_or(overdue_before_));
   bool has_waiting = false;
-  for (const LaneState& lane : states_) {
+  for (const LaneState& lane : states()) {
     has_waiting |= lane.open.overlaps(seconds_before(first_awaited()));
     if (!lane.stale.overlaps({live_from_, oldest})) continue;
     const RangeSet coming = (lane.stale & SlotRange{live_from_, oldest}) - lane.holed;
@@ -291,9 +396,16 @@ std::optional<Docket> Agenda::take_pressing(const store::FinalRanges& final) {
 }
 
 std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
+  // Skims keep ahead, so that one run serves all the lanes that have traffic.
+  if (const auto first = next_old_skim();
+      first && !any_backlog_.overlaps(seconds_before(*first - longest_backlog_run))) {
+    const Slot end = std::min(first_slot_of(*first) + skimmed_at_once, old_slots().end);
+    if (!quiet_.unread().overlaps({end, old_slots().end})) old_skims_rest_until_ = climate_.now + skimming_rest;
+    return Docket{.skims = quiet_.skims({earliest_slot, end})};
+  }
   RangeSet ripe;
   any_backlog_ = {};
-  for (const LaneState& lane : states_) {
+  for (const LaneState& lane : states()) {
     if (lane.backlog.empty()) continue;
     any_backlog_ |= lane.backlog;
     ripe |= lane.backlog & lane.ripe;
@@ -314,16 +426,17 @@ bool Agenda::needs_rows(const LaneState& lane, Second second) const {
 
 std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
                                    const store::FinalRanges& final) {
-  std::vector<RangeSet> asked(states_.size());
-  for (size_t index = 0; index < states_.size(); ++index) {
-    if ((states_[index].*queue).overlaps(seconds)) asked[index] = states_[index].*queue & seconds;
+  SecondsByLane asked;
+  for (const uint32_t index : awake_) {
+    const RangeSet& queued = *states_[index].*queue;
+    if (queued.overlaps(seconds)) asked.emplace_hint(asked.end(), index, queued & seconds);
   }
   auto taken = docket(asked, final);
   if (taken) seconds.end = taken->questions.back().second + 1;
   any -= seconds;
   if (!taken) return taken;
   for (Question& question : taken->questions) {
-    LaneState& lane = states_[question.lane_index];
+    LaneState& lane = *states_[question.lane_index];
     const SlotRange second = just(question.second);
     lane.*queue -= second;
     question.needs_rows = queue == &LaneState::due ? needs_rows(lane, question.second) : queue == &LaneState::backlog;
@@ -336,27 +449,22 @@ std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, RangeSet& any, Sl
   return taken;
 }
 
-std::optional<Docket> Agenda::docket(std::span<const RangeSet> seconds, const store::FinalRanges& final) const {
+std::optional<Docket> Agenda::docket(const SecondsByLane& seconds, const store::FinalRanges& final) const {
   RangeSet any;
-  std::vector<uint32_t> asked;
-  for (uint32_t index = 0; index < seconds.size(); ++index) {
-    if (seconds[index].empty()) continue;
-    any |= seconds[index];
-    asked.push_back(index);
-  }
+  for (const auto& [index, asked] : seconds) any |= asked;
   if (any.empty()) return std::nullopt;
   Docket docket{atlas_->era_at(any.hull().begin), {}};
   for (const SlotRange range : any& docket.era.seconds) {
     for (Second second = range.begin; second < range.end && docket.questions.size() < most_questions; ++second) {
-      for (const uint32_t index : asked) {
-        if (!seconds[index].contains(second)) continue;
+      for (const auto& [index, asked] : seconds) {
+        if (!asked.contains(second)) continue;
         const config::Lane lane = lanes()[index].lane;
         docket.questions.push_back(
             {second, index, lane, static_cast<match::SegmentSet>(match::all_segments & ~final.at(lane, second))});
       }
     }
   }
-  for (const uint32_t index : asked) {
+  for (const auto& [index, asked] : seconds) {
     for (const Survey::Site& site : survey_.sites(index)) docket.input.try_emplace(site.id, site.input);
   }
   return docket;
@@ -364,7 +472,8 @@ std::optional<Docket> Agenda::docket(std::span<const RangeSet> seconds, const st
 
 void Agenda::note_answer(const Finding& finding) {
   const Question& question = finding.question;
-  LaneState& lane = states_[question.lane_index];
+  if (!states_[question.lane_index]) return;
+  LaneState& lane = *states_[question.lane_index];
   const SlotRange second = just(question.second);
   if (question.needs_rows) {
     for (RangeSet* set : {&lane.in_hand, &lane.debut, &lane.asked, &lane.unshown[0], &lane.unshown[1], &lane.shelved}) {
@@ -379,13 +488,15 @@ void Agenda::note_answer(const Finding& finding) {
 }
 
 void Agenda::put_back(const Question& question) {
-  LaneState& lane = states_[question.lane_index];
+  if (!states_[question.lane_index]) return;
+  LaneState& lane = *states_[question.lane_index];
   lane.in_hand -= just(question.second);
   make_due(lane, lane.open & just(question.second));
 }
 
 void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
-  LaneState& lane = states_[lane_index];
+  if (!states_[lane_index]) return;
+  LaneState& lane = *states_[lane_index];
   const RangeSet open = lane.open & seconds;
   lane.in_hand -= seconds;
   lane.reviewed |= open;
@@ -394,123 +505,55 @@ void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
 }
 
 void Agenda::ask_again(const Question& question) {
-  LaneState& lane = states_[question.lane_index];
+  if (!states_[question.lane_index]) return;
+  LaneState& lane = *states_[question.lane_index];
   lane.stale |= lane.open & just(question.second);
   is_gathering_ |= question.second < live_from_;
 }
 
 void Agenda::shelve(const Question& question) {
-  states_[question.lane_index].shelved.add(question.second);
+  if (!states_[question.lane_index]) return;
+  states_[question.lane_index]->shelved.add(question.second);
   has_shelved_ = true;
 }
 
 void Agenda::unshelve() {
   if (!std::exchange(has_shelved_, false)) return;
-  for (LaneState& lane : states_) make_due(lane, std::exchange(lane.shelved, {}));
+  for (LaneState& lane : states()) make_due(lane, std::exchange(lane.shelved, {}));
 }
 
 void Agenda::note_unshown(size_t lane_index, const RangeSet& seconds, results::RowKind kind) {
-  states_[lane_index].unshown[static_cast<size_t>(kind)] |= seconds;
+  if (!states_[lane_index]) return;
+  states_[lane_index]->unshown[static_cast<size_t>(kind)] |= seconds;
 }
 
 void Agenda::withdraw(size_t lane_index, const RangeSet& seconds) {
-  LaneState& lane = states_[lane_index];
+  if (!states_[lane_index]) return;
+  LaneState& lane = *states_[lane_index];
   lane.debut |= seconds & lane.in_hand;
   lane.shown -= seconds - lane.in_hand;
 }
 
-bool Agenda::ask_for_rows(size_t lane_index, SlotRange seconds, bool again) {
-  LaneState& lane = states_[lane_index];
-  if (again && seconds.end >= shown_before_) lane.watched_until = climate_.now + watch_lasts;
-  const SlotRange due{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
-  if (due.empty() || !lane.open.overlaps(due)) return false;
-  const RangeSet missing = (lane.open & due) - lane.shown - lane.asked;
-  lane.asked |= missing | (lane.debut & due);
-  make_due(lane, missing);
-  return lane.asked.overlaps(due);
+bool Agenda::has_idle_seconds(const store::FinalRanges& final) const {
+  return std::ranges::any_of(
+      idle_, [&](const auto& idle) { return !(idle.second - final.seconds(lanes()[idle.first].lane)).empty(); });
 }
 
-std::map<config::Lane, RangeSet> Agenda::idle_seconds(const store::FinalRanges& final) const {
-  std::map<config::Lane, RangeSet> idle;
+Rowless Agenda::rowless(const FinalPtr& final) const {
+  Rowless rowless{.sites = quiet_.gains(final)};
   for (const auto& [index, closable] : idle_) {
-    RangeSet seconds = closable - final.seconds(lanes()[index].lane);
-    if (!seconds.empty()) idle[lanes()[index].lane] = std::move(seconds);
+    RangeSet seconds = closable - final->seconds(lanes()[index].lane);
+    if (!seconds.empty()) rowless.lanes[lanes()[index].lane] = std::move(seconds);
   }
-  return idle;
-}
-
-bool Agenda::has_ripe_seconds() const {
-  return std::ranges::any_of(states_, [](const LaneState& lane) { return !lane.ripe.empty(); });
-}
-
-RangeSet Agenda::unshown(size_t lane_index, results::RowKind kind) const {
-  const LaneState& lane = states_[lane_index];
-  const RangeSet& dropped = lane.unshown[static_cast<size_t>(kind)];
-  if (!lane.open.overlaps(seconds_before(live_from_))) return dropped;
-  return dropped | ((lane.open - (lane.shown - lane.debut)) & seconds_before(live_from_));
-}
-
-RangeSet Agenda::outdated(size_t lane_index) const {
-  const LaneState& lane = states_[lane_index];
-  RangeSet added;
-  for (const Survey::Site& site : survey_.sites(lane_index)) added |= site.added;
-  return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & atlas_->readers(added, Reach::usual));
-}
-
-RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) const {
-  const LaneState& lane = states_[lane_index];
-  const SlotRange overdue{seconds.begin,
-                          std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)))};
-  if ((overdue.empty() || !lane.shown.overlaps(overdue)) && !lane.premature.overlaps(seconds)) return {};
-  return outdated(lane_index) & lane.shown & ((lane.premature & seconds) | overdue);
-}
-
-RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
-  const LaneState& lane = states_[lane_index];
-  const SlotRange live{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
-  return lane.open.overlaps(live) ? (lane.open & live) - (lane.shown - lane.debut) : RangeSet();
-}
-
-RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
-  const Survey::Site& source = survey_.site(lane_index, direction);
-  // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
-  // One that is late already gets no such grace for its newest second.
-  const bool is_late = source.unheard[0].contains(shown_before_ - 2) || source.unheard[1].contains(shown_before_ - 2);
-  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - (is_late ? 0 : 1))};
-  if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
-  return source.unheard.at(entry_of(segment)) & overdue & lanes()[lane_index].seconds;
-}
-
-RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
-  const Survey::Site& source = survey_.site(lane_index, direction);
-  if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};
-  return (source.absent.at(entry_of(segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
-}
-
-bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
-  const RangeSet slots = atlas_->reach(states_[lane_index].open & seconds, Reach::widest);
-  const auto has_lost = [&](const auto& probe) {
-    return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
-  };
-  return std::ranges::any_of(survey_.sites(lane_index), [&](const Survey::Site& site) {
-    return std::ranges::any_of(site.input->probes, has_lost);
-  });
-}
-
-std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
-  const Era& era = atlas_->era_at(second);
-  std::vector<std::string> names;
-  const config::Lane lane = lanes()[lane_index].lane;
-  const std::vector<config::SiteId> route = match::sites_of(*era.network, lane);
-  for (const Survey::Site& site : survey_.sites(lane_index)) {
-    if (std::ranges::count(route, site.id) == 0) continue;
-    const std::vector<config::ProbeId> used = config::probes_of(*era.network, lane, site.id);
-    for (const auto& [id, usable] : site.input->probes) {
-      if (std::ranges::count(used, id) > 0 && !usable.covered.contains(era.reach(second, Reach::usual)))
-        names.push_back(era.network->probe(id)->name);
-    }
+  RangeSet gained;
+  for (const auto& [site, seconds] : rowless.sites) gained |= seconds;
+  if (gained.empty()) return rowless;
+  for (const uint32_t index : awake_) {
+    if (RangeSet busy = states_[index]->busy & gained; !busy.empty())
+      rowless.withheld.emplace_back(lanes()[index].lane, std::move(busy));
   }
-  return names;
+  for (const auto& [fingerprint, seconds] : quiet_.fingerprints()) rowless.fingerprints[fingerprint] = seconds & gained;
+  return rowless;
 }
 
 }  // namespace sojourn::cluster

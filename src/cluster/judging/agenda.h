@@ -5,11 +5,15 @@
 // costs little while it cannot settle. Provisional rows cost as much as final ones, so they are made only when a
 // reader asks, or when a second's input has stopped short. Input that is merely late thus adds no work. Old seconds
 // are the backlog, which is gathered into long runs and gets only the capacity that live seconds leave.
+//
+// All of that is only for the lanes that are awake. quiet_sites.h stands in for the others.
 #pragma once
 
-#include "cluster/gaps/idle.h"
+#include <boost/container/flat_map.hpp>
+#include <ranges>
+
 #include "cluster/judging/judge.h"
-#include "cluster/judging/survey.h"
+#include "cluster/judging/quiet_sites.h"
 #include "results/row.h"
 #include "store/final_ranges.h"
 
@@ -28,24 +32,36 @@ class Agenda {
     bool disk_fills = false;  ///< There is no room for a backlog to gather.
   };
 
-  Agenda(AtlasPtr atlas, Shard shard);
+  using SecondsByLane = boost::container::flat_map<uint32_t, RangeSet>;  ///< By lane index.
+  using FinalPtr = std::shared_ptr<const store::FinalRanges>;
+
+  Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo);
+  Agenda(Agenda&&) = delete;  // Its parts refer to each other.
 
   [[nodiscard]] const Atlas& atlas() const { return *atlas_; }
   [[nodiscard]] const std::vector<LaneLife>& lanes() const { return atlas_->lanes(shard_); }
   /// Seconds from here on are live: their input stays in memory, and they go first.
   [[nodiscard]] Second live_from() const { return live_from_; }
+  [[nodiscard]] Second overdue_before() const { return overdue_before_; }
   /// Whether the second's loss wait is about over, so that readers have waited longest for it.
   [[nodiscard]] bool is_urgent(Second second) const { return second <= overdue_before_; }
 
   /// Looks at the lanes whose input has changed, and once a second at all.
-  void review(const Coverage& coverage, const store::FinalRanges& final, const Climate& climate);
-  /// In the last review.
-  [[nodiscard]] bool has_opened_older_seconds() const { return opened_older_; }
+  void review(const Coverage& coverage, const FinalPtr& final, const Climate& climate);
+  /// Since the last call.
+  [[nodiscard]] bool has_opened_older_seconds();
+  /// Another collector made the newest block. Call review() next.
+  void note_foreign_block() { knows_chain_ = false; }
 
   // Handing out work.
 
   /// The oldest live second that is due, if any is.
   [[nodiscard]] std::optional<Second> next_live() const;
+  /// Some live batches have waited long enough for a job that would skim them on its way.
+  [[nodiscard]] bool must_skim(Nanos now) const;
+  /// Adds the live batches that are to be skimmed, to an empty docket if there is none. Returns none if there is no
+  /// work.
+  [[nodiscard]] std::optional<Docket> with_skims(std::optional<Docket> docket);
   /// By how many seconds judging has fallen behind the input.
   [[nodiscard]] Second lag() const { return overdue_before_ - next_live().value_or(overdue_before_); }
   /// The input before this is not worth keeping in memory for live seconds.
@@ -56,18 +72,18 @@ class Agenda {
   [[nodiscard]] bool has_pressing() const { return !any_pressing_.empty(); }
   /// The newest of them, which is the likeliest to be on time.
   [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
-  [[nodiscard]] bool has_backlog() const { return !any_backlog_.empty(); }
-  [[nodiscard]] std::optional<Second> next_backlog() const {
-    return has_backlog() ? std::optional(any_backlog_.hull().begin) : std::nullopt;
-  }
-  [[nodiscard]] bool is_gathering() const { return is_gathering_; }
-  /// The oldest that can finish, or else the newest that cannot.
+  [[nodiscard]] bool has_backlog() const { return next_backlog().has_value(); }
+  [[nodiscard]] std::optional<Second> next_backlog() const;
+  [[nodiscard]] bool is_gathering() const { return is_gathering_ || quiet_.unread().overlaps(old_slots()); }
+  /// The oldest that can finish, or else the newest that cannot. Or only skims, if those must go first.
   [[nodiscard]] std::optional<Docket> take_backlog(const store::FinalRanges& final);
-  /// Asks `seconds`, by lane index, as far as they lie in the era of the first.
-  [[nodiscard]] std::optional<Docket> docket(std::span<const RangeSet> seconds, const store::FinalRanges& final) const;
+  /// Asks each lane's seconds, as far as they lie in the era of the first.
+  [[nodiscard]] std::optional<Docket> docket(const SecondsByLane& seconds, const store::FinalRanges& final) const;
 
-  // What became of it.
+  // What became of it. The lane may have gone to sleep meanwhile.
 
+  /// Call before note_answer(). Unless it `is_whole`, some batches could not be read.
+  void note_contents(Contents contents, bool is_whole);
   void note_answer(const Finding& finding);
   void put_back(const Question& question);
   /// The reviews that these seconds waited for have closed.
@@ -82,21 +98,34 @@ class Agenda {
   /// The board no longer has these seconds, so they count as never shown.
   void withdraw(size_t lane_index, const RangeSet& seconds);
 
-  // What readers and blocks need.
+  // What blocks need.
+
+  /// Whether some lanes have seconds that may turn final with no rows.
+  [[nodiscard]] bool has_idle_seconds(const store::FinalRanges& final) const;
+  /// Whether some sites do.
+  [[nodiscard]] bool has_quiet_seconds(const FinalPtr& final) const { return !quiet_.gains(final).empty(); }
+  [[nodiscard]] Rowless rowless(const FinalPtr& final) const;
+
+  // What readers, scouts and the status need. These are in agenda_views.cpp.
+
+  /// The indices of the lanes that are awake, in order.
+  [[nodiscard]] const std::vector<uint32_t>& awake() const { return awake_; }
+  /// With those that are asleep, and of which a reader of these seconds must be told something.
+  [[nodiscard]] std::vector<uint32_t> lanes_for_a_reader(SlotRange seconds) const;
+  /// With those that may have an open second before `overdue_before`, the oldest open one, or the newest final one.
+  [[nodiscard]] std::vector<uint32_t> lanes_for_the_status(Second overdue_before) const;
+  /// The first of `seconds` in which there may be something to scout, or their end.
+  [[nodiscard]] Second first_to_scout(SlotRange seconds) const;
 
   /// Has the lane's live seconds among these given rows, and returns whether some are still to come. If `again` is
   /// likely, the next seconds get theirs unasked.
   bool ask_for_rows(size_t lane_index, SlotRange seconds, bool again);
-  [[nodiscard]] bool is_asked_for(size_t lane_index, SlotRange seconds) const {
-    return states_[lane_index].asked.overlaps(seconds);
-  }
-  /// By lane: those that may turn final with no rows.
-  [[nodiscard]] std::map<config::Lane, RangeSet> idle_seconds(const store::FinalRanges& final) const;
+  [[nodiscard]] bool is_asked_for(size_t lane_index, SlotRange seconds) const;
   /// Whether it keeps some open that a reader of roll-ups would have closed.
   [[nodiscard]] bool spares_idle_seconds() const { return spares_idle_; }
   [[nodiscard]] bool has_ripe_seconds() const;
   /// The seconds that have a batch in reach or are to get blind rows, and are not wholly final.
-  [[nodiscard]] const RangeSet& open(size_t lane_index) const { return states_[lane_index].open; }
+  [[nodiscard]] RangeSet open(size_t lane_index) const;
   /// Open seconds whose provisional rows are not on the board, and will not be soon.
   [[nodiscard]] RangeSet unshown(size_t lane_index, results::RowKind kind) const;
   /// Open seconds whose rows on the board may be behind their input.
@@ -125,6 +154,7 @@ class Agenda {
   };
 
   struct LaneState {
+    RangeSet busy;  ///< Not final, and with a slice in reach.
     RangeSet open;
     RangeSet ripe;       ///< Open, with all of its usual reach there.
     RangeSet stale;      ///< Input has come since its rows were made.
@@ -143,18 +173,38 @@ class Agenda {
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.
     Slot progress = earliest_slot;
-    Second near_end = earliest_slot;  ///< Of the seconds that have a batch in reach.
-    Nanos near_end_at{};
     Nanos watched_until{};
     Nanos backlog_grew_at{};
     Nanos gathered_at{};
   };
 
-  void review_lane(size_t index, const store::FinalRanges& final, bool sweeping);
-  void review_open(size_t index, const store::FinalRanges& final);
+  static SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
+  /// The first second whose end is not yet `slots` behind when the probes have reported through `progress`.
+  static Second first_short_of(Slot slots, Slot progress) { return second_of(progress - slots); }
+
+  /// The states of the lanes that are awake.
+  [[nodiscard]] auto states() const {
+    return awake_ | std::views::transform([this](uint32_t index) -> LaneState& { return *states_[index]; });
+  }
+  /// The lanes that are awake or end at a site which is wanted, in order.
+  [[nodiscard]] std::vector<uint32_t> awake_or_at(const std::function<bool(SitePlace)>& is_wanted) const;
+  /// The lane has a slice in reach of these seconds.
+  void note_busy(config::Lane lane, const RangeSet& seconds);
+  /// Wakes it, unless its sites can do all that there is to do.
+  void try_waking(uint32_t index, RangeSet busy = {});
+  void wake_odd_lanes();
+  [[nodiscard]] bool has_work_of_its_own(uint32_t index) const;
+  void put_lanes_to_sleep();
+  [[nodiscard]] SlotRange old_slots() const;
+  [[nodiscard]] std::optional<Second> next_old_skim() const;
+  /// Of a lane that is asleep: the open seconds that may have rows, for all that has been skimmed.
+  [[nodiscard]] RangeSet unskimmed(size_t index) const;
+  void review_lane(size_t index, bool sweeping);
+  void review_open(size_t index);
   /// `unseen` are complete, and have no batch in reach. Returns those that are to get blind rows.
   [[nodiscard]] RangeSet review_idle(size_t index, RangeSet near, RangeSet unseen, const RangeSet& final,
                                      const Barred& barred);
+  [[nodiscard]] RangeSet ripe_among(size_t index, RangeSet seconds) const;
   [[nodiscard]] Barred barred_seconds(size_t index, const RangeSet& unfinished) const;
   [[nodiscard]] RangeSet live_due(LaneState& lane, Slot progress, bool sweeping) const;
   [[nodiscard]] RangeSet backlog_due(LaneState& lane) const;
@@ -164,6 +214,7 @@ class Agenda {
   [[nodiscard]] bool needs_rows(const LaneState& lane, Second second) const;
   void make_due(LaneState& lane, const RangeSet& seconds);
   void press(LaneState& lane, const RangeSet& seconds);
+  void press_recent(size_t index, const RangeSet& changed);
   void stop_pressing_late_seconds();
   void shed_lag();
   [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
@@ -172,7 +223,14 @@ class Agenda {
   AtlasPtr atlas_;
   Shard shard_;
   Survey survey_;
-  std::vector<LaneState> states_;
+  QuietSites quiet_;
+  FinalPtr final_;                                  // As of the last review.
+  std::vector<std::unique_ptr<LaneState>> states_;  // By lane index. Null while it is asleep.
+  std::vector<uint32_t> awake_;
+  bool knows_chain_ = false;  // Its lanes and sites have taken in all that other collectors' blocks say.
+  std::optional<Nanos> skim_by_;
+  Nanos skims_rest_until_{};
+  Nanos old_skims_rest_until_{};
   std::map<size_t, RangeSet> idle_;  // By lane index.
   // These hold at least the union over the lanes, so that an agenda with nothing to do is quick to ask.
   RangeSet any_due_;

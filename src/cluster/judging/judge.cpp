@@ -111,9 +111,60 @@ SharedBytes Judge::reread(const batch::Header& header, config::SiteId peer, batc
   return {};
 }
 
-Findings Judge::hear_live(const Docket& docket) {
-  prepare(docket);
+void Judge::read(const std::pair<config::ProbeId, Usable>& probe, const RangeSet& slots, Findings& findings,
+                 auto take) {
+  for (const auto& [incarnation, held] : probe.second.runs) {
+    const RangeSet wanted = held & slots;
+    for (const SlotRange range : wanted) {
+      for (Slot slot = range.begin; slot < range.end; ++slot) {
+        const store::BatchId id{probe.first, slot, incarnation};
+        const auto part = store_.load(id, only(shard_));
+        if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
+        findings.damaged |= !part;
+        if (!part || part->shards == 0) {
+          findings.missing.push_back(store::holding_of(id, only(shard_)));
+          continue;
+        }
+        findings.bytes_read += part->bytes();
+        take(*part);
+      }
+    }
+  }
+}
+
+void Judge::add(const store::Part& part) {
+  const std::shared_ptr<const batch::Header> header =
+      atlas_ ? with_followed_file(part.header, *atlas_, version_) : part.header;
+  note_version(*header);
+  if (header->out_of_touch) out_of_touch_[header->site].add(header->slot);
+  matcher_->add(header, part.slices);
+  loaded_[header->probe].add(header->slot);
+}
+
+void Judge::skim(const Docket& docket, Slot kept_from, Findings& findings) {
+  for (const Skim& skim : docket.skims) {
+    if (atlas_ != skim.input->atlas) atlas_ = skim.input->atlas;
+    read(skim.input->probes[skim.position], skim.slots, findings, [&](const store::Part& part) {
+      findings.contents.note(*atlas_, skim.site, skim.position, part);
+      const batch::Header& header = *part.header;
+      if ((skim.has_lanes_to_judge || !part.slices.empty()) && header.slot >= kept_from &&
+          !loaded_[header.probe].contains(header.slot))
+        add(part);
+    });
+  }
+}
+
+Findings Judge::skim(const Docket& docket) {
   Findings findings;
+  skim(docket, latest_slot, findings);
+  return findings;
+}
+
+Findings Judge::hear_live(const Docket& docket) {
+  // Skims go with any era, and must not cost the matcher what it holds.
+  if (!matcher_ || !docket.questions.empty()) prepare(docket);
+  Findings findings;
+  skim(docket, forgotten_before_, findings);
   for (const Question& question : docket.questions) findings.findings.push_back(answer(docket, question, findings));
   return findings;
 }
@@ -140,7 +191,7 @@ Findings Judge::hear(const Docket& docket, size_t budget_bytes, size_t most_seco
 }
 
 void Judge::forget_before(Slot slot) {
-  if (!matcher_ || std::exchange(forgotten_before_, slot) == slot) return;
+  if (std::exchange(forgotten_before_, slot) == slot || !matcher_) return;
   matcher_->forget({earliest_slot, slot});
   for (auto& [probe, slots] : loaded_) slots -= SlotRange{earliest_slot, slot};
   for (auto& [site, slots] : out_of_touch_) slots -= SlotRange{earliest_slot, slot};
@@ -161,38 +212,16 @@ void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
 bool Judge::feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings) {
   bool fed = false;
   for (const config::SiteId site : match::sites_of(*network_, lane)) {
-    const std::vector<config::ProbeId>& present = network_->site(site)->probes;
-    for (const auto& [probe, usable] : docket.input.at(site)->probes) {
-      if (std::ranges::count(present, probe) > 0) fed |= feed(probe, usable, slots_of(probe), findings);
-    }
-  }
-  return fed;
-}
-
-bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings) {
-  RangeSet& loaded = loaded_[probe];
-  bool fed = false;
-  for (const auto& [incarnation, held] : usable.runs) {
-    const RangeSet wanted = (held & slots) - loaded;
-    for (const SlotRange range : wanted) {
-      for (Slot slot = range.begin; slot < range.end; ++slot) {
-        const store::BatchId id{probe, slot, incarnation};
-        const auto part = store_.load(id, only(shard_));
-        if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
-        findings.damaged |= !part;
-        if (!part || part->shards == 0) {
-          findings.missing.push_back(store::holding_of(id, only(shard_)));
-          continue;
-        }
-        findings.bytes_read += part->bytes();
-        const std::shared_ptr<const batch::Header> header =
-            atlas_ ? with_followed_file(part->header, *atlas_, version_) : part->header;
-        note_version(*header);
-        if (header->out_of_touch) out_of_touch_[header->site].add(slot);
-        matcher_->add(header, part->slices);
-        loaded.add(slot);
+    const auto& probes = docket.input.at(site)->probes;
+    for (uint32_t position = 0; position < probes.size(); ++position) {
+      const config::ProbeId probe = probes[position].first;
+      const RangeSet slots = RangeSet(slots_of(probe)) - loaded_[probe];
+      if (slots.empty() || std::ranges::count(network_->site(site)->probes, probe) == 0) continue;
+      read(probes[position], slots, findings, [&](const store::Part& part) {
+        if (docket.scouts) findings.contents.note(*atlas_, site, position, part);
+        add(part);
         fed = true;
-      }
+      });
     }
   }
   return fed;

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/commit/finding.h"
-#include "cluster/input/coverage.h"
+#include "cluster/judging/contents.h"
 #include "match/matcher.h"
 
 namespace sojourn::cluster {
@@ -17,7 +17,8 @@ struct Docket {
   boost::unordered_flat_map<config::SiteId, SiteInputPtr> input;
   match::ReviewsPtr reviews;
   match::OpenReview open_review = match::OpenReview::await;
-  bool scouts = false;  ///< Its findings are to have notices.
+  bool scouts = false;  ///< Its findings are to have notices and contents.
+  std::vector<Skim> skims;
 };
 
 /// About how much memory it holds.
@@ -30,6 +31,7 @@ struct Findings {
   size_t bytes_read = 0;
   size_t bytes_held = 0;  ///< By the judge, afterwards.
   std::vector<match::TapNotice> notices;
+  Contents contents;
 };
 
 /// Verdicts take long to free, and mostly die on the loop. They wait here for the next job. Any thread may call.
@@ -56,6 +58,8 @@ class Judge {
   /// Forgets input as it passes it. Stops between two seconds once it has read `budget_bytes` and twice what the first
   /// second took, once its findings are that large, or after `most_seconds`.
   [[nodiscard]] Findings hear(const Docket& docket, size_t budget_bytes, size_t most_seconds = SIZE_MAX);
+  /// Only the skims, of which it keeps nothing.
+  [[nodiscard]] Findings skim(const Docket& docket);
   void forget_before(Slot slot);
   /// Of the input and joins that it holds.
   [[nodiscard]] size_t bytes() const { return matcher_ ? matcher_->bytes() : 0; }
@@ -67,7 +71,10 @@ class Judge {
   void update_gaps(config::ProbeId probe, const Usable& usable);
   /// Returns whether anything was added.
   bool feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings);
-  bool feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings);
+  /// Calls `take` with each of the probe's batches among `slots` that can be read.
+  void read(const std::pair<config::ProbeId, Usable>& probe, const RangeSet& slots, Findings& findings, auto take);
+  void add(const store::Part& part);
+  void skim(const Docket& docket, Slot kept_from, Findings& findings);
   void note_version(const batch::Header& header);
   /// Calls `ask` until the matcher has all that its answer awaits, or all that there is.
   auto with_input(const Docket& docket, const Question& question, auto ask, bool& reads_wide, Findings& findings);

@@ -1,6 +1,7 @@
 #include "cluster/judging/worker.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/blame.h"
 #include "match/carriers.h"
@@ -54,7 +55,8 @@ void Worker::set_acting(bool acting) {
 
 void Worker::start_afresh() {
   first_valid_job_ = ++jobs_;
-  agenda_.emplace(context_.agreement.atlas(), shard_);
+  agenda_.emplace(context_.agreement.atlas(), shard_, context_.survey_memo);
+  seen_head_ = tip().head;
   board_ = {};
   tray_ = {};
   blame_.clear();
@@ -73,7 +75,7 @@ std::shared_ptr<Judge> Worker::new_judge() const {
 
 void Worker::survey(bool reader_waits) {
   if (!agenda_ || &agenda_->atlas() != context_.agreement.atlas().get()) start_afresh();
-  agenda_->review(context_.coverage, final(),
+  agenda_->review(context_.coverage, tip().final,
                   {context_.loop.steady_now(), context_.wall_now(), committing(), context_.scheduler.is_thrifty(),
                    context_.roll_ups, reader_waits, context_.store.is_filling()});
   if (acting_ && agenda_->has_opened_older_seconds()) context_.on_older_seconds.raise();
@@ -128,8 +130,11 @@ bool Worker::can_judge() const {
 void Worker::carry_on() {
   if (!acting_) return;
   const Nanos now = context_.loop.steady_now();
-  const uint64_t height = context_.chains.tip(shard_).head.height;
-  const bool advanced = std::exchange(seen_height_, height) != height;
+  const bool advanced = std::exchange(seen_head_, tip().head) != tip().head;
+  if (advanced && (seen_head_.hash != proposed_ || proposed_after_job_ < first_valid_job_)) {
+    agenda_->note_foreign_block();
+    survey();
+  }
   if (advanced) {
     board_.remove_final(final());
     tray_.remove_final(final());
@@ -145,7 +150,7 @@ void Worker::carry_on() {
   const bool scouts = can_scout() && scouted_at_ < *next_turn_;
   const bool presses = (scouts || can_judge_pressing()) && context_.scheduler.has_thread_for(Work::backlog);
   // Each turn also tries the fresh seconds. Other lanes need their notices, and if input stops they are never overdue.
-  const bool owes_a_job = fresh_job_at_ < *next_turn_ && agenda_->next_live();
+  const bool owes_a_job = fresh_job_at_ < *next_turn_ && (agenda_->next_live() || agenda_->must_skim(now));
   if (!can_judge() || (agenda_->lag() <= 0 && !presses && !owes_a_job)) end_turn();
 }
 
@@ -156,8 +161,9 @@ void Worker::set_taking_turns(bool takes_turns) {
 }
 
 std::optional<Nanos> Worker::turn_due() const {
-  const bool is_due = next_turn_ && !live_.judge && context_.loop.steady_now() >= *next_turn_ && can_judge() &&
-                      (agenda_->next_live() || agenda_->has_pressing());
+  const bool is_due =
+      next_turn_ && !live_.judge && context_.loop.steady_now() >= *next_turn_ && can_judge() &&
+      (agenda_->next_live() || agenda_->has_pressing() || agenda_->must_skim(context_.loop.steady_now()));
   return is_due ? next_turn_ : std::nullopt;
 }
 
@@ -187,7 +193,9 @@ void Worker::resume_reviewed() {
 }
 
 std::optional<Second> Worker::next_live() const {
-  const std::optional<Second> second = can_judge_live() ? agenda_->next_live() : std::nullopt;
+  if (!can_judge_live()) return std::nullopt;
+  const std::optional<Second> second = agenda_->next_live();
+  if (agenda_->must_skim(context_.loop.steady_now())) return second.value_or(agenda_->overdue_before());
   // Fewer and larger jobs cost less.
   const bool can_wait = context_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
                         context_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
@@ -196,9 +204,14 @@ std::optional<Second> Worker::next_live() const {
 
 void Worker::judge_live() {
   const Slot oldest = agenda_->oldest_live_slot();
-  if (!agenda_->is_urgent(*agenda_->next_live())) fresh_job_at_ = context_.loop.steady_now();
+  if (!agenda_->is_urgent(agenda_->next_live().value_or(latest_slot))) fresh_job_at_ = context_.loop.steady_now();
   auto docket = agenda_->take_live(final());
   note_if_free();
+  run_live(std::move(docket), oldest);
+}
+
+void Worker::run_live(std::optional<Docket> docket, Slot oldest) {
+  docket = agenda_->with_skims(std::move(docket));
   if (!docket) return;
   run(live_, std::move(*docket), [oldest](Judge& judge, const Docket& docket) {
     judge.forget_before(oldest);
@@ -219,10 +232,7 @@ std::optional<Slot> Worker::overdue_to_scout() const {
   if (!acting_ || scouted_until_ >= due) return std::nullopt;
   // A shard that has only just had input owes nothing for the time before.
   const SlotRange seconds{whole_second(scouted_until_), whole_second(due) + 1};
-  Second first = seconds.end;
-  for (size_t index = 0; index < agenda_->lanes().size() && first > seconds.begin; ++index) {
-    if (agenda_->open(index).overlaps(seconds)) first = std::min(first, (agenda_->open(index) & seconds).hull().begin);
-  }
+  const Second first = agenda_->first_to_scout(seconds);
   if (first == seconds.end) return std::nullopt;
   return std::max(first_slot_of(first), slot_at(scouted_until_));
 }
@@ -230,19 +240,17 @@ std::optional<Slot> Worker::overdue_to_scout() const {
 void Worker::scout() {
   scouted_at_ = context_.loop.steady_now();
   const Second second = whole_second(context_.wall_now() - usual_input_lag);
-  std::vector<RangeSet> seconds(agenda_->lanes().size());
-  for (size_t index = 0; index < seconds.size(); ++index) {
-    if (agenda_->open(index).contains(second)) seconds[index].add(second);
+  Agenda::SecondsByLane seconds;
+  for (const uint32_t index : agenda_->awake()) {
+    if (agenda_->open(index).contains(second))
+      seconds.emplace_hint(seconds.end(), index, SlotRange{second, second + 1});
   }
   std::optional<Docket> docket = agenda_->docket(seconds, final());
   if (!docket) scouted_until_ = context_.wall_now() - usual_input_lag;
   // The live judge holds one era's input, and must not be pulled back and forth between two.
   if (!docket || docket->era.seconds.begin > agenda_->live_from()) return;
   for (Question& question : docket->questions) question = {second, question.lane_index, question.lane, 0, false};
-  run(live_, std::move(*docket), [oldest = agenda_->oldest_live_slot()](Judge& judge, const Docket& docket) {
-    judge.forget_before(oldest);
-    return judge.hear_live(docket);
-  });
+  run_live(std::move(docket), agenda_->oldest_live_slot());
 }
 
 bool Worker::can_judge_pressing() const { return can_judge_live() && agenda_->has_pressing(); }
@@ -261,7 +269,7 @@ void Worker::judge_backlog() {
   if (!docket) return;
   if (!backlog_.judge) backlog_.judge = new_judge();
   run(backlog_, std::move(*docket), [seconds = backlog_seconds_.next()](Judge& judge, const Docket& docket) {
-    return judge.hear(docket, backlog_budget_bytes, seconds);
+    return docket.questions.empty() ? judge.skim(docket) : judge.hear(docket, backlog_budget_bytes, seconds);
   });
 }
 
@@ -287,13 +295,15 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   if (committing() && unreviewed_.has_room() && &bench == &backlog_) taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
-  bench.seconds = {taken.questions.front().second, taken.questions.back().second + 1};
+  bench.seconds = taken.questions.empty()
+                      ? SlotRange()
+                      : SlotRange{taken.questions.front().second, taken.questions.back().second + 1};
   bench.started_at = context_.loop.steady_now();
   const Work work = &bench == &live_ ? Work::live : Work::backlog;
   context_.scheduler.begin_job(work);
   running_[++jobs_] = bench.started_at;
   const Nanos scouts_until =
-      std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(taken.questions.back().second + 1));
+      std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(bench.seconds.end));
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   context_.loop.compute(
       Pool::compute,
@@ -317,16 +327,20 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         bench.took = took;
         scouted_until_ = std::max(std::min(scouted_until_, context_.wall_now()), scouts_until);
         bench.bytes = findings.bytes_held;
-        if (&bench == &backlog_) backlog_seconds_.note(context_.loop.steady_now() - bench.started_at);
-        // Another shard gets its turn when a run is over.
-        if (&bench == &backlog_ && findings.findings.size() == docket->questions.size()) bench.judge = nullptr;
+        if (&bench == &backlog_ && !docket->questions.empty()) {
+          backlog_seconds_.note(context_.loop.steady_now() - bench.started_at);
+          // Another shard gets its turn when a run is over.
+          if (findings.findings.size() == docket->questions.size()) bench.judge = nullptr;
+        }
         note(*docket, std::move(findings), job);
-        if (std::ranges::any_of(docket->questions, &Question::needs_rows)) context_.on_rows.raise();
+        if (!docket->skims.empty() || std::ranges::any_of(docket->questions, &Question::needs_rows))
+          context_.on_rows.raise();
       });
 }
 
 void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
   const Nanos now = context_.loop.steady_now();
+  agenda_->note_contents(std::move(findings.contents), findings.missing.empty());
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size()))
     agenda_->put_back(question);
   for (Finding& finding : findings.findings) {
@@ -345,7 +359,9 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
       agenda_->note_unshown(question.lane_index, SlotRange{question.second, question.second + 1}, kind);
     unreviewed_.keep({std::move(finding), job, docket.reviews});
   }
-  if (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()) return;
+  if (docket.questions.empty() ||
+      (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()))
+    return;
   trimmed_at_ = now;
   board_.trim(*agenda_, committing());
   if (!committing()) tray_.trim(*agenda_);
@@ -374,13 +390,14 @@ void Worker::take_in(Finding finding, uint64_t job) {
 
 bool Worker::can_propose() const {
   // The tray is up to date only once carry_on() has seen the tip.
-  return !proposing_ && can_judge() && context_.chains.is_current(shard_) &&
-         context_.chains.tip(shard_).head.height == seen_height_ && context_.agreement.can_commit() &&
-         context_.loop.steady_now() >= next_proposal_ && (!tray_.empty() || !agenda_->idle_seconds(final()).empty());
+  return !proposing_ && can_judge() && context_.chains.is_current(shard_) && tip().head == seen_head_ &&
+         context_.agreement.can_commit() && context_.loop.steady_now() >= next_proposal_ &&
+         (!tray_.empty() || agenda_->has_idle_seconds(final()) || agenda_->has_quiet_seconds(tip().final));
 }
 
 void Worker::propose() {
   proposing_ = true;
+  proposed_after_job_ = jobs_;
   context_.proposer.expect();
   const auto finish = [this](bool committed) {
     // Each try encodes the whole block again.
@@ -391,8 +408,9 @@ void Worker::propose() {
   };
   context_.loop.compute(
       Pool::compute,
-      [shard = shard_, parent = context_.chains.tip(shard_), findings = tray_.next_block(agenda_->live_from()),
-       idle = agenda_->idle_seconds(final())] { return build_block(shard, parent, findings, idle); },
+      [atlas = context_.agreement.atlas(), shard = shard_, parent = tip(),
+       findings = tray_.next_block(agenda_->live_from()),
+       rowless = agenda_->rowless(tip().final)] { return build_block(*atlas, shard, parent, findings, rowless); },
       [this, finish, base = context_.agreement.records()[shard_],
        version = context_.agreement.charter().version](Proposal proposal) {
         proposed_ = proposal.hash;
@@ -400,21 +418,28 @@ void Worker::propose() {
       });
 }
 
+std::vector<uint32_t> Worker::lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const {
+  std::vector<uint32_t> lanes =
+      needs_all ? std::vector<uint32_t>(agenda_->lanes().size()) : agenda_->lanes_for_a_reader(seconds);
+  if (needs_all) std::iota(lanes.begin(), lanes.end(), 0);
+  std::erase_if(lanes,
+                [&, concerns = lane_filter(query)](uint32_t index) { return !concerns(agenda_->lanes()[index].lane); });
+  return lanes;
+}
+
 bool Worker::prepare(const results::Query& query) {
   survey(true);
   if (!acting_ || is_late()) return false;
   const SlotRange seconds = seconds_read_by(query);
-  const auto concerns = lane_filter(query);
   bool waits = false;
-  for (uint32_t index = 0; index < agenda_->lanes().size(); ++index) {
-    if (!concerns(agenda_->lanes()[index].lane)) continue;
+  for (const uint32_t index : lanes_for(query, seconds, false)) {
     // Rows that were made before a late site's records came would pass its traffic off as none.
     if (RangeSet outdated = agenda_->outdated_and_overdue(index, seconds); !outdated.empty())
       agenda_->withdraw(index, board_.drop_silent(index, std::move(outdated)));
     if (seconds.end > agenda_->live_from())
       waits |= agenda_->ask_for_rows(index, seconds, query.order == results::Order::time);
   }
-  if (agenda_->next_live()) context_.on_room();
+  if (waits || agenda_->next_live()) context_.on_room();
   return waits;
 }
 
@@ -446,10 +471,10 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   const auto concerns = lane_filter(query);
   const SlotRange past{earliest_slot, std::max(whole_second(context_.wall_now() - 500ms), provisional.losses_before)};
   const SlotRange shown_with_losses{seconds.begin, std::min(seconds.end, provisional.losses_before)};
-  std::vector<RangeSet> unshown;
-  for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+  Agenda::SecondsByLane unshown;
+  // A standby has skimmed nothing, and so cannot tell which lanes have traffic.
+  for (const uint32_t index : lanes_for(query, seconds, !acting_ || !shown_with_losses.empty())) {
     const config::Lane lane = agenda_->lanes()[index].lane;
-    if (!concerns(lane)) continue;
     note_silences(index, query, seconds, provisional.silences);
     if (!agenda_->open(index).overlaps(seconds)) continue;
     const RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) : agenda_->open(index) & past) & seconds;
@@ -458,9 +483,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
          (acting_ && (agenda_->outdated(index) - absent).overlaps(shown_with_losses))))
       provisional.doubt(lane);
     if (agenda_->is_asked_for(index, seconds) && !context_.scheduler.is_thrifty()) provisional.incomplete.insert(lane);
-    if (absent.empty()) continue;
-    unshown.resize(agenda_->lanes().size());
-    unshown[index] = absent;
+    if (!absent.empty()) unshown.emplace_hint(unshown.end(), index, absent);
   }
   // A ranked query has no pages, so it would judge all that waits. Nor may readers take what live seconds need.
   const bool judges =
@@ -469,12 +492,13 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   // One that has gone back to being idle will never be judged again, so its draft says nothing.
   const auto takes_draft = [&](const Question& question) {
     return concerns(question.lane) && agenda_->open(question.lane_index).contains(question.second) &&
-           !(judges && unshown[question.lane_index].contains(question.second));
+           !(judges && unshown.contains(question.lane_index) &&
+             unshown.at(question.lane_index).contains(question.second));
   };
   board_.collect(seconds, query.kind, takes_draft, provisional.verdicts);
   const auto leave_out = [&](SlotRange some) {
-    for (size_t index = 0; index < unshown.size(); ++index) {
-      if (unshown[index].overlaps(some)) provisional.incomplete.insert(agenda_->lanes()[index].lane);
+    for (const auto& [index, left_out] : unshown) {
+      if (left_out.overlaps(some)) provisional.incomplete.insert(agenda_->lanes()[index].lane);
     }
   };
   if (!judges) return leave_out(seconds);
@@ -492,7 +516,8 @@ void Worker::describe(Digest& digest) const {
   digest.shards |= only(shard_);
   const Atlas& atlas = agenda_->atlas();
   const Second now = whole_second(context_.wall_now());
-  for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+  const Second overdue_before = now - overdue_after_seconds - second_of(atlas.era_at(now).reach(0, Reach::usual).end);
+  for (const uint32_t index : agenda_->lanes_for_the_status(overdue_before)) {
     const config::Lane lane = agenda_->lanes()[index].lane;
     const RangeSet finished = final().seconds(lane) & SlotRange{earliest_slot, now};
     if (!finished.empty())

@@ -31,6 +31,7 @@ struct WorkerContext {
   Second heads_known_from = earliest_slot;
   Nanos clock_error{};                  ///< By the other collectors' clocks.
   std::shared_ptr<NoticeDesk> notices;  ///< Set before the first job.
+  SurveyMemo survey_memo;
 
   [[nodiscard]] Nanos wall_now() const { return loop.wall_now() - clock_error; }
 };
@@ -143,10 +144,14 @@ class Worker {
   void note(const Docket& docket, Findings findings, uint64_t job);
   /// Puts it in the tray and on the board.
   void take_in(Finding finding, uint64_t job);
+  /// Of those that the query concerns.
+  [[nodiscard]] std::vector<uint32_t> lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const;
+  void run_live(std::optional<Docket> docket, Slot oldest);
   void resume_reviewed();
   void note_silences(size_t lane_index, const results::Query& query, SlotRange seconds, results::Silences& all) const;
   [[nodiscard]] bool committing() const;
-  [[nodiscard]] const store::FinalRanges& final() const { return *context_.chains.tip(shard_).final; }
+  [[nodiscard]] const Chains::Tip& tip() const { return context_.chains.tip(shard_); }
+  [[nodiscard]] const store::FinalRanges& final() const { return *tip().final; }
 
   WorkerContext& context_;
   Shard shard_;
@@ -170,8 +175,9 @@ class Worker {
   bool proposing_ = false;
   std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.
   int failures_ = 0;                       // Of proposals, in a row.
+  uint64_t proposed_after_job_ = 0;
   Nanos next_proposal_{};
-  uint64_t seen_height_ = 0;
+  Head seen_head_;
   Nanos waiting_since_{};  // For a commit.
   Nanos unshelved_at_{};
   Nanos trimmed_at_{};

@@ -1,0 +1,29 @@
+// Questions about all of a shard's lanes, answered from its sites' final seconds wherever those tell.
+#pragma once
+
+#include <functional>
+
+#include "cluster/charter/atlas.h"
+#include "store/final_ranges.h"
+
+namespace sojourn::cluster {
+
+/// Gives each site the seconds that are final in all of its lanes, and shortens the ranges. No lane's seconds change.
+void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final);
+
+/// In order: at least the lanes in which some of `seconds` are not final.
+[[nodiscard]] std::vector<LaneLife> lanes_open_in(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
+                                                  const RangeSet& seconds);
+
+/// The seconds that are open in a shard's lanes.
+struct OpenSeconds {
+  std::vector<std::pair<RangeSet, size_t>> by_kind;  ///< With how many lanes have just those.
+  std::vector<RangeSet> by_site;                     ///< By place: in the lanes that read the site.
+  RangeSet any;
+};
+
+/// A lane's second is open if it is not final, and `near` gives it for one of the lane's ends.
+[[nodiscard]] OpenSeconds open_seconds(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
+                                       const std::function<const RangeSet&(config::SiteId)>& near);
+
+}  // namespace sojourn::cluster

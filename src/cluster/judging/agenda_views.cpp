@@ -1,0 +1,210 @@
+// What the agenda tells readers, scouts and the status. For a lane that is asleep, that follows from its sites.
+#include <algorithm>
+
+#include "cluster/judging/agenda.h"
+#include "config/routes.h"
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Nanos watch_lasts = 600ms;
+
+/// The position of the probes that first see the segment's packets.
+size_t entry_of(match::Segment segment) {
+  const bool is_first = segment == match::Segment::egress || segment == match::Segment::end_to_end;
+  return static_cast<size_t>(is_first ? config::Position::edge : config::Position::handoff);
+}
+
+/// The seconds to which slices in these slots could give rows.
+RangeSet given_rows_by(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots) seconds |= seconds_with(SlotRange{range.begin - 1, range.end});
+  return seconds;
+}
+
+}  // namespace
+
+RangeSet Agenda::open(size_t lane_index) const {
+  if (states_[lane_index]) return states_[lane_index]->open;
+  const auto& [lane, life] = lanes()[lane_index];
+  const RangeSet unfinished = life - final_->seconds(lane);
+  return ((survey_.outline(lane_index, 0).near | survey_.outline(lane_index, 1).near) & unfinished) -
+         barred_seconds(lane_index, unfinished).all;
+}
+
+RangeSet Agenda::unskimmed(size_t index) const {
+  const RangeSet slots = quiet_.site(index, 0).unread | quiet_.site(index, 1).unread;
+  return slots.empty() ? RangeSet() : given_rows_by(slots) & open(index);
+}
+
+std::vector<uint32_t> Agenda::awake_or_at(const std::function<bool(SitePlace)>& is_wanted) const {
+  const std::span<const ShardSite> sites = atlas_->sites_in(shard_);
+  boost::dynamic_bitset<> chosen(states_.size());
+  for (const uint32_t index : awake_) chosen.set(index);
+  for (SitePlace place = 0; place < sites.size(); ++place) {
+    if (!is_wanted(place)) continue;
+    for (const uint32_t index : sites[place].lanes) chosen.set(index);
+  }
+  std::vector<uint32_t> indices;
+  for (size_t index = chosen.find_first(); index < chosen.size(); index = chosen.find_next(index))
+    indices.push_back(index);
+  return indices;
+}
+
+std::vector<uint32_t> Agenda::lanes_for_a_reader(SlotRange seconds) const {
+  const SlotRange due{seconds.begin, std::min(seconds.end, shown_before_)};
+  return awake_or_at([&](SitePlace place) {
+    const Outline& site = *survey_.at(place).outline;
+    return site.unheard[0].overlaps(due) || site.unheard[1].overlaps(due) || site.absent[0].overlaps(seconds) ||
+           site.absent[1].overlaps(seconds) || given_rows_by(quiet_.at(place).unread).overlaps(due);
+  });
+}
+
+std::vector<uint32_t> Agenda::lanes_for_the_status(Second overdue_before) const {
+  Second oldest_lacking = latest_slot;
+  Second oldest_open = latest_slot;
+  Second newest = earliest_slot;
+  const auto is_older = [](const RangeSet& seconds, Second& oldest) {
+    const bool found = seconds.overlaps(seconds_before(oldest));
+    if (found) oldest = seconds.hull().begin;
+    return found;
+  };
+  return awake_or_at([&](SitePlace place) {
+    const RangeSet lacking = quiet_.lacking(place);
+    const RangeSet& final = final_->of_site(survey_.at(place).id);
+    bool is_wanted = final.overlaps({newest, latest_slot});
+    if (is_wanted) newest = final.hull().end;
+    is_wanted |= is_older(lacking, oldest_lacking);
+    is_wanted |= is_older(lacking & survey_.at(place).outline->near, oldest_open);
+    return is_wanted || lacking.overlaps(seconds_before(overdue_before));
+  });
+}
+
+Second Agenda::first_to_scout(SlotRange seconds) const {
+  RangeSet found = seconds_with(quiet_.unread());
+  for (const LaneState& lane : states()) {
+    if (found.contains(seconds.begin)) break;
+    found |= lane.open;
+  }
+  found &= seconds;
+  return found.empty() ? seconds.end : found.hull().begin;
+}
+
+RangeSet Agenda::unread() const {
+  const SlotRange old = seconds_before(live_from_);
+  RangeSet unread = (survey_.unannounced() & old) | (seconds_with(quiet_.unread()) & seconds_before(overdue_before_));
+  const bool has_overdue = has_backlog() || lag() > 1;
+  for (const LaneState& lane : states()) {
+    if (lane.stale.overlaps(old)) unread |= lane.stale & old;
+    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) - lane.reviewed;
+  }
+  return unread;
+}
+
+bool Agenda::ask_for_rows(size_t lane_index, SlotRange seconds, bool again) {
+  const SlotRange due{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
+  if (!states_[lane_index]) {
+    const bool waits = unskimmed(lane_index).overlaps(due);
+    if (waits) skim_by_ = climate_.now;
+    return waits;
+  }
+  LaneState& lane = *states_[lane_index];
+  if (again && seconds.end >= shown_before_) lane.watched_until = climate_.now + watch_lasts;
+  if (due.empty() || !lane.open.overlaps(due)) return false;
+  const RangeSet missing = (lane.open & due) - lane.shown - lane.asked;
+  lane.asked |= missing | (lane.debut & due);
+  make_due(lane, missing);
+  return lane.asked.overlaps(due);
+}
+
+bool Agenda::is_asked_for(size_t lane_index, SlotRange seconds) const {
+  return states_[lane_index] && states_[lane_index]->asked.overlaps(seconds);
+}
+
+bool Agenda::has_ripe_seconds() const {
+  if (std::ranges::any_of(states(), [](const LaneState& lane) { return !lane.ripe.empty(); })) return true;
+  const auto has_some = [this](uint32_t index) { return !ripe_among(index, open(index)).empty(); };
+  const std::span<const ShardSite> sites = atlas_->sites_in(shard_);
+  for (SitePlace place = 0; place < sites.size(); ++place) {
+    if (!(quiet_.lacking(place) & survey_.at(place).outline->complete).empty() &&
+        std::ranges::any_of(sites[place].lanes, has_some))
+      return true;
+  }
+  return false;
+}
+
+RangeSet Agenda::unshown(size_t lane_index, results::RowKind kind) const {
+  if (!states_[lane_index]) return unskimmed(lane_index) & seconds_before(live_from_);
+  const LaneState& lane = *states_[lane_index];
+  const RangeSet& dropped = lane.unshown[static_cast<size_t>(kind)];
+  if (!lane.open.overlaps(seconds_before(live_from_))) return dropped;
+  return dropped | ((lane.open - (lane.shown - lane.debut)) & seconds_before(live_from_));
+}
+
+RangeSet Agenda::outdated(size_t lane_index) const {
+  if (!states_[lane_index]) return unskimmed(lane_index);
+  const LaneState& lane = *states_[lane_index];
+  RangeSet added;
+  for (const Survey::Site& site : survey_.sites(lane_index)) added |= site.added;
+  return lane.stale | lane.due | lane.backlog | lane.in_hand | (lane.open & atlas_->readers(added, Reach::usual));
+}
+
+RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) const {
+  if (!states_[lane_index]) return {};
+  const LaneState& lane = *states_[lane_index];
+  const SlotRange overdue{seconds.begin,
+                          std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)))};
+  if ((overdue.empty() || !lane.shown.overlaps(overdue)) && !lane.premature.overlaps(seconds)) return {};
+  return outdated(lane_index) & lane.shown & ((lane.premature & seconds) | overdue);
+}
+
+RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
+  const SlotRange live{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
+  if (!states_[lane_index]) return unskimmed(lane_index) & live;
+  const LaneState& lane = *states_[lane_index];
+  return lane.open.overlaps(live) ? (lane.open & live) - (lane.shown - lane.debut) : RangeSet();
+}
+
+RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+  const Outline& source = survey_.outline(lane_index, direction);
+  // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
+  // One that is late already gets no such grace for its newest second.
+  const bool is_late = source.unheard[0].contains(shown_before_ - 2) || source.unheard[1].contains(shown_before_ - 2);
+  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - (is_late ? 0 : 1))};
+  if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
+  return source.unheard.at(entry_of(segment)) & overdue & lanes()[lane_index].seconds;
+}
+
+RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+  const Outline& source = survey_.outline(lane_index, direction);
+  if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};
+  return (source.absent.at(entry_of(segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
+}
+
+bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
+  const RangeSet slots = atlas_->reach(open(lane_index) & seconds, Reach::widest);
+  const auto has_lost = [&](const auto& probe) {
+    return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
+  };
+  return std::ranges::any_of(survey_.sites(lane_index), [&](const Survey::Site& site) {
+    return std::ranges::any_of(site.input->probes, has_lost);
+  });
+}
+
+std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
+  const Era& era = atlas_->era_at(second);
+  std::vector<std::string> names;
+  const config::Lane lane = lanes()[lane_index].lane;
+  const std::vector<config::SiteId> route = match::sites_of(*era.network, lane);
+  for (const Survey::Site& site : survey_.sites(lane_index)) {
+    if (std::ranges::count(route, site.id) == 0) continue;
+    const std::vector<config::ProbeId> used = config::probes_of(*era.network, lane, site.id);
+    for (const auto& [id, usable] : site.input->probes) {
+      if (std::ranges::count(used, id) > 0 && !usable.covered.contains(era.reach(second, Reach::usual)))
+        names.push_back(era.network->probe(id)->name);
+    }
+  }
+  return names;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,241 @@
+#include "cluster/judging/quiet_sites.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr size_t sites_for_a_second_of_patience = 50;
+constexpr int patience_under_strain = 10;
+
+void for_each_place(const boost::dynamic_bitset<>& places, const auto& visit) {
+  for (size_t place = places.find_first(); place < places.size(); place = places.find_next(place))
+    visit(static_cast<SitePlace>(place));
+}
+
+}  // namespace
+
+QuietSites::QuietSites(const Atlas& atlas, Shard shard, const Survey& survey)
+    : atlas_(atlas),
+      layout_(atlas.sites_in(shard)),
+      ends_(atlas.ends(shard)),
+      survey_(survey),
+      sites_(layout_.size()),
+      to_skim_(layout_.size()),
+      odd_(layout_.size()),
+      gaining_(layout_.size()),
+      awake_(ends_.size()) {}
+
+void QuietSites::review(Moment moment, bool sweeping) {
+  moment_ = std::move(moment);
+  sweeping |= std::exchange(owes_sweep_, false);
+  if (!sweeping && !survey_.has_news()) return;
+  sweeping |= review_hours(sweeping);
+  for (SitePlace place = 0; place < sites_.size(); ++place) {
+    if (sweeping || survey_.at(place).has_news) review_site(place, sweeping);
+  }
+}
+
+bool QuietSites::review_hours(bool sweeping) {
+  if (sweeping) near_ = {};
+  for (SitePlace place = 0; place < sites_.size(); ++place) {
+    if (sweeping || survey_.at(place).has_news) near_ |= survey_.at(place).outline->near;
+  }
+  const RangeSet before = std::exchange(near_hours_, whole_roll_ups(near_));
+  if (sweeping || near_hours_ != before) known_hours_ = near_hours_ | whole_roll_ups(moment_.final->gained_since({}));
+  return near_hours_ != before;
+}
+
+void QuietSites::review_site(SitePlace place, bool sweeping) {
+  const Outline& outline = *survey_.at(place).outline;
+  const ShardSite& listed = layout_[place];
+  Site& site = sites_[place];
+  if (listed.lanes.empty()) return;
+  site.has_news = true;
+  if (std::exchange(site.near_end, outline.near.hull().end) != outline.near.hull().end) site.near_end_at = moment_.now;
+  const RangeSet unfinished = listed.seconds - moment_.final->of_site(listed.id);
+  const Second oldest = site.open.empty() ? latest_slot : site.open.hull().begin;
+  site.open = outline.near & unfinished;
+  if (site.open.overlaps({earliest_slot, oldest})) oldest_opened_ = std::min(oldest_opened_, site.open.hull().begin);
+
+  if (sweeping) tidy(place);
+  site.unread = {};
+  for (size_t position = 0; position < site.read.size(); ++position)
+    site.unread |= outline.input->probes[position].second.batches - site.read[position];
+
+  site.odd = site.troubled;
+  for (const RangeSet& absent : outline.absent) {
+    if (!absent.empty()) site.odd |= absent & known_hours_;
+  }
+  if (const BelowFloors* below = atlas_.below_floors(listed.id)) site.odd |= below->all;
+  site.odd &= unfinished;
+  const RangeSet reported = outline.reported & unfinished & near_hours_;
+  site.quiet = reported & outline.near;
+  if (!site.quiet.empty() && !site.unread.empty()) site.quiet -= atlas_.readers(site.unread, Reach::quiet);
+  RangeSet unseen = reported - outline.near;
+  if (!unseen.empty()) {
+    const RangeSet idle =
+        unseen & outline.complete & SlotRange{earliest_slot, outline.may_resume_from} &
+        closable_seconds(outline.near, moment_.now - site.near_end_at, moment_.present, moment_.roll_ups);
+    site.quiet |= idle;
+    unseen -= idle;
+  }
+  site.quiet -= site.odd;
+  // The rest are stranded: they turn final only in the lanes whose other end has batches about then. A site that is
+  // catching up may yet close them by itself.
+  if (!site.stranded_since || site.near_end <= moment_.present)
+    site.stranded_since = std::max(site.stranded_since.value_or(moment_.now), site.near_end_at);
+  if (moment_.now - *site.stranded_since >= patience()) site.odd |= unseen;
+  if (unseen.empty()) site.stranded_since.reset();
+  site.late = survey_.has_stopped(place, moment_.now - patience()) ? late_seconds(place, unfinished) : RangeSet();
+  mark(place);
+}
+
+/// How long it puts off waking lanes for seconds that can have no rows. When a large network starts or falls behind,
+/// all of its sites look odd for a while, and waking every lane would keep it behind.
+Nanos QuietSites::patience() const {
+  return std::chrono::seconds(sites_.size() / sites_for_a_second_of_patience) *
+         (moment_.thrifty ? patience_under_strain : 1);
+}
+
+void QuietSites::tidy(SitePlace place) {
+  const auto& probes = survey_.at(place).outline->input->probes;
+  Site& site = sites_[place];
+  const RangeSet unfinished = layout_[place].seconds - moment_.final->of_site(layout_[place].id);
+  const RangeSet wanted = atlas_.reach(unfinished, Reach::quiet);
+  site.troubled &= unfinished;
+  site.read.resize(probes.size());
+  for (size_t position = 0; position < probes.size(); ++position)
+    site.read[position] = probes[position].second.batches - (wanted - site.read[position]);
+}
+
+RangeSet QuietSites::late_seconds(SitePlace place, const RangeSet& unfinished) const {
+  RangeSet late = (near_ & unfinished) - survey_.at(place).outline->reported;
+  return late.overlaps({earliest_slot, moment_.late_before}) ? late : RangeSet();
+}
+
+void QuietSites::mark(SitePlace place) {
+  const Site& site = sites_[place];
+  const bool has_lanes_asleep = site.lanes_awake < layout_[place].lanes.size();
+  if (to_skim_.test_set(place, has_lanes_asleep && !site.unread.empty()) || to_skim_[place]) unread_.reset();
+  if (gaining_.test_set(place, has_lanes_asleep && !site.quiet.empty()) || gaining_[place]) gains_beyond_ = nullptr;
+  odd_[place] = !site.odd.empty() || !site.late.empty();
+}
+
+void QuietSites::note(std::span<const Contents::Batches> all) {
+  boost::dynamic_bitset<> told(sites_.size());
+  for (const Contents::Batches& batches : all) {
+    const auto place =
+        static_cast<SitePlace>(std::ranges::lower_bound(layout_, batches.site, {}, &ShardSite::id) - layout_.begin());
+    Site& site = sites_[place];
+    if (site.read.empty() || site.read[batches.position].contains(batches.slots)) continue;
+    told.set(place);
+    site.read[batches.position].add(batches.slots);
+    if (!batches.are_plain) site.troubled |= atlas_.readers(batches.slots, Reach::quiet);
+    // When the settings change, all sites follow at the same second.
+    const bool was_like_most = site.fingerprint && site.fingerprint == commonest_fingerprint();
+    if (const auto before = std::exchange(site.fingerprint, batches.fingerprint); before != batches.fingerprint) {
+      if (before && --sites_by_fingerprint_[*before] == 0) sites_by_fingerprint_.erase(*before);
+      ++sites_by_fingerprint_[batches.fingerprint];
+    }
+    site.troubled |= check_fingerprint(seconds_with(batches.slots), batches.fingerprint,
+                                       was_like_most ? batches.fingerprint : commonest_fingerprint());
+  }
+  for_each_place(told, [this](SitePlace place) { review_site(place, false); });
+}
+
+uint64_t QuietSites::commonest_fingerprint() const {
+  return std::ranges::max_element(sites_by_fingerprint_, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+RangeSet QuietSites::check_fingerprint(const RangeSet& seconds, uint64_t own, uint64_t likeliest) {
+  if (fingerprints_[own].contains(seconds.hull())) return {};
+  RangeSet fresh = seconds;
+  for (const auto& [fingerprint, settled] : fingerprints_) fresh -= settled;
+  fingerprints_[likeliest] |= fresh;
+  return seconds - fingerprints_[own];
+}
+
+void QuietSites::forget_contents(const store::FinalRanges& final) {
+  fingerprints_ = final.fingerprints;
+  owes_sweep_ = true;
+  for (SitePlace place = 0; place < sites_.size(); ++place) {
+    Site& site = sites_[place];
+    std::ranges::fill(site.read, RangeSet());
+    site.quiet = {};
+    mark(place);
+  }
+}
+
+void QuietSites::note_lane(size_t lane_index, bool is_awake) {
+  awake_[lane_index] = is_awake;
+  for (const SitePlace place : ends_[lane_index]) {
+    is_awake ? ++sites_[place].lanes_awake : --sites_[place].lanes_awake;
+    mark(place);
+  }
+}
+
+RangeSet QuietSites::odd_seconds(size_t lane_index) const {
+  const Site& low = site(lane_index, 0);
+  const Site& high = site(lane_index, 1);
+  // With over two probes, some segment may not read the one that is late. It turns final, and so do its roll-ups.
+  return low.read.size() + high.read.size() > 2 ? low.odd | high.odd | low.late | high.late : low.odd | high.odd;
+}
+
+void QuietSites::for_each_odd_lane(const std::function<void(uint32_t)>& visit) {
+  if (odd_.none()) return;
+  for_each_place(odd_, [&](SitePlace place) {
+    for (const uint32_t index : layout_[place].lanes) {
+      if ((site(index, 0).has_news || site(index, 1).has_news) && !odd_seconds(index).empty()) visit(index);
+    }
+  });
+  for (Site& site : sites_) site.has_news = false;
+}
+
+RangeSet QuietSites::lacking(SitePlace place) const {
+  const ShardSite& listed = layout_[place];
+  if (sites_[place].lanes_awake == listed.lanes.size()) return {};
+  return (near_ & listed.seconds) - moment_.final->of_site(listed.id);
+}
+
+const RangeSet& QuietSites::unread() const {
+  if (unread_) return *unread_;
+  RangeSet& all = unread_.emplace();
+  for_each_place(to_skim_, [&](SitePlace place) { all |= sites_[place].unread; });
+  return all;
+}
+
+std::vector<Skim> QuietSites::skims(SlotRange slots) const {
+  std::vector<Skim> skims;
+  for_each_place(to_skim_, [&](SitePlace place) {
+    const Site& site = sites_[place];
+    const SiteInputPtr& input = survey_.at(place).outline->input;
+    for (uint32_t position = 0; position < site.read.size() && site.unread.overlaps(slots); ++position) {
+      if (RangeSet unread = (input->probes[position].second.batches & slots) - site.read[position]; !unread.empty())
+        skims.push_back({layout_[place].id, input, position, std::move(unread), site.lanes_awake > 0});
+    }
+  });
+  return skims;
+}
+
+const std::vector<std::pair<config::SiteId, RangeSet>>& QuietSites::gains(
+    const std::shared_ptr<const store::FinalRanges>& final) const {
+  if (gains_beyond_ == final) return gains_;
+  gains_beyond_ = final;
+  gains_.clear();
+  for_each_place(gaining_, [&](SitePlace place) {
+    const ShardSite& listed = layout_[place];
+    const RangeSet fresh = sites_[place].quiet - final->of_site(listed.id);
+    RangeSet in_vain = fresh;
+    for (auto index = listed.lanes.begin(); index != listed.lanes.end() && !in_vain.empty(); ++index) {
+      if (awake_[*index]) continue;
+      const SitePlace other = ends_[*index][ends_[*index][0] == place ? 1 : 0];
+      in_vain -= sites_[other].quiet;
+      if (!in_vain.empty()) in_vain -= final->of_site(layout_[other].id);
+    }
+    if (in_vain != fresh) gains_.emplace_back(listed.id, fresh - in_vain);
+  });
+  return gains_;
+}
+
+}  // namespace sojourn::cluster

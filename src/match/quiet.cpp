@@ -1,0 +1,27 @@
+#include "match/quiet.h"
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+namespace {
+
+/// With any more, a verdict on no traffic reads beyond its first horizon.
+constexpr Time most_plain_axis_error = 600'000;
+static_assert(2 * most_plain_axis_error + copy_spacing < first_horizon(0) * slot_time);
+static_assert(4 * most_plain_axis_error <= late_memory);
+
+}  // namespace
+
+SlotRange quiet_reach(const config::Network& network) {
+  return {full_window(0, in_micros(network.loss_wait), 2 * most_plain_axis_error).begin, first_horizon(0)};
+}
+
+bool is_plain(const batch::Header& header) {
+  const auto concerns_every_lane = [](const batch::Unhealthy& part) {
+    return part.reason == Reason::settings_differ || part.reason == Reason::over_budget;
+  };
+  return std::ranges::none_of(header.unhealthy, concerns_every_lane) &&
+         error_allowed(header.clock.axis_error, header.clock.axis_assumed) <= most_plain_axis_error;
+}
+
+}  // namespace sojourn::match
