@@ -4,6 +4,7 @@
 
 #include "base/blame.h"
 #include "cluster/admin/fleet.h"
+#include "cluster/charter/final_lanes.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -214,12 +215,9 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
       reported[site] -= SlotRange{second_of(slots.hull().end) + 1, latest_slot};
   }
   RangeSet open;
-  for (const Shard shard : each(shards)) {
-    for (const LaneLife& life : atlas.lanes(shard)) {
-      open |= ((reported[life.lane.low] | reported[life.lane.high]) & life.seconds) -
-              the_.chains.tip(shard).final->seconds(life.lane);
-    }
-  }
+  const auto reported_by = [&](config::SiteId site) -> const RangeSet& { return reported.at(site); };
+  for (const Shard shard : each(shards))
+    open |= open_seconds(atlas, shard, *the_.chains.tip(shard).final, reported_by).any;
   return open.empty() ? known : open.hull().begin;
 }
 

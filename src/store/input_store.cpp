@@ -2,12 +2,26 @@
 
 namespace sojourn::store {
 
-Needs Needs::within(const RangeSet& slots) const {
-  Needs some{.any = any & slots, .appends = appends, .moved = moved, .on_the_way = on_the_way};
-  for (const auto& [lane, needed] : lanes) {
-    if (RangeSet common = needed & slots; !common.empty()) some.lanes.emplace(lane, std::move(common));
+void Needs::add(config::SiteId site, Shard shard, const RangeSet& slots) {
+  if (slots.empty()) return;
+  ByShard& shards = by_site[site];
+  const auto same = std::ranges::find_if(shards, [&](const auto& some) { return some.second == slots; });
+  same != shards.end() ? void(same->first |= only(shard)) : void(any |= shards.emplace_back(only(shard), slots).second);
+}
+
+uint64_t Needs::weight_of(const RangeSet& slots) const {
+  uint64_t weight = 0;
+  for (const auto& [needed, lanes] : by_kind) weight += (needed & slots).size() * lanes;
+  return weight;
+}
+
+ShardSet Needs::shards_for(const batch::Header& header) const {
+  ShardSet all = 0;
+  for (const config::SiteId site : sites_of(header)) {
+    if (!by_site.contains(site)) continue;
+    for (const auto& [shards, slots] : by_site.at(site)) all |= slots.contains(header.slot) ? shards : 0;
   }
-  return some;
+  return all;
 }
 
 std::span<const config::SiteId> Needs::sites_of(const batch::Header& header) const {
@@ -19,8 +33,7 @@ void Needs::thin(batch::Batch& batch) const {
   const batch::Header& header = batch.header;
   std::erase_if(batch.slices, [&](const batch::EncodedSlice& slice) {
     return std::ranges::none_of(sites_of(header), [&](config::SiteId site) {
-      const auto lane = lanes.find(batch::lane_of(site, slice));
-      return lane != lanes.end() && lane->second.contains(header.slot);
+      return of_lane(batch::lane_of(site, slice)).contains(header.slot);
     });
   });
 }

@@ -8,21 +8,23 @@ namespace sojourn::store {
 
 /// The slots that verdicts which are not yet final can read.
 struct Needs {
-  struct LaneHash {
-    size_t operator()(config::Lane lane) const { return uint64_t{lane.low} << 32 | lane.high; }
-  };
+  /// Each of the shards needs the slots beside it.
+  using ByShard = boost::container::small_vector<std::pair<ShardSet, RangeSet>, 2>;
 
-  boost::unordered_flat_map<config::Lane, RangeSet, LaneHash> lanes;  ///< Only lanes that need something.
-  RangeSet any;                                                       ///< The union over all lanes.
+  std::function<RangeSet(config::Lane)> of_lane;               ///< Any thread may call it.
+  boost::unordered_flat_map<config::SiteId, ByShard> by_site;  ///< For the lanes that read the site's batches.
+  std::vector<std::pair<RangeSet, size_t>> by_kind;            ///< With how many lanes need just those.
+  RangeSet any;                                                ///< The union over all lanes.
   /// How many calls of append() had returned when this was worked out. Later ones are not swept.
   uint64_t appends = 0;
   /// The probes that have been at more than one site, with all of those. Each site's lanes read such a probe's batches.
   std::map<config::ProbeId, std::vector<config::SiteId>> moved;
-  /// Each site that is on the way of one of these lanes, which reads its batches too.
-  std::vector<std::pair<config::Lane, config::SiteId>> on_the_way;
 
-  /// Only the lanes that need some of `slots`.
-  [[nodiscard]] Needs within(const RangeSet& slots) const;
+  void add(config::SiteId site, Shard shard, const RangeSet& slots);
+  /// How many of `slots` each lane needs, summed.
+  [[nodiscard]] uint64_t weight_of(const RangeSet& slots) const;
+  /// The shards that need the batch.
+  [[nodiscard]] ShardSet shards_for(const batch::Header& header) const;
   /// The sites whose lanes read the batch.
   [[nodiscard]] std::span<const config::SiteId> sites_of(const batch::Header& header) const;
   /// Drops the slices that no lane needs.

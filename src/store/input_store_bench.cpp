@@ -12,6 +12,7 @@
 #include "io/folder_disk.h"
 #include "io/scratch_folder_test.h"
 #include "store/input_store.h"
+#include "store/needs_of_lanes_test.h"
 
 namespace sojourn::store {
 namespace {
@@ -45,14 +46,14 @@ std::vector<batch::Batch> make_batches() {
 }
 
 Needs needs_at(Slot now, bool held) {
-  Needs needs{.appends = UINT64_MAX};
+  SlotsByLane lanes;
   for (config::SiteId a = 0; a < site_count; ++a) {
     for (config::SiteId b = a + 1; b < site_count; ++b) {
       const SlotRange slots{held && a == 0 ? 0 : now - needed_slots, now + needed_slots};
-      needs.any |= needs.lanes[config::Lane::between(site_id(a), site_id(b))] = slots;
+      lanes[config::Lane::between(site_id(a), site_id(b))] = slots;
     }
   }
-  return needs;
+  return needs_of_lanes(lanes);
 }
 
 double bytes_written() {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_disk.h"
+#include "store/needs_of_lanes_test.h"
 
 namespace sojourn::store {
 namespace {
@@ -25,7 +26,7 @@ Source part_at(Slot slot, ShardSet shards = all_shards) {
 }
 
 Needs needs_of(config::SiteId peer, SlotRange slots) {
-  return {{{config::Lane::between(own_site, peer), slots}}, slots, UINT64_MAX};
+  return needs_of_lanes({{config::Lane::between(own_site, peer), slots}});
 }
 
 class InputStoreTest : public testing::Test {
@@ -215,9 +216,10 @@ TEST_F(InputStoreTest, ATrickleOfBacklogKeepsNoLiveInputAlive) {
 TEST_F(InputStoreTest, RewritesASegmentOnlyOnceThatWouldHalveIt) {
   for (Slot slot = 0; slot < 10; ++slot) append(part_at(slot));
   const std::string first = or_throw(disk.list("")).at(0).name;
-  Needs most = needs_of(2, {0, 10});
-  for (config::SiteId peer = 3; peer < peer_count; ++peer) most.lanes[config::Lane::between(own_site, peer)] = most.any;
-  sweep(most, 50);
+  SlotsByLane most;
+  for (config::SiteId peer = 2; peer < peer_count; ++peer)
+    most[config::Lane::between(own_site, peer)] = SlotRange{0, 10};
+  sweep(needs_of_lanes(most), 50);
   EXPECT_EQ(or_throw(disk.list("")).at(0).name, first);
   sweep(needs_of(2, {0, 10}), 1);
   EXPECT_NE(or_throw(disk.list("")).at(0).name, first);
@@ -253,10 +255,10 @@ TEST_F(InputStoreTest, AFullDiskFreesWhatTheOldestSecondsLeaveAmongLaterInput) {
   constexpr Slot apart = 1000;
   Slot count = 0;
   while (try_append(part_at(count % 4 * apart + count / 4))) ++count;
-  Needs needs{.any = SlotRange{apart, 4 * apart}, .appends = UINT64_MAX};
+  SlotsByLane lanes;
   for (config::SiteId peer = 2; peer < 2 + peer_count; ++peer)
-    needs.lanes[config::Lane::between(own_site, peer)] = needs.any;
-  sweep(needs, 8);
+    lanes[config::Lane::between(own_site, peer)] = SlotRange{apart, 4 * apart};
+  sweep(needs_of_lanes(lanes), 8);
   EXPECT_LT(opened.store->room(), Room::for_oldest_input);
   EXPECT_EQ(load(apart + 1).batch(), part_at(apart + 1).batch);
 }
@@ -270,12 +272,12 @@ TEST_F(InputStoreTest, RefusesNoLiveInputToKeepWhatNoLaneWaitsFor) {
     ASSERT_EQ(opened.store->room(), Room::plenty) << slot;
     append(part_at(slot));
     if (slot % slots_per_second != 0) continue;
-    Needs needs{.any = SlotRange{0, slot + 1}, .appends = UINT64_MAX};
+    SlotsByLane lanes;
     for (config::SiteId peer = 0; peer < peer_count; ++peer) {
       const Slot oldest = peer % 10 < 6 ? 0 : slot - 16 * slots_per_second;
-      needs.lanes[config::Lane::between(own_site, peer + 2)] = SlotRange{oldest, slot + 1};
+      lanes[config::Lane::between(own_site, peer + 2)] = SlotRange{oldest, slot + 1};
     }
-    sweep(needs, 1);
+    sweep(needs_of_lanes(lanes), 1);
   }
 }
 

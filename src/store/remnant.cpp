@@ -9,23 +9,12 @@ constexpr size_t piece_bytes = 4 << 20;
 }  // namespace
 
 Remnant::Remnant(const File& file, const SegmentIndex& index, const Needs& needs) : file_(file), needs_(needs) {
-  boost::unordered_flat_map<config::SiteId, std::map<Shard, RangeSet>> by_site;
-  for (const auto& [lane, slots] : needs.lanes) {
-    for (const config::SiteId site : {lane.low, lane.high}) by_site[site][shard_of(lane)] |= slots;
-  }
-  for (const auto& [lane, site] : needs.on_the_way) {
-    if (const auto needed = needs.lanes.find(lane); needed != needs.lanes.end())
-      by_site[site][shard_of(lane)] |= needed->second;
-  }
   for (const SegmentEntry& entry : index.entries()) {
     if (!needs.any.contains(entry.id.slot)) continue;
     auto label = read_label(file, entry);
     whole_ &= label.has_value();
     if (!label) continue;
-    ShardSet shards = 0;
-    for (const config::SiteId site : needs.sites_of(*label->header)) {
-      for (const auto& [shard, slots] : by_site[site]) shards |= slots.contains(entry.id.slot) ? only(shard) : 0;
-    }
+    ShardSet shards = needs.shards_for(*label->header);
     if (shards == 0) continue;
     // A shard with no slices costs nothing, and a lane that a later network file adds may need to know that it had
     // none.

@@ -3,6 +3,7 @@
 #include "fakes/fake_disk.h"
 #include "fakes/fixture.h"
 #include "store/input_store.h"
+#include "store/needs_of_lanes_test.h"
 #include "store/segment.h"
 
 namespace sojourn::store {
@@ -23,7 +24,7 @@ class MuchInput : public testing::Test {
     const RangeSet all(SlotRange{0, slots});
     for (Slot slot = 0; slot < slots; ++slot) {
       or_throw(store->append(std::array{pack_parcel(batch_at(slot), all_shards)}));
-      if (slot % 50 == 0) or_throw(store->sweep({{{config::Lane::between(1, 2), all}}, all, UINT64_MAX}));
+      if (slot % 50 == 0) or_throw(store->sweep(needs_of_lanes({{config::Lane::between(1, 2), all}})));
     }
   }
 

@@ -369,16 +369,14 @@ class SegmentStore final : public InputStore {
     old.resize(std::min(old.size(), most_weighed_per_sweep));
     uint64_t thinned = 0;
     for (const SegmentPtr& segment : old) {
-      const Needs own = needs.within(segment->slots);
-      uint64_t weight = 0;
-      for (const auto& [lane, slots] : own.lanes) weight += slots.size();
+      const uint64_t weight = needs.weight_of(segment->slots);
       if (segment->weight && !shrinks(*segment->weight, weight)) continue;
       std::unique_lock lock(mutex_);
       SOJOURN_TRY(open(*segment, lock));
       const std::shared_ptr<const File> file = segment->file;
       const std::shared_ptr<const SegmentIndex> index = segment->index;
       lock.unlock();
-      Remnant remnant(*file, *index, own);
+      Remnant remnant(*file, *index, needs);
       // What fails to read stays. The fault may pass, and otherwise a load must meet it, and report the damage.
       if (remnant.whole() && (segment->in_doubt || (!index->damaged() && shrinks(segment->bytes, remnant.bytes())))) {
         const Result<> rewritten = rewrite(segment, remnant, weight);

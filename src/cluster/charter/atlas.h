@@ -69,7 +69,7 @@ struct BelowFloors {
 };
 
 /// Immutable.
-class Atlas {
+class Atlas : public std::enable_shared_from_this<Atlas> {
  public:
   /// Takes what it can from `previous` rather than parse it again.
   [[nodiscard]] static Result<std::shared_ptr<const Atlas>> draw(std::span<const config::Revision> revisions,

@@ -91,8 +91,9 @@ OpenSeconds open_seconds(const Atlas& atlas, Shard shard, const store::FinalRang
     const uint64_t key = is_listed[index] ? (index + 1) << 32 : site_kinds[ends[0]] << 16 | site_kinds[ends[1]];
     if (std::exchange(last_key, key) != key) kind = kinds.try_emplace(key, kinds.size()).first->second;
     if (kind == open.by_kind.size()) {
-      const auto& [lane, life] = atlas.lanes(shard)[index];
-      open.any |= open.by_kind.emplace_back(((near(lane.low) | near(lane.high)) & life) - final.seconds(lane), 0).first;
+      const LaneLife& life = atlas.lanes(shard)[index];
+      open.any |=
+          open.by_kind.emplace_back(open_seconds(life, final, near(life.lane.low) | near(life.lane.high)), 0).first;
     }
     ++open.by_kind[kind].second;
     for (const SitePlace place : ends) {

@@ -15,6 +15,12 @@ void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final);
 [[nodiscard]] std::vector<LaneLife> lanes_open_in(const Atlas& atlas, Shard shard, const store::FinalRanges& final,
                                                   const RangeSet& seconds);
 
+/// Those of `near` in which the lane exists and is not final.
+[[nodiscard]] inline RangeSet open_seconds(const LaneLife& life, const store::FinalRanges& final,
+                                           const RangeSet& near) {
+  return (near & life.seconds) - final.seconds(life.lane);
+}
+
 /// The seconds that are open in a shard's lanes.
 struct OpenSeconds {
   std::vector<std::pair<RangeSet, size_t>> by_kind;  ///< With how many lanes have just those.

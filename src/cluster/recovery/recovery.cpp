@@ -101,9 +101,11 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
     if (agreement.from_backup() || ((is_veteran_ || agreement.synced()) && has(agreement.held(), shard)))
       stocks[shard].own_height = own_heights_[shard];
   }
-  for (const auto& [lane, slots] : work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).lanes) {
-    for (const config::SiteId site : agreement.atlas()->sites_of(lane))
-      stocks[store::shard_of(lane)].needed[site] |= slots;
+  const store::Needs needs = work_out_needs(*agreement.atlas(), the_.intake, the_.chains);
+  for (const auto& [site, by_shard] : needs.by_site) {
+    for (const auto& [shards, slots] : by_shard) {
+      for (const Shard shard : each(shards)) stocks[shard].needed[site] |= slots;
+    }
   }
   the_.loop.compute(
       Pool::disk, [this, stocks = std::move(stocks)] { return with_archive(stocks, the_.archive); }, respond);

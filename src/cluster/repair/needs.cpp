@@ -1,5 +1,7 @@
 #include "cluster/repair/needs.h"
 
+#include "cluster/charter/final_lanes.h"
+
 namespace sojourn::cluster {
 
 store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chains& chains) {
@@ -16,21 +18,25 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
     }
     std::erase_if(needs.moved, [](const auto& probe) { return probe.second.size() == 1; });
   }
-  needs.lanes.reserve(std::popcount(chains.kept()) * atlas.lanes(0).size());
-  // Most lanes are alike.
-  RangeSet last_open;
-  RangeSet reach;
+  std::array<std::shared_ptr<const store::FinalRanges>, shard_count> finals;
   for (const Shard shard : each(chains.kept())) {
-    const store::FinalRanges& final = *chains.tip(shard).final;
-    for (const auto& [lane, life] : atlas.lanes(shard)) {
-      RangeSet open = ((near.at(lane.low) | near.at(lane.high)) & life) - final.seconds(lane);
-      if (open.empty()) continue;
-      if (open != last_open) needs.any |= reach = atlas.reach(last_open = std::move(open), Reach::widest);
-      needs.lanes.emplace(lane, reach);
-      const std::vector<config::SiteId> sites = atlas.sites_of(lane);
-      for (const config::SiteId site : std::span(sites).subspan(2)) needs.on_the_way.emplace_back(lane, site);
+    finals[shard] = chains.tip(shard).final;
+    const OpenSeconds open = open_seconds(atlas, shard, *finals[shard],
+                                          [&](config::SiteId site) -> const RangeSet& { return near.at(site); });
+    for (const auto& [seconds, lanes] : open.by_kind) {
+      if (!seconds.empty()) needs.by_kind.emplace_back(atlas.reach(seconds, Reach::widest), lanes);
     }
+    for (SitePlace place = 0; place < open.by_site.size(); ++place)
+      needs.add(atlas.sites_in(shard)[place].id, shard, atlas.reach(open.by_site[place], Reach::widest));
   }
+  needs.of_lane = [atlas = atlas.shared_from_this(), near = std::move(near), finals](config::Lane lane) {
+    const Shard shard = store::shard_of(lane);
+    const std::optional<uint32_t> index = finals[shard] ? atlas->index_of(shard, lane) : std::nullopt;
+    if (!index) return RangeSet();
+    return atlas->reach(
+        open_seconds(atlas->lanes(shard)[*index], *finals[shard], near.at(lane.low) | near.at(lane.high)),
+        Reach::widest);
+  };
   return needs;
 }
 

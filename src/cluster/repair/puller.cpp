@@ -208,15 +208,11 @@ Holdings Puller::lacking_from(const Peer& peer, ShardSet shards, const store::In
 
 Puller::Needed Puller::needed_by_probe() const {
   const Atlas& atlas = *agreement_.atlas();
-  std::map<config::SiteId, std::map<Shard, RangeSet>> by_site;
-  for (const auto& [lane, slots] : work_out_needs(atlas, intake_, chains_).lanes) {
-    for (const config::SiteId site : atlas.sites_of(lane)) by_site[site][store::shard_of(lane)] |= slots;
-  }
+  const store::Needs needs = work_out_needs(atlas, intake_, chains_);
   Needed needed;
-  for (const auto& [site, probes] : atlas.sites()) {
-    for (const config::ProbeId probe : probes) {
-      for (const auto& [shard, slots] : by_site[site]) needed[probe][shard] |= slots;
-    }
+  for (const auto& [site, shards] : needs.by_site) {
+    for (const config::ProbeId probe : atlas.sites().at(site))
+      std::ranges::copy(shards, std::back_inserter(needed[probe]));
   }
   return needed;
 }
@@ -226,8 +222,8 @@ Puller::Holdings Puller::keep_needed(Holdings holdings, const Needed& needed, st
   for (store::Holding& holding : holdings) {
     RangeSet slots;
     if (const auto shards = needed.find(holding.probe); shards != needed.end()) {
-      for (const auto& [shard, wanted] : shards->second) {
-        if (has(holding.shards, shard))
+      for (const auto& [some, wanted] : shards->second) {
+        for (const Shard shard : each(holding.shards & some))
           slots |=
               (holding.slots & wanted) - intake_.inventory().slots(holding.probe, holding.incarnation, only(shard));
       }

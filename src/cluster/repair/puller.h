@@ -25,7 +25,7 @@ class Puller {
   using Holdings = std::vector<store::Holding>;
 
   /// The slots that open verdicts read, by probe and shard.
-  using Needed = std::map<config::ProbeId, std::map<Shard, RangeSet>>;
+  using Needed = std::map<config::ProbeId, store::Needs::ByShard>;
 
   /// What a peer had and this disk lacked, at one moment.
   struct Look {
