@@ -100,7 +100,7 @@ Scheduler::Others Dispatcher::others() const {
 
 void Dispatcher::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
-  if (std::ranges::any_of(workers_, &Worker::can_propose)) round_.request();
+  plan_round();
   hand_out_turns();
   while (context_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
@@ -164,7 +164,16 @@ void Dispatcher::keep_joins_again() {
   }
 }
 
+void Dispatcher::plan_round() {
+  Nanos due = round_due_;
+  for (Worker& worker : workers_) due = std::min(due, worker.propose_by());
+  if (std::exchange(round_due_, due) == due) return;
+  round_timer_ = context_.loop.after(std::max(due - context_.loop.steady_now(), 0ns), [this] { round_.request(); });
+}
+
 void Dispatcher::begin_round() {
+  round_due_ = Nanos::max();
+  round_timer_ = nullptr;
   round_.set_spacing(std::max<Nanos>(least_round_spacing, round_spacing_per_peer * peers_.all().size()));
   for (Worker& worker : workers_) {
     worker.carry_on();

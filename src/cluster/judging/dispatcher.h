@@ -38,6 +38,7 @@ class Dispatcher {
   void hand_out_backlog();
   [[nodiscard]] size_t drop_joins(size_t bytes);
   void keep_joins_again();
+  void plan_round();
   void begin_round();
   void describe_roll_ups(Condition& condition);
 
@@ -50,6 +51,8 @@ class Dispatcher {
   Paced review_;
   Paced carry_on_;
   Paced round_;
+  Nanos round_due_ = Nanos::max();
+  Timer round_timer_;
 };
 
 }  // namespace sojourn::cluster

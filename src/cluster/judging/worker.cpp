@@ -384,6 +384,12 @@ void Worker::take_in(Finding finding, uint64_t job) {
         contradictions_[std::move(sentence)] = now;
     }
   }
+  if (finding.settled != 0) {
+    Nanos wait = question.second < agenda_->live_from() ? 0ns : CommitTiming::longest_wait;
+    if (wait > 0ns && (finding.verdicts[0] || finding.verdicts[1]))
+      wait = context_.commit_timing.wait_for(context_.wall_now() - std::chrono::seconds(question.second + 1), now);
+    propose_by_ = std::min(propose_by_.value_or(Nanos::max()), now + wait);
+  }
   tray_.add(finding, job);
   if (question.needs_rows) board_.post(std::move(finding), job);
 }
@@ -395,7 +401,17 @@ bool Worker::can_propose() const {
          (!tray_.empty() || agenda_->has_idle_seconds(final()) || agenda_->has_quiet_seconds(tip().final));
 }
 
+Nanos Worker::propose_by() {
+  if (!can_propose()) return Nanos::max();
+  const Nanos now = context_.loop.steady_now();
+  // What is in the tray by now was left over by the last block. A reader may be waiting for idle seconds.
+  if (!propose_by_)
+    propose_by_ = tray_.empty() && !agenda_->has_idle_seconds(final()) ? now + CommitTiming::longest_wait : now;
+  return *propose_by_;
+}
+
 void Worker::propose() {
+  propose_by_.reset();
   proposing_ = true;
   proposed_after_job_ = jobs_;
   context_.proposer.expect();

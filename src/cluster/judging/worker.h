@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/commit/commit_timing.h"
 #include "cluster/commit/proposer.h"
 #include "cluster/judging/board.h"
 #include "cluster/judging/tray.h"
@@ -32,6 +33,7 @@ struct WorkerContext {
   Nanos clock_error{};                  ///< By the other collectors' clocks.
   std::shared_ptr<NoticeDesk> notices;  ///< Set before the first job.
   SurveyMemo survey_memo;
+  CommitTiming commit_timing;
 
   [[nodiscard]] Nanos wall_now() const { return loop.wall_now() - clock_error; }
 };
@@ -81,6 +83,8 @@ class Worker {
   /// Takes note of commits.
   void carry_on();
   [[nodiscard]] bool can_propose() const;
+  /// When it wants a round of commits to begin. It joins any that begins sooner.
+  [[nodiscard]] Nanos propose_by();
   /// Makes a block of what has settled.
   void propose();
 
@@ -176,6 +180,7 @@ class Worker {
   std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.
   int failures_ = 0;                       // Of proposals, in a row.
   uint64_t proposed_after_job_ = 0;
+  std::optional<Nanos> propose_by_;
   Nanos next_proposal_{};
   Head seen_head_;
   Nanos waiting_since_{};  // For a commit.
