@@ -16,6 +16,7 @@
 #include "io/replace_file.h"
 #include "reports/proof/claims.h"
 #include "results/evidence.h"
+#include "results/omission_json.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cli {
@@ -211,7 +212,9 @@ void note_period(Audit& audit, const results::EvidencePage& page) {
 }
 
 /// The cluster's own sums lack such seconds too, and no other source has them.
-bool is_written_off(const std::string& cause) { return cause.find(" has lost the results ") != std::string::npos; }
+bool is_written_off(const std::string& cause) {
+  return results::omission_of_old_text(cause).kind == results::Omission::Kind::lost;
+}
 
 void run_for_report(const Options& options, const std::string& report) {
   if (!options.backup.empty()) {
@@ -244,7 +247,9 @@ void run(const Options& options) {
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
   for (const auto& [shard, last] : lasts) note_write_offs(audit, last);
-  if (std::ranges::any_of(unavailable, [](const std::string& cause) { return cause.ends_with("have expired"); }))
+  if (std::ranges::any_of(unavailable, [](const std::string& cause) {
+        return results::omission_of_old_text(cause).kind == results::Omission::Kind::expired;
+      }))
     audit.note_expiry();
 
   using enum Audit::Source;

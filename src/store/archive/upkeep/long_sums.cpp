@@ -109,7 +109,8 @@ Result<LongSums::Job> LongSums::next_shortcut() {
     });
     const auto [tier, shard] = next->first;
     const Range period = period_at(tier, next->second.hull().end - 1);
-    if ((next->second -= period).empty()) due_.erase(next);
+    next->second -= period;
+    if (next->second.empty()) due_.erase(next);
     const HistoryPtr history = library_.history(shard);
     const Shortcuts& made = *history->shortcuts;
     if (!is_whole(*history) || made.done(tier).overlaps(period) ||
@@ -180,7 +181,7 @@ Result<> LongSums::work(Second now, int64_t budget) {
   // Pools for a month of a large network's minutes take days, so shortcuts get their half meanwhile.
   int64_t share = budget / 2;
   budget -= share;
-  const Result<> pooled = carry_on(pooling_job_, share, [this] { return next_pooling(); });
+  Result<> pooled = carry_on(pooling_job_, share, [this] { return next_pooling(); });
   if (!makes_shortcuts_) return pooled;
   budget += std::max<int64_t>(share, 0);
   SOJOURN_TRY(look_at_shards(now));

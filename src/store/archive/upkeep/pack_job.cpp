@@ -12,15 +12,22 @@ results::SheetName PackJob::name_for(Group group, Table table) const {
   return {walk_->interval().begin, src_site, dst_site, table};
 }
 
-Result<> PackJob::add_sums(Group group, const results::MergeRules& rules) {
+Result<> PackJob::add_sums(Group group, const results::MergeRules& rules, const std::function<Result<>()>& beside) {
+  constexpr size_t most_unwritten = 256;
+  const auto write = [&] {
+    return (beside ? beside() : Result<>()).and_then([&] { return writer_->add(std::exchange(unwritten_, {})); });
+  };
   sheet_writer_.begin(name_for(group, results::table_of(rules.kind)), rules.kind);
+  Result<> written;
   SOJOURN_TRY(merger_.merge(walk_->sheets_of(group), rules,
                             [&](const FlowKey& flow, std::span<const results::Figures* const> rows) {
                               sheet_writer_.add(flow, rows);
-                              return true;
+                              if (unwritten_.size() >= most_unwritten) written = write();
+                              return written.has_value();
                             }));
+  SOJOURN_TRY(written);
   sheet_writer_.finish();
-  return {};
+  return write();
 }
 
 Result<> PackJob::add_copies(Group group) {
@@ -29,6 +36,7 @@ Result<> PackJob::add_copies(Group group) {
     SOJOURN_TRY(bytes);
     unwritten_.push_back({name_for(group, ref.table()),
                           ref.outline != nullptr ? std::optional(*ref.outline) : std::nullopt, std::move(*bytes)});
+    SOJOURN_TRY(writer_->add(std::exchange(unwritten_, {})));
   }
   return {};
 }
@@ -50,12 +58,12 @@ Result<> PackJob::add_pool(Group group, const FlowPool& pool, std::span<const re
     unwritten_.back().outline = {key, key};
     return true;
   };
-  if (!pool.cut_hour) return merger_.merge(sheets, rules, write);
+  if (!pool.cut_hour) return pool_merger_.merge(sheets, rules, write);
   std::map<Second, std::vector<results::LazySheet>> minutes;
   for (const results::LazySheet& sheet : sheets) minutes[sheet.time].push_back(sheet);
   for (const auto& [minute, parts] : minutes) {
     name.time = minute;
-    SOJOURN_TRY(merger_.merge(parts, rules, write));
+    SOJOURN_TRY(pool_merger_.merge(parts, rules, write));
   }
   return {};
 }

@@ -42,9 +42,12 @@ class PackJob {
   /// What is put here is written once the step returns.
   [[nodiscard]] std::vector<results::Sheet>& unwritten() { return unwritten_; }
 
-  /// These add sheets of the group's direction and interval to unwritten(). `sheets` are of flows, or of that pool.
-  [[nodiscard]] Result<> add_sums(Group group, const results::MergeRules& rules);
+  /// These write sheets of the group's direction and interval. `beside`, if given, may add to unwritten() before each
+  /// few megabytes of it are written.
+  [[nodiscard]] Result<> add_sums(Group group, const results::MergeRules& rules,
+                                  const std::function<Result<>()>& beside = {});
   [[nodiscard]] Result<> add_copies(Group group);
+  /// `sheets` are of flows or paths, or of that pool. An interval may get several sheets of it, which readers add up.
   [[nodiscard]] Result<> add_pool(Group group, const FlowPool& pool, std::span<const results::LazySheet> sheets);
 
  private:
@@ -64,6 +67,7 @@ class PackJob {
   results::SheetMerger merger_{labels_};
   std::vector<results::Sheet> unwritten_;
   results::RollUpWriter sheet_writer_{labels_, unwritten_};
+  results::SheetMerger pool_merger_{labels_};
   results::SheetBuilder pool_builder_{labels_, unwritten_, true};
   std::optional<Walk> walk_;  ///< Of the first stage.
   size_t next_group_ = 0;

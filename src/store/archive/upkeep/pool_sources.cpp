@@ -24,7 +24,7 @@ Result<RangeSet> PoolSources::dig(Reader& reader, const History& history, const 
   RangeSet other_heights = hours.heights;
   for (const PackPtr& pack : minutes) other_heights -= pack->heights;
   if (!(other_heights - expired.heights).empty()) return times;
-  const RangeSet gone = other_heights.empty() ? RangeSet() : widened(expired.times, resolution_of(Tier::hours)) & times;
+  RangeSet gone = other_heights.empty() ? RangeSet() : widened(expired.times, resolution_of(Tier::hours)) & times;
   const RangeSet sought = times - gone;
   for (const PackPtr& pack : minutes) {
     if (sought.overlaps(pack->times)) SOJOURN_TRY(take(reader, pool, pack, sought));

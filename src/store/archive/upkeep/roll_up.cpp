@@ -149,8 +149,12 @@ Result<bool> RollUp::add_flows(Group group) {
     copied_[group.front().direction].add(walk().interval());
     return add_copies(group).map([] { return true; });
   }
-  SOJOURN_TRY(add_sums(group, {.kind = RowKind::flow, .roll_up = true}));
-  if (group.front().opened->source->tier() != Tier::seconds) return true;
+  SOJOURN_TRY(add_sums(group, {.kind = RowKind::flow, .roll_up = true}, [&] { return pool_new_minutes(group); }));
+  return true;
+}
+
+Result<> RollUp::pool_new_minutes(Group group) {
+  if (group.front().opened->source->tier() != Tier::seconds) return {};
   // Pools are made from the minute's flows and not from their seconds, so that they equal a reader's sum of the minute.
   std::vector<results::LazySheet> flows;
   for (const results::Sheet& sheet : unwritten()) {
@@ -158,7 +162,7 @@ Result<bool> RollUp::add_flows(Group group) {
       flows.push_back({sheet.name.time, sheet.outline->first, [bytes = sheet.bytes] { return bytes; }});
   }
   for (const auto& [pool, gaps] : pools_) SOJOURN_TRY(add_pool(group, pool, flows));
-  return true;
+  return {};
 }
 
 Result<bool> RollUp::copy_losses(Group group) {
@@ -167,6 +171,11 @@ Result<bool> RollUp::copy_losses(Group group) {
 }
 
 Result<bool> RollUp::add_pools(Group group) {
+  // A busy direction's hour of flows would take far more than one call's share of time.
+  constexpr size_t most_sheets = 1024;
+  const bool is_last = group.size() - pooled_sheets_ <= most_sheets;
+  group = group.subspan(pooled_sheets_, is_last ? std::dynamic_extent : most_sheets);
+  pooled_sheets_ = is_last ? 0 : pooled_sheets_ + most_sheets;
   for (auto& [pool, gaps] : pools_) {
     const std::vector<Walk::Ref> refs = pool_sources_.refs_for(pool, group);
     const uint64_t unweighed_before = walk().unweighed_sheets();

@@ -39,12 +39,14 @@ class RollUp final : public PackJob {
 
   Result<bool> add_paths(Group group);
   Result<bool> add_flows(Group group);
+  Result<> pool_new_minutes(Group group);
   Result<bool> copy_losses(Group group);
   Result<bool> add_pools(Group group);
   Result<> finish() override;
 
   PoolSources pool_sources_;
   PoolGaps pools_;
+  size_t pooled_sheets_ = 0;             ///< Of the group in hand.
   std::map<uint32_t, RangeSet> copied_;  ///< By direction: the minutes whose flows were copied, and not summed.
 };
 
