@@ -1,7 +1,6 @@
 #include "clock/solver.h"
 
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 
@@ -120,22 +119,29 @@ Traffic traffic_of(const config::Network& network, Second second, std::span<cons
 
 bool has_unanswered_slow_hop(std::span<const Timeline> timelines, std::span<const Crossing> crossings) {
   constexpr Us slow = 5000;
-  boost::container::small_flat_map<Pair, Us, 8> fastest;
+  enum class Hop : uint8_t { unseen, slow, quick, not_asked };
+  const size_t nodes = timelines.size();
+  boost::container::small_vector<Hop, 64> hops;
+  for (const Timeline& from : timelines) {
+    for (const Timeline& to : timelines) {
+      const bool is_asked = from.stands_alone() && to.stands_alone() && from.probe().site == to.probe().site;
+      hops.push_back(is_asked ? Hop::unseen : Hop::not_asked);
+    }
+  }
   for (const Crossing& crossing : crossings) {
+    Hop& hop = hops[crossing.from * nodes + crossing.to];
+    if (hop >= Hop::quick) continue;
     const Timeline& from = timelines[crossing.from];
     const Timeline& to = timelines[crossing.to];
-    if (!from.stands_alone() || !to.stands_alone() || from.probe().site != to.probe().site ||
-        from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr)
-      continue;
+    if (from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr) continue;
     const auto sent = from.true_time(crossing.sent);
     const auto received = to.true_time(crossing.received);
-    if (!sent || !received) continue;
-    Us& least = fastest.try_emplace({crossing.from, crossing.to}, unbounded).first->second;
-    least = std::min(least, received->low - sent->high);
+    if (sent && received) hop = received->low - sent->high > slow ? Hop::slow : Hop::quick;
   }
-  return std::ranges::any_of(fastest, [&](const auto& hop) {
-    return hop.second > slow && !fastest.contains({hop.first.second, hop.first.first});
-  });
+  for (size_t pair = 0; pair < hops.size(); ++pair) {
+    if (hops[pair] == Hop::slow && hops[pair % nodes * nodes + pair / nodes] == Hop::unseen) return true;
+  }
+  return false;
 }
 
 struct Solution::State {
