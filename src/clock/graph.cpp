@@ -2,11 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <utility>
-
-#include "clock/site_memo.h"
 
 namespace sojourn::clock {
 namespace {
@@ -166,11 +163,6 @@ Freedom Graph::freedom_along(Pair pair) const {
   return freedom;
 }
 
-Searches& Graph::searches_of(Node node) const {
-  SiteMemo* memo = timelines_[node].memo();
-  return memo != nullptr ? memo->searches() : searches_;
-}
-
 std::vector<Limit> Graph::limits_of(Pair pair, const PairTraffic& traffic) const {
   const Timeline& from = timelines_[pair.first];
   const Timeline& to = timelines_[pair.second];
@@ -209,10 +201,7 @@ std::span<const Course> Graph::uncleared_legs(Node node, size_t other) const {
 }
 
 Us Graph::movement(Node node, size_t other, Span span) const {
-  const auto [known, is_new] =
-      movements_.try_emplace({node, other, std::bit_cast<uint64_t>(span.low), std::bit_cast<uint64_t>(span.high)});
-  if (is_new) known->second = most_movement(uncleared_legs(node, other), span, freedom_between(node, other).drift);
-  return known->second;
+  return most_movement(uncleared_legs(node, other), span, freedom_between(node, other).drift);
 }
 
 bool Graph::may_have_bent(Node node, Span span) const {
@@ -283,9 +272,7 @@ void Graph::for_each_peer(Node node, const Limits& limits, Visit visit) const {
 std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
   std::optional<Step> clearest;
   for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
-    const double drift = freedom_between(node, other).drift;
-    const std::optional<Step> step =
-        searches_of(node).steps.recall({outward, inward, drift}, [&] { return find_step(outward, inward, drift); });
+    const std::optional<Step> step = find_step(outward, inward, freedom_between(node, other).drift);
     if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
   });
   return clearest;
@@ -334,9 +321,7 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
     if (!may_slew(node)) continue;
     const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
     for (const auto& leg : legs) {
-      const double drift = freedom_between(node, leg.first).drift;
-      const auto search = [&] { return find_excursions(leg.second, drift); };
-      for (const Excursion& excursion : searches_of(node).excursions.recall({leg.second, drift}, search)) {
+      for (const Excursion& excursion : find_excursions(leg.second, freedom_between(node, leg.first).drift)) {
         const auto is_said = [&](Testimony word) {
           // A third free clock may be the same machine's, and have stepped too.
           return std::ranges::any_of(legs, [&](const auto& other) {
@@ -373,8 +358,7 @@ void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Tra
     const Span passing = span_at_site(span_of_packets, node, traffic, limits);
     const Span timed = passing.empty() ? used : passing;
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
-      found.emplace_back(
-          node, other, find_slews(outward, inward, freedom_between(node, other).drift, used, searches_of(node).bends));
+      found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
       if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
                                                     steps[node], freedom_between(node, other).drift))
         unsteady_.insert(std::minmax(node, other));
@@ -476,10 +460,8 @@ void Graph::add_anchor_edges(Node node) {
   edges_.push_back({true_time(), node, Envelope(std::move(from_true), freedom), basis});
 }
 
-const std::vector<Reading>& Graph::readings_when(size_t vertex, Us reading, Pace pace) const {
-  std::vector<Reading>& readings = readings_[{vertex, std::bit_cast<uint64_t>(reading), pace}];
-  if (!readings.empty()) return readings;
-  readings.resize(timelines_.size() + 1);
+std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) const {
+  std::vector<Reading> readings(timelines_.size() + 1);
   readings[vertex].span = {reading, reading};
   // Bellman-Ford, for both ends at once. An edge is read at the time that the path to it gives, so the result does not
   // depend on how well the probes placed themselves on the axis.

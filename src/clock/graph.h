@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "clock/search_memo.h"
+#include "clock/excursions.h"
 #include "clock/slews.h"
 #include "clock/steadiness.h"
 #include "clock/steps.h"
@@ -32,8 +32,7 @@ struct Reading {
 };
 
 /// Has a vertex for each probe's own clock, and one for true time. A probe that stands alone, and is not doubted, is
-/// *pinned*: its stamps are intervals of true time, and its own vertex is unused. Answers are remembered, so one
-/// thread at a time may use it.
+/// *pinned*: its stamps are intervals of true time, and its own vertex is unused.
 class Graph {
  public:
   Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
@@ -61,8 +60,8 @@ class Graph {
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 
-  /// What every vertex can have read at the instant when `vertex` read `reading`. It lasts as long as the graph.
-  [[nodiscard]] const std::vector<Reading>& readings_when(size_t vertex, Us reading, Pace pace) const;
+  /// What every vertex can have read at the instant when `vertex` read `reading`.
+  [[nodiscard]] std::vector<Reading> readings_when(size_t vertex, Us reading, Pace pace) const;
   /// By how much the claims contradict each other, or 0.
   [[nodiscard]] Us contradiction() const;
 
@@ -77,7 +76,6 @@ class Graph {
   };
 
   [[nodiscard]] size_t vertex_of(Node node) const { return pinned(node) ? true_time() : node; }
-  [[nodiscard]] Searches& searches_of(Node node) const;
   [[nodiscard]] std::vector<Limit> limits_of(Pair pair, const PairTraffic& traffic) const;
   /// Calls `visit` with each other vertex that has traffic with `node`, and with the limits to and from it.
   template <typename Visit>
@@ -123,10 +121,6 @@ class Graph {
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
   bool has_thin_hop_ = false;
-  // The pairs of a segment ask about the same instants and spans. Times are keyed by their bits, which always compare.
-  mutable std::map<std::tuple<size_t, uint64_t, Pace>, std::vector<Reading>> readings_;
-  mutable std::map<std::tuple<Node, size_t, uint64_t, uint64_t>, Us> movements_;
-  mutable Searches searches_;  // For timelines that have no memo.
 };
 
 /// The operator's word on the least delay between two probes, or 0.

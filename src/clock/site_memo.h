@@ -5,7 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <tuple>
 
-#include "clock/search_memo.h"
+#include "clock/timeline.h"
 
 namespace sojourn::clock {
 
@@ -24,10 +24,7 @@ class SiteMemo {
   void clear() {
     timelines_.clear();
     hops_.clear();
-    searches_ = {};
   }
-
-  Searches& searches() { return searches_; }
 
   // What they return lasts until the next call.
   /// `window` gives the probe's headers of `slots`.
@@ -53,7 +50,6 @@ class SiteMemo {
 
   std::vector<std::pair<std::tuple<Second, config::ProbeId, SlotRange>, Timeline>> timelines_;
   std::vector<std::pair<Key, std::vector<Crossing>>> hops_;
-  Searches searches_;
 };
 
 }  // namespace sojourn::clock

@@ -204,7 +204,7 @@ Us bend_of(const Floors& out, const Floors& in) {
 
 }  // namespace
 
-Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used, SearchMemo<Us>& bends) {
+Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used) {
   Span window;
   include_all<&Limit::sent>(outward, window);
   include_all<&Limit::received>(inward, window);
@@ -221,9 +221,8 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used,
   if (slews.size == 0 && used.width() > 0 && !outward.empty() && !inward.empty())
     look_closely(out, in, drift, used, slews);
   if (slews.size == 0) suspect_what_queues_hide(out, in, window, drift, used, slews);
-  const Us bend = bends.recall({outward, inward, drift}, [&] { return bend_of(out.floors, in.floors); });
   // A larger one outruns the drift, and the above has told a step from a slew.
-  if (bend > 0 && bend < largest_bend) {
+  if (const Us bend = bend_of(out.floors, in.floors); bend > 0 && bend < largest_bend) {
     slews.size = std::max(slews.size, 2 * bend);
     slews.blur = std::max(slews.blur, bend);
   }

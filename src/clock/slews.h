@@ -2,7 +2,7 @@
 // (journal/slews.md).
 #pragma once
 
-#include "clock/search_memo.h"
+#include "clock/floors.h"
 
 namespace sojourn::clock {
 
@@ -23,7 +23,7 @@ struct Slews {
 
 /// A slew is a step with no one instant, so every instant is suspect that the traffic does not clear. Either list may
 /// be empty.
-[[nodiscard]] Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used, SearchMemo<Us>& bends);
+[[nodiscard]] Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used);
 /// Keeps the limits that hold throughout the span in use: the direction that seems to speed up keeps those from before
 /// the slew, and the other those from after it. If that leaves none, and the floors barely moved, all are loosened
 /// instead.
