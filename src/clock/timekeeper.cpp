@@ -147,6 +147,14 @@ const Placement* Timekeeper::place_on_true_time(Node node, const Placement& dire
   return direct.error > 0 && better(direct.error, direct.wobble, chained->error, chained->wobble) ? &direct : chained;
 }
 
+/// Whether one instant already shows that place_on_true_time(), which asks about many, would give a degraded bound.
+bool Timekeeper::is_far_from_true_time(Node node, Span span) const {
+  const Graph& graph = solved_.graph;
+  if (span.empty() || timelines_[node].has_anchors()) return false;
+  const Span truth = graph.readings_when(node, span.low, Pace::may_slew)[graph.true_time()].span;
+  return truth.width() > 2 * in_us(degraded_above);
+}
+
 /// For two probes without pins, which may be close to each other and far from true time.
 Timekeeper::Method Timekeeper::on_arrival_clock(Node from, Node to, const Passage& passage) {
   const Timeline& far = timelines_[to];
@@ -213,17 +221,27 @@ void Timekeeper::confine(Stopwatch& stopwatch, Node from, Node to, const Passage
 Timed Timekeeper::time(Node from, Node to) {
   const Graph& graph = solved_.graph;
   const Passage passage = passage_of(from, to);
-  const Method absolute{place_on_true_time(from, timelines_[from].by_anchors_of_the_second(), passage.departures),
-                        place_on_true_time(to, timelines_[to].by_all_anchors(), passage.arrivals())};
-  Method method = absolute;
+  std::optional<Method> placed;
+  const auto absolute = [&]() -> const Method& {
+    if (!placed) {
+      placed = {place_on_true_time(from, timelines_[from].by_anchors_of_the_second(), passage.departures),
+                place_on_true_time(to, timelines_[to].by_all_anchors(), passage.arrivals())};
+    }
+    return *placed;
+  };
+  std::optional<Method> relative;
   bool is_site_adrift = false;
   if (!graph.pinned(from) && !graph.pinned(to)) {
-    const Method relative = on_arrival_clock(from, to, passage);
-    if (better(relative.error(), relative.wobble(), method.error(), method.wobble())) {
-      method = relative;
-      is_site_adrift = graph.share_site(from, to) && absolute.arrival->error > in_us(degraded_above);
+    relative = on_arrival_clock(from, to, passage);
+    if (relative->error() <= in_us(degraded_above) && is_far_from_true_time(to, passage.arrivals())) {
+      is_site_adrift = graph.share_site(from, to);
+    } else if (better(relative->error(), relative->wobble(), absolute().error(), absolute().wobble())) {
+      is_site_adrift = graph.share_site(from, to) && absolute().arrival->error > in_us(degraded_above);
+    } else {
+      relative.reset();
     }
   }
+  Method method = relative ? *relative : absolute();
   allow_for_slews(method, from, to, is_site_adrift);
 
   Timed timed{.bound = {.variation_error = rounded_up(method.wobble())},
@@ -244,7 +262,7 @@ Timed Timekeeper::time(Node from, Node to) {
   }
   if (method.error() > in_us(degraded_above)) {
     timed.bound.blame =
-        blame(network_, timelines_, solved_, {from, absolute.departure->error}, {to, absolute.arrival->error});
+        blame(network_, timelines_, solved_, {from, absolute().departure->error}, {to, absolute().arrival->error});
   }
   return timed;
 }

@@ -46,6 +46,7 @@ class Timekeeper {
   [[nodiscard]] Passage passage_of(Node from, Node to) const;
   [[nodiscard]] Placement place_on(size_t vertex, Node node, Span span) const;
   [[nodiscard]] const Placement* place_on_true_time(Node node, const Placement& direct, Span span);
+  [[nodiscard]] bool is_far_from_true_time(Node node, Span span) const;
   [[nodiscard]] Method on_arrival_clock(Node from, Node to, const Passage& passage);
   [[nodiscard]] Us movement_of(Node node, Node other, Span span) const;
   void allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const;
