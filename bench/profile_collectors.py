@@ -58,7 +58,7 @@ def load_address(pid: int, program: Path) -> int:
 def record(pids: list[int], program: Path, seconds: float) -> Counter[Sample]:
     bases = {pid: load_address(pid, program) for pid in pids}
     with tempfile.TemporaryDirectory() as folder:
-        command = ["perf", "record", "-q", "-o", "perf.data", "--no-buildid", "-e", "cpu-clock", f"-F{SAMPLES_PER_SECOND}"]
+        command = ["perf", "record", "-q", "-o", "perf.data", "-B", "-e", "cpu-clock", f"-F{SAMPLES_PER_SECOND}"]
         subprocess.run([*command, "-p", ",".join(map(str, pids)), "sleep", str(seconds)], cwd=folder, check=True)
         script = ["perf", "script", "-i", "perf.data", "-F", "comm,pid,ip,sym,dso"]
         text = subprocess.check_output(script, cwd=folder, text=True)
