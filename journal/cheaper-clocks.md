@@ -13,7 +13,7 @@ Every step gave the same rows, byte for byte.
 | Remember the graph's readings and movements, by instant | 28, before the first step took the same repeats | No |
 | Remember each pair's excursions, steps and bends for the lane's other segments, by a hash of its limits | 24 | No |
 
-The last two are in 0e163626. We had guessed that they would save a quarter. But the search for excursions was spared only a third of its work, and hashing took much of that back.
+The last two are in 58e8d208. We had guessed that they would save a quarter. But the search for excursions was spared only a third of its work, and hashing took much of that back.
 Each segment adds its own packets and may have its own horizon, which is the likely reason that so few limits were the same.
 
 What is left is flat: building the graph takes 436 M, of which slews are 232, and reading it 182. A large gain needs fewer solutions, which changes bounds.
