@@ -214,14 +214,16 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     FlowIndex flows(*route.track, judgement.verdicts[direction].flows);
     const bool provisional = unsettled == Unsettled::rows;
     std::optional<std::array<SegmentJudgement, 2>> legs;
+    std::vector<std::pair<config::ProbeId, Slot>> wan_awaits;
     for (SegmentVerdict& verdict : judgement.verdicts[direction].segments) {
       const Segment segment = verdict.segment;
       Progress& progress = open.progress[direction][static_cast<int>(segment)];
       if (is_part_of_wan(segment) && !legs)
-        legs = judge_legs(route, second, absent, provisional, progress, witnesses, flows);
+        legs = judge_legs(route, second, absent, provisional, progress, witnesses, flows, wan_awaits);
       SegmentJudgement judged = is_part_of_wan(segment) ? std::move((*legs)[segment == Segment::leg ? 0 : 1])
                                                         : judge_segment(route, segment, second, absent, provisional,
                                                                         progress, witnesses, flows);
+      if (segment == Segment::wan && route.on_the_way != 0) wan_awaits = judged.awaited;
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
       add_blame(judgement.clock_blame[direction], judged.clock_blame);

@@ -32,8 +32,9 @@ class LegJudge {
         progress_(progress),
         memo_(witnesses) {}
 
-  std::array<SegmentJudgement, 2> run(FlowIndex& flows) {
-    hear_wan(second_);
+  std::array<SegmentJudgement, 2> run(FlowIndex& flows, std::vector<std::pair<config::ProbeId, Slot>> wan_awaits) {
+    awaited_ = std::move(wan_awaits);
+    if (awaited_.empty()) hear_wan(second_);
     const auto wan = whole_route_.outcomes->find(second_);
     WanOutcome* const own = wan != whole_route_.outcomes->end() ? &wan->second : nullptr;
     if (own != nullptr) {
@@ -216,8 +217,10 @@ class LegJudge {
 }  // namespace
 
 std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent, bool provisional,
-                                           Progress& progress, WitnessMemo& witnesses, FlowIndex& flows) {
-  if (route.on_the_way != 0) return LegJudge(route, second, absent, provisional, progress, witnesses).run(flows);
+                                           Progress& progress, WitnessMemo& witnesses, FlowIndex& flows,
+                                           std::vector<std::pair<config::ProbeId, Slot>> wan_awaits) {
+  if (route.on_the_way != 0)
+    return LegJudge(route, second, absent, provisional, progress, witnesses).run(flows, std::move(wan_awaits));
   // The one leg is all of `wan`.
   SegmentJudgement leg = judge_segment(route, Segment::leg, second, absent, provisional, progress, witnesses, flows);
   SegmentJudgement transit{.verdict = {.segment = Segment::transit, .settled = leg.verdict.settled}};

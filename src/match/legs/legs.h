@@ -6,8 +6,10 @@
 namespace sojourn::match {
 
 /// `leg`, and then `transit`. They settle together, and not before `wan`. The other arguments are judge_segment()'s.
+/// `wan_awaits` is what the caller has just found that `wan` waits for, if anything.
 [[nodiscard]] std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent,
                                                          bool provisional, Progress& progress, WitnessMemo& witnesses,
-                                                         FlowIndex& flows);
+                                                         FlowIndex& flows,
+                                                         std::vector<std::pair<config::ProbeId, Slot>> wan_awaits);
 
 }  // namespace sojourn::match
