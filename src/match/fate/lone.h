@@ -80,7 +80,15 @@ void for_each_lone_group(const Stretch& stretch, SlotRange sent_in, size_t most,
   const auto blocks = stretch.track.blocks(stretch.from, {std::max(sent_in.begin, stretch.slots.begin), sent_in.end});
   boost::container::small_vector<std::tuple<const Group*, const Sighting*, const Sighting*>, 4> mirrored;
   size_t single = 0;
+  const bool keeps_all = stretch.shedding.keeps_all() && !stretch.shedding.lists_cores();
   for_each_sample(blocks, most, [&](const Group& group, const Block& block) {
+    if (group.ordinary && group.sole_at(stretch.to) != nullptr && keeps_all && stretch.slots.contains(block.slot))
+        [[likely]] {
+      const Sighting& arrival = group.cells[stretch.to].sole;
+      if (!stretch.slots.contains(arrival.slot)) return;
+      ++single;
+      return visit(group, group.cells[stretch.from].sole, arrival);
+    }
     const auto near = group.within(stretch.from, stretch.slots);
     const Sighting* sent = lone_sighting(near, spread);
     if (sent == nullptr || sent->node != block.node || !stretch.shedding.keeps(group, *sent)) return;

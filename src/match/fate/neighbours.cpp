@@ -1,6 +1,7 @@
 #include "match/fate/neighbours.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace sojourn::match {
 namespace {
@@ -43,7 +44,8 @@ DelayRange Spread::narrow(DelayRange possible) const {
 }
 
 Custom::Custom(std::vector<Witness> witnesses) {
-  std::ranges::sort(witnesses, {}, &Witness::delay);
+  boost::sort::pdqsort_branchless(witnesses.begin(), witnesses.end(),
+                                  [](const Witness& a, const Witness& b) { return a.delay < b.delay; });
   const Time room = least_room + 4 * quarter_width(witnesses);
   const auto apart = [&](const Witness& a, const Witness& b) { return b.delay - a.delay > room; };
   boost::container::small_vector<std::span<const Witness>, 2> clusters;
@@ -90,7 +92,9 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   const Time delay = arrival.at() - sent.at();
   if (arrival.slot < window_.witness_slots().begin || delay > slowest_) return;
   if (follows_a_missed_twin(blind_, sent.at(), arrival.at(), window_.slack)) return;
-  Hop& hop = hop_of(only(sent.node) | way_of(group) | only(arrival.node));
+  NodeSet ends = only(sent.node) | only(arrival.node);
+  if (via_) ends |= way_of(group);
+  Hop& hop = hop_of(ends);
   // Faster ones would have arrived unseen, so this one says nothing of the least delay.
   const auto hid_faster_ones = [&](const Blindness& span) {
     return span.nodes == only(arrival.node) && span.end <= arrival.at() && is_long(span);
@@ -101,7 +105,8 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   // Packets that are lost just before such a spell, and sent again in it after the same timeout, would all agree.
   const auto hides_many = [&](const Blindness& span) { return span.begin > sent.at() && is_long(span); };
   if (blind_.find(sent.at(), arrival.at(), hides_many) != nullptr) return;
-  if (hop.first_of_each_flow.size() < many_flows && std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0)
+  if (hop.first_of_each_flow.size() < many_flows &&
+      std::ranges::find(hop.first_of_each_flow, group.flow, &Group::flow) == hop.first_of_each_flow.end())
     hop.first_of_each_flow.push_back(&group);
   hop.witnesses.push_back({delay, group.flow});
   ++by_class_[sent.dscp];
@@ -114,9 +119,12 @@ NodeSet Neighbours::way_of(const Group& group) const {
   return way != 0 ? way : window_.route.stages[*via_];
 }
 
-Neighbours::Hop& Neighbours::hop_of(NodeSet ends) {
+inline Neighbours::Hop& Neighbours::hop_of(const NodeSet& ends) {
   const auto hop = std::ranges::find(hops_, ends, &Hop::ends);
-  return hop != hops_.end() ? *hop : hops_.emplace_back(Hop{ends});
+  if (hop != hops_.end()) return *hop;
+  hops_.emplace_back().ends = ends;
+  hops_.back().witnesses.reserve(most_witnesses);
+  return hops_.back();
 }
 
 void Neighbours::stretch_to(const PlainPacket& packet) {
@@ -156,7 +164,7 @@ const Custom& Neighbours::custom_between(NodeSet nodes) {
   if (known != customs_.end()) return known->second;
   std::vector<Witness> witnesses;
   for (const Hop& hop : hops_) {
-    if ((hop.ends & nodes) == hop.ends) std::ranges::copy(hop.witnesses, std::back_inserter(witnesses));
+    if ((hop.ends & nodes) == hop.ends) witnesses.insert(witnesses.end(), hop.witnesses.begin(), hop.witnesses.end());
   }
   return customs_.emplace_back(nodes, Custom(std::move(witnesses))).second;
 }

@@ -1,7 +1,7 @@
 // The delays that packets with no twin took around the second: the evidence by which all other packets are judged.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "match/fate/lone.h"
 #include "match/fate/spells.h"
@@ -96,10 +96,10 @@ class Neighbours {
     NodeSet ends = 0;
     Spread spread;
     std::vector<Witness> witnesses;
-    std::vector<const Group*> first_of_each_flow;
+    boost::container::static_vector<const Group*, many_flows> first_of_each_flow;
   };
 
-  Hop& hop_of(NodeSet ends);
+  Hop& hop_of(const NodeSet& ends);
 
   const Window& window_;
   Time slowest_;
@@ -107,9 +107,9 @@ class Neighbours {
   std::optional<Stage> via_;
   Spells far_blind_;
   SlotRange sent_in_;
-  std::vector<Hop> hops_;
+  boost::container::small_vector<Hop, 4> hops_;
   std::array<uint32_t, 64> by_class_{};
-  std::deque<std::pair<NodeSet, Custom>> customs_;
+  std::list<std::pair<NodeSet, Custom>> customs_;
 };
 
 }  // namespace sojourn::match

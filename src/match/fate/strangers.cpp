@@ -54,7 +54,9 @@ void Strangers::find(auto visit) const {
     }
     return;
   }
-  const Scatter harmless{seen_in_.begin - stretch_.slots.begin, lead_ + copy_spacing};
+  const Scatter harmless{.slots = seen_in_.begin - stretch_.slots.begin,
+                         .reversal = lead_ + copy_spacing,
+                         .reversal_of_twins = lead_ + copy_spacing};
   stretch_.track.groups().find_irregular(seen_in_, harmless, [&](const Group& group) {
     return std::ranges::any_of(group.within(stretch_.to, seen_in_), [&](const Sighting& arrival) {
       return test.passes({&group, &arrival}) && visit(Stranger{&group, &arrival});

@@ -11,6 +11,14 @@ namespace sojourn::match {
 
 class Track;
 
+/// Where an earlier stage was found to list all of a block's witnesses that start with so many zeros.
+struct WitnessSenders {
+  uint8_t stage = 0;
+  uint8_t zero_bits = 0;
+  int16_t first = 0;  ///< These two are slots after the block's own.
+  int16_t last = 0;
+};
+
 /// What one probe's batch holds for the track. Only its slot, node and bytes are set until it is joined.
 /// A collector holds some hundred thousand, so every byte here counts.
 struct Block {
@@ -19,7 +27,8 @@ struct Block {
   bool joined = false;
   bool damaged = false;
   bool has_copies = false;
-  bool repeats_a_core = false;  ///< In two records in a row.
+  uint8_t most_copies = 0;      ///< That any one record has.
+  bool repeats_a_core = false;  ///< In two records in a row, of different packets.
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
   uint8_t most_thinned = 0;  ///< The most shed bits in `thinned`.
@@ -33,9 +42,15 @@ struct Block {
   std::unique_ptr<const std::array<batch::ThinnedFlows, 2>> thinned;  ///< Null if no flow is, as is usual.
   std::unique_ptr<const std::vector<uint32_t>> shared_cores;          ///< The same.
   Remarks remarks;
-  mutable GroupList rare_groups;  ///< Kept by groups_with().
+  mutable GroupList rare_groups;                        ///< Kept by groups_with().
+  mutable std::vector<batch::PlaceCount> place_counts;  ///< Kept by places().
+  mutable std::optional<WitnessSenders> witness_senders;
 
   [[nodiscard]] bool holds(const Sighting& sighting) const { return sighting.slot == slot && sighting.node == node; }
+  [[nodiscard]] std::span<const batch::PlaceCount> places() const {
+    if (place_counts.empty() && !evidence.places.empty()) place_counts = evidence.places.counts();
+    return place_counts;
+  }
   /// At least the groups whose digests start with so many zeros. From 3 on, that is a far shorter list.
   [[nodiscard]] const GroupList& groups_with(int zero_bits) const {
     constexpr int rare_bits = 3;

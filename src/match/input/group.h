@@ -60,6 +60,11 @@ struct Group : GroupHead {
     return within(*cell.crowd, slots);
   }
 
+  /// Null unless the stage has one sighting, in whichever slot.
+  [[nodiscard]] const Sighting* sole_at(Stage stage) const {
+    return (sole >> stage & 1) != 0 ? &cells[stage].sole : nullptr;
+  }
+
   /// Starts fetching a group that will soon be read.
   void prefetch() const {
     prefetch_line(this);

@@ -243,6 +243,7 @@ SOJOURN_VECTORISED void GroupTable::place(size_t record, const size_t end, const
     page.regular &= ~(uint64_t{1} << id % page_size);
     page.complete &= ~(uint64_t{1} << id % page_size);
   }
+  page.grown |= uint64_t{1} << id % page_size;
   Crowd& crowd = *cell.crowd;
   if (crowd.front().slot < dropped_before_) {
     crowd.erase(crowd.begin(),

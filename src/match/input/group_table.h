@@ -16,6 +16,8 @@ struct Scatter {
   Slot slots = INT64_MAX;     ///< From the earliest slot to the latest.
   Time reversal = INT64_MAX;  ///< By how much a later stage's sighting precedes an earlier stage's.
   Time latest = INT64_MAX;
+  /// The reversal allowed to twins that every stage saw equally often, taken in order. `latest` does not bind those.
+  Time reversal_of_twins = -1;
 };
 
 inline constexpr Scatter any_scatter;
@@ -89,6 +91,10 @@ class GroupTable {
     int32_t most_slots = 0;  // These three are the scatter of the regular groups.
     int32_t reversal = 0;
     Time latest = INT64_MIN;
+    uint64_t grown = 0;   // Crowds that have yet to be summed up.
+    uint64_t paired = 0;  // Twins that every stage saw equally often. The next two are their scatter.
+    int32_t paired_slots = 0;
+    int32_t paired_reversal = 0;
   };
   struct Work;
   using Batch = std::array<const Group*, 2 * size_t{page_size}>;
@@ -104,6 +110,7 @@ class GroupTable {
   bool put_in_crowd(GroupId id, Stage stage, Words words);
   void name_flows(Work& work, const batch::SliceView& slice);
   void sum_up(Page& page) const;
+  void sum_up_twins(Page& page) const;
 
   StageSet stages_;
   Slot dropped_before_ = earliest_slot;

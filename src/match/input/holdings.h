@@ -40,6 +40,7 @@ struct Held {
   bool troubled = false;  ///< It does not vouch for all of its slot.
   // So that one lane compares the site's clocks for all (notices/contradictions.h). No row depends on these.
   mutable bool is_compared = false;
+  mutable bool is_compared_with_all = false;
   mutable bool keeps_step = true;
   mutable bool has_notice = false;
   mutable Time lie = 0;

@@ -65,8 +65,11 @@ bool covers(const batch::Header& header, const batch::HopSample& sample) {
 const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, const Held& held, Slot reach) {
   static const std::vector<Unshared> none;
   if (held.unshared) return *held.unshared;
-  const Batches batches = batches_around(route, others, held, reach);
+  Batches batches = batches_around(route, others, held, reach);
   if (batches.empty() || held.axis_error > most_audited_axis_error) return none;
+  // Nearly every sample is found in its own slot, or lies beyond the end of a list there.
+  const auto other_slots =
+      std::ranges::partition(batches, [&](const auto& one) { return one.second->slot == held.slot; });
   std::vector<Unshared> unshared;
   for (const batch::HopSample& sample : held.header->hop_samples) {
     const auto lists = [&](auto field) {
@@ -74,8 +77,10 @@ const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, con
         return std::ranges::find(batch.second->hop_samples, sample.*field, field) != batch.second->hop_samples.end();
       };
     };
-    if (sample.source == 0 || sample.repeated || std::ranges::any_of(batches, lists(&batch::HopSample::digest)) ||
-        !std::ranges::all_of(batches, [&](const auto& batch) { return covers(*batch.second, sample); }))
+    if (sample.source == 0 || sample.repeated ||
+        std::any_of(batches.begin(), other_slots.begin(), lists(&batch::HopSample::digest)) ||
+        !std::ranges::all_of(batches, [&](const auto& batch) { return covers(*batch.second, sample); }) ||
+        std::ranges::any_of(other_slots, lists(&batch::HopSample::digest)))
       continue;
     NodeSet positions = 0;
     for (const auto& batch : batches)

@@ -31,7 +31,6 @@ class NodeSet {
     return each_word([=](size_t) { return remainders * 0x0001'0001'0001'0001U; });
   }
 
-  friend constexpr NodeSet only(Node node);
   friend constexpr NodeSet operator~(const NodeSet& a) {
     return each_word([&](size_t at) { return ~a.words_[at]; });
   }
@@ -86,9 +85,14 @@ class NodeSet {
   std::array<uint64_t, words> words_;
 };
 
-constexpr NodeSet only(Node node) {
-  return NodeSet::each_word([=](size_t at) { return node / 64U == at ? uint64_t{1} << node % 64 : 0; });
-}
+/// Looked up, since a set that has just been put together word by word is slow to read as a whole.
+inline constexpr auto sets_of_one_node = [] {
+  std::array<std::array<uint64_t, node_count / 64>, node_count> words{};
+  for (size_t node = 0; node < node_count; ++node) words[node][node / 64] = uint64_t{1} << node % 64;
+  return std::bit_cast<std::array<NodeSet, node_count>>(words);
+}();
+
+constexpr NodeSet only(Node node) { return sets_of_one_node[node]; }
 
 /// A value for each node, at first `Value()`. It costs only as far as the highest node used, and most lanes have few.
 template <typename Value>

@@ -56,12 +56,49 @@ struct Columns {
   }
 };
 
+/// The largest scatter among a few twins, if each stage saw every one, and none strayed by more than a second or so.
+std::optional<Scatter> scatter_of_twins(const Group& group, StageSet stages) {
+  constexpr size_t most_twins = 8;
+  if (group.crowded != stages) return std::nullopt;
+  const Crowd& sent = *group.cells[std::countr_zero(stages)].crowd;
+  if (sent.size() > most_twins) return std::nullopt;
+  Scatter scatter{0, 0};
+  for (size_t twin = 0; twin < sent.size(); ++twin) {
+    boost::container::static_vector<const Sighting*, stage_count> earlier;
+    for (unsigned rest = stages; rest != 0; rest &= rest - 1) {
+      const Crowd& crowd = *group.cells[std::countr_zero(rest)].crowd;
+      if (crowd.size() != sent.size()) return std::nullopt;
+      const Sighting& seen = crowd[twin];
+      for (const Sighting* before : earlier) {
+        if (!same_bytes(*before, seen)) return std::nullopt;
+        scatter.slots = std::max<Slot>(scatter.slots, std::abs(seen.slot - before->slot));
+        scatter.reversal =
+            std::max({scatter.reversal, before->at() - seen.at(), Time{before->slot > seen.slot ? 1 : 0}});
+      }
+      earlier.push_back(&seen);
+    }
+  }
+  return scatter.slots <= slots_per_second ? std::optional(scatter) : std::nullopt;
+}
+
 }  // namespace
+
+void GroupTable::sum_up_twins(Page& page) const {
+  page.paired &= ~page.grown;
+  for (uint64_t left = std::exchange(page.grown, 0); left != 0; left &= left - 1) {
+    const std::optional<Scatter> scatter = scatter_of_twins((*page.groups)[std::countr_zero(left)], stages_);
+    if (!scatter) continue;
+    page.paired |= left & -left;
+    page.paired_slots = std::max(page.paired_slots, static_cast<int32_t>(scatter->slots));
+    page.paired_reversal = std::max(page.paired_reversal, static_cast<int32_t>(scatter->reversal));
+  }
+}
 
 void GroupTable::sum_up() {
   if (std::exchange(unsummed_, 0) == 0) return;
   for (Page& page : pages_) {
     if (page.complete != 0) sum_up(page);
+    if (page.grown != 0) sum_up_twins(page);
   }
 }
 
@@ -150,7 +187,10 @@ std::span<const Group* const> GroupTable::gather_irregular(SlotRange slots, Scat
     if (page->last < slots.begin || page->first >= slots.end) continue;
     const bool tidy =
         page->most_slots <= scatter.slots && page->reversal <= scatter.reversal && page->latest <= scatter.latest;
-    for (uint64_t left = tidy ? page->used & ~page->regular : page->used; left != 0; left &= left - 1)
+    const bool twins_are_tidy =
+        page->paired_slots <= scatter.slots && page->paired_reversal <= scatter.reversal_of_twins;
+    const uint64_t spared = (tidy ? page->regular : 0) | (twins_are_tidy ? page->paired : 0);
+    for (uint64_t left = page->used & ~spared; left != 0; left &= left - 1)
       (*next++ = &(*page->groups)[std::countr_zero(left)])->prefetch();
   }
   next_page = page - pages_.data();

@@ -15,11 +15,20 @@ void prefetch(ByteView bytes) {
   for (size_t at = 0; at < std::min<size_t>(bytes.size(), 512); at += 64) prefetch_line(&bytes[at]);
 }
 
+size_t bytes_of(const Block& block) {
+  return sizeof block + block.encoded.view().size() + block.groups.capacity() * sizeof(const Group*);
+}
+
+bool share_only_a_core(uint64_t a, uint64_t b) { return a != b && packet::core_of(a) == packet::core_of(b); }
+
 }  // namespace
 
 void Track::add(Stage stage, Block block) {
   const Slot slot = block.slot;
-  if (blocks_[stage].add(std::move(block)) && joined_.contains(slot)) joined_.end = slot;
+  const size_t bytes = bytes_of(block);
+  if (!blocks_[stage].add(std::move(block))) return;
+  block_bytes_ += bytes;
+  if (joined_.contains(slot)) joined_.end = slot;
 }
 
 void Track::forget(SlotRange slots) {
@@ -27,8 +36,10 @@ void Track::forget(SlotRange slots) {
   thinned_.clear();
   Slot last_joined = earliest_slot - 1;
   for (BlockList& blocks : blocks_) {
-    for (const Block& block : blocks.within(slots))
+    for (const Block& block : blocks.within(slots)) {
       last_joined = block.joined ? std::max(last_joined, block.slot) : last_joined;
+      block_bytes_ -= bytes_of(block);
+    }
     blocks.erase(slots);
   }
   // Sightings of forgotten blocks stay in their groups, so their slots must not be read again as they are.
@@ -36,15 +47,6 @@ void Track::forget(SlotRange slots) {
   if (last_joined < kept_from_) return;
   kept_from_ = last_joined + 1;
   groups_.drop_before(kept_from_);
-}
-
-size_t Track::bytes() const {
-  size_t bytes = groups_.bytes();
-  for (const BlockList& blocks : blocks_) {
-    for (const Block& block : blocks.within({earliest_slot, latest_slot}))
-      bytes += sizeof block + block.encoded.view().size() + block.groups.capacity() * sizeof(const Group*);
-  }
-  return bytes;
 }
 
 SlotRange Track::unsure(SlotRange slots) const {
@@ -72,6 +74,7 @@ void Track::join(Second second, SlotRange slots) {
     for (Stage stage = 0; stage < stage_count; ++stage) {
       for (Block& block : blocks_[stage].within(unsure(slots))) {
         if (block.joined) continue;
+        block_bytes_ -= bytes_of(block);
         if (reread_ && block.encoded.empty()) block.encoded = reread_(block);
         waiting.emplace_back(&block, stage);
       }
@@ -85,6 +88,7 @@ void Track::join(Second second, SlotRange slots) {
       prefetch(upcoming);
       join(waiting[index].second, *waiting[index].first, upcoming);
       if (reread_) waiting[index].first->encoded = {};
+      block_bytes_ += bytes_of(*waiting[index].first);
     }
     groups_.sum_up();
   }
@@ -103,14 +107,16 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   if (block.damaged) return;
   if (edit_ != nullptr) edit_(*slice);
   groups_.add(*slice, stage, {.node = block.node, .slot = block.slot}, block.groups, upcoming.data());
-  block.has_copies = std::ranges::any_of(slice->marked, &batch::MarkedRecords::copies);
-  block.repeats_a_core = std::ranges::adjacent_find(slice->digests, {}, packet::core_of) != slice->digests.end();
+  for (const batch::MarkedRecords& some : slice->marked) block.most_copies = std::max(block.most_copies, some.copies);
+  block.has_copies = block.most_copies > 0;
+  block.repeats_a_core = std::ranges::adjacent_find(slice->digests, share_only_a_core) != slice->digests.end();
   block.shed_bits = slice->shed_bits;
   block.watch_shed_bits = slice->watch_shed_bits;
   block.largest_segment = slice->largest_segment;
   block.has_large_datagram = slice->has_large_datagram;
-  block.evidence = slice->evidence;
   block.remarks = Remarks(*slice);
+  block.evidence = std::move(slice->evidence);
+  may_have_remarks_ |= !block.remarks.empty();
   block.most_thinned = std::max(slice->thinned[0].most_shed(), slice->thinned[1].most_shed());
   if (block.most_thinned > 0) block.thinned = std::make_unique<std::array<batch::ThinnedFlows, 2>>(slice->thinned);
   if (!slice->shared_cores.empty()) block.shared_cores = std::make_unique<std::vector<uint32_t>>(slice->shared_cores);
@@ -124,6 +130,7 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
 }
 
 batch::Fall Track::fall_of(const Group& group, Stage stage, const Sighting& sighting) const {
+  if (!may_have_remarks_) return {};
   const Remark* remark = remark_on(blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
   if (remark == nullptr) return {};
   // Records that share a stamp share a remark.
@@ -158,7 +165,10 @@ void Track::release_before(Second second) {
   if (slot <= kept_from_) return;
   for (BlockList& blocks : blocks_) {
     for (Block& block : blocks.within({kept_from_, slot})) {
+      block_bytes_ -= bytes_of(block);
       block.groups = GroupList();
+      block_bytes_ += bytes_of(block);
+      block.place_counts = std::vector<batch::PlaceCount>();
       block.rare_groups = GroupList();
       block.thinned = nullptr;
     }
@@ -170,15 +180,18 @@ void Track::release_before(Second second) {
 }
 
 void Track::start_over() {
+  block_bytes_ = 0;
   for (BlockList& blocks : blocks_) {
-    for (Block& block : blocks.all())
+    for (Block& block : blocks.all()) {
       block = {.slot = block.slot, .node = block.node, .encoded = std::move(block.encoded)};
+      block_bytes_ += bytes_of(block);
+    }
   }
   groups_ = GroupTable(stages_);
   floods_.clear();
   thinned_.clear();
   ++version_;
-  may_be_shed_ = may_be_damaged_ = false;
+  may_be_shed_ = may_be_damaged_ = may_have_remarks_ = false;
   joined_ = {};
   kept_from_ = earliest_slot;
 }

@@ -51,7 +51,7 @@ class Track {
   [[nodiscard]] StageSet stages() const { return stages_; }
   [[nodiscard]] Stage first_stage() const { return std::countr_zero(stages_); }
   /// About how much memory its slices and its join take.
-  [[nodiscard]] size_t bytes() const;
+  [[nodiscard]] size_t bytes() const { return groups_.bytes() + block_bytes_; }
   /// In order of slot and node.
   [[nodiscard]] std::span<const Block> blocks(Stage stage, SlotRange slots) const {
     return blocks_[stage].within(slots);
@@ -63,6 +63,7 @@ class Track {
   /// False if no joined block is. True says nothing about a given window.
   [[nodiscard]] bool may_be_shed() const { return may_be_shed_; }
   [[nodiscard]] bool may_be_damaged() const { return may_be_damaged_; }
+  [[nodiscard]] bool may_have_remarks() const { return may_have_remarks_; }
   /// Valid until the next call, or the next change.
   [[nodiscard]] ThinnedIndex& thinned(Stage stage, SlotRange slots) const;
   /// Its DSCP is 0: each sighting has its own.
@@ -108,6 +109,8 @@ class Track {
   uint64_t version_ = 0;
   bool may_be_shed_ = false;
   bool may_be_damaged_ = false;
+  bool may_have_remarks_ = false;
+  size_t block_bytes_ = 0;
   SlotRange joined_;                // Every block in it is joined.
   Slot kept_from_ = earliest_slot;  // Earlier blocks cannot be joined without starting over.
   Slot look_back_ = 0;              // The most slots before its second that a recent verdict read.

@@ -109,7 +109,9 @@ bool has_hops(const Route& route, Node node) {
 Time lie_within_site(const Route& route, Node node, Second second) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
   const auto last_of = [&](Node one) { return route.taps[one].holdings->batches({whole.end - 1, whole.end}); };
-  if (!has_hops(route, node) || last_of(node).empty()) return 0;
+  const std::span<const Held> own = last_of(node);
+  if (!own.empty() && own.front().is_compared_with_all) return own.front().lie;
+  if (own.empty() || !has_hops(route, node)) return 0;
   const SlotRange deep{earliest_read(*route.network, second), whole.end};
   NodeSet present = 0;
   bool is_new = false;
@@ -119,7 +121,11 @@ Time lie_within_site(const Route& route, Node node, Second second) {
       is_new |= !std::exchange(last.is_compared, true);
     }
   });
-  if (!is_new) return last_of(node).front().lie;
+  if (!is_new) {
+    const config::Site& site = *route.network->site(route.taps[node].probe->site);
+    own.front().is_compared_with_all = std::cmp_equal(size_of(present), site.probes.size());
+    return own.front().lie;
+  }
   const bool in_step = clock::keep_step(timelines_of(route, present, second, whole), second);
   for_each_node(present, [&](Node one) { last_of(one).front().keeps_step = in_step; });
   if (!in_step) {

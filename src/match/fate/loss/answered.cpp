@@ -201,8 +201,13 @@ void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& for
   for (const Packet& packet : packets) {
     if (packet.fate == Fate::missing) unreached.insert(track.flow(packet.group->flow).dst);
   }
-  for (const Block& block : track.blocks(window.to, unreached.empty() ? SlotRange() : window.slots))
-    for_each_group(block.groups, [&](const Group& group) { unreached.erase(track.flow(group.flow).dst); });
+  std::vector<uint8_t> has_arrived(track.groups().flows().size());
+  for (const Block& block : track.blocks(window.to, window.slots)) {
+    if (unreached.empty()) return;
+    for_each_group(block.groups, [&](const Group& group) {
+      if (std::exchange(has_arrived[group.flow], 1) == 0) unreached.erase(track.flow(group.flow).dst);
+    });
+  }
   if (unreached.empty() || forth().lists_all()) return;
   // Reading far back fetches input from disk, which one lost packet must not ask for.
   if (!window.require_deep(track, window.from) || !window.require_deep(track, window.to)) return;

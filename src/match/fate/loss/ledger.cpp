@@ -47,14 +47,15 @@ struct Seen {
 };
 using Witnesses = boost::unordered_flat_map<std::pair<uint32_t, uint16_t>, Seen>;
 
-/// The first sighting of each.
-Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots) {
+/// The first sighting of each, or of those whose ids are in a sorted list.
+Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots, std::span<const uint32_t> ids = {}) {
   size_t count = 0;
   for (const Block& block : track.blocks(stage, slots)) count += block.evidence.witnesses.size();
   Witnesses witnesses;
-  witnesses.reserve(count);
+  witnesses.reserve(ids.empty() ? count : ids.size());
   for (const Block& block : track.blocks(stage, slots)) {
     for (const batch::Witness& witness : block.evidence.witnesses) {
+      if (!ids.empty() && !std::ranges::binary_search(ids, witness.id)) continue;
       const Time at = time_of(block.slot) + witness.offset_us;
       Seen& first = witnesses.try_emplace({witness.id, witness.flow}, &witness, at, block.node).first->second;
       if (at > first.at + copy_spacing + batch::witness_step_us) first.again = std::min(first.again, at);
@@ -71,23 +72,56 @@ int strangers_zero_bits(const Stretch& stretch, SlotRange sent_in) {
   return zero_bits;
 }
 
+/// Appends the ids of a far block's witnesses that start with `zero_bits`, and that no near block in `sent_in` lists.
+/// An id depends on the packet's core alone.
+void add_unsent(const Stretch& stretch, const Block& far, SlotRange sent_in, int zero_bits,
+                std::vector<uint32_t>& ids) {
+  // Each block is in some twenty windows.
+  const std::optional<WitnessSenders>& known = far.witness_senders;
+  if (far.evidence.witnesses.empty() ||
+      (known && known->stage == stretch.from && known->zero_bits <= zero_bits &&
+       sent_in.contains(far.slot + known->first) && sent_in.contains(far.slot + known->last)))
+    return;
+  const size_t first = ids.size();
+  for (const batch::Witness& witness : far.evidence.witnesses) {
+    if (std::countl_zero(witness.id) >= zero_bits) ids.push_back(witness.id);
+  }
+  WitnessSenders senders{static_cast<uint8_t>(stretch.from), static_cast<uint8_t>(zero_bits)};
+  const auto strikes_off_the_rest = [&](const Block& near) {
+    auto sent = near.evidence.witnesses.begin();
+    const auto end = near.evidence.witnesses.end();
+    size_t kept = first;
+    for (const uint32_t id : std::span(ids).subspan(first)) {
+      while (sent != end && sent->id < id) ++sent;
+      if (sent == end || sent->id != id) ids[kept++] = id;
+    }
+    ids.resize(kept);
+    senders.first = std::min(senders.first, static_cast<int16_t>(near.slot - far.slot));
+    senders.last = std::max(senders.last, static_cast<int16_t>(near.slot - far.slot));
+    return kept == first;
+  };
+  const auto earlier = stretch.track.blocks(stretch.from, {sent_in.begin, far.slot + 1});
+  if (std::any_of(earlier.rbegin(), earlier.rend(), strikes_off_the_rest) ||
+      std::ranges::any_of(stretch.track.blocks(stretch.from, {far.slot + 1, sent_in.end}), strikes_off_the_rest))
+    far.witness_senders = senders;
+}
+
 /// The far witnesses that no near one in `sent_in` accounts for.
 std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, Time trip) {
-  // A witness's id depends on its core alone.
-  boost::unordered_flat_set<uint32_t> sent;
-  for (const Block& block : stretch.track.blocks(stretch.from, sent_in)) {
-    for (const batch::Witness& witness : block.evidence.witnesses) sent.insert(witness.id);
-  }
-
   // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
   const SlotRange seen_in{stretch.slots.begin + 3, sent_in.end};
   const Time last = time_of(sent_in.end) - stretch.slack - copy_spacing - batch::witness_step_us;
   const int zero_bits = strangers_zero_bits(stretch, sent_in);
+  std::vector<uint32_t> unsent;
+  for (const Block& far : stretch.track.blocks(stretch.to, seen_in))
+    add_unsent(stretch, far, sent_in, zero_bits, unsent);
+  if (unsent.empty()) return {};
+  std::ranges::sort(unsent);
   std::vector<Seen> strangers;
-  for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
+  for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in, unsent)) {
     const SlotRange left_in{std::max(slot_holding(seen.at - trip), stretch.slots.begin),
                             slot_holding(seen.at + stretch.slack + copy_spacing) + 1};
-    if (seen.at < last && !sent.contains(id.first) && std::countl_zero(id.first) >= zero_bits &&
+    if (seen.at < last &&
         would_list(stretch, stretch.from, stretch.track.blocks(stretch.from, left_in).empty() ? stretch.slots : left_in,
                    id.first))
       strangers.push_back(seen);

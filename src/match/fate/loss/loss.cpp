@@ -83,7 +83,7 @@ NodeSet probes_that_open_a_mirror(const Window& window) {
 /// Offload is a setting, so it is taken to last for the whole window.
 NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
   const Route& route = window.route;
-  NodeSet merging = probes_that_lengthen_segments(window);
+  NodeSet merging = 0;
   for (const Blindness& span : blind) merging |= span.reason == Reason::offload ? span.nodes : 0;
   const uint16_t largest_sent = largest_segment(route.track->blocks(window.from, window.slots));
   for (const Block& block : route.track->blocks(window.to, window.witness_slots())) {
@@ -229,7 +229,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
 
   // What the far probes say of themselves.
   std::vector<Blindness> blind = window.blindness(window.to, window.slots);
-  const NodeSet merging = merging_probes(window, blind);
+  NodeSet merging = merging_probes(window, blind);
   const NodeSet merging_datagrams = datagram_merging_probes(window);
   if (agreement.doubted == 0) discount_pauses(window, std::max(window.slack, agreement.back_lead), blind);
   discount_shared_silences(window, agreement, blind);
@@ -237,6 +237,10 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   if (!blind.empty()) suspects.excuse_other_settings({0, 0});
   suspects.excuse(std::move(blind));
   suspects.excuse_other_settings(agreement.delays);
+  const auto is_tcp = [&](const Packet& one) {
+    return undecided(one) && window.route.track->flow(one.group->flow).proto == tcp;
+  };
+  if (std::ranges::any_of(packets, is_tcp)) merging |= probes_that_lengthen_segments(window);
   const NodeSet opening = probes_that_open_a_mirror(window);
   const DisputedOwnTraffic own_traffic(window);
   suspects.for_each([&](Packet& packet) {

@@ -1,36 +1,47 @@
 #include "match/fate/loss/merged.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "batch/columns.h"
 
 namespace sojourn::match {
 namespace {
 
-/// Visits (group, sighting, size) for the packets that the stage saw once.
+/// Visits (group, sighting, size) for the segments with data that the stage saw once.
 void for_each_size(const Window& window, Stage stage, auto visit) {
-  using Order = std::pair<decltype(batch::column_order(0, 0, 0)), uint64_t>;
-  std::vector<std::tuple<Order, const Group*, const Sighting*>> cells;
-  const GroupTable& table = window.route.track->groups();
+  std::vector<std::pair<const Group*, const Sighting*>> listed;
+  std::vector<uint64_t> turns;  // Each has a record's offset, and below that its place in the list.
+  decltype(listed) cells;
+  const auto order_of = [&](const std::pair<const Group*, const Sighting*>& cell) {
+    const auto [group, sighting] = cell;
+    const uint64_t digest = window.route.track->groups().digest_of(*group, *sighting);
+    return std::pair(batch::column_order(sighting->offset_us, group->leading_zeros, digest), group->key);
+  };
   for (const Block& block : window.route.track->blocks(stage, window.slots)) {
     if (block.evidence.sizes.empty()) continue;
-    cells.clear();
+    listed.clear();
+    turns.clear();
     for_each_group(block.groups, [&](const Group& group) {
       for (const Sighting& sighting : group.within(stage, {block.slot, block.slot + 1})) {
         if (!block.holds(sighting)) continue;
-        const auto order =
-            batch::column_order(sighting.offset_us, group.leading_zeros, table.digest_of(group, sighting));
-        cells.emplace_back(Order(order, group.key), &group, &sighting);
+        turns.push_back(uint64_t{sighting.offset_us} << 32 | listed.size());
+        listed.emplace_back(&group, &sighting);
       }
     });
-    if (cells.size() != block.evidence.sizes.size()) continue;
-    std::ranges::sort(cells, {}, [](const auto& cell) -> const Order& { return std::get<Order>(cell); });
-    for (size_t index = 0; const auto& [order, group, sighting] : cells) {
+    if (listed.size() != block.evidence.sizes.size()) continue;
+    boost::sort::pdqsort_branchless(turns.begin(), turns.end());
+    cells.resize(turns.size());
+    std::ranges::transform(turns, cells.begin(), [&](uint64_t turn) { return listed[static_cast<uint32_t>(turn)]; });
+    if (std::ranges::adjacent_find(turns, {}, [](uint64_t turn) { return turn >> 32; }) != turns.end())
+      std::ranges::sort(cells, {}, order_of);
+    for (size_t index = 0; const auto& [group, sighting] : cells) {
       // A rewritten packet's record now has its sender's digest and flow, which order those of one instant otherwise.
       const auto ties_with = [&, own = sighting](size_t other) {
         return other < cells.size() && std::get<const Sighting*>(cells[other])->offset_us == own->offset_us;
       };
       const bool is_misplaced = window.route.track->has_aliases() && (ties_with(index - 1) || ties_with(index + 1));
       const uint8_t size = block.evidence.sizes[index++];
-      if (!is_misplaced && group->within(stage, window.slots).size() == 1) visit(*group, *sighting, size);
+      if (size != 0 && !is_misplaced && group->within(stage, window.slots).size() == 1) visit(*group, *sighting, size);
     }
   }
 }
@@ -39,6 +50,11 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
 
 NodeSet probes_that_lengthen_segments(const Window& window) {
   boost::unordered_flat_map<const Group*, std::pair<const Sighting*, uint8_t>> arrivals;
+  const auto has_sizes = [](const Block& block) { return !block.evidence.sizes.empty(); };
+  if (std::ranges::none_of(window.route.track->blocks(window.from, window.slots), has_sizes)) return 0;
+  size_t sizes = 0;
+  for (const Block& block : window.route.track->blocks(window.to, window.slots)) sizes += block.evidence.sizes.size();
+  arrivals.reserve(sizes);
   for_each_size(window, window.to, [&](const Group& group, const Sighting& arrival, uint8_t size) {
     arrivals.try_emplace(&group, &arrival, size);
   });
@@ -48,7 +64,7 @@ NodeSet probes_that_lengthen_segments(const Window& window) {
     const auto found = arrivals.find(&group);
     if (found == arrivals.end()) return;
     const auto [arrival, far_size] = found->second;
-    merging |= same_bytes(sent, *arrival) && size != 0 && far_size > size ? only(arrival->node) : 0;
+    merging |= same_bytes(sent, *arrival) && far_size > size ? only(arrival->node) : 0;
   });
   return merging;
 }

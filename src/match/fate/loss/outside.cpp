@@ -100,7 +100,7 @@ TunnelFrames tunnel_frames(const Window& window, const Track& track, Stage stage
 Series esp_frames(const Track& track, Stage stage, SlotRange slots) {
   Series frames(slots);
   for (const Block& block : track.blocks(stage, slots)) {
-    const std::vector<batch::PlaceCount> counts = block.evidence.places.counts();
+    const std::span<const batch::PlaceCount> counts = block.places();
     if (!counts.empty() && counts.back().place == packet::tunnel_place) frames.add(block.slot, counts.back().packets);
   }
   return frames;

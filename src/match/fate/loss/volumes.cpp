@@ -21,7 +21,7 @@ bool Volumes::are_reported(const Track& track, Stage stage, SlotRange slots) {
 Volumes::Volumes(const Track& track, Stage stage, SlotRange slots, bool by_samples) : slots_(slots), all_(slots) {
   for (const Block& block : track.blocks(stage, slots)) {
     if (!by_samples) {
-      for (const batch::PlaceCount count : block.evidence.places.counts()) add(block.slot, count);
+      for (const batch::PlaceCount count : block.places()) add(block.slot, count);
       continue;
     }
     for_each_group(block.groups, [&](const Group& group) {

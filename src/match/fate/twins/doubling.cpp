@@ -39,11 +39,18 @@ bool is_no_loss(size_t once, size_t twice, size_t never) {
   return once >= votes_for_an_exception * twice && once * once >= 16 * twice * never + 4 * never;
 }
 
+/// Whether the tap's own habit makes one packet of a record with so many copies.
+bool explains(const Habits& habits, Node node, unsigned copies) {
+  return copies == 0 ||
+         (copies <= habits.copies[node] && !habits.lapping.contains(node) && !habits.trailing.contains(node));
+}
+
 size_t packets_at(Window& window, Survey& survey, const Group& group, Stage stage) {
   const auto sightings = group.within(stage, window.slots);
   if (sightings.empty() || (sightings.size() == 1 && sightings[0].copies == 0) || sightings.size() > most_records)
     return sightings.size();
-  std::vector<Passage> passages;
+  if (sightings.size() == 1 && explains(survey.habits(stage), sightings[0].node, sightings[0].copies)) return 1;
+  thread_local std::vector<Passage> passages;
   find_passages(window, group, stage, sightings[0], survey.habits(stage), false, passages);
   return passages.size();
 }
@@ -59,18 +66,21 @@ size_t arrivals_of(Window& window, Survey& survey, const Group& group) {
   return far == 0 ? between : between == 0 ? far : std::min(far, between);
 }
 
-/// Visits (group, frames) for the block's groups that are first seen in it, are few, and have had time to arrive.
-void for_each_short_group(const Window& window, const Block& block, auto&& wanted, auto&& visit) {
-  const Time end = std::max(time_of(window.own_slots.end), window.end() - longest_gap - window.slack);
-  for_each_group(block.groups, [&](const Group& group) {
-    if (!wanted(group)) return;
-    const auto near = group.within(window.from, window.slots);
-    if (!block.holds(near[0]) || near.size() > most_records || is_flood(near)) return;
-    const auto is_other = [&](const Sighting& one) { return checks_differ(one, near[0]) || !same_bytes(one, near[0]); };
-    const Frames frames(near);
-    if (frames.last < end && frames.last - frames.first <= longest_gap && std::ranges::none_of(near, is_other))
-      visit(group, frames);
-  });
+/// What passes from then on has not had time to arrive.
+Time end_of_survey(const Window& window) {
+  return std::max(time_of(window.own_slots.end), window.end() - longest_gap - window.slack);
+}
+
+/// Set if the first stage's sightings of a group are few, alike and close, and have had time to arrive.
+std::optional<Frames> frames_if_short(const Window& window, std::span<const Sighting> near) {
+  if (near.size() > most_records || near.back().at() - near[0].at() > longest_gap || is_flood(near))
+    return std::nullopt;
+  const auto is_other = [&](const Sighting& one) { return checks_differ(one, near[0]) || !same_bytes(one, near[0]); };
+  const Frames frames(near);
+  if (frames.last >= end_of_survey(window) || frames.last - frames.first > longest_gap ||
+      std::ranges::any_of(near, is_other))
+    return std::nullopt;
+  return frames;
 }
 
 /// The window's first slot may hold the rest of what began before it.
@@ -177,27 +187,51 @@ bool Doubling::Flow::may_be_doubled() const {
          (arrived[1] == 0 || is_no_loss(arrived[1], arrived[2], arrived[0]));
 }
 
-Doubling::Doubling(Window& window, Survey& survey) {
+Doubling::~Doubling() = default;
+
+void Doubling::find_repeats() {
+  const auto examine = [&](const Group& group) {
+    const auto near = group.within(window_.from, window_.slots);
+    if (near.empty() || near[0].slot == window_.slots.begin) return;
+    const std::optional<Frames> frames = frames_if_short(window_, near);
+    if (frames && frames->count > 1 && overruns_.find(frames->first, frames->last) == nullptr &&
+        packets_at(window_, survey_, group, window_.from) > 1)
+      repeats_.push_back({&group, *frames, arrivals_of(window_, survey_, group)});
+  };
+  window_.route.track->groups().for_each_irregular(window_.slots, any_scatter, [&](const Group& group) {
+    if (group.sole_at(window_.from) == nullptr) examine(group);
+  });
+  const Habits& habits = survey_.habits(window_.from);
+  for (const Block& block : blocks_to_survey(window_)) {
+    if (explains(habits, block.node, block.most_copies)) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting* sole = group.sole_at(window_.from);
+      if (sole != nullptr && !explains(habits, block.node, sole->copies)) examine(group);
+    });
+  }
+}
+
+/// The stage's groups, but for those whose frames the tap's habit makes one packet.
+size_t Doubling::unexplained_groups() const {
+  size_t groups = records_in(blocks_to_survey(window_)) + repeats_.size();
+  for (const Block& block : blocks_to_survey(window_)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto near = group.within(window_.from, window_.slots);
+      const std::optional<Frames> frames = block.holds(near[0]) ? frames_if_short(window_, near) : std::nullopt;
+      if (frames && frames->count > 1 && overruns_.find(frames->first, frames->last) == nullptr) --groups;
+    });
+  }
+  return groups;
+}
+
+Doubling::Doubling(Window& window, Survey& survey) : window_(window), survey_(survey) {
   std::vector<Blindness> blind = window.blindness(window.from, window.slots);
   std::erase_if(blind, std::not_fn(drops_frames));
   overruns_ = Spells(std::move(blind));
-  std::vector<Repeat> repeats;
-  size_t groups = 0;  // But for those whose frames the tap's habit explains.
-  for (const Block& block : blocks_to_survey(window)) {
-    groups += block.groups.size();
-    const auto is_repeated = [&](const Group& group) {
-      return block.has_copies || (group.crowded >> window.from & 1) != 0;
-    };
-    for_each_short_group(window, block, is_repeated, [&](const Group& group, const Frames& frames) {
-      if (frames.count == 1 || overruns_.find(frames.first, frames.last) != nullptr) return;
-      if (packets_at(window, survey, group, window.from) > 1) {
-        repeats.push_back({&group, frames, arrivals_of(window, survey, group)});
-      } else {
-        --groups;
-      }
-    });
-  }
-  if (std::ranges::count(repeats, 1, &Repeat::arrivals) == 0) return;
+  find_repeats();
+  const std::span<Repeat> repeats = repeats_;
+  const size_t arrive_once = std::ranges::count(repeats, 1, &Repeat::arrivals);
+  if (arrive_once == 0) return;
   std::ranges::sort(repeats, {},
                     [](const Repeat& one) { return std::tuple(one.gap(), one.frames.first, one.group->key); });
   for (const Repeat& repeat : repeats) {
@@ -207,45 +241,73 @@ Doubling::Doubling(Window& window, Survey& survey) {
     include(pattern, repeat.frames);
   }
   for (const Repeat& repeat : repeats) {
+    findings_[repeat.group->key].arrivals = repeat.arrivals;
     Flow& flow = flows_.at(repeat.group->flow);
     if (repeat.frames.count <= std::max(flow.pattern.frames, 2U)) ++flow.arrived[std::min<size_t>(repeat.arrivals, 2)];
   }
-  take_votes(window, survey, repeats);
+  // So few show no pattern of the site's. Their votes matter only if one of their flows has such a repeat in the
+  // second.
+  owes_votes_ = arrive_once < convincing_votes;
+  if (owes_votes_) return;
+  take_votes(true);
   find_usual_pattern(repeats);
   find_quick_gap(window, repeats);
-  find_common_gap(repeats, groups);
+  find_common_gap(repeats);
+  if (usual_.frames > 0 || common_gap_ >= 0) take_votes(false);
 }
 
 /// One outage takes all of a flow's packets too, so the voters are those that left outside a repeat's gap.
-void Doubling::take_votes(Window& window, Survey& survey, std::span<const Repeat> repeats) {
+void Doubling::take_votes(bool with_a_pattern) {
   struct Voter {
     Time first;
-    Time last;
+    int32_t gap;
     bool is_doubled;
+
+    auto operator<=>(const Voter&) const = default;
   };
-  boost::unordered_flat_map<FlowId, std::vector<Voter>> voters;
-  const auto has_repeats = [&](const Group& group) { return flows_.contains(group.flow); };
-  for (const Block& block : blocks_to_survey(window)) {
-    for_each_short_group(window, block, has_repeats, [&](const Group& group, const Frames& frames) {
-      const uint32_t usual = std::max(flows_.at(group.flow).pattern.frames, 2U);
-      const size_t arrivals = frames.count < usual ? 1 : arrivals_of(window, survey, group);
-      if (arrivals > 0 && overruns_.find(frames.first, frames.last) == nullptr)
-        voters[group.flow].push_back({frames.first, frames.last, frames.count >= usual * arrivals});
+  std::vector<uint32_t> list_of(window_.route.track->groups().flows().size());  // By flow. 0 if it is not asked.
+  std::vector<std::vector<Voter>> voters(1);
+  for (const auto& [id, flow] : flows_) {
+    if ((flow.pattern.frames > 0) != with_a_pattern) continue;
+    list_of[id] = voters.size();
+    voters.emplace_back();
+  }
+  const auto cast = [&](const Group& group, const Block& block) {
+    const auto near = group.within(window_.from, window_.slots);
+    const std::optional<Frames> frames = block.holds(near[0]) ? frames_if_short(window_, near) : std::nullopt;
+    if (!frames) return;
+    const uint32_t usual = std::max(flows_.at(group.flow).pattern.frames, 2U);
+    const size_t arrivals = frames->count < usual ? 1 : arrivals_of(window_, survey_, group);
+    if (arrivals == 0 || overruns_.find(frames->first, frames->last) != nullptr) return;
+    voters[list_of[group.flow]].push_back(
+        {frames->first, static_cast<int32_t>(frames->last - frames->first), frames->count >= usual * arrivals});
+  };
+  const Time plain_until = overruns_.empty() ? end_of_survey(window_) : INT64_MIN;
+  for (const Block& block : blocks_to_survey(window_)) {
+    for_each_group(block.groups, [&, lists = list_of.data(), stage = window_.from](const Group& group) {
+      const uint32_t list = lists[group.flow];
+      if (list == 0) return;
+      const Sighting* sole = group.sole_at(stage);
+      if (sole == nullptr || sole->copies > 0 || sole->flooded || sole->at() >= plain_until) return cast(group, block);
+      voters[list].emplace_back(sole->at(), 0, false);
     });
   }
-  for (auto& [flow, its] : voters) {
-    std::ranges::sort(its, {}, [](const Voter& one) { return std::tuple(one.first, one.last, one.is_doubled); });
+  for (auto& [id, flow] : flows_) {
+    if (list_of[id] == 0) continue;
+    std::vector<Voter>& its = voters[list_of[id]];
+    if (!std::ranges::is_sorted(its)) std::ranges::sort(its);
     const size_t once = std::ranges::count(its, false, &Voter::is_doubled);
-    flows_.at(flow).passes_once = once >= convincing_votes && 2 * once > its.size();
+    flow.passes_once = once >= convincing_votes && 2 * once > its.size();
   }
-  for (const Repeat& repeat : repeats) {
-    const std::vector<Voter>& its = voters[repeat.group->flow];
-    Votes& votes = (findings_[repeat.group->key] = {.arrivals = repeat.arrivals}).votes;
+  for (const Repeat& repeat : repeats_) {
+    if (list_of[repeat.group->flow] == 0) continue;
+    const std::vector<Voter>& its = voters[list_of[repeat.group->flow]];
+    Votes& votes = findings_.at(repeat.group->key).votes;
     const auto next = std::ranges::upper_bound(its, repeat.frames.last, {}, &Voter::first);
     const auto earlier =
         std::make_reverse_iterator(std::ranges::lower_bound(its, repeat.frames.first, {}, &Voter::first));
     const auto before =
-        std::find_if(earlier, its.rend(), [&](const Voter& one) { return one.last < repeat.frames.first; });
+        std::find_if(earlier, its.rend(), [&](const Voter& one) { return one.first + one.gap < repeat.frames.first; });
     if (next != its.end()) ++(next->is_doubled ? votes.ayes : votes.noes);
     if (before != its.rend()) ++(before->is_doubled ? votes.ayes : votes.noes);
     Flow& flow = flows_.at(repeat.group->flow);
@@ -362,7 +424,7 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
 }
 
 /// At any rate of loss, no more than a quarter of the packets get through at just their second try.
-void Doubling::find_common_gap(std::span<const Repeat> repeats, size_t groups) {
+void Doubling::find_common_gap(std::span<const Repeat> repeats) {
   std::vector<Time> gaps;
   std::array<size_t, 3> arrived{};
   for (const Repeat& repeat : repeats) {
@@ -370,14 +432,14 @@ void Doubling::find_common_gap(std::span<const Repeat> repeats, size_t groups) {
     ++arrived[std::min<size_t>(repeat.arrivals, 2)];
     if (repeat.arrivals == 1) gaps.push_back(repeat.gap());
   }
-  if (gaps.size() >= 4 * convincing_packets && 5 * gaps.size() >= 2 * groups &&
-      is_no_loss(arrived[1], arrived[2], arrived[0]))
+  if (gaps.size() >= 4 * convincing_packets && is_no_loss(arrived[1], arrived[2], arrived[0]) &&
+      5 * gaps.size() >= 2 * unexplained_groups())
     common_gap_ = gaps[gaps.size() * 7 / 8] * 5 / 4;
 }
 
 bool Doubling::may_explain(std::span<const Passage> senders) { return shortest_gap(senders) <= longest_gap; }
 
-void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) const {
+void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) {
   if (senders.size() > most_records) {
     if (const Pattern own = pattern_of_stream(senders, arrivals); own.frames > 0) {
       merge(own, senders);
@@ -390,8 +452,11 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
     return;
   }
   const auto known = flows_.find(group.flow);
-  const Flow flow = known != flows_.end() ? known->second : Flow();
   const auto found = findings_.find(group.key);
+  if (known != flows_.end() && known->second.pattern.frames > 0 &&
+      (found != findings_.end() ? found->second.arrivals : arrivals.size()) == 1 && std::exchange(owes_votes_, false))
+    take_votes(true);
+  const Flow flow = known != flows_.end() ? known->second : Flow();
   const auto [votes, arrived] = found != findings_.end() ? found->second : Finding{flow.votes, arrivals.size()};
   const Time gap = senders.back().at - senders.front().at;
   uint32_t frames = 0;

@@ -24,13 +24,14 @@ struct Pattern {
 
 class Doubling {
  public:
-  /// Later stages are required if the first has repeats that they could explain.
+  /// Later stages are required if the first has repeats that they could explain. Both must outlive this.
   Doubling(Window& window, Survey& survey);
+  ~Doubling();
 
   /// False if sort_out() would leave them as they are.
   [[nodiscard]] static bool may_explain(std::span<const Passage> senders);
   /// Makes copies of the senders that are, and unclear those that may well be.
-  void sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) const;
+  void sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders);
 
  private:
   /// What the packets before and after some repeats say: whether they had as many frames for each arrival.
@@ -54,11 +55,18 @@ class Doubling {
     [[nodiscard]] bool may_be_doubled() const;
   };
 
-  void take_votes(Window& window, Survey& survey, std::span<const Repeat> repeats);
+  void find_repeats();
+  [[nodiscard]] size_t unexplained_groups() const;
+  /// Among the flows that have a pattern, or among the others. It reads every record of the stage.
+  void take_votes(bool with_a_pattern);
   void find_usual_pattern(std::span<const Repeat> repeats);
   void find_quick_gap(Window& window, std::span<const Repeat> repeats);
-  void find_common_gap(std::span<const Repeat> repeats, size_t groups);
+  void find_common_gap(std::span<const Repeat> repeats);
 
+  Window& window_;
+  Survey& survey_;
+  std::vector<Repeat> repeats_;
+  bool owes_votes_ = false;
   /// Twins that each lose a frame there look like one packet.
   Spells overruns_;
   boost::unordered_flat_map<FlowId, Flow> flows_;

@@ -77,7 +77,7 @@ struct Ballot {
     uint32_t overruns = 0;
     uint32_t longer = 0;
     for (const FrameVote& vote : votes) {
-      if ((nodes & only(vote.node)) == 0) continue;
+      if (!nodes.contains(vote.node)) continue;
       if (vote.frames == 0 || vote.frames % frames != 0)
         ++(vote.dropping && vote.frames > 0 && vote.frames < frames ? overruns : noes);
       longer += vote.frames == frames + 1 && !vote.dropping ? 1 : 0;
@@ -148,6 +148,8 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
   const Spells blind(window.blindness(stage, window.slots));
   std::vector<FrameVote> votes;
   const auto cast = [&](const Group& group, const Block& block) {
+    if (const Sighting* sole = group.sole_at(stage); sole != nullptr && sole->copies == 0 && blind.empty())
+      return votes.push_back({.node = block.node, .flow = group.flow, .frames = 1});
     const SlotRange around{std::max(block.slot - 1, window.slots.begin), std::min(block.slot + 2, window.slots.end)};
     const auto seen = group.within(stage, around);
     const Sighting& own = *std::ranges::find_if(
@@ -208,7 +210,7 @@ bool makes_frames(const Window& window, Stage stage, std::span<const FrameVote> 
                              [&](Stage each) { return copies_every_frame(window, stages[each], copied_share); });
 }
 
-void learn_copying(Window& window, Stage stage, Habits& habits) {
+void learn_copying(Window& window, Stage stage, const NodeSet& may_trail, Habits& habits) {
   const std::vector<FrameVote> votes = frame_votes(window, stage);
   const NodeSet all = window.route.stages[stage];
   const bool is_first = window.route.track->first_stage() == stage;
@@ -237,7 +239,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
     const Ballot usual(votes, only(node), habits.copies[node] + 1);
     habits.lapping |= 2 * usual.laps > usual.ayes ? only(node) & habits.falling : 0;
   });
-  for_each_node(may_trail(window, stage), [&](Node node) {
+  for_each_node(may_trail, [&](Node node) {
     const Trailing trail = habits.trails[node] = trailing_of(window, stage, node);
     if (trail.are_runs && (stamped_apart & ~habits.falling & only(node)) != 0) habits.copies[node] = 0;
     if (trail.frames == 0) return;
@@ -270,6 +272,7 @@ std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Ha
   std::vector<const Group*> mirrored;
   size_t all = 0;
   for_each_voter(window, stage, [&](const Group& group, const Block& block) {
+    if (group.sole_at(stage) != nullptr) return static_cast<void>(++all);
     if (group.within(stage, window.slots).size() > node_count) return;
     const Crowd sightings = without_trails(group.within(stage, window.slots), habits);
     // Its copy is no second vote.
@@ -342,12 +345,13 @@ bool doubles_other_lanes(const Window& window, Node node) {
   return doubled >= convincing_votes && 3 * doubled > records;
 }
 
-Habits habits_of(Window& window, Stage stage) {
+Habits habits_of(Window& window, Stage stage, const NodeSet& may_trail) {
   const Time doubt = 2 * window.axis_error(stage).largest;
   const Time at_once = in_micros(batch::fold_window) + doubt;
-  Habits habits{.spread = copy_spacing + doubt};
+  Habits habits;
+  habits.spread = copy_spacing + doubt;
   if (at_once <= side_by_side) habits.at_once = at_once;
-  learn_copying(window, stage, habits);
+  learn_copying(window, stage, may_trail, habits);
   Time widest = 0;
   const std::vector<const Group*> mirrored = mirrored_packets(window, stage, habits);
   if (!habits.at_once) {

@@ -61,6 +61,6 @@ struct Habits {
 [[nodiscard]] bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest);
 
 /// Earlier stages are required if the probes seem to mirror each other, on thin or mixed evidence.
-[[nodiscard]] Habits habits_of(Window& window, Stage stage);
+[[nodiscard]] Habits habits_of(Window& window, Stage stage, const NodeSet& may_trail);
 
 }  // namespace sojourn::match

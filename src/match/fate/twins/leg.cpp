@@ -100,7 +100,7 @@ Leg::Leg(Window& window, Survey& survey, Stage from, Stage to)
       neighbours_(window, forward_stretch(window, from, to), rules_.possible.most, wildcards_.blind(),
                   stage_that_names_carriers(window, from, to, wildcards_.blind())) {
   const auto if_trailing = [&](Stage stage) {
-    return may_trail(window, stage) != 0 && survey.habits(stage).trailing != 0 ? &survey.habits(stage) : nullptr;
+    return survey.may_trail(stage) != 0 && survey.habits(stage).trailing != 0 ? &survey.habits(stage) : nullptr;
   };
   trailing_ = {if_trailing(from), if_trailing(to)};
   if (trailing_[0] != nullptr || trailing_[1] != nullptr) add_witnesses_with_copies(survey);

@@ -41,6 +41,22 @@ Passages passages_of(const Stretch& stretch) {
   return passages;
 }
 
+/// At least as many as reached two far probes. On most lanes none does.
+size_t arrivals_by_several(const Stretch& stretch) {
+  const std::span<const Block> blocks = stretch.track.blocks(stretch.to, stretch.slots);
+  size_t witnesses = 0;
+  for (const Block& block : blocks) witnesses += block.evidence.witnesses.size();
+  boost::unordered_flat_map<uint64_t, Node> first_nodes;
+  first_nodes.reserve(witnesses);
+  size_t count = 0;
+  for (const Block& block : blocks) {
+    for (const batch::Witness& one : block.evidence.witnesses)
+      count +=
+          first_nodes.try_emplace(uint64_t{one.id} << 16 | one.flow, block.node).first->second != block.node ? 1 : 0;
+  }
+  return count;
+}
+
 /// Those of `nodes` that share a carrier with one of `others`.
 NodeSet on_carriers_of(const Route& route, NodeSet nodes, NodeSet others) {
   NodeSet found = 0;
@@ -86,13 +102,15 @@ bool are_exceptions(const CopiesByFlow& flows) {
 }  // namespace
 
 std::vector<Blindness> missed_witnesses(const Window& window, const Stretch& stretch) {
+  if (arrivals_by_several(stretch) < convincing_flows) return {};
   const Route& route = window.route;
   const NodeSet stage = route.stages[window.stage_of(stretch.track, stretch.from)];
   CopiesByFlow flows;
   for (const auto& [key, passage] : passages_of(stretch)) {
+    if (passage.has_twins || size_of(passage.far) < 2) continue;
     const NodeSet owed = on_carriers_of(route, stage, passage.far);
     const NodeSet seen = on_carriers_of(route, stage, passage.near);
-    if (passage.has_twins || (owed & seen) == 0 || owed == on_carriers_of(route, stage, only(first_of(owed)))) continue;
+    if ((owed & seen) == 0 || owed == on_carriers_of(route, stage, only(first_of(owed)))) continue;
     const NodeSet lacking = owed & ~seen;
     if (lacking == 0) {
       ++flows[key.second].whole;

@@ -92,7 +92,7 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
 
 std::optional<DelayRange> overdue_delays(const Window& window, Stage from, Stage to, DelayRange possible) {
   const SlotRange seen_in{window.own_slots.begin, window.slots.end};
-  const Scatter timely{window.loss_wait / slot_time - 1, any_scatter.reversal};
+  const Scatter timely{.slots = window.loss_wait / slot_time - 1, .reversal_of_twins = 0};
   const Time spread = copy_spacing + window.slack;
   Spread overdue;
   window.route.track->groups().for_each_irregular(seen_in, timely, [&](const Group& group) {

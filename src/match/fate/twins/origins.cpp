@@ -52,6 +52,8 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   const auto begin_at = [&](Stage stage) { return window_.begin() + window_.axis_error(stage).largest; };
   const Time upstream_begin = begin_at(upstream);
   const auto is_stranger = [&](const Group* group) {
+    const Sighting* sole = group->sole_at(upstream);
+    if (sole != nullptr && window_.slots.contains(sole->slot) && sole->at() >= upstream_begin) return false;
     const auto lacks_it = [&](Stage stage, Time since) {
       const auto sent = group->within(stage, window_.slots);
       return sent.empty() || times_of(sent).most < since;
@@ -62,8 +64,9 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   };
   size_t strangers = 0;
   for (const Block& block : blocks) {
-    for (size_t index = 0; index < block.groups.size() && strangers < most_stragglers; ++index)
-      strangers += is_stranger(block.groups[index]) ? 1 : 0;
+    for_each_group(block.groups, [&](const Group& group) {
+      strangers += strangers < most_stragglers && is_stranger(&group) ? 1 : 0;
+    });
   }
   // Behind a NAT every arrival is one.
   if (strangers == 0 || (strangers == most_stragglers && !is_marked && std::ranges::none_of(others, came_by_several)))
@@ -260,8 +263,7 @@ bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings)
     return times.most - times.least <= side_by_side + 2 * window_.axis_error(stage).largest;
   };
   if (are_close(sightings)) return true;
-  if (!may_trail_[stage]) may_trail_[stage] = may_trail(window_, stage) != 0;
-  if (!*may_trail_[stage]) return false;
+  if (survey_.may_trail(stage) == 0) return false;
   const Crowd firsts = without_trails(sightings, survey_.habits(stage));
   return are_close({firsts.data(), firsts.size()});
 }

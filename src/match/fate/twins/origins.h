@@ -72,7 +72,6 @@ class Origins {
   Survey& survey_;
   Time memory_ = 0;
   std::array<std::optional<bool>, stage_count> separate_;
-  std::array<std::optional<bool>, stage_count> may_trail_;
   std::array<std::optional<Watch>, stage_count> watches_;
   std::optional<size_t> site_repeats_;
   std::array<std::optional<FlowSet>, stage_count> mirrored_;

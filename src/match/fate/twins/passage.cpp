@@ -251,13 +251,26 @@ class PassageFinder {
   boost::container::small_vector<NodeSet, 16> lapped_;          // Likewise.
 };
 
+/// The usual case: each sighting is one packet, long after the one before, with no copies beyond its tap's habit.
+bool are_separate_packets(const Track& track, const Group& group, Stage stage, std::span<const Sighting> sightings,
+                          const Sighting& like, const Habits& habits) {
+  if (habits.trailing != 0) return false;
+  for (Time last = INT64_MIN; const Sighting& one : sightings) {
+    if (std::exchange(last, one.at()) >= one.at() - std::max(habits.spread, habits.trails[one.node].reach) ||
+        !same_bytes(one, like) || one.copies > habits.copies[one.node] ||
+        (track.may_have_remarks() && remark_on(track.blocks(stage, {one.slot, one.slot + 1}), group, one) != nullptr))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 FlowSet flows_with_runs(const Window& window, Stage stage, const Habits& habits) {
   const auto is_run = [&](const Sighting& sighting) { return sighting.copies > habits.copies[sighting.node]; };
   FlowSet flows;
   for (const Block& block : window.route.track->blocks(stage, window.slots)) {
-    if (!block.has_copies) continue;
+    if (block.most_copies <= habits.copies[block.node]) continue;
     for_each_group(block.groups, [&](const Group& group) {
       if (std::ranges::any_of(group.within(stage, {block.slot, block.slot + 1}), is_run)) flows.insert(group.flow);
     });
@@ -311,6 +324,13 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
 void find_passages(Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
                    bool mingle, std::vector<Passage>& passages) {
   const Track& track = *window.route.track;
+  const auto sightings = group.within(stage, window.slots);
+  if (are_separate_packets(track, group, stage, sightings, like, habits)) {
+    passages.clear();
+    for (const Sighting& one : sightings)
+      passages.push_back({one.at(), &one, only(one.node), static_cast<uint32_t>(one.copies)});
+    return;
+  }
   const auto hops_of = [&](const Sighting& sighting) {
     const Remark* remark = remark_on(track.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
     return remark != nullptr ? Hops{track.fall_of(group, stage, sighting), remark->hop_limit} : Hops();
@@ -323,8 +343,7 @@ void find_passages(Window& window, const Group& group, Stage stage, const Sighti
       sent[one.node] += track.fall_of(group, first, one).hops == 0 ? 1 : 0;
     return std::ranges::max(sent);
   };
-  find_passages(group.within(stage, window.slots), like, habits, mingle, passages, std::ref(hops_of),
-                std::ref(packets_sent));
+  find_passages(sightings, like, habits, mingle, passages, std::ref(hops_of), std::ref(packets_sent));
 }
 
 }  // namespace sojourn::match

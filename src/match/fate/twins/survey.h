@@ -16,12 +16,17 @@ class Survey {
   Survey(Window& window, const std::vector<PlainPacket>& extremes) : window_(window), extremes_(extremes) {}
 
   const Habits& habits(Stage stage) {
-    if (!habits_[stage]) habits_[stage] = habits_of(window_, stage);
+    if (!habits_[stage]) habits_[stage] = std::make_unique<Habits>(habits_of(window_, stage, may_trail(stage)));
     return *habits_[stage];
   }
 
+  const NodeSet& may_trail(Stage stage) {
+    if (!may_trail_[stage]) may_trail_[stage] = match::may_trail(window_, stage);
+    return *may_trail_[stage];
+  }
+
   /// The near stage must be the first.
-  const Doubling& doubling() {
+  Doubling& doubling() {
     if (!doubling_) doubling_.emplace(window_, *this);
     return *doubling_;
   }
@@ -77,7 +82,8 @@ class Survey {
  private:
   Window& window_;
   const std::vector<PlainPacket>& extremes_;
-  std::array<std::optional<Habits>, stage_count> habits_;
+  std::array<std::unique_ptr<Habits>, stage_count> habits_;
+  std::array<std::optional<NodeSet>, stage_count> may_trail_;
   std::array<std::optional<FlowSet>, stage_count> runs_;
   std::optional<Doubling> doubling_;
   std::optional<bool> clocks_may_lie_;

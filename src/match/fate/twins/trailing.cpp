@@ -295,7 +295,7 @@ Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const 
     const Time reach = std::min(widest + room, longest_reach);
     const bool is_late = late * ayes_for_a_no > ayes.size();
     if (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, node, ayes))
-      return {frames, reach};
+      return {reach, frames};
     if (may_hint && hint.reach == 0 && is_late && hint_at_a_habit(window, stage, node, ayes, voters.size()))
       hint.reach = reach;
   }
@@ -310,7 +310,7 @@ Trailing by_the_probes_word(Time lag, std::span<const Voter> ours, bool are_runs
     return {.are_runs = are_runs};
   const bool is_firm = lag < longest_reach && !are_runs && ours.size() < 4 * convincing_packets;
   for (const Voter& voter : ours) lag = std::max(lag, voter.frames.count == 2 ? voter.frames.span() + at_once : 0);
-  return {is_firm ? 2U : 0U, std::min(lag, longest_reach)};
+  return {std::min(lag, longest_reach), is_firm ? 2U : 0U};
 }
 
 }  // namespace
@@ -336,6 +336,8 @@ NodeSet may_trail(const Window& window, Stage stage) {
   ByNode<int> lead;
   NodeSet late = 0;
   for_each_sample(track.blocks(stage, window.witness_slots()), quick_look, [&](const Group& group, const Block& block) {
+    if (const Sighting* sole = group.sole_at(stage))
+      return static_cast<void>(lead[block.node] += sole->copies > 0 ? 2 : -1);
     const auto seen = group.within(stage, window.slots);
     // Behind a stream, the few other packets may all have been passed over.
     if (seen.size() > most_records) return static_cast<void>(late |= only(block.node));

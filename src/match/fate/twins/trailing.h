@@ -9,10 +9,10 @@
 namespace sojourn::match {
 
 struct Trailing {
-  uint32_t frames = 0;  ///< Of each packet. 0 if the tap has no such habit.
   /// From a packet's first frame to its last. With no `frames`, the packets only hint at a habit that would reach so
   /// far.
   Time reach = 0;
+  uint32_t frames = 0;    ///< Of each packet. 0 if the tap has no such habit.
   bool overruns = false;  ///< It dropped frames in the window, so a packet's first one may be missing.
   bool are_runs = false;  ///< Its repeats were on the wire, and are none of its making.
 };
