@@ -62,15 +62,22 @@ bool FlowCounter::list_flows(const Pen& pen, NodeSet far, PlainEntry& entry) {
   uint32_t* const duplicates = duplicates_.data();
   entry.flows.resize(keys.size(), boost::container::default_init);
   Census unsteady_bits = 0;
-  NodeSet all_to = 0;
+  Census all = 0;
   for (PlainFlow* flow = entry.flows.data(); const MarkedFlow key : keys) {
     const Census census = std::exchange(censuses[key.id()], 0);
     const NodeSet to = NodeSet::by_remainder(static_cast<uint16_t>(census)) & far;
-    *flow++ = {key, key.id(), to, static_cast<uint32_t>(census >> count_shift), std::exchange(duplicates[key.id()], 0)};
+    *flow++ = {key,
+               key.id(),
+               to,
+               static_cast<uint32_t>(census >> count_shift),
+               std::exchange(duplicates[key.id()], 0),
+               (census >> unwatched_shift & 2) != 0,
+               (census >> unwatched_shift & 1) != 0};
+    all |= census;
     unsteady_bits |= census >> ones_shift & census >> zeros_shift;
-    all_to |= to;
   }
-  entry.to = all_to;
+  entry.to = NodeSet::by_remainder(static_cast<uint16_t>(all)) & far;
+  entry.has_extras = (all >> extra_shift & 1) != 0;
   return (unsteady_bits & 63) == 0;
 }
 

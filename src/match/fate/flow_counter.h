@@ -8,18 +8,22 @@ namespace sojourn::match {
 /// It keeps its memory from one entry to the next, since most are too small to repay an allocation.
 class FlowCounter {
   /// What is known of a flow's packets, in a word that one OR and one addition bring up to date. From the bottom: the
-  /// far nodes' remainders by 16, the bits that were 1 in some DSCP, those that were 0, and the count.
+  /// far nodes' remainders by 16, the bits that were 1 in some DSCP, those that were 0, whether some were unwatched,
+  /// watched and extra, and the count.
   using Census = uint64_t;
   static constexpr unsigned ones_shift = 16;
   static constexpr unsigned zeros_shift = ones_shift + 6;
+  static constexpr unsigned unwatched_shift = zeros_shift + 6;
+  static constexpr unsigned extra_shift = unwatched_shift + 2;
   static constexpr unsigned count_shift = 32;
-  static_assert(zeros_shift + 6 <= count_shift);
+  static_assert(extra_shift < count_shift);
 
  public:
   /// What a trip adds to its flow's census. Never 0.
   [[gnu::always_inline]] static uint64_t marks_of(const PlainTrip& trip) {
     const uint32_t remainder = static_cast<uint32_t>(trip.arrived().node()) % ones_shift;
-    return 1U << remainder | trip.dscp() << ones_shift | (trip.dscp() ^ 63) << zeros_shift;
+    return 1U << remainder | trip.dscp() << ones_shift | (trip.dscp() ^ 63) << zeros_shift |
+           (1 + trip.is_watched()) << unwatched_shift | uint64_t{trip.is_extra()} << extra_shift;
   }
 
   /// A loop may work on a copy, which stays in registers, and assign it back.

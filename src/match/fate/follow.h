@@ -11,6 +11,7 @@ struct PlainFragments {
   Node from = 0;
   MarkedFlow flow;
   uint32_t count = 0;
+  bool is_in_path = true;
 };
 
 /// Only the packets that shedding left to both stages.

@@ -39,7 +39,10 @@ std::vector<PlainFragments> fragments_of_plain_packets(const Window& window, con
       const Remark* remark = block.remarks.on(group, sent);
       if (remark != nullptr && remark->later_fragments > 0 && shedding.keeps(group, sent) &&
           !not_plain.contains(&group))
-        found.push_back({block.node, {group.flow, static_cast<uint32_t>(sent.dscp)}, remark->later_fragments});
+        found.push_back({block.node,
+                         {group.flow, static_cast<uint32_t>(sent.dscp)},
+                         remark->later_fragments,
+                         shedding.is_even(group, sent)});
     });
   }
   return found;

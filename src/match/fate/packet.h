@@ -61,7 +61,7 @@ struct Packet {
   }
 };
 
-/// The usual packet: the base rate kept it, it has no twin, and it was delivered well within the loss wait.
+/// The usual packet: it has no twin, and it was delivered well within the loss wait.
 struct PlainPacket {
   Place sent;
   Place arrival;

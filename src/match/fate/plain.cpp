@@ -33,16 +33,25 @@ struct PlainTest {
   PlainRules rules;
   Slot first_slot;
   uint64_t one_in_log2;
+  uint64_t watch_one_in_log2;
   uint64_t most_copies;
 
   [[gnu::always_inline]] bool operator()(const Words& sent, const Words& arrival) const {
     const Time delay = arrival.at() - sent.at();
+    const uint64_t watched = sent.detail / bits_of(Detail{.is_watched = true}) % 2;
     return all_of(rules.delays.least <= delay, delay <= rules.delays.most,
                   std::max(sent.at(), arrival.at()) < rules.closed_before, arrival.slot() >= first_slot,
-                  sent.one_in_log2() == one_in_log2, (sent.detail & bits_of(Detail{.is_watched = true})) == 0,
-                  sent.copies() <= most_copies);
+                  sent.one_in_log2() == (watched != 0 ? watch_one_in_log2 : one_in_log2),
+                  sent.place / bits_of(Place{.watch_only = true}) % 2 <= watched, sent.copies() <= most_copies);
   }
 };
+
+/// A trip has no room for a rate. So only the densest watches' packets are plain, which are the most.
+uint64_t densest_watch(const config::Network& network) {
+  uint32_t one_in = network.one_in;
+  for (const auto& watch : network.watches) one_in = std::min<uint32_t>(one_in, watch.one_in);
+  return std::countr_zero(one_in);
+}
 
 /// Picks the packets that entered at one probe.
 class EntryPicker {
@@ -50,11 +59,14 @@ class EntryPicker {
   EntryPicker(const Window& window, const PlainRules& rules, Node node, PlainTrip* trips, Scratch& scratch,
               std::vector<const Group*>& others)
       : window_(window),
-        test_{rules, window.slots.begin, window.one_in_log2(node), rules.copies[node]},
+        test_{rules, window.slots.begin, window.one_in_log2(node), densest_watch(*window.route.network),
+              rules.copies[node]},
         others_(others),
         scratch_(scratch),
         trips_(trips),
-        entry_{.node = node, .keys = window.route.track->groups().flows().size()} {}
+        entry_{.node = node,
+               .watch_one_in_log2 = static_cast<uint32_t>(test_.watch_one_in_log2),
+               .keys = window.route.track->groups().flows().size()} {}
 
   PlainEntry run(std::span<const Block> blocks, std::vector<PlainPacket>& extremes) {
     const std::span<const Group* const> groups = list_groups(blocks);
@@ -73,14 +85,14 @@ class EntryPicker {
     pen_ = scratch_.counter.begin(entry_.keys, packets.size());
     for (const PairedPacket& packet : packets) {
       const auto [group, sent, arrival] = packet;
-      if (!test_.rules.shedding.is_even(*group, *sent) || !test_(words_of(*sent), words_of(*arrival))) {
+      if (!has_a_plain_rate(*group, *sent) || !test_(words_of(*sent), words_of(*arrival))) {
         others.push_back(packet);
         continue;
       }
       if (parts_.empty() || parts_.back().slot != sent->slot) parts_.push_back({sent->slot, 0, 0});
       ++parts_.back().plain;
       PlainTrip& trip = trips_[entry_.packets++];
-      trip.set(words_of(*sent), words_of(*arrival), group->flow);
+      trip.set(words_of(*sent), words_of(*arrival), group->flow, !test_.rules.shedding.is_even(*group, *sent));
       pen_.count(trip, FlowCounter::marks_of(trip));
     }
     return finish(extremes);
@@ -93,6 +105,13 @@ class EntryPicker {
     size_t end;
     size_t plain;  // As far as is known yet.
   };
+
+  /// Whether its flow's row counts it, and every probe would have kept it.
+  [[nodiscard]] bool has_a_plain_rate(const Group& group, const Sighting& sent) const {
+    const Shedding& shedding = test_.rules.shedding;
+    if (!sent.is_watched && shedding.is_even(group, sent)) return true;
+    return !shedding.lists_cores() && group.leading_zeros >= shedding.bits_of(group, sent);
+  }
 
   PlainEntry finish(std::vector<PlainPacket>& extremes) {
     for (const PlainTrip* next = trips_; const Part& part : parts_) {
@@ -137,13 +156,19 @@ class EntryPicker {
     const PlainTest test = test_;
     // Leading zeros say nothing of a core that is listed, so then every group gets a second look.
     const uint64_t shed_bits = test.rules.shedding.lists_cores() ? UINT8_MAX : test.rules.shedding.base_bits;
+    const uint64_t watched_bits =
+        test.rules.shedding.lists_cores() ? UINT8_MAX : test.rules.shedding.most_watched_bits();
     for (size_t at = 0; at < count; ++at) {
       const uint64_t head = columns.heads[at];
-      const bool plain = all_of((head & bits_of(GroupHead{.ordinary = true})) != 0,
-                                head / bits_of(GroupHead{.leading_zeros = 1}) % 256 >= shed_bits,
-                                test(columns.sent[at], columns.arrivals[at]));
+      const uint64_t zeros = head / bits_of(GroupHead{.leading_zeros = 1}) % 256;
+      const bool is_watched = (columns.sent[at].detail & bits_of(Detail{.is_watched = true})) != 0;
+      const bool is_even =
+          all_of(zeros >= shed_bits, (columns.sent[at].place & bits_of(Place{.watch_only = true})) == 0);
+      const bool plain =
+          all_of((head & bits_of(GroupHead{.ordinary = true})) != 0, zeros >= (is_watched ? watched_bits : shed_bits),
+                 test(columns.sent[at], columns.arrivals[at]));
       PlainTrip& trip = columns.trips[at];
-      trip.set(columns.sent[at], columns.arrivals[at], head % (uint64_t{1} << 32));
+      trip.set(columns.sent[at], columns.arrivals[at], head % (uint64_t{1} << 32), !is_even);
       const uint64_t marks = FlowCounter::marks_of(trip);
       columns.marks[at] = plain ? marks : 0;
     }
@@ -178,12 +203,12 @@ class EntryPicker {
       return false;
     const auto far = group.within(window_.to, window_.slots);
     if (far.size() != 1 || group.within(window_.from, test_.rules.alone_in).size() != 1 ||
-        !test_.rules.shedding.is_even(group, sent) || sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) ||
+        !has_a_plain_rate(group, sent) || sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) ||
         !test_(words_of(sent), words_of(far[0]))) {
       others_.push_back(&group);
       return false;
     }
-    trip.set(words_of(sent), words_of(far[0]), group.flow);
+    trip.set(words_of(sent), words_of(far[0]), group.flow, !test_.rules.shedding.is_even(group, sent));
     ++part.plain;
     return true;
   }

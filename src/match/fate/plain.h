@@ -24,15 +24,18 @@ struct PlainFlow {
   NodeSet to;
   uint32_t packets;
   uint32_t duplicates;
+  bool has_watched;  ///< A watch may begin or end within the second.
+  bool has_unwatched;
 };
 
 /// All that is still needed of a plain packet. The passes that follow would find a busy lane's groups cold each time.
 class PlainTrip {
  public:
-  [[gnu::always_inline]] void set(const Words& sent, const Words& arrival, uint64_t key) {
-    arrival_ = arrival.place;
+  [[gnu::always_inline]] void set(const Words& sent, const Words& arrival, uint64_t key, bool is_extra) {
+    arrival_ = (arrival.place & ~extra_bit) | (is_extra ? extra_bit : 0);
     rest_ = sent.offset_us() | static_cast<uint64_t>(sent.slot()) % slots_per_second << slot_shift |
-            (sent.copies() + arrival.copies()) << copies_shift | sent.dscp() << dscp_shift | key << key_shift;
+            (sent.copies() + arrival.copies()) << copies_shift | sent.dscp() << dscp_shift | key << key_shift |
+            (sent.detail / bits_of(Detail{.is_watched = true}) % 2) << watched_shift;
   }
   void set_key(uint64_t key) { rest_ = (rest_ & low_bits(key_shift)) | key << key_shift; }
 
@@ -41,17 +44,22 @@ class PlainTrip {
   [[nodiscard]] Words arrived() const { return {arrival_, 0}; }
   [[nodiscard]] uint64_t sent_us() const { return rest_ & low_bits(slot_shift); }
   [[nodiscard]] Slot slot_in_second() const { return static_cast<Slot>((rest_ >> slot_shift) % slots_per_second); }
-  [[nodiscard]] uint64_t copies() const { return (rest_ & low_bits(dscp_shift)) >> copies_shift; }
-  [[nodiscard]] bool has_copies() const { return (rest_ & (low_bits(dscp_shift) - low_bits(copies_shift))) != 0; }
+  [[nodiscard]] uint64_t copies() const { return (rest_ & low_bits(watched_shift)) >> copies_shift; }
+  [[nodiscard]] bool has_copies() const { return (rest_ & (low_bits(watched_shift) - low_bits(copies_shift))) != 0; }
   [[nodiscard]] uint64_t dscp() const { return (rest_ & low_bits(key_shift)) >> dscp_shift; }
+  [[nodiscard]] uint64_t is_watched() const { return rest_ >> watched_shift & 1; }
+  /// It is beyond the path's even sample, so only its flow's row counts it.
+  [[nodiscard]] bool is_extra() const { return (arrival_ & extra_bit) != 0; }
   /// Its flow's key, in the place of the id.
   [[nodiscard]] MarkedFlow key() const { return std::bit_cast<MarkedFlow>(static_cast<uint32_t>(rest_ >> dscp_shift)); }
 
  private:
   static constexpr int slot_shift = 20;
   static constexpr int copies_shift = 22;
+  static constexpr int watched_shift = 31;
   static constexpr int dscp_shift = 32;
   static constexpr int key_shift = 38;
+  static constexpr uint64_t extra_bit = node_count;  // In the place of the arrival's `watch_only`.
 
   uint64_t arrival_;
   uint64_t rest_;
@@ -68,7 +76,9 @@ struct PlainEntry {
   Node node = 0;
   NodeSet to = 0;
   size_t packets = 0;
-  size_t keys = 0;  ///< More than any flow's.
+  bool has_extras = false;
+  uint32_t watch_one_in_log2 = 0;  ///< At which its watched packets were selected.
+  size_t keys = 0;                 ///< More than any flow's.
   boost::container::vector<PlainFlow> flows;
   boost::container::static_vector<PlainRun, slots_per_second> runs;
 };

@@ -38,7 +38,7 @@ struct GroupHead {
   uint8_t leading_zeros;  ///< Of the digest, which decide whether shedding keeps it.
   StageSet sole;          ///< The stages whose cell holds one sighting.
   StageSet crowded;       ///< Those whose cell points to a crowd.
-  bool ordinary;          ///< Only for one packet, seen once at every stage, kept at the base rate and in no flood.
+  bool ordinary;          ///< Only for one packet, seen once at every stage, and in no flood.
 };
 
 /// A group may hold sightings that a verdict must not read, so every reader keeps to the slots of its own window.

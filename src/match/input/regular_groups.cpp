@@ -47,12 +47,10 @@ struct Columns {
   }
 
   [[gnu::always_inline]] static uint64_t flaws_of(const auto&... sightings) {
-    const Words all{(sightings.place | ...), (sightings.detail | ...)};
+    const Words all{0, (sightings.detail | ...)};
     // The bits that a record lacks are zero, so every two tails agree if each agrees with their union.
     return ((((all.tail() ^ sightings.tail()) >> sightings.bits_cut()) | ...) != 0 ? misfit : 0) |
-           (((all.place & bits_of(Place{.watch_only = true})) | (all.detail & bits_of(Detail{.flooded = true}))) != 0
-                ? special
-                : 0);
+           ((all.detail & bits_of(Detail{.flooded = true})) != 0 ? special : 0);
   }
 };
 

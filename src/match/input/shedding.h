@@ -40,7 +40,12 @@ class Shedding {
   /// The same for the flow of any sighting. They apply to the rate at which it was selected.
   [[nodiscard]] uint8_t bits_of(const Group& group, const Sighting& sighting) const {
     if (!sighting.is_watched && !sighting.watch_only) return bits_of(group.flow);
-    return std::max(watched_bits_, listed_bits(group.flow, true));
+    return watched_bits_of(group.flow);
+  }
+  [[nodiscard]] uint8_t watched_bits_of(FlowId flow) const { return std::max(watched_bits_, listed_bits(flow, true)); }
+  /// No watched flow has more.
+  [[nodiscard]] uint8_t most_watched_bits() const {
+    return (listing_ | other_listing_) == 0 ? watched_bits_ : std::max(watched_bits_, base_bits);
   }
   /// For flows whose slices are too old to say that they are watched.
   [[nodiscard]] uint8_t watched_bits() const { return watched_bits_; }

@@ -9,7 +9,9 @@ namespace {
 
 /// Orders one probe's sightings. Their times on the axis do not, where a batch is longer than its slot.
 int64_t turn_of(Slot slot, uint64_t offset_us) { return slot * (int64_t{1} << 20) + static_cast<int64_t>(offset_us); }
-int64_t turn_of(const Place& place) { return turn_of(place.slot, place.offset_us); }
+int64_t turn_of(const Place& place) {
+  return static_cast<int64_t>(bits_of(place)) >> std::countr_zero(bits_of(Place{.offset_us = 1}));
+}
 
 struct Trip {
   int64_t left = 0;  // Its turn.
@@ -88,7 +90,9 @@ void add_pursuers(const Window& window, Node from, Time last_arrival, std::vecto
 
 std::vector<Overtaken> find_overtaken(const Window& window, Node from, const PlainEntry& plain,
                                       std::span<const Packet> packets) {
-  std::vector<Trip> others;
+  thread_local std::vector<Trip> kept_for_its_memory;
+  std::vector<Trip>& others = kept_for_its_memory;
+  others.clear();
   Time last_arrival = window.begin();
   for (const Packet& packet : packets) {
     if (packet.sent->node != from || packet.fate != Fate::delivered || packet.arrival == nullptr) continue;
@@ -124,7 +128,7 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
     for (const PlainTrip& one : std::views::reverse(run.trips)) {
       const Trip trip{turn_of(run.slot, one.sent_us()), one.arrival(), flow_of[one.key().id()]};
       if (next_of[trip.flow.id()] != 0) run_others(trip.flow.id(), trip.left);
-      if (race.is_overtaken(trip)) overtaken.push_back({trip.flow});
+      if (race.is_overtaken(trip)) overtaken.push_back({trip.flow, nullptr, one.is_extra()});
     }
   }
   for (const Trip& trip : others) run_others(trip.flow.id(), INT64_MIN);

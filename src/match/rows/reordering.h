@@ -8,6 +8,7 @@ namespace sojourn::match {
 struct Overtaken {
   MarkedFlow flow;
   const Packet* packet = nullptr;  ///< Null if it is plain.
+  bool is_extra = false;           ///< As in PlainTrip.
 };
 
 /// Among those that entered at `from`. What overtook one may have left in the next second.

@@ -42,6 +42,21 @@ struct Timed {
 
 constexpr size_t dscp_count = 64;
 
+void add_up(uint32_t& sum, uint64_t count) {
+  constexpr uint64_t most = UINT32_MAX / 4;  // So that forged counts cannot overflow their total.
+  sum = std::min(sum + count, most);
+}
+
+struct PlainCounts {
+  uint32_t packets;
+  uint64_t duplicates;
+
+  void add_to(Counts& counts) const {
+    counts.delivered += packets;
+    add_up(counts.duplicates, duplicates);
+  }
+};
+
 /// Kept from one entry to the next, since most are too small to repay an allocation.
 struct Scratch {
   std::vector<uint32_t> sum_of;  // By flow number: 1 more than its place among the sums. All zeros between entries.
@@ -73,11 +88,6 @@ SOJOURN_VECTORISED uint64_t time_lap(std::span<const PlainTrip> run, uint64_t na
     nearest = std::min(nearest, beyond | ~ones_if_below(at, count));
   }
   return name + nearest + 1;
-}
-
-void add_up(uint32_t& sum, uint64_t count) {
-  constexpr uint64_t most = UINT32_MAX / 4;  // So that forged counts cannot overflow their total.
-  sum = std::min(sum + count, most);
 }
 
 void count_in(Counts& counts, const Packet& packet) {
@@ -147,10 +157,11 @@ class Tallier {
     for (const Blindness& span : blind) {
       if ((span.nodes & only(from_)) != 0) blind_causes_ |= cause_bit(span.reason, span.nodes);
     }
-    path_.counts.delivered = plain_->packets;
-    path_.situation = {.to = plain_->to,
-                       .timed_to = sum_all ? 0 : plain_->to,
-                       .one_in_log2 = base_one_in_log2_ + followed_.shedding.base_bits};
+    count_plain_in_path();
+    path_.situation.timed_to = sum_all ? 0 : path_.situation.to;
+    path_.situation.one_in_log2 = base_one_in_log2_ + followed_.shedding.base_bits;
+    plain_timed_to_ = sum_all ? 0 : plain_->to;
+    shares_delays_ = !plain_->has_extras;
     if (sum_all) sum_plain_packets();
     for (const Packet& packet : followed_.packets) {
       if (packet.sent->node == from_) count(packet);
@@ -158,7 +169,7 @@ class Tallier {
     for (const PlainFragments& some : followed_.plain_fragments) {
       if (some.from != from_) continue;
       sums_[sum_of(flows_.number(some.flow))].counts.fragments += some.count;
-      path_.counts.fragments += some.count;
+      path_.counts.fragments += some.is_in_path ? some.count : 0;
     }
 
     if (const std::optional<NodeSet> bounded = bounded_if_not_all()) {
@@ -179,6 +190,28 @@ class Tallier {
   }
 
  private:
+  void count_plain_in_path() {
+    const auto count = [&](unsigned dscp, const NodeSet& to, uint32_t packets, uint32_t duplicates) {
+      path_.situation.to |= to;
+      if ((dscps_ >> dscp & 1) == 0) plain_by_dscp_[dscp] = {};
+      dscps_ |= uint64_t{1} << dscp;
+      plain_by_dscp_[dscp].packets += packets;
+      plain_by_dscp_[dscp].duplicates += duplicates;
+    };
+    if (plain_->has_extras) {
+      for (const PlainRun& run : plain_->runs) {
+        for (const PlainTrip& trip : run.trips) {
+          if (!trip.is_extra()) count(trip.dscp(), only(trip.arrival().node), 1, trip.copies());
+        }
+      }
+    } else {
+      for (const PlainFlow& flow : plain_->flows) count(flow.flow.dscp(), flow.to, flow.packets, flow.duplicates);
+    }
+    plain_dscps_ = dscps_;
+    for (uint64_t rest = dscps_; rest != 0; rest &= rest - 1)
+      plain_by_dscp_[std::countr_zero(rest)].add_to(path_.counts);
+  }
+
   /// Calls `visit` with each plain packet and its delay, until it returns false. Returns whether it never did.
   template <typename Visit>
   [[gnu::always_inline]] bool time_plain_packets(Visit&& visit) {
@@ -210,11 +243,12 @@ class Tallier {
     time_plain_packets([&](const PlainTrip& trip, int64_t delay_us) {
       if (delay_us == clock::Lap::untimed) return true;
       const NodeSet to = only(trip.arrival().node);
-      path_.situation.timed_to |= to;
+      plain_timed_to_ |= to;
+      if (!trip.is_extra()) path_.situation.timed_to |= to;
       const uint32_t row = scratch_.places[trip.key().id()];
       sums_[row].situation.timed_to |= to;
       ++sums_[row].timed;
-      timed_.push_back({static_cast<int32_t>(delay_us), row, static_cast<Node>(trip.arrival().node), true,
+      timed_.push_back({static_cast<int32_t>(delay_us), row, static_cast<Node>(trip.arrival().node), !trip.is_extra(),
                         static_cast<uint8_t>(trip.dscp())});
       return true;
     });
@@ -223,7 +257,6 @@ class Tallier {
   void add_plain(const PlainFlow& flow, RowSum& sum) {
     sum.counts.delivered += flow.packets;
     add_up(sum.counts.duplicates, flow.duplicates);
-    add_up(path_.counts.duplicates, flow.duplicates);
     sum.situation.to |= flow.to;
     sum.situation.one_in_log2 = std::max(sum.situation.one_in_log2, one_in_log2_of(flow));
   }
@@ -238,7 +271,9 @@ class Tallier {
   }
 
   [[nodiscard]] uint32_t one_in_log2_of(const PlainFlow& flow) const {
-    return base_one_in_log2_ + followed_.shedding.bits_of(flow.flow.id());
+    const uint32_t unwatched = flow.has_unwatched ? base_one_in_log2_ + followed_.shedding.bits_of(flow.flow.id()) : 0;
+    if (!flow.has_watched) return unwatched;
+    return std::max(unwatched, plain_->watch_one_in_log2 + followed_.shedding.watched_bits_of(flow.flow.id()));
   }
   [[nodiscard]] uint8_t shed_bits_of(const Packet& packet) const {
     const Sighting& sent = *packet.sent;
@@ -292,7 +327,7 @@ class Tallier {
 
   /// The probes to which delays have a finite bound, if there are delays both with and without one.
   [[nodiscard]] std::optional<NodeSet> bounded_if_not_all() const {
-    NodeSet all = path_.situation.timed_to;
+    NodeSet all = plain_timed_to_;
     for (const Packet& packet : followed_.packets)
       all |= packet.sent->node == from_ && packet.delay_us ? only(packet.arrival->node) : 0;
     NodeSet bounded = 0;
@@ -325,7 +360,7 @@ class Tallier {
       if (timed.row != no_row) delays[sums_[timed.row].timed++] = timed.delay_us;
     }
     count_classes();
-    if (!shares_delays_ || entry_.classes.size() > 1) write_path_delays(plain);
+    if (!shares_delays_ || entry_.classes.size() > 1) write_path_delays(plain_->has_extras ? plain.first(0) : plain);
     entry_.path.timed = delays.size() - entry_.path.first_delay;
     return true;
   }
@@ -333,17 +368,14 @@ class Tallier {
   [[nodiscard]] Tally& class_of(unsigned dscp) { return entry_.classes[std::popcount(dscps_ & low_bits(dscp))]; }
 
   void count_classes() {
-    for (const PlainFlow& flow : plain_->flows) dscps_ |= uint64_t{1} << flow.flow.dscp();
     for (uint64_t rest = dscps_; rest != 0; rest &= rest - 1)
       entry_.classes.push_back({static_cast<uint32_t>(std::countr_zero(rest))});
     if (entry_.classes.size() < 2) return;
-    for (const PlainFlow& flow : plain_->flows) {
-      Counts& counts = class_of(flow.flow.dscp()).counts;
-      counts.delivered += flow.packets;
-      add_up(counts.duplicates, flow.duplicates);
+    for (Tally& one : entry_.classes) {
+      if ((plain_dscps_ >> one.flow & 1) != 0) plain_by_dscp_[one.flow].add_to(one.counts);
     }
     for (const PlainFragments& some : followed_.plain_fragments) {
-      if (some.from == from_) class_of(some.flow.dscp()).counts.fragments += some.count;
+      if (some.from == from_ && some.is_in_path) class_of(some.flow.dscp()).counts.fragments += some.count;
     }
     for (const Packet& packet : followed_.packets) {
       if (packet.sent->node == from_ && is_in_path_row(packet)) count_in(class_of(packet.sent->dscp).counts, packet);
@@ -377,9 +409,9 @@ class Tallier {
     if (overtaken.empty()) return;
     const std::span<uint32_t> row_of = room_for(scratch_.places, flows_.size());
     for (uint32_t row = 0; const Tally& tally : entry_.flows) row_of[tally.flow] = row++;
-    for (const auto& [flow, packet] : overtaken) {
+    for (const auto& [flow, packet, is_extra] : overtaken) {
       if (packet == nullptr || is_in_flow_row(*packet)) ++entry_.flows[row_of[flows_.number(flow)]].counts.reordered;
-      if (packet != nullptr && !is_in_path_row(*packet)) continue;
+      if (packet != nullptr ? !is_in_path_row(*packet) : is_extra) continue;
       ++entry_.path.counts.reordered;
       if (entry_.classes.size() > 1) ++class_of(flow.dscp()).counts.reordered;
     }
@@ -392,7 +424,6 @@ class Tallier {
     uint32_t* const places = scratch_.places.data();
     const uint32_t* const sum_of = scratch_.sum_of.data();
     uint32_t first = 0;
-    uint64_t duplicates = 0;
     for (const PlainFlow& flow : plain) {
       places[flow.key] = first;
       const uint32_t number = flows_.number(flow.flow);
@@ -413,9 +444,7 @@ class Tallier {
       entry_.flows.push_back(
           {number, circumstances, {.delivered = flow.packets, .duplicates = flow.duplicates}, first, flow.packets});
       first += flow.packets;
-      duplicates += flow.duplicates;
     }
-    add_up(path_.counts.duplicates, duplicates);
     return first;
   }
 
@@ -430,9 +459,13 @@ class Tallier {
   [[gnu::noinline]] bool write_plain_delays() {
     uint32_t* const places = scratch_.places.data();
     int32_t* const delays = entry_.delays_us.data();
+    const bool has_extras = plain_->has_extras;
     return time_plain_packets([&](const PlainTrip& trip, int64_t delay_us) {
       if (delay_us == clock::Lap::untimed) return false;
       delays[places[trip.key().id()]++] = static_cast<int32_t>(delay_us);
+      if (has_extras && !trip.is_extra()) [[unlikely]]
+        timed_.push_back({static_cast<int32_t>(delay_us), no_row, static_cast<Node>(trip.arrival().node), true,
+                          static_cast<uint8_t>(trip.dscp())});
       return true;
     });
   }
@@ -490,7 +523,10 @@ class Tallier {
   uint32_t blind_causes_ = 0;
   NodeSet arrived_at_ = 0;  // Their clocks may be to blame, even if that left nothing timed.
   RowSum path_;
-  uint64_t dscps_ = 0;  // A bit for each class of the path.
+  uint64_t dscps_ = 0;        // A bit for each class of the path.
+  uint64_t plain_dscps_ = 0;  // Those with plain packets. Only theirs are set in the next.
+  std::array<PlainCounts, dscp_count> plain_by_dscp_;
+  NodeSet plain_timed_to_ = 0;
   bool shares_delays_ = true;
   boost::container::small_vector<Situation, 8> situations_;
   Entry entry_;

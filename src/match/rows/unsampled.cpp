@@ -39,9 +39,12 @@ struct Entered {
 Entered samples_of(Node node, const Followed& followed) {
   Entered entered;
   for (const PlainEntry& plain : followed.plain.entries()) {
-    if (plain.node == node) entered.path.add(Fate::delivered, plain.packets);
+    if (plain.node != node) continue;
+    entered.kept.add(Fate::delivered, plain.packets);
+    for (const auto& [slot, trips] : plain.runs)
+      entered.path.add(Fate::delivered,
+                       trips.size() - (plain.has_extras ? std::ranges::count_if(trips, &PlainTrip::is_extra) : 0));
   }
-  entered.kept = entered.path;
   for (const Packet& packet : followed.packets) {
     if (packet.sent->node != node) continue;
     entered.kept.add(packet.fate, packet.count);
