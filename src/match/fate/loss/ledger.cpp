@@ -9,8 +9,6 @@
 namespace sojourn::match {
 namespace {
 
-/// With more records than this at the last stage, flows would share tags, and witnesses would add little.
-constexpr size_t most_quiet_records = 1024;
 /// Beyond this, witnesses count only if they are the rule, as beside one busy flow.
 constexpr size_t few_records = 256;
 constexpr size_t most_late_packets = 64;

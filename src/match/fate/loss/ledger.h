@@ -18,6 +18,9 @@ inline constexpr size_t like_numbers = 4;
 /// A packet that cannot be timed is taken to need no longer than this, or twice as long as those that can.
 inline constexpr Time usual_longest_delay = 400'000;
 
+/// With more records than this at the last stage, flows would share tags, and witnesses would add little.
+inline constexpr size_t most_quiet_records = 1024;
+
 inline constexpr Time one_second = slots_per_second * slot_time;
 
 inline constexpr uint8_t icmp = 1;

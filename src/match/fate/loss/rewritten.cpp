@@ -10,6 +10,32 @@
 namespace sojourn::match {
 namespace {
 
+/// False if a ledger would show no rewriting. On a busy lane it costs far less, since it reads no plain record.
+bool may_show_rewriting(const Window& window, const StageTraces& traces) {
+  const Track& track = *window.route.track;
+  if (track.has_aliases() || records_in(track.blocks(window.to, window.slots)) <= most_quiet_records) return true;
+  std::array<boost::unordered_flat_set<uint32_t>, 2> cores;  // Of the packets that only left, and that only came.
+  bool is_found = false;
+  track.groups().find_irregular(window.slots, any_scatter, [&](const Group& group) {
+    const auto near = group.within(window.from, window.slots);
+    const auto far = group.within(window.to, window.slots);
+    if (near.empty() == far.empty()) return false;
+    const uint32_t core = packet::core_of(track.groups().digest_of(group, near.empty() ? far[0] : near[0]));
+    cores[near.empty() ? 1 : 0].insert(core);
+    return is_found = cores[near.empty() ? 0 : 1].contains(core) ||
+                      (far.empty() && traces.find(track, group, near[0], window.slots).is_sure);
+  });
+  return is_found;
+}
+
+/// Whether frames came from outside to an end of its flow when it was due.
+bool may_have_come_from_outside(const Window& window, const Packet& packet) {
+  const Time sent = packet.sent->at();
+  const SlotRange due{slot_holding(sent - window.slack), slot_holding(sent + usual_longest_delay + window.slack) + 1};
+  const Heard heard = heard_from_outside(window, window.to, window.route.track->flow(packet.group->flow), due);
+  return heard.frames > 0 || (heard.bits > 0 && !packet.sent->watch_only);
+}
+
 /// For a packet that would have left no trace: only a watch kept it, traces were shed, or the far probe kept none.
 bool may_have_passed_untraced(const Window& window, const StageTraces& traces, Ledger& ledger, const Packet& packet) {
   const Account& account = ledger.account_of(packet.group->flow);
@@ -21,9 +47,7 @@ bool may_have_passed_untraced(const Window& window, const StageTraces& traces, L
   const auto [before, after] = account.trail.matches_around(sent);
   const Time near = traces.were_kept() ? window.loss_wait : slot_time;
   if (before && after && *after - *before < near) return false;
-  const SlotRange due{slot_holding(sent - window.slack), slot_holding(sent + usual_longest_delay + window.slack) + 1};
-  const Heard heard = heard_from_outside(window, window.to, window.route.track->flow(packet.group->flow), due);
-  return heard.frames > 0 || (heard.bits > 0 && !packet.sent->watch_only);
+  return may_have_come_from_outside(window, packet);
 }
 
 /// A batch that is being steered takes some of its neighbours' frames.
@@ -100,6 +124,12 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
         static_cast<double>(alike * missing[flow].size()) / static_cast<double>((*controls)[flow].size());
     return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
   };
+  std::optional<bool> is_rewriting;
+  const auto needs_the_ledger = [&](const Packet& packet) {
+    if (!is_rewriting) is_rewriting = !traces.were_kept() || may_show_rewriting(window, traces);
+    return *is_rewriting ||
+           (!traces.would_list(*packet.group, *packet.sent) && may_have_come_from_outside(window, packet));
+  };
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;
     const Time sent = packet.sent->at();
@@ -128,7 +158,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
     } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
-               may_have_passed_untraced(window, traces, ledger(), packet)) {
+               needs_the_ledger(packet) && may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);
     }
   }
