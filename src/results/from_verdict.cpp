@@ -17,19 +17,9 @@ struct Column {
   boost::container::small_vector<uint32_t, 8> kinds;  ///< Beside the entry's circumstances.
 
   [[nodiscard]] Measured row_of(const match::Tally& tally) const {
-    return {kinds[tally.circumstances], tally.counts, delays_of(*entry, tally)};
+    return {kinds[tally.circumstances], &tally.counts, delays_of(*entry, tally)};
   }
 };
-
-constexpr uint32_t no_link = UINT32_MAX;
-
-/// A verdict has left the cache by the time that it is settled, and flows are visited out of their stored order.
-void prefetch(const auto& items) {
-  constexpr size_t most_bytes = 64 << 10;
-  constexpr size_t line_bytes = 64;
-  const auto bytes = std::as_bytes(std::span(items));
-  for (size_t at = 0; at < std::min(bytes.size(), most_bytes); at += line_bytes) prefetch_line(&bytes[at]);
-}
 
 std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows, std::span<const uint32_t> only) {
   struct Ranked {
@@ -56,27 +46,43 @@ std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows, std::span<cons
 
 void write_flows(const match::Verdict& verdict, std::span<const uint32_t> only, std::span<const Column> columns,
                  SheetWriter& writer) {
-  // Each flow's tallies are linked in order of column, so that no flow looks at a column that it is not in.
-  struct Link {
-    uint32_t column = 0;
-    uint32_t tally = 0;
-    uint32_t next = no_link;
+  const std::vector<uint32_t> order = in_order(verdict.flows, only);
+  // Each flow's tallies are listed together, in order of column, so that no flow looks at a column that it is not in.
+  struct Cell {
+    const Column* column;
+    const match::Tally* tally;
   };
-  std::vector<uint32_t> first(verdict.flows.size(), no_link);
-  std::vector<Link> links;
-  links.reserve(verdict.flows.size() * match::segment_count);
-  for (auto column = static_cast<uint32_t>(columns.size()); column-- > 0;) {
-    for (uint32_t index = 0; const match::Tally& tally : columns[column].entry->flows)
-      links.push_back({column, index++, std::exchange(first[tally.flow], static_cast<uint32_t>(links.size()))});
+  std::vector<uint32_t> counts(verdict.flows.size());
+  for (const Column& column : columns) {
+    for (const match::Tally& tally : column.entry->flows) ++counts[tally.flow];
   }
-  std::vector<Measured> rows(columns.size());
-  for (const uint32_t flow : in_order(verdict.flows, only)) {
-    size_t count = 0;
-    for (uint32_t at = first[flow]; at != no_link; at = links[at].next) {
-      const Column& column = columns[links[at].column];
-      rows[count++] = column.row_of(column.entry->flows[links[at].tally]);
+  constexpr uint32_t unwanted = UINT32_MAX;
+  std::vector<uint32_t> next(verdict.flows.size(), unwanted);
+  uint32_t size = 0;
+  for (const uint32_t flow : order) next[flow] = std::exchange(size, size + counts[flow]);
+  std::vector<Cell> cells(size);
+  for (const Column& column : columns) {
+    for (const match::Tally& tally : column.entry->flows) {
+      if (next[tally.flow] != unwanted) cells[next[tally.flow]++] = {&column, &tally};
     }
-    writer.add(verdict.flows[flow], std::span(rows).first(count));
+  }
+
+  // A verdict has left the cache by the time that it is settled, and flows are visited out of their stored order.
+  constexpr size_t ahead = 16;
+  std::vector<Measured> rows(columns.size());
+  for (size_t at = 0, place = 0; place < order.size(); ++place) {
+    prefetch_line(&verdict.flows[order[std::min(place + ahead, order.size() - 1)]].dst);
+    const std::span own = std::span(rows).first(counts[order[place]]);
+    for (Measured& row : own) {
+      if (at + 2 * ahead < size) {
+        prefetch_line(cells[at + 2 * ahead].tally);
+        const auto [column, tally] = cells[at + ahead];
+        prefetch_line(column->entry->delays_us.data() + tally->first_delay);
+      }
+      row = cells[at].column->row_of(*cells[at].tally);
+      ++at;
+    }
+    writer.add(verdict.flows[order[place]], own);
   }
 }
 
@@ -85,14 +91,14 @@ void write_flows(const match::Verdict& verdict, std::span<const uint32_t> only, 
 void write_sheets(const match::Verdict& verdict, RowKind kind,
                   const std::function<bool(const match::SegmentVerdict&)>& wanted, SheetWriter& writer,
                   std::span<const uint32_t> only_flows) {
+  const auto has_rows = [&](const match::SegmentVerdict& one) { return !one.entries.empty() && wanted(one); };
+  if (std::ranges::none_of(verdict.segments, has_rows)) return;
   writer.begin({verdict.time, verdict.src_site, verdict.dst_site}, kind);
   boost::container::small_vector<Column, 16> columns;
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!wanted(segment)) continue;
     for (const match::Entry& entry : segment.entries) {
       if (kind == RowKind::flow && entry.rowless) continue;
-      if (only_flows.empty()) prefetch(entry.delays_us);
-      if (kind == RowKind::flow) prefetch(entry.flows);
       Column& column = columns.emplace_back(Column{&entry});
       for (const Terms& terms : writer.summariser().terms_of(verdict, segment.segment, entry))
         column.kinds.push_back(writer.kind_of(terms));

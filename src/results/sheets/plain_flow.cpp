@@ -32,7 +32,7 @@ int64_t usual_excess(std::span<const int32_t> delays, size_t rows) {
   return rows == 1 || std::abs(excess) <= 2 ? 0 : excess;
 }
 
-const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t number, uint32_t packets,
+[[gnu::flatten]] const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t number, uint32_t packets,
                                 const int32_t* values) {
   // A copy stays in registers, where every byte stored could be the original's.
   BitWriter stream = out;
@@ -48,17 +48,8 @@ const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t n
   }
   for (const uint64_t remainder : std::span(remainders).first(summed ? packets : 0))
     stream.code(remainder, shape.remainder_order);
-  values += shape.rows.size() * packets;
-
-  for (size_t row = 0; has_variations(legend, packets) && row < shape.rows.size(); ++row) {
-    const unsigned order = legend.kinds[shape.rows[row].kind].scale.variation_order;
-    for (const int32_t variation : std::span(std::exchange(values, values + packets), packets)) {
-      stream.bits(variation > 0 ? 1 : 0, 1);
-      if (variation > 0) stream.code(variation - 1, order);
-    }
-  }
   out = stream;
-  return values;
+  return values + shape.rows.size() * packets;
 }
 
 bool PlainFlow::read(BitReader& in, const Legend& legend) {

@@ -6,7 +6,7 @@
 
 namespace sojourn::results {
 
-/// A single packet is its second's minimum.
+/// Only in the roll-ups of earlier releases. A single packet is its second's minimum.
 inline bool has_variations(const Legend& legend, size_t packets) { return legend.rolled_up && packets > 1; }
 
 /// For a shape, from one flow's delays, which are each row's in turn.
@@ -20,7 +20,7 @@ inline uint64_t remainder_of(const Shape& shape, const int32_t* delays, size_t p
   return zigzag(left);
 }
 
-/// `values` has each row's delays in turn, and then any variations. Returns their end.
+/// `values` has each row's delays in turn. Returns their end.
 const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t shape, uint32_t packets,
                                 const int32_t* values);
 

@@ -70,8 +70,7 @@ uint32_t SheetBuilder::shape_of(std::span<const Shape::Row> rows, std::span<cons
   return found->second;
 }
 
-void SheetBuilder::add_plain(const FlowKey& flow, std::span<const Shape::Row> rows, std::span<const int32_t> delays,
-                             std::span<const int32_t> variations) {
+void SheetBuilder::add_plain(const FlowKey& flow, std::span<const Shape::Row> rows, std::span<const int32_t> delays) {
   const auto packets = static_cast<uint32_t>(delays.size()) / static_cast<uint32_t>(rows.size());
   for (size_t row = 0; row < rows.size(); ++row) {
     int32_t least = INT32_MAX;
@@ -82,12 +81,9 @@ void SheetBuilder::add_plain(const FlowKey& flow, std::span<const Shape::Row> ro
     }
     Known& known = kinds_[rows[row].kind];
     known.least = std::min(known.least, least);
-    const int64_t variation =
-        variations.empty() ? int64_t{most} - least : std::ranges::max(variations.subspan(row * packets, packets));
-    outline_.raise(known.segment, known.terms.unbounded ? no_peak : as_peak(most), as_peak(variation));
+    outline_.raise(known.segment, known.terms.unbounded ? no_peak : as_peak(most), as_peak(int64_t{most} - least));
   }
   values_.insert(values_.end(), delays.begin(), delays.end());
-  values_.insert(values_.end(), variations.begin(), variations.end());
   add_flow(flow, {shape_of(rows, delays), packets});
 }
 
@@ -119,7 +115,6 @@ void SheetBuilder::choose_scales() {
     LabelId label = 0;
     int32_t least = INT32_MAX;
     MeanWidth delay;
-    MeanWidth variation;
   };
   boost::container::small_vector<Spread, 16> spreads;
   boost::container::small_vector<uint32_t, 16> spread_of(legend_.kinds.size());
@@ -135,21 +130,18 @@ void SheetBuilder::choose_scales() {
     if (shape == absent) continue;
     const auto& rows = legend_.shapes[shape].rows;
     remainders[shape].add(static_cast<int64_t>(remainder_of(legend_.shapes[shape], values, packets, 0)));
-    const size_t to_variations = has_variations(legend_, packets) ? rows.size() * packets : 0;
     for (const Shape::Row& row : rows) {
       Spread& spread = spreads[spread_of[row.kind]];
       spread.delay.add(int64_t{*values} - spread.least);
-      if (to_variations > 0 && values[to_variations] > 0) spread.variation.add(values[to_variations]);
       values += packets;
     }
-    values += to_variations;
   }
   for (size_t shape = 0; shape < remainders.size(); ++shape)
     legend_.shapes[shape].remainder_order = std::min<uint8_t>(remainders[shape].order(), highest_code_order);
   for (size_t kind = 0; kind < legend_.kinds.size(); ++kind) {
     const Spread& spread = spreads[spread_of[kind]];
     if (spread.delay.count > 0)
-      legend_.kinds[kind].scale = {spread.least, spread.delay.order(), spread.variation.order()};
+      legend_.kinds[kind].scale = {spread.least, spread.delay.order()};
   }
 }
 

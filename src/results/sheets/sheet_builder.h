@@ -18,10 +18,8 @@ class SheetBuilder {
   [[nodiscard]] uint32_t kind_of(const Terms& terms);
   [[nodiscard]] const Terms& terms_of(uint32_t kind) const { return kinds_[kind].terms; }
 
-  /// `delays` has each row's in turn, and equally many of each. So has `variations`, but only in a roll-up, and for
-  /// more than one packet.
-  void add_plain(const FlowKey& flow, std::span<const Shape::Row> rows, std::span<const int32_t> delays,
-                 std::span<const int32_t> variations);
+  /// Only in a second. `delays` has each row's in turn, and equally many of each.
+  void add_plain(const FlowKey& flow, std::span<const Shape::Row> rows, std::span<const int32_t> delays);
   /// For any other flow: its rows, and then its key.
   void add_row(const Figures& figures);
   /// In place of rows, in a table that has none.

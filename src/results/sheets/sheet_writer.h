@@ -1,4 +1,4 @@
-// Turns rows into sheets: a second's straight from the matcher's tallies, and a roll-up's from figures.
+// Turns a second's rows into sheets, straight from the matcher's tallies.
 #pragma once
 
 #include "results/sheets/sheet_builder.h"
@@ -8,7 +8,7 @@ namespace sojourn::results {
 /// One row of a second.
 struct Measured {
   uint32_t kind = 0;
-  match::Counts counts;
+  const match::Counts* counts = nullptr;
   std::span<const int32_t> delays_us;  ///< It saves room if a flow's rows list their packets in the same order.
   const match::Entry* path = nullptr;  ///< Set in a path's row.
 };
@@ -17,7 +17,7 @@ struct Measured {
 class SheetWriter {
  public:
   /// Both must outlive it. Adds its sheets to `out`, for flows those of `losses` too.
-  SheetWriter(Labels& labels, std::vector<Sheet>& out, bool rolled_up);
+  SheetWriter(Labels& labels, std::vector<Sheet>& out);
 
   [[nodiscard]] Summariser& summariser() { return summariser_; }
   /// Starts on the rows of one kind, direction and interval. `name.table` is ignored.
@@ -26,12 +26,10 @@ class SheetWriter {
   [[nodiscard]] uint32_t kind_of(const Terms& terms) { return rows_.kind_of(terms); }
   /// All of a flow's rows. Flows must come in order, and a path's rows have a flow of zeros.
   void add(const FlowKey& flow, std::span<const Measured> rows);
-  void add(const FlowKey& flow, std::span<const Figures* const> rolled_up_rows);
   void finish();
 
  private:
   [[nodiscard]] bool add_plain(const FlowKey& flow, std::span<const Measured> rows);
-  [[nodiscard]] bool add_plain(const FlowKey& flow, std::span<const Figures* const> rows);
   void add_row(const Figures& figures);
   void end_flow(const FlowKey& flow);
 
