@@ -288,7 +288,7 @@ class Follower {
   Followed followed_;
   std::vector<const Group*> others_;
   Patience patience_{window_};
-  Survey survey_{window_, followed_.plain.extremes()};
+  Survey survey_{window_, followed_.plain.even_extremes()};
   Origins origins_{window_, survey_};
   TwinFollower twins_{window_, patience_, survey_, origins_, followed_.packets};
 };

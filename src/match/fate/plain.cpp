@@ -28,6 +28,9 @@ struct Scratch {
   FlowCounter counter;
 };
 
+/// `a` if `bit` is 1, and `b` if it is 0, in a form that stays vector code.
+[[gnu::always_inline]] inline uint64_t either(uint64_t bit, uint64_t a, uint64_t b) { return b ^ ((a ^ b) & -bit); }
+
 /// What makes a packet plain, if its two sightings are of the same bytes, alone in the window, and in no flood.
 struct PlainTest {
   PlainRules rules;
@@ -41,7 +44,7 @@ struct PlainTest {
     const uint64_t watched = sent.detail / bits_of(Detail{.is_watched = true}) % 2;
     return all_of(rules.delays.least <= delay, delay <= rules.delays.most,
                   std::max(sent.at(), arrival.at()) < rules.closed_before, arrival.slot() >= first_slot,
-                  sent.one_in_log2() == (watched != 0 ? watch_one_in_log2 : one_in_log2),
+                  sent.one_in_log2() == either(watched, watch_one_in_log2, one_in_log2),
                   sent.place / bits_of(Place{.watch_only = true}) % 2 <= watched, sent.copies() <= most_copies);
   }
 };
@@ -68,7 +71,7 @@ class EntryPicker {
                .watch_one_in_log2 = static_cast<uint32_t>(test_.watch_one_in_log2),
                .keys = window.route.track->groups().flows().size()} {}
 
-  PlainEntry run(std::span<const Block> blocks, std::vector<PlainPacket>& extremes) {
+  PlainEntry run(std::span<const Block> blocks, PlainExtremes& extremes) {
     const std::span<const Group* const> groups = list_groups(blocks);
     pen_ = scratch_.counter.begin(entry_.keys, groups.size());
     for (size_t first = 0; first < groups.size(); first += Columns::size) {
@@ -80,8 +83,7 @@ class EntryPicker {
     return finish(extremes);
   }
 
-  PlainEntry run(std::span<const PairedPacket> packets, std::vector<PairedPacket>& others,
-                 std::vector<PlainPacket>& extremes) {
+  PlainEntry run(std::span<const PairedPacket> packets, std::vector<PairedPacket>& others, PlainExtremes& extremes) {
     pen_ = scratch_.counter.begin(entry_.keys, packets.size());
     for (const PairedPacket& packet : packets) {
       const auto [group, sent, arrival] = packet;
@@ -113,14 +115,19 @@ class EntryPicker {
     return !shedding.lists_cores() && group.leading_zeros >= shedding.bits_of(group, sent);
   }
 
-  PlainEntry finish(std::vector<PlainPacket>& extremes) {
+  PlainEntry finish(PlainExtremes& extremes) {
     for (const PlainTrip* next = trips_; const Part& part : parts_) {
       if (part.plain > 0) entry_.runs.push_back({part.slot, {next, part.plain}});
       next += part.plain;
     }
     std::fill_n(trips_ + entry_.packets, wide_vector_items, PlainTrip());
     scratch_.counter.finish(pen_, {trips_, entry_.packets}, window_.route.stages[window_.to], entry_);
-    for_each_node(entry_.to, [&](Node far) { add_extremes(far, extremes); });
+    const bool are_all_even = !entry_.has_extras && std::ranges::none_of(entry_.flows, &PlainFlow::has_watched);
+    for_each_node(entry_.to, [&](Node far) {
+      add_extremes(far, 0, extremes.all);
+      if (!are_all_even) return add_extremes(far, 1, extremes.even);
+      extremes.even.insert(extremes.even.end(), extremes.all.end() - 2, extremes.all.end());
+    });
     return std::move(entry_);
   }
 
@@ -161,14 +168,14 @@ class EntryPicker {
     for (size_t at = 0; at < count; ++at) {
       const uint64_t head = columns.heads[at];
       const uint64_t zeros = head / bits_of(GroupHead{.leading_zeros = 1}) % 256;
-      const bool is_watched = (columns.sent[at].detail & bits_of(Detail{.is_watched = true})) != 0;
-      const bool is_even =
-          all_of(zeros >= shed_bits, (columns.sent[at].place & bits_of(Place{.watch_only = true})) == 0);
+      const uint64_t watched = columns.sent[at].detail / bits_of(Detail{.is_watched = true}) % 2;
+      const uint64_t is_extra =
+          (ones_if_below(zeros, shed_bits) | columns.sent[at].place / bits_of(Place{.watch_only = true})) % 2;
       const bool plain =
-          all_of((head & bits_of(GroupHead{.ordinary = true})) != 0, zeros >= (is_watched ? watched_bits : shed_bits),
+          all_of((head & bits_of(GroupHead{.ordinary = true})) != 0, zeros >= either(watched, watched_bits, shed_bits),
                  test(columns.sent[at], columns.arrivals[at]));
       PlainTrip& trip = columns.trips[at];
-      trip.set(columns.sent[at], columns.arrivals[at], head % (uint64_t{1} << 32), !is_even);
+      trip.set(columns.sent[at], columns.arrivals[at], head % (uint64_t{1} << 32), is_extra);
       const uint64_t marks = FlowCounter::marks_of(trip);
       columns.marks[at] = plain ? marks : 0;
     }
@@ -213,7 +220,7 @@ class EntryPicker {
     return true;
   }
 
-  SOJOURN_VECTORISED void add_extremes(uint64_t far, std::vector<PlainPacket>& extremes) const {
+  SOJOURN_VECTORISED void add_extremes(uint64_t far, uint64_t only_even, std::vector<PlainPacket>& extremes) const {
     const PlainTrip* const trips = trips_;
     const size_t count = entry_.packets;
     const size_t padded = in_whole_vectors(count);
@@ -225,10 +232,13 @@ class EntryPicker {
       const PlainTrip& trip = trips[at];
       const Time sent = time_of(first_slot + trip.slot_in_second()) + static_cast<Time>(trip.sent_us());
       const uint64_t rank = (trip.arrived().at() - sent - least) << index_bits | at;
-      const uint64_t counts = ones_if_below(at, count) & ones_if_below(trip.arrived().node() ^ far, 1);
+      const uint64_t counts =
+          ones_if_below(at, count) &
+          ones_if_below((trip.arrived().node() ^ far) | (trip.is_watched_or_extra() & only_even), 1);
       fastest = std::min(fastest, rank | ~counts);
       slowest = std::max(slowest, rank & counts);
     }
+    if (fastest == UINT64_MAX) return;
     for (const uint64_t rank : {fastest, slowest}) {
       const PlainTrip& trip = trips[rank & low_bits(index_bits)];
       extremes.push_back(
@@ -255,8 +265,10 @@ void PlainPackets::pick(const Window& window, const PlainRules& rules, std::vect
   trips_ = std::make_unique_for_overwrite<PlainTrip[]>(records + wide_vector_items);  // NOLINT(*-avoid-c-arrays)
   size_ = 0;
   entries_.clear();
-  extremes_.clear();
-  extremes_.reserve(8);
+  for (std::vector<PlainPacket>* some : {&extremes_.all, &extremes_.even}) {
+    some->clear();
+    some->reserve(8);
+  }
   NodeSet nodes = 0;
   for (const Block& block : blocks) nodes |= only(block.node);
   thread_local Scratch scratch;

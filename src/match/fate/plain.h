@@ -31,8 +31,8 @@ struct PlainFlow {
 /// All that is still needed of a plain packet. The passes that follow would find a busy lane's groups cold each time.
 class PlainTrip {
  public:
-  [[gnu::always_inline]] void set(const Words& sent, const Words& arrival, uint64_t key, bool is_extra) {
-    arrival_ = (arrival.place & ~extra_bit) | (is_extra ? extra_bit : 0);
+  [[gnu::always_inline]] void set(const Words& sent, const Words& arrival, uint64_t key, uint64_t is_extra) {
+    arrival_ = (arrival.place & ~extra_bit) | is_extra * extra_bit;
     rest_ = sent.offset_us() | static_cast<uint64_t>(sent.slot()) % slots_per_second << slot_shift |
             (sent.copies() + arrival.copies()) << copies_shift | sent.dscp() << dscp_shift | key << key_shift |
             (sent.detail / bits_of(Detail{.is_watched = true}) % 2) << watched_shift;
@@ -50,6 +50,7 @@ class PlainTrip {
   [[nodiscard]] uint64_t is_watched() const { return rest_ >> watched_shift & 1; }
   /// It is beyond the path's even sample, so only its flow's row counts it.
   [[nodiscard]] bool is_extra() const { return (arrival_ & extra_bit) != 0; }
+  [[nodiscard]] uint64_t is_watched_or_extra() const { return (rest_ >> watched_shift | arrival_ / extra_bit) % 2; }
   /// Its flow's key, in the place of the id.
   [[nodiscard]] MarkedFlow key() const { return std::bit_cast<MarkedFlow>(static_cast<uint32_t>(rest_ >> dscp_shift)); }
 
@@ -90,6 +91,11 @@ struct PairedPacket {
   const Sighting* arrival;
 };
 
+struct PlainExtremes {
+  std::vector<PlainPacket> all;
+  std::vector<PlainPacket> even;
+};
+
 class PlainPackets {
  public:
   /// Replaces the content. Appends to `others` the second's remaining groups, as far as shedding left them.
@@ -102,13 +108,15 @@ class PlainPackets {
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] std::span<const PlainEntry> entries() const { return {entries_.data(), entries_.size()}; }
   /// The fastest and the slowest between each two probes.
-  [[nodiscard]] const std::vector<PlainPacket>& extremes() const { return extremes_; }
+  [[nodiscard]] const std::vector<PlainPacket>& extremes() const { return extremes_.all; }
+  /// The same among the unwatched packets of the even sample.
+  [[nodiscard]] const std::vector<PlainPacket>& even_extremes() const { return extremes_.even; }
 
  private:
   std::unique_ptr<PlainTrip[]> trips_;  // NOLINT(*-avoid-c-arrays): a vector would first fill them with zeros.
   size_t size_ = 0;
   boost::container::small_vector<PlainEntry, 2> entries_;
-  std::vector<PlainPacket> extremes_;
+  PlainExtremes extremes_;
 };
 
 }  // namespace sojourn::match

@@ -44,11 +44,13 @@ struct Block {
   Remarks remarks;
   mutable GroupList rare_groups;                        ///< Kept by groups_with().
   mutable std::vector<batch::PlaceCount> place_counts;  ///< Kept by places().
+  mutable bool has_places_of_samples = false;  ///< `place_counts` are then of its records (fate/loss/volumes.h).
   mutable std::optional<WitnessSenders> witness_senders;
 
   [[nodiscard]] bool holds(const Sighting& sighting) const { return sighting.slot == slot && sighting.node == node; }
   [[nodiscard]] std::span<const batch::PlaceCount> places() const {
-    if (place_counts.empty() && !evidence.places.empty()) place_counts = evidence.places.counts();
+    if (std::exchange(has_places_of_samples, false) || (place_counts.empty() && !evidence.places.empty()))
+      place_counts = evidence.places.counts();
     return place_counts;
   }
   /// At least the groups whose digests start with so many zeros. From 3 on, that is a far shorter list.

@@ -26,41 +26,38 @@ class Race {
   /// Two probes' arrivals have an order only if they are more than `doubt` apart.
   Race(size_t flows, Time doubt) : doubt_(doubt) {
     thread_local std::vector<Lead> leads;
-    thread_local uint64_t races = 0;
     leads_ = room_for(leads, flows).data();
-    number_ = ++races;
   }
 
-  [[gnu::always_inline]] bool is_overtaken(const Trip& trip) {
-    Lead& lead = leads_[trip.flow.id()];
-    if (lead.race == number_ && !comes_before(trip.arrival, lead.arrival, 0)) [[unlikely]]
-      return trip.left < lead.left ? comes_before(lead.arrival, trip.arrival, doubt_)
-                                   : lead.has_former && comes_before(lead.former, trip.arrival, doubt_);
-    if (lead.race != number_ || trip.left < lead.left) {
-      lead.has_former = lead.race == number_;
-      lead.former = lead.arrival;
-    }
-    lead.race = number_;
-    lead.left = trip.left;
-    lead.arrival = trip.arrival;
+  /// Each flow must be entered before any trip is given. Naming a probe that it goes to only spares a mispredicted
+  /// branch.
+  void enter(FlowId flow, Node to) {
+    const Place never{.node = to, .slot = (Slot{1} << 34) - 1};
+    leads_[flow] = {INT64_MAX, never, never};
+  }
+
+  [[gnu::always_inline]] bool is_overtaken(FlowId flow, int64_t left, Place arrival) {
+    Lead& lead = leads_[flow];
+    if (!comes_before(arrival, lead.arrival, 0)) [[unlikely]]
+      return comes_before(left < lead.left ? lead.arrival : lead.former, arrival, doubt_);
+    if (left < lead.left) lead.former = lead.arrival;
+    lead.left = left;
+    lead.arrival = arrival;
     return false;
   }
 
  private:
   struct Lead {
-    uint64_t race = 0;  // The rest holds only in this one.
     int64_t left = 0;
     Place arrival{};
     Place former{};  // The earliest of those that left in a later microsecond.
-    bool has_former = false;
   };
 
-  static bool comes_before(const Place& one, const Place& other, Time doubt) {
+  [[gnu::always_inline]] static bool comes_before(const Place& one, const Place& other, Time doubt) {
     return one.node == other.node ? turn_of(one) < turn_of(other) : one.at() + doubt < other.at();
   }
 
   Lead* leads_;
-  uint64_t number_;
   Time doubt_;
 };
 
@@ -113,22 +110,34 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
   uint32_t* const next_of = room_for(next_other, flows).data();
   MarkedFlow* const flow_of = room_for(flow_of_key, plain.keys).data();
   for (size_t place = others.size(); place > 0; --place) next_of[others[place - 1].flow.id()] = place;
-  for (const PlainFlow& flow : plain.flows) flow_of[flow.key] = flow.flow;
+  thread_local std::vector<int64_t> left_by_next;
+  int64_t* const lefts = room_for(left_by_next, others.size() + 1).data();
+  lefts[0] = INT64_MIN;
+  std::ranges::transform(others, lefts + 1, &Trip::left);
 
   std::vector<Overtaken> overtaken;
   Race race(flows, 2 * window.axis_error(window.to).largest);
+  for (const Trip& trip : others) race.enter(trip.flow.id(), trip.arrival.node);
+  for (const PlainFlow& flow : plain.flows) {
+    flow_of[flow.key] = flow.flow;
+    race.enter(flow.flow.id(), first_of(flow.to));
+  }
   const auto run_others = [&](FlowId flow, int64_t that_left_after) {
     for (uint32_t& next = next_of[flow]; next != 0 && others[next - 1].left > that_left_after;) {
       const Trip& trip = others[next - 1];
-      if (race.is_overtaken(trip) && trip.packet != nullptr) overtaken.push_back({trip.flow, trip.packet});
+      if (race.is_overtaken(flow, trip.left, trip.arrival) && trip.packet != nullptr)
+        overtaken.push_back({trip.flow, trip.packet});
       next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
     }
   };
   for (const PlainRun& run : std::views::reverse(std::span(plain.runs.data(), plain.runs.size()))) {
     for (const PlainTrip& one : std::views::reverse(run.trips)) {
-      const Trip trip{turn_of(run.slot, one.sent_us()), one.arrival(), flow_of[one.key().id()]};
-      if (next_of[trip.flow.id()] != 0) run_others(trip.flow.id(), trip.left);
-      if (race.is_overtaken(trip)) overtaken.push_back({trip.flow, nullptr, one.is_extra()});
+      const MarkedFlow flow = flow_of[one.key().id()];
+      const int64_t left = turn_of(run.slot, one.sent_us());
+      const uint32_t next = next_of[flow.id()];
+      if (left < lefts[next]) [[unlikely]]
+        run_others(flow.id(), left);
+      if (race.is_overtaken(flow.id(), left, one.arrival())) overtaken.push_back({flow, nullptr, one.is_extra()});
     }
   }
   for (const Trip& trip : others) run_others(trip.flow.id(), INT64_MIN);

@@ -90,14 +90,17 @@ boost::unordered_flat_set<FlowId> renumbered_flows(Window& window, auto&& suspec
   });
   erase_if(missing, [](const auto& flow) { return flow.second < 2; });
   boost::unordered_flat_set<FlowId> renumbered;
+  std::vector<uint8_t> is_asked(missing.empty() ? 0 : track.groups().flows().size());
+  for (const auto& [flow, packets] : missing) is_asked[flow] = 1;
   const auto read = [&](SlotRange arrived_in, SlotRange sent_in) {
     for (const Block& block : track.blocks(window.to, arrived_in)) {
       if (missing.empty()) return;
       for_each_group(block.groups, [&](const Group& group) {
-        if (!missing.contains(group.flow)) return;
+        if (is_asked[group.flow] == 0) return;
         if (group.within(window.from, sent_in).empty()) {
           renumbered.insert(group.flow);
         } else {
+          is_asked[group.flow] = 0;
           missing.erase(group.flow);
           renumbered.erase(group.flow);
         }

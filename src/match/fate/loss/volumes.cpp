@@ -8,6 +8,34 @@ namespace {
 /// While a batch is steered, the places of so few packets may all be in its neighbour.
 constexpr uint64_t stray_packets = 8;
 
+/// The block keeps them for the next windows, unless its records are for the moment in other flows than their own.
+std::span<const batch::PlaceCount> places_of_samples(const Track& track, const Block& block) {
+  thread_local std::vector<batch::PlaceCount> unkept;
+  thread_local std::array<uint16_t, packet::place_count> positions{};  // May be stale.
+  const bool is_kept = track.translation() == nullptr && block.joined;
+  if (is_kept && std::exchange(block.has_places_of_samples, true)) return block.place_counts;
+  std::vector<batch::PlaceCount>& counts = is_kept ? block.place_counts : unkept;
+  counts.clear();
+  const auto count = [&](packet::Place place) {
+    uint16_t& position = positions[place];
+    if (position >= counts.size() || counts[position].place != place) {
+      position = counts.size();
+      counts.push_back({place});
+    }
+    ++counts[position].packets;
+  };
+  for_each_group(block.groups, [&](const Group& group) {
+    const FlowKey& flow = track.flow(group.flow);
+    const bool is_esp = flow.proto == packet::protocol::esp;
+    // A record does not say whether it is of an echo reply.
+    if (is_esp || packet::is_icmp(flow)) count(packet::place_of(flow.src, packet::host_place));
+    if (is_esp) return;
+    count(packet::place_of(flow.dst, packet::destination_place));
+    count(packet::place_of(flow.src, packet::source_place));
+  });
+  return counts;
+}
+
 }  // namespace
 
 bool Volumes::are_reported(const Track& track, Stage stage, SlotRange slots) {
@@ -20,19 +48,8 @@ bool Volumes::are_reported(const Track& track, Stage stage, SlotRange slots) {
 
 Volumes::Volumes(const Track& track, Stage stage, SlotRange slots, bool by_samples) : slots_(slots), all_(slots) {
   for (const Block& block : track.blocks(stage, slots)) {
-    if (!by_samples) {
-      for (const batch::PlaceCount count : block.places()) add(block.slot, count);
-      continue;
-    }
-    for_each_group(block.groups, [&](const Group& group) {
-      const FlowKey& flow = track.flow(group.flow);
-      const bool is_esp = flow.proto == packet::protocol::esp;
-      // A record does not say whether it is of an echo reply.
-      if (is_esp || packet::is_icmp(flow)) add(block.slot, {packet::place_of(flow.src, packet::host_place), 1});
-      if (is_esp) return;
-      add(block.slot, {packet::place_of(flow.dst, packet::destination_place), 1});
-      add(block.slot, {packet::place_of(flow.src, packet::source_place), 1});
-    });
+    for (const batch::PlaceCount count : by_samples ? places_of_samples(track, block) : block.places())
+      add(block.slot, count);
   }
 }
 
