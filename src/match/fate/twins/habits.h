@@ -10,6 +10,8 @@ inline constexpr Time side_by_side = 5000;
 
 /// If so, they are two packets that differ beyond the hashed bytes.
 inline bool checks_differ(const Sighting& a, const Sighting& b) {
+  // A probe that keeps only the head of a datagram with no checksum gives 0.
+  if (a.node != b.node && (a.check == 0 || b.check == 0)) return false;
   return a.has_check && b.has_check && a.check != b.check;
 }
 
