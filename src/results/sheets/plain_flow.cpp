@@ -32,8 +32,8 @@ int64_t usual_excess(std::span<const int32_t> delays, size_t rows) {
   return rows == 1 || std::abs(excess) <= 2 ? 0 : excess;
 }
 
-[[gnu::flatten]] const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t number, uint32_t packets,
-                                const int32_t* values) {
+[[gnu::flatten]] const int32_t* write_plain_flow(BitWriter& out, const Legend& legend, uint32_t number,
+                                                 uint32_t packets, const int32_t* values) {
   // A copy stays in registers, where every byte stored could be the original's.
   BitWriter stream = out;
   const Shape& shape = legend.shapes[number];

@@ -140,8 +140,7 @@ void SheetBuilder::choose_scales() {
     legend_.shapes[shape].remainder_order = std::min<uint8_t>(remainders[shape].order(), highest_code_order);
   for (size_t kind = 0; kind < legend_.kinds.size(); ++kind) {
     const Spread& spread = spreads[spread_of[kind]];
-    if (spread.delay.count > 0)
-      legend_.kinds[kind].scale = {spread.least, spread.delay.order()};
+    if (spread.delay.count > 0) legend_.kinds[kind].scale = {spread.least, spread.delay.order()};
   }
 }
 

@@ -10,8 +10,7 @@ using Values = std::array<int32_t, Shape::most_rows * Shape::most_packets>;
 /// The duplicates of each packet, or nothing unless the row has `packets`, all delivered and timed, and no other count.
 std::optional<uint32_t> copies_in(const match::Counts& counts, uint64_t timed, uint64_t packets) {
   const match::Counts plain{.delivered = static_cast<uint32_t>(packets), .duplicates = counts.duplicates};
-  if (timed != packets || counts != plain)
-    return std::nullopt;
+  if (timed != packets || counts != plain) return std::nullopt;
   for (uint32_t copies = 0; copies <= Shape::most_copies; ++copies) {
     if (counts.duplicates == copies * packets) return copies;
   }
@@ -24,8 +23,8 @@ bool fits_a_shape(size_t rows, uint64_t packets) {
 
 }  // namespace
 
-SheetWriter::SheetWriter(Labels& labels, std::vector<Sheet>& out)
-    : summariser_(labels), rows_(labels, out, false), losses_(labels, out, false) {}
+SheetWriter::SheetWriter(Labels& labels, std::vector<Sheet>& out, bool rolled_up)
+    : summariser_(labels), rows_(labels, out, rolled_up), losses_(labels, out, false) {}
 
 void SheetWriter::begin(SheetName name, RowKind kind) {
   kind_ = kind;
