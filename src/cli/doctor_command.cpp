@@ -33,10 +33,12 @@ void add_doctor_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   probe::Examination& examination = options->examination;
   CLI::App* command = app.add_subcommand("doctor", "Check a probe's tap, clock and collectors, and print the fixes");
-  command
-      ->add_option("--interface", examination.interfaces,
-                   "Check capture on this network interface; repeat it if the tap has several")
-      ->allow_extra_args(false);
+  CLI::Option* interface = command
+                               ->add_option("--interface", examination.tap.interfaces,
+                                            "Check capture on this network interface; repeat it if the tap has several")
+                               ->allow_extra_args(false);
+  command->add_flag("--no-xdp", examination.tap.avoids_xdp, "Capture by AF_PACKET, as a probe with this option does")
+      ->needs(interface);
   CLI::Option* config =
       command->add_option("--config", options->config, "The network file: check the clock and prefixes");
   config->needs(command->add_option("--name", examination.name, "The probe's name in the network file")->needs(config));

@@ -60,11 +60,14 @@ void add_probe_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   CLI::App* input = command->add_option_group("Input")->require_option(1);
-  input
-      ->add_option("--interface", settings.interfaces,
-                   "Capture from this network interface; repeat it if the tap has several")
-      ->allow_extra_args(false);
+  CLI::Option* interface = input
+                               ->add_option("--interface", settings.tap.interfaces,
+                                            "Capture from this network interface; repeat it if the tap has several")
+                               ->allow_extra_args(false);
   input->add_option("--read", settings.file, "Read this pcap or pcapng file, or a live stream from -");
+  command
+      ->add_flag("--no-xdp", settings.tap.avoids_xdp, "Capture by AF_PACKET, even on a port that the host does not use")
+      ->needs(interface);
   command->callback([options] { run(*options); });
 }
 

@@ -87,10 +87,5 @@ class CaptureSource {
 [[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path);
 /// Of a capture that is a file, without the pass that a source first makes over all of it. Nothing if it has no frame.
 [[nodiscard]] std::optional<Nanos> first_stamp_of(const std::filesystem::path& path);
-/// All of them are one tap, such as an optical one with a fibre for each direction.
-[[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_interfaces(std::span<const std::string> names);
-[[nodiscard]] inline Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name) {
-  return open_interfaces({&name, 1});
-}
 
 }  // namespace sojourn::packet

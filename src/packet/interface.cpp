@@ -70,7 +70,28 @@ LinkState read_link(const nlmsghdr* header) {
                     counts.rx_errors},
           .parent_index = parent_index,
           .parent_is_elsewhere = parent_index != 0 && find(IFLA_LINK_NETNSID) != nullptr,
-          .master_index = value_of<int>(find(IFLA_MASTER))};
+          .master_index = value_of<int>(find(IFLA_MASTER)),
+          .kind = kind,
+          .address = value_of<std::array<uint8_t, 6>>(find(IFLA_ADDRESS)),
+          .frames_sent = counts.tx_packets,
+          .has_xdp = value_of<uint8_t>(find_within(find(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE};
+}
+
+/// Sends the request that begins with `request`, and visits each answer of one type.
+void ask_kernel(const Descriptor& netlink, const nlmsghdr* request, uint16_t answer_type, const auto& visit) {
+  if (send(netlink.get(), request, request->nlmsg_len, 0) < 0) return;
+  // The kernel answers within send(), and adds to a list within each recv(), so there is never a wait.
+  alignas(nlmsghdr) std::array<char, 32768> reply;
+  for (bool more = true; more;) {
+    ssize_t left = recv(netlink.get(), reply.data(), reply.size(), MSG_DONTWAIT);
+    more = false;
+    for (const auto* header = reinterpret_cast<const nlmsghdr*>(reply.data()); NLMSG_OK(header, left);
+         header = NLMSG_NEXT(header, left)) {
+      if (header->nlmsg_type != answer_type) return;
+      visit(header);
+      more = (header->nlmsg_flags & NLM_F_MULTI) != 0;
+    }
+  }
 }
 
 std::optional<LinkState> only_one(std::vector<LinkState> links) {
@@ -106,19 +127,8 @@ std::vector<LinkState> Interface::ask_links(uint16_t flags, int index, uint16_t 
   std::ranges::copy(value, request.value.begin());
   request.header.nlmsg_len = NLMSG_LENGTH(sizeof request.link + RTA_SPACE(value.size()));
   std::vector<LinkState> links;
-  if (send(netlink_.get(), &request, request.header.nlmsg_len, 0) < 0) return links;
-  // The kernel answers within send(), and adds to a list within each recv(), so there is never a wait.
-  alignas(nlmsghdr) std::array<char, 32768> reply;
-  for (bool more = true; more;) {
-    ssize_t left = recv(netlink_.get(), reply.data(), reply.size(), MSG_DONTWAIT);
-    more = false;
-    for (const auto* header = reinterpret_cast<const nlmsghdr*>(reply.data()); NLMSG_OK(header, left);
-         header = NLMSG_NEXT(header, left)) {
-      if (header->nlmsg_type != RTM_NEWLINK) return links;
-      links.push_back(read_link(header));
-      more = (header->nlmsg_flags & NLM_F_MULTI) != 0;
-    }
-  }
+  ask_kernel(netlink_, &request.header, RTM_NEWLINK,
+             [&](const nlmsghdr* answer) { links.push_back(read_link(answer)); });
   return links;
 }
 
@@ -151,6 +161,35 @@ Beneath Interface::beneath() const {
   }
   found.links.erase(found.links.begin());
   return found;
+}
+
+std::optional<std::string> Interface::first_above(const LinkState& own) const {
+  const uint32_t mask = RTEXT_FILTER_SKIP_STATS;
+  for (const LinkState& link :
+       ask_links(NLM_F_DUMP, 0, IFLA_EXT_MASK, {reinterpret_cast<const uint8_t*>(&mask), sizeof mask})) {
+    if (link.parent_index == own.index && !link.parent_is_elsewhere) return link.name;
+  }
+  return std::nullopt;
+}
+
+bool Interface::has_address(const LinkState& own, uint8_t family) const {
+  const struct {
+    nlmsghdr header;
+    ifaddrmsg address;
+  } request{
+      .header = {.nlmsg_len = sizeof request, .nlmsg_type = RTM_GETADDR, .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+      .address = {.ifa_family = family}};
+  bool found = false;
+  ask_kernel(netlink_, &request.header, RTM_NEWADDR, [&](const nlmsghdr* answer) {
+    found |= std::cmp_equal(static_cast<const ifaddrmsg*>(NLMSG_DATA(answer))->ifa_index, own.index);
+  });
+  return found;
+}
+
+std::optional<uint32_t> Interface::speed_mbps() const {
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  const uint32_t speed = ask_driver(SIOCETHTOOL, &settings) ? ethtool_cmd_speed(&settings) : 0;
+  return speed == 0 || speed == static_cast<uint32_t>(SPEED_UNKNOWN) ? std::nullopt : std::optional(speed);
 }
 
 bool Interface::ask_driver(unsigned long request, void* answer) const {

@@ -28,6 +28,10 @@ struct LinkState {
   int parent_index = 0;              ///< Of the interface that carries it, as a NIC does a VLAN, or 0.
   bool parent_is_elsewhere = false;  ///< In another namespace.
   int master_index = 0;              ///< Of the bond or bridge that it is a port of, or 0.
+  std::string kind;                  ///< Such as "vlan". Empty for a NIC.
+  std::array<uint8_t, 6> address{};
+  uint64_t frames_sent = 0;
+  bool has_xdp = false;
 
   [[nodiscard]] bool has_stayed_up_since(const LinkState& before) const {
     return up && before.up && carrier_changes == before.carrier_changes;
@@ -60,6 +64,12 @@ class Interface {
   /// The same for any interface.
   [[nodiscard]] std::optional<LinkState> link_state_of(int index) const;
   [[nodiscard]] Beneath beneath() const;
+  /// The name of an interface in this namespace that lies over it, as a VLAN does.
+  [[nodiscard]] std::optional<std::string> first_above(const LinkState& own) const;
+  /// `family` is AF_INET or AF_INET6.
+  [[nodiscard]] bool has_address(const LinkState& own, uint8_t family) const;
+  /// Nothing if the driver does not say, as while the link is down.
+  [[nodiscard]] std::optional<uint32_t> speed_mbps() const;
   /// Those that are switched on, and then those that merge frames beneath it.
   [[nodiscard]] std::vector<Offload> offloads() const;
   /// How long after a drop the counters of link_state() may first show it.

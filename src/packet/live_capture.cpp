@@ -1,10 +1,14 @@
-// Capture from interfaces: frames from each one's ring, and the evidence of when it could have missed some.
+// Frames from each interface's ring, and the evidence of when it could have missed some.
+#include "packet/live_capture.h"
+
 #include <map>
 #include <set>
+#include <thread>
 
 #include "packet/ring.h"
 #include "packet/ring_merge.h"
 #include "packet/underlay.h"
+#include "packet/xdp/xdp_ring.h"
 
 namespace sojourn::packet {
 namespace {
@@ -16,12 +20,27 @@ constexpr Nanos link_check_period = 20ms;
 /// Within the counting lag of any interface that has others beneath it.
 constexpr Nanos survey_period = 1s;
 constexpr Nanos warning_period = 1min;
+/// Some drivers reset the link when they are given an XDP program.
+constexpr Nanos longest_reset = 5s;
 
 Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-/// Appends to `warnings` what the operator should know of the interface.
-Result<Ring> open_ring(const Interface& interface, const LinkState& link, std::vector<std::string>& warnings) {
+struct OpenedRing {
+  std::unique_ptr<Ring> ring;
+  std::string method;  ///< How it captures, and why.
+  std::vector<std::string> warnings;
+};
+
+/// By XDP, unless there is an objection to that, or one turns up.
+Result<OpenedRing> open_ring(const Interface& interface, const LinkState& link, std::optional<Error> objection) {
   const std::string& name = interface.name();
+  if (!objection) {
+    auto ring = open_xdp_ring(interface, link);
+    if (ring)
+      return OpenedRing{std::move(*ring), fmt::format("{} is read by XDP, since the host does not use it", name)};
+    objection = ring.error();
+  }
+  std::vector<std::string> warnings;
   for (const Offload& offload : interface.offloads()) {
     if (!offload.on_receive) continue;
     warnings.push_back(fmt::format("{0}: {1} merges frames before capture; run `ethtool -K {0} {1} off`",
@@ -33,24 +52,39 @@ Result<Ring> open_ring(const Interface& interface, const LinkState& link, std::v
     if (opened) clock = std::move(*opened);
     if (!opened) warnings.push_back(fmt::format("{}: {}; using the kernel's stamps", name, opened.error().message));
   }
-  return Ring::open(name, link, std::move(clock));
+  auto ring = open_packet_ring(name, link, std::move(clock));
+  SOJOURN_TRY(ring);
+  return OpenedRing{std::move(*ring), fmt::format("{} is read by AF_PACKET, since {}", name, objection->message),
+                    std::move(warnings)};
+}
+
+/// The state to go on from, once a link that was as `before` has got over being given an XDP program.
+LinkState await_reset(const Interface& interface, const LinkState& before) {
+  for (Nanos waited{};; waited += link_check_period) {
+    LinkState link = interface.link_state().value_or(before);
+    if (link.has_xdp == before.has_xdp) return before;
+    if (link.up || !before.up || waited >= longest_reset) return link;
+    std::this_thread::sleep_for(link_check_period);
+  }
 }
 
 /// What an interface is to its tap.
 struct Membership {
   uint8_t place = 0;
   Nanos tap_opened_at{};  ///< The tap may have frames from then on, before this interface has a ring.
+  std::optional<Error> objection_to_xdp;
 };
 
 class InterfaceRing final : public TapRing {
  public:
-  InterfaceRing(Membership membership, Interface interface, const LinkState& link, Ring ring,
-                std::vector<std::string> warnings)
-      : membership_(membership),
+  InterfaceRing(Membership membership, Interface interface, const LinkState& link, OpenedRing opened)
+      : membership_(std::move(membership)),
         interface_(std::move(interface)),
-        link_(link),
-        ring_(std::move(ring)),
-        fresh_warnings_(std::move(warnings)) {
+        link_(await_reset(interface_, link)),
+        ring_(std::move(opened.ring)),
+        // Another probe's XDP program hides the frames until that probe has noticed this one.
+        hidden_at_first_(link.has_xdp ? 2 * survey_period : 0ns),
+        fresh_warnings_(std::move(opened.warnings)) {
     survey();
   }
 
@@ -59,34 +93,34 @@ class InterfaceRing final : public TapRing {
     impairments_.clear();
     // read_through starts in the past, before there was a ring.
     if (!std::exchange(started_, true))
-      impairments_.push_back({std::min(membership_.tap_opened_at, ring_checked_) - 2 * settling_time, ring_checked_,
-                              Reason::not_capturing});
+      impairments_.push_back({std::min(membership_.tap_opened_at, ring_checked_) - 2 * settling_time,
+                              ring_checked_ + hidden_at_first_, Reason::not_capturing});
 
     // The time is read first: all that the checks below rule out is then ruled out up to `now`.
     const Nanos now = system_now();
-    if (ring_.take_link_loss()) {
+    if (ring_->take_link_loss()) {
       link_.up = false;
       check_link(now);
     } else if (std::chrono::abs(now - link_checked_) >= link_check_period) {
       check_link(now);
     }
-    if (!ring_.take(link_.mtu, frames_)) {
+    if (!ring_->take(link_.mtu, frames_)) {
       impair(read_through_, Reason::clock_step);
       warn("the NIC's clock or the system's has stepped, or cannot be read");
     }
     if (membership_.place != 0) {
       for (Frame& frame : frames_) frame.interface = membership_.place;
     }
-    CaptureBlock block{.frames = frames_, .caught_up = !ring_.has_ready_block(), .stamp_error = ring_.stamp_error()};
+    CaptureBlock block{.frames = frames_, .caught_up = !ring_->has_more_ready(), .stamp_error = ring_->stamp_error()};
     if (counting_lag_ > 0ns) block.uncounted = {link_checked_ - counting_lag_, Nanos::max()};
-    const bool is_empty = ring_.is_empty();
+    const bool is_empty = ring_->is_empty();
     if (is_empty) {
       block.read_through = now - settling_time;
     } else if (!frames_.empty()) {
       block.read_through = std::min(frames_.back().stamp, now) - settling_time;
     }
     read_through_ = block.read_through.value_or(read_through_);
-    if (const uint32_t drops = ring_.take_drops(); drops > 0) {
+    if (const uint64_t drops = ring_->take_drops(); drops > 0) {
       state.ring_drops += drops;
       impair(ring_checked_, Reason::capture_drops);
       warn(
@@ -102,15 +136,15 @@ class InterfaceRing final : public TapRing {
     return {block, is_empty ? std::optional(now) : std::nullopt};
   }
 
-  void release() override { ring_.release(); }
-  [[nodiscard]] int descriptor() const override { return ring_.descriptor(); }
+  void release() override { ring_->release(); }
+  [[nodiscard]] int descriptor() const override { return ring_->descriptor(); }
   [[nodiscard]] uint8_t interface() const override { return membership_.place; }
 
  private:
   void check_link(Nanos now) {
     const Nanos since = std::exchange(link_checked_, now);
     const std::optional<LinkState> link = interface_.link_state();
-    const bool same_device = link && link->index == ring_.interface_index();
+    const bool same_device = link && link->index == ring_->interface_index();
     if (!same_device || !link->has_stayed_up_since(link_)) {
       impair(since, Reason::link_down);
       warn(link ? "the link is or was down" : "the interface is gone; waiting for it to return");
@@ -123,8 +157,13 @@ class InterfaceRing final : public TapRing {
       impair(since - counting_lag_, trouble.reason);
       warn(trouble.text);
     }
-    if (std::chrono::abs(now - surveyed_at_) >= survey_period) survey();
-    if (same_device || (link && replace_ring(*link))) link_ = *link;
+    const bool is_survey_due = std::chrono::abs(now - surveyed_at_) >= survey_period;
+    if (is_survey_due) survey();
+    if (const Result<> fit = same_device ? ring_->review(interface_, *link, is_survey_due) : Result<>(); !fit) {
+      replace_ring(*link, fit.error());
+      impair(since - counting_lag_, Reason::not_capturing);
+    }
+    if (same_device || (link && replace_ring(*link, membership_.objection_to_xdp))) link_ = *link;
     // A new device was attached only just now, so the time since `now` is in doubt as well.
     link_.up &= same_device;
   }
@@ -135,17 +174,17 @@ class InterfaceRing final : public TapRing {
   }
 
   /// The new device may have another kind of link, and another clock. What the old ring holds is read first.
-  bool replace_ring(const LinkState& link) {
-    if (!ring_.is_empty()) return false;
-    std::vector<std::string> warnings;
-    auto ring = open_ring(interface_, link, warnings);
-    if (!ring) {
-      warn(ring.error().message);
+  bool replace_ring(const LinkState& link, const std::optional<Error>& objection_to_xdp) {
+    if (!ring_->is_empty()) return false;
+    auto opened = open_ring(interface_, link, objection_to_xdp);
+    if (!opened) {
+      warn(opened.error().message);
       return false;
     }
-    ring_ = std::move(*ring);
+    ring_ = std::move(opened->ring);
     counting_lag_ = interface_.counting_lag();
-    fresh_warnings_.insert(fresh_warnings_.end(), warnings.begin(), warnings.end());
+    fresh_warnings_.push_back(opened->method);
+    std::ranges::move(opened->warnings, std::back_inserter(fresh_warnings_));
     return true;
   }
 
@@ -166,7 +205,8 @@ class InterfaceRing final : public TapRing {
   Membership membership_;
   Interface interface_;
   LinkState link_;
-  Ring ring_;
+  std::unique_ptr<Ring> ring_;
+  Nanos hidden_at_first_;
   Underlay underlay_;
   Nanos surveyed_at_{};
   Nanos counting_lag_ = interface_.counting_lag();
@@ -183,24 +223,27 @@ class InterfaceRing final : public TapRing {
 
 }  // namespace
 
-Result<std::unique_ptr<CaptureSource>> open_interfaces(std::span<const std::string> names) {
+Result<OpenedTap> open_tap(const TapSettings& settings) {
+  const std::vector<std::string>& names = settings.interfaces;
   if (names.empty() || names.size() > most_interfaces) return fail("a tap has 1 to {} interfaces", most_interfaces);
   const Nanos opened_at = system_now();
   std::vector<std::unique_ptr<TapRing>> rings;
   std::set<int> devices;
+  OpenedTap tap;
+  const auto objection = settings.avoids_xdp ? std::optional(Error{"--no-xdp is given"}) : std::nullopt;
   for (const std::string& name : names) {
     auto interface = Interface::find(name);
     SOJOURN_TRY(interface);
     const LinkState link = interface->link_state().value_or(LinkState{});
     if (!devices.insert(link.index).second) return fail("the interface {} is given twice; give each one once", name);
-    std::vector<std::string> warnings;
-    auto ring = open_ring(*interface, link, warnings);
+    auto ring = open_ring(*interface, link, objection);
     SOJOURN_TRY(ring);
-    const Membership membership{static_cast<uint8_t>(rings.size()), opened_at};
-    rings.push_back(std::make_unique<InterfaceRing>(membership, std::move(*interface), link, std::move(*ring),
-                                                    std::move(warnings)));
+    tap.methods.push_back(ring->method);
+    const Membership membership{static_cast<uint8_t>(rings.size()), opened_at, objection};
+    rings.push_back(std::make_unique<InterfaceRing>(membership, std::move(*interface), link, std::move(*ring)));
   }
-  return merge_rings(names, std::move(rings), [] { return std::chrono::steady_clock::now().time_since_epoch(); });
+  tap.source = merge_rings(names, std::move(rings), [] { return std::chrono::steady_clock::now().time_since_epoch(); });
+  return tap;
 }
 
 }  // namespace sojourn::packet

@@ -1,4 +1,6 @@
 // Each test runs in a network namespace of its own, on its loopback interface or on a tap device.
+#include "packet/live_capture.h"
+
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -15,7 +17,6 @@
 
 #include <fstream>
 
-#include "packet/capture.h"
 #include "packet/interface.h"
 #include "packet/nic_clock.h"
 #include "packet/test_frames.h"
@@ -28,6 +29,10 @@ using testing::HasSubstr;
 using namespace test;
 
 Nanos now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name) {
+  return open_tap({{name}, true}).map([](OpenedTap tap) { return std::move(tap.source); });
+}
 
 bool kernel_is_before(const char* release) {
   utsname system{};
@@ -371,8 +376,8 @@ TEST_F(LiveCapture, TheCountersOfAnUnknownDriverAreNotTakenAsUpToDate) {
 
 TEST_F(LiveCapture, AMissingInterfaceIsNamedBesideThoseThereAre) {
   EXPECT_THAT(open_interface("tap9").error().message, HasSubstr("no interface named \"tap9\"; this machine has lo"));
-  EXPECT_THAT(open_interfaces(std::array<std::string, 2>{"lo", "tap9"}).error().message, HasSubstr("tap9"));
-  EXPECT_THAT(open_interfaces(std::array<std::string, 2>{"lo", "lo"}).error().message, HasSubstr("lo is given twice"));
+  EXPECT_THAT(open_tap({.interfaces = {"lo", "tap9"}}).error().message, HasSubstr("tap9"));
+  EXPECT_THAT(open_tap({.interfaces = {"lo", "lo"}}).error().message, HasSubstr("lo is given twice"));
 }
 
 TEST(NicClock, StampsMoveOntoTheSystemClock) {

@@ -27,4 +27,11 @@ inline bool bind_to(const Descriptor& socket, int interface_index, uint16_t prot
   return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
+/// The same, and the interface takes frames for other hosts too while the socket lasts.
+inline bool listen_promiscuously(const Descriptor& socket, int interface_index, uint16_t protocol) {
+  const packet_mreq everything{.mr_ifindex = interface_index, .mr_type = PACKET_MR_PROMISC};
+  return set_option(socket, SOL_PACKET, PACKET_ADD_MEMBERSHIP, everything) &&
+         bind_to(socket, interface_index, protocol);
+}
+
 }  // namespace sojourn::packet

@@ -11,6 +11,7 @@
 
 #include "packet/numbers.h"
 #include "packet/packet_socket.h"
+#include "packet/sinks.h"
 
 namespace sojourn::packet {
 namespace {
@@ -67,12 +68,38 @@ void cook(const sockaddr_ll& origin, uint8_t* bytes, Frame& frame) {
 
 std::atomic_ref<uint32_t> status_of(tpacket_block_desc& block) { return std::atomic_ref(block.hdr.bh1.block_status); }
 
+/// TPACKET_V3, which the kernel fills a block at a time.
+class PacketRing final : public Ring {
+ public:
+  PacketRing(Descriptor socket, std::shared_ptr<uint8_t> memory, uint16_t link_type, std::optional<NicClock> clock)
+      : Ring(std::move(socket)), memory_(std::move(memory)), link_type_(link_type), clock_(std::move(clock)) {}
+
+  void release() override;
+  bool take(uint32_t mtu, std::vector<Frame>& frames) override;
+  [[nodiscard]] Nanos stamp_error() const override { return clock_line_.error(); }
+  [[nodiscard]] bool has_more_ready() const override;
+  [[nodiscard]] bool is_empty() const override;
+  uint64_t take_drops() override;
+
+ private:
+  [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;
+  /// False if its stamp cannot be converted.
+  [[nodiscard]] bool add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames);
+
+  std::shared_ptr<uint8_t> memory_;
+  uint16_t link_type_;
+  std::optional<NicClock> clock_;
+  ClockLine clock_line_;
+  Sinks sinks_;
+  uint64_t released_ = 0;
+  uint64_t taken_ = 0;
+  bool was_drained_ = true;
+};
+
 }  // namespace
 
-Ring::Ring(Descriptor socket, std::shared_ptr<uint8_t> memory, uint16_t link_type, std::optional<NicClock> clock)
-    : socket_(std::move(socket)), memory_(std::move(memory)), link_type_(link_type), clock_(std::move(clock)) {}
-
-Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::optional<NicClock> clock) {
+Result<std::unique_ptr<Ring>> open_packet_ring(const std::string& name, const LinkState& link,
+                                               std::optional<NicClock> clock) {
   // For any other kind of link the kernel strips the header, leaving bare IP.
   const bool loopback = link.hardware_type == ARPHRD_LOOPBACK;
   const bool ethernet = loopback || link.hardware_type == ARPHRD_ETHER;
@@ -103,12 +130,10 @@ Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::opt
   if (mapped == MAP_FAILED) return fail("cannot map the capture ring of {}: {}", name, errno_text());
   std::shared_ptr<uint8_t> memory(static_cast<uint8_t*>(mapped), [](uint8_t* start) { munmap(start, ring_bytes); });
 
-  const packet_mreq everything{.mr_ifindex = link.index, .mr_type = PACKET_MR_PROMISC};
-  if (!set_option(packets, SOL_PACKET, PACKET_ADD_MEMBERSHIP, everything) ||
-      !bind_to(packets, link.index, htons(ETH_P_ALL))) {
+  if (!listen_promiscuously(packets, link.index, htons(ETH_P_ALL)))
     return fail("cannot capture on {}: {}", name, errno_text());
-  }
-  return Ring(std::move(packets), std::move(memory), ethernet ? link::ethernet : link::raw, std::move(clock));
+  return std::make_unique<PacketRing>(std::move(packets), std::move(memory), ethernet ? link::ethernet : link::raw,
+                                      std::move(clock));
 }
 
 int Ring::interface_index() const {
@@ -118,26 +143,26 @@ int Ring::interface_index() const {
   return address.sll_ifindex;
 }
 
-tpacket_block_desc& Ring::block(uint64_t number) const {
+tpacket_block_desc& PacketRing::block(uint64_t number) const {
   return *reinterpret_cast<tpacket_block_desc*>(memory_.get() + number % block_count * block_bytes);
 }
 
-void Ring::release() {
+void PacketRing::release() {
   for (; released_ < taken_; ++released_) {
     block(released_).hdr.bh1.num_pkts = 0;
     status_of(block(released_)).store(TP_STATUS_KERNEL, std::memory_order_release);
   }
 }
 
-bool Ring::has_ready_block() const {
+bool PacketRing::has_more_ready() const {
   return (status_of(block(taken_)).load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
 }
 
-bool Ring::is_empty() const {
-  return std::atomic_ref(block(taken_).hdr.bh1.num_pkts).load(std::memory_order_acquire) == 0 && !has_ready_block();
+bool PacketRing::is_empty() const {
+  return std::atomic_ref(block(taken_).hdr.bh1.num_pkts).load(std::memory_order_acquire) == 0 && !has_more_ready();
 }
 
-inline bool Ring::add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames) {
+inline bool PacketRing::add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames) {
   auto* record = reinterpret_cast<uint8_t*>(&header);
   const auto& origin = *reinterpret_cast<const sockaddr_ll*>(record + TPACKET_ALIGN(sizeof header));
   if (origin.sll_protocol != htons(ETH_P_IP)) sinks_.claim(origin);
@@ -160,10 +185,10 @@ inline bool Ring::add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Fram
   return true;
 }
 
-bool Ring::take(uint32_t mtu, std::vector<Frame>& frames) {
+bool PacketRing::take(uint32_t mtu, std::vector<Frame>& frames) {
   if (clock_) clock_line_.add(clock_->read_both(), was_drained_);
   bool whole = true;
-  for (; taken_ - released_ < most_blocks_taken && has_ready_block(); ++taken_) {
+  for (; taken_ - released_ < most_blocks_taken && has_more_ready(); ++taken_) {
     tpacket_block_desc& ready = block(taken_);
     uint8_t* at = reinterpret_cast<uint8_t*>(&ready) + ready.hdr.bh1.offset_to_first_pkt;
     uint8_t* const end = reinterpret_cast<uint8_t*>(&ready) + ready.hdr.bh1.blk_len;
@@ -179,14 +204,14 @@ bool Ring::take(uint32_t mtu, std::vector<Frame>& frames) {
       at += header.tp_next_offset;
     }
   }
-  was_drained_ = !has_ready_block();
+  was_drained_ = !has_more_ready();
   return whole;
 }
 
-uint32_t Ring::take_drops() {
+uint64_t PacketRing::take_drops() {
   tpacket_stats_v3 counts{};
   socklen_t size = sizeof counts;
-  getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &counts, &size);
+  getsockopt(descriptor(), SOL_PACKET, PACKET_STATISTICS, &counts, &size);
   return counts.tp_drops;
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos usual_lateness = 1ms;
 /// How often an empty ring is looked at while another's frames wait for it.
 constexpr Nanos holding_period = 2ms;
+/// For a ring that has no descriptor. Waking the reader would cost its writer more than a frame does.
+constexpr Nanos looking_period = 10ms;
 /// Far longer than a ring takes to hand a frame over. Those that wait longer were stamped before the clock stepped
 /// back.
 constexpr Nanos longest_hold = 50ms;
@@ -88,6 +90,7 @@ class RingMerge final : public CaptureSource {
       } else {
         member.ring->release();
         awaited_.push_back({member.ring->descriptor(), POLLIN, 0});
+        if (awaited_.back().fd < 0) patience = std::min(patience, looking_period);
       }
     }
     if (patience <= 0ns || std::ranges::any_of(members_, &Member::has_more_ready)) return;

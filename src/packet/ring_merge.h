@@ -26,7 +26,7 @@ class TapRing {
   /// Does not wait. Adds to `interface` what has become of it since the last call.
   [[nodiscard]] virtual Taken take(InterfaceState& interface) = 0;
   virtual void release() = 0;
-  /// It turns readable when there is something to take.
+  /// It turns readable when there is something to take. Negative if the ring wakes nobody, and must be looked at.
   [[nodiscard]] virtual int descriptor() const = 0;
   /// Its interface's place in the tap's list, which its frames carry too. An interface may have several rings.
   [[nodiscard]] virtual uint8_t interface() const = 0;

@@ -78,6 +78,14 @@ Result<> run(io::EventLoop& loop, Disk& disk, Transport& transport, packet::Capt
   return captured ? outcome : captured;
 }
 
+Result<std::unique_ptr<packet::CaptureSource>> open_input(const DaemonSettings& settings) {
+  if (settings.tap.interfaces.empty()) return packet::open_capture(settings.file);
+  auto tap = packet::open_tap(settings.tap);
+  SOJOURN_TRY(tap);
+  for (const std::string& method : tap->methods) spdlog::info(method);
+  return std::move(tap->source);
+}
+
 }  // namespace
 
 Result<> run_daemon(DaemonSettings settings) {
@@ -90,8 +98,7 @@ Result<> run_daemon(DaemonSettings settings) {
   SOJOURN_TRY(secret);
   const auto disk = io::open_folder(settings.data_dir);
   SOJOURN_TRY(disk);
-  auto opened =
-      settings.interfaces.empty() ? packet::open_capture(settings.file) : packet::open_interfaces(settings.interfaces);
+  auto opened = open_input(settings);
   SOJOURN_TRY(opened);
   packet::CaptureSource& source = **opened;
   probe.secret = *secret;

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "io/event_loop.h"
+#include "packet/live_capture.h"
 #include "probe/probe.h"
 
 namespace sojourn::probe {
@@ -14,7 +15,7 @@ struct DaemonSettings {
   std::filesystem::path secrets;
   /// Optionally opens a server on the loop, which is kept until the probe ends.
   std::function<Result<std::shared_ptr<void>>(io::EventLoop&, const Probe&)> serve;
-  std::vector<std::string> interfaces;  ///< If empty, `file` is read.
+  packet::TapSettings tap;  ///< If it has no interface, `file` is read.
   std::filesystem::path file;
 };
 

@@ -1,11 +1,13 @@
 """A tap with a fibre for each direction, made of veth pairs. Live rows must equal the firewall's counters."""
 
 import contextlib
+import re
 import time
+from pathlib import Path
 
 import pytest
 from harness import sojourn, wait_for
-from namespaces import Firewall, west_and_east
+from namespaces import Firewall, run, west_and_east
 from test_probe import metric
 from test_real_faults import BARE_SITES, PORT, WEST, Trial, probe, reasons, total
 
@@ -88,3 +90,43 @@ def test_two_fibres_are_one_tap_and_either_can_blind_it(trial):
     tap.set_link("in", "up")
     assert_blind(trial, "link_down")
     assert sojourn("doctor", *BOTH, check=False).returncode == 0
+
+
+def as_the_service():
+    """A prefix that leaves a command only the capabilities that the probe's unit has."""
+    unit = (Path(__file__).parents[2] / "deploy/systemd/sojourn-probe@.service").read_text()
+    names = re.search("^CapabilityBoundingSet=(.*)", unit, re.MULTILINE)[1].lower().replace("cap_", "+").split()
+    return ["setpriv", f"--bounding-set=-all,{','.join(names)}"]
+
+
+def test_ports_that_only_listen_are_read_by_xdp_with_the_services_rights(trial):
+    tap = OpticalTap(trial.net)
+    for setting in Path("/proc/sys/net/ipv6/conf").glob("fibre-*/disable_ipv6"):
+        setting.write_text("1")
+    as_root = sojourn("doctor", *BOTH, check=False).stdout
+    if refusal := re.search("since (XDP takes|the kernel refuses|its driver refuses).*", as_root):
+        pytest.skip(refusal[0])
+    assert as_root.count("is read by XDP") == 2
+
+    trial.send_steadily(size=1200)
+    trial.start(BARE_SITES + probe("west-e1") + probe("east-e1"), {"west-e1": "west"})
+    process = trial.cluster.run("east-e1", *BOTH, prefix=as_the_service())
+    trial.ping("east", WEST)
+    trial.begin()
+    assert run("ip", "link").count(" xdp ") == 2
+    firewall = Firewall("east")
+    firewall.drop("dropped", f"udp dport {PORT}", 10)
+    time.sleep(1)
+    firewall.open()
+    paths, _ = trial.rows()
+    assert (total(paths, "lost"), total(paths, "unknown")) == (firewall.count("dropped"), 0)
+    assert all(0 <= row["delay_us"]["min"] < 1000 for row in paths), "both ways of capturing stamp by one clock"
+
+    trial.begin()
+    tap.darken("in")
+    time.sleep(1)
+    tap.light("in")
+    assert_blind(trial, "tap_silent")
+
+    process.kill()
+    wait_for(lambda: " xdp " not in run("ip", "link"))

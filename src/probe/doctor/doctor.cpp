@@ -105,15 +105,16 @@ Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
 }
 
 void check_traffic(const Examination& examination, const config::Probe* probe, const Report& report) {
-  const auto capture = packet::open_interfaces(examination.interfaces);
+  const auto capture = packet::open_tap(examination.tap);
   if (!capture) return report({Grade::failure, "capture", capture.error().message});
+  for (const std::string& method : capture->methods) report({Grade::ok, "method", method});
   std::optional<packet::Sampler> sampler;
   if (probe != nullptr) {
     auto keeping_all = std::make_shared<config::Network>(*examination.network);
     keeping_all->one_in = 1;
     sampler.emplace(packet::SamplerSettings{.network = keeping_all, .site = probe->site});
   }
-  const auto heard = listen(**capture, sampler ? &*sampler : nullptr);
+  const auto heard = listen(*capture->source, sampler ? &*sampler : nullptr);
   if (!heard) return report({Grade::failure, "capture", heard.error().message});
 
   const std::string frames = fmt::format("{} frames in {} s", heard->frames, listening_time / 1s);
@@ -239,7 +240,7 @@ void examine(const Examination& examination, const Report& report) {
             "correct --name, or add a [[probe]]"});
   }
   size_t found = 0;
-  for (const std::string& name : examination.interfaces) {
+  for (const std::string& name : examination.tap.interfaces) {
     if (const auto interface = packet::Interface::find(name)) {
       check_link(*interface, report);
       ++found;
@@ -247,7 +248,7 @@ void examine(const Examination& examination, const Report& report) {
       report({Grade::failure, "link", interface.error().message});
     }
   }
-  if (found > 0 && found == examination.interfaces.size()) check_traffic(examination, probe, report);
+  if (found > 0 && found == examination.tap.interfaces.size()) check_traffic(examination, probe, report);
   if (probe == nullptr) return;
   report(check_clock(probe->clock));
   if (!examination.secrets.empty()) check_collectors(examination, report);

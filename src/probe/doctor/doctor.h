@@ -5,12 +5,13 @@
 #include <functional>
 
 #include "config/network.h"
+#include "packet/live_capture.h"
 
 namespace sojourn::probe {
 
 /// Whatever is left empty is not checked.
 struct Examination {
-  std::vector<std::string> interfaces;  ///< Of one tap.
+  packet::TapSettings tap;
   config::NetworkPtr network;
   std::string name;  ///< The probe's, in `network`.
   std::filesystem::path secrets;
@@ -27,7 +28,7 @@ struct Finding {
   std::string fix;  ///< Empty if all is well, or if `text` already gives the fix.
 };
 
-/// Takes a few seconds, and changes nothing.
+/// Takes a few seconds, and leaves nothing changed.
 void examine(const Examination& examination, const std::function<void(const Finding&)>& report);
 
 }  // namespace sojourn::probe
