@@ -77,7 +77,9 @@ bool Timeline::is_deserted_during(SlotRange time) const {
 }
 
 Timeline Timeline::after(const RangeSet& left_out, const Timeline& there) const {
-  Timeline all = *this;
+  Timeline all;
+  all.states_ = states_;
+  all.old_until_ = old_until_;
   all.add(there);
   all.settle();
   Timeline marked = *this;

@@ -285,5 +285,15 @@ TEST(Timeline, AWatchHasItsOwnStateAndItsPathsWhereItIsSilent) {
       << "it never tried again";
 }
 
+TEST(WatchedTimeline, KeepsItsWholeMinutesWhereItsCircuitRelievedAnother) {
+  Timeline timeline;
+  for (Second time = 600; time < 1200; ++time) {
+    timeline.add(time, {.sent = 9, .delivered = 9, .relieves = time == 600});
+    timeline.add_watch(time, {.id = 1, .sent = 4, .delivered = 4});
+  }
+  timeline.settle();
+  EXPECT_EQ(timeline.of(timeline.watches().front()).availability(1200, 1).available, 600);
+}
+
 }  // namespace
 }  // namespace sojourn::results

@@ -13,9 +13,9 @@
 namespace sojourn::reports {
 namespace {
 
-/// Of the work, for showing progress. Incidents take the rest.
-constexpr double paths_share = 0.25;
-constexpr double watches_share = 0.5;
+/// Of the work, for showing progress.
+constexpr double paths_share = 0.5;
+constexpr double watches_share = 1 - paths_share;
 
 /// As against rows that are gone for good, or never were.
 bool is_out_of_reach(const results::Answer& answer) {
@@ -68,6 +68,7 @@ class Job : public std::enable_shared_from_this<Job> {
         for (const std::string& warning : probe.status.warnings)
           input.sees_multicast |= warning.starts_with(packet::multicast_warning);
       }
+      self->ask_for_incidents();
       self->ask_for_paths();
     });
   }
@@ -144,7 +145,7 @@ class Job : public std::enable_shared_from_this<Job> {
   /// Notes the carriers that each path crossed in the least time around the period in which any of its packets arrived.
   void look_around(Paths paths, Second reach = results::longest_silence) {
     constexpr Second hour = 3600;
-    if (paths.empty() || reach > 48 * hour) return ask_for_incidents();
+    if (paths.empty() || reach > 48 * hour) return ask_for_watches();
     const Second more = reach - results::longest_silence;
     const SlotRange around = time_around(
         {request_.query.start - more, std::min(request_.query.end, request_.now) + more}, reach > hour ? hour : 60);
@@ -188,7 +189,7 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
-    if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
+    if (watch == input_.watches.end()) return end_branch();
     const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
     if (part == parts.size()) return ask_for_watch(std::next(watch));
     const double each = watches_share / static_cast<double>(input_.watches.size());
@@ -213,11 +214,21 @@ class Job : public std::enable_shared_from_this<Job> {
     read(std::make_shared<Reading>(Reading{parts[part], take}));
   }
 
-  void ask_for_incidents() {
+  void ask_for_watches() {
     if (lacks_ways_)
       input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
                                           results::Omission::Kind::unattributed});
-    if (!request_.carrier) return ask_for_watch(input_.watches.begin());
+    ask_for_watch(input_.watches.begin());
+  }
+
+  void end_branch() {
+    if (--branches_ == 0) done_(std::move(request_), std::move(input_));
+  }
+
+  /// Beside the rest, so that the cores have work while either's rows are merged and sent.
+  void ask_for_incidents() {
+    if (!request_.carrier) return;
+    ++branches_;
     const results::Query& asked = request_.query;
     finder_.find(
         {.start = asked.start,
@@ -226,11 +237,10 @@ class Job : public std::enable_shared_from_this<Job> {
          .or_shared = true,
          .segment = asked.segment,
          .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from, asked.segment}},
-        errand_.part(paths_share, input_.watches.empty() ? 1 : 1 - watches_share),
-        [self = shared_from_this()](IncidentList list) {
+        errand_.part(0, paths_share), [self = shared_from_this()](IncidentList list) {
           self->input_.incidents = std::move(list.incidents);
           self->input_.incidents_unavailable = std::move(list.unavailable);
-          self->ask_for_watch(self->input_.watches.begin());
+          self->end_branch();
         });
   }
 
@@ -244,6 +254,7 @@ class Job : public std::enable_shared_from_this<Job> {
   ReportInput input_;
   std::vector<results::Answer> readings_;  ///< Of one part of the period, for the watch that is being read.
   bool lacks_ways_ = false;
+  int branches_ = 1;  ///< Those that are still reading.
 };
 
 }  // namespace

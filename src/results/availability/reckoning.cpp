@@ -15,7 +15,7 @@ constexpr Second most_missed_tries = 10;
 /// Is shown the seconds that are not silent, in order.
 class Reckoner {
  public:
-  Reckoner(const RangeSet& cut, Reckoning& out) : cut_(cut), out_(out) {}
+  Reckoner(const RangeSet& cut, Reckoning& out) : cut_(cut), cut_hull_(cut.hull()), out_(out) {}
 
   /// Any silence inside the range is short.
   void good(SlotRange seconds, bool relieves = false) {
@@ -98,7 +98,12 @@ class Reckoner {
 
   [[nodiscard]] Second length_of(SlotRange seconds) const {
     if (seconds.empty()) return 0;
-    return seconds.end - seconds.begin - (cut_.overlaps(seconds) ? (cut_ & seconds).size() : 0);
+    const bool may_be_cut = seconds.begin < cut_hull_.end && seconds.end > cut_hull_.begin;
+    return seconds.end - seconds.begin - (may_be_cut ? cut_from(seconds) : 0);
+  }
+
+  [[gnu::noinline]] [[nodiscard]] Second cut_from(SlotRange seconds) const {
+    return cut_.overlaps(seconds) ? (cut_ & seconds).size() : 0;
   }
 
   [[nodiscard]] bool is_deserted() const { return is_deserted_ && last_ != Health::good; }
@@ -173,6 +178,7 @@ class Reckoner {
   }
 
   const RangeSet& cut_;
+  SlotRange cut_hull_;
   Reckoning& out_;
   Health last_ = Health::silent;
   Second reached_ = 0;

@@ -1,6 +1,7 @@
 #include "results/availability/seconds.h"
 
 #include <algorithm>
+#include <boost/sort/spinsort/spinsort.hpp>
 #include <utility>
 
 #include "base/bits.h"
@@ -46,6 +47,37 @@ Minutes part_of(const Minutes& run, int64_t number, uint64_t kept) {
   return {number, 1, run.good & kept, run.unclear & kept, run.failed & kept, run.proven & kept, run.vanished & kept};
 }
 
+void add_seconds(Minutes& all, const Minutes& more) {
+  all.good |= more.good;
+  all.unclear |= more.unclear;
+  all.failed |= more.failed;
+  all.proven |= more.proven;
+  all.vanished |= more.vanished;
+}
+
+/// Goes through runs that are in order, by the numbers of minutes.
+class Stepper {
+ public:
+  explicit Stepper(std::span<const Minutes> runs) : runs_(runs) {}
+
+  /// Moves on to `number`. INT64_MAX if all is silent from there on.
+  int64_t next_heard(int64_t number) {
+    while (!runs_.empty() && runs_.front().first + runs_.front().count <= number) runs_ = runs_.subspan(1);
+    return runs_.empty() ? INT64_MAX : std::max(number, runs_.front().first);
+  }
+  [[nodiscard]] const Minutes& at(int64_t number) const { return has(number) ? runs_.front() : silence; }
+  [[nodiscard]] int64_t next_change(int64_t number) const {
+    return runs_.empty() ? INT64_MAX : runs_.front().first + (has(number) ? runs_.front().count : 0);
+  }
+
+ private:
+  static constexpr Minutes silence{};
+
+  [[nodiscard]] bool has(int64_t number) const { return !runs_.empty() && runs_.front().first <= number; }
+
+  std::span<const Minutes> runs_;
+};
+
 }  // namespace
 
 Health health_of(const Fates& fates) {
@@ -80,19 +112,17 @@ void SecondStates::add(Second time, Health health, uint64_t missing, bool reliev
 }
 
 void SecondStates::add(const SecondStates& other) {
-  for (const Minutes& more : other.minutes_) append(more);
+  // Once its first two have been joined with what is here, the rest can join nothing more.
+  const auto rest = other.minutes_.begin() + std::min<ptrdiff_t>(std::ssize(other.minutes_), 2);
+  for (const Minutes& more : std::span(other.minutes_.begin(), rest)) append(more);
+  minutes_.insert(minutes_.end(), rest, other.minutes_.end());
 }
 
 void SecondStates::append(const Minutes& more) {
   if (minutes_.empty() || minutes_.back().first != more.first) {
     minutes_.push_back(more);
   } else {
-    Minutes& last = minutes_.back();
-    last.good |= more.good;
-    last.unclear |= more.unclear;
-    last.failed |= more.failed;
-    last.proven |= more.proven;
-    last.vanished |= more.vanished;
+    add_seconds(minutes_.back(), more);
   }
   if (minutes_.size() < 2) return;
   Minutes& before = minutes_[minutes_.size() - 2];
@@ -109,15 +139,19 @@ void SecondStates::settle() {
 }
 
 void SecondStates::put_in_order() {
-  std::ranges::sort(minutes_, {}, &Minutes::first);
-  for (const Minutes& more : std::exchange(minutes_, {})) append(more);
+  // They mostly come as a few long stretches that are each in order, which this sort only has to merge.
+  std::vector<Minutes> all = std::exchange(minutes_, {});
+  boost::sort::spinsort(all.begin(), all.end(), [](const Minutes& a, const Minutes& b) { return a.first < b.first; });
+  minutes_.reserve(all.size());
+  for (const Minutes& more : all) append(more);
 }
 
 RangeSet SecondStates::silent_among(RangeSet seconds) const {
   RangeSet heard;
+  const SlotRange hull = seconds.hull();
   for (const Minutes& run : minutes_) {
     const SlotRange all{run.first * minute, (run.first + run.count) * minute};
-    if (!seconds.overlaps(all)) continue;
+    if (all.end <= hull.begin || all.begin >= hull.end || !seconds.overlaps(all)) continue;
     if (run.count > 1) heard.add(all);
     for (uint64_t left = run.good | run.troubled(); left != 0; left &= left - 1)
       heard.add(all.begin + std::countr_zero(left));
@@ -151,18 +185,26 @@ SecondStates SecondStates::laid_over(const SecondStates& path, Second patience) 
       down_until = (run.troubled() & left & -left) != 0 ? std::optional(time + 1) : std::nullopt;
     }
   }
-  SecondStates both = *this;
-  for (auto own = minutes_.begin(); const Minutes& run : path.minutes_) {
-    for (int64_t number = run.first; number < run.first + run.count; ++number) {
-      while (own != minutes_.end() && own->first + own->count <= number) ++own;
-      const Minutes its = own != minutes_.end() && own->first <= number ? *own : Minutes();
-      const uint64_t reliefs = its.good & run.good & run.proven;
-      const Minutes part =
-          part_of(run, number, reliefs | ~(its.heard() | (run.good & mask_of(awaiting_a_try, number))));
-      if (part.heard() != 0) both.minutes_.push_back(part);
+  SecondStates both;
+  both.minutes_.reserve(std::max(minutes_.size(), path.minutes_.size()));
+  Stepper own(minutes_);
+  Stepper other(path.minutes_);
+  for (int64_t number = std::min(own.next_heard(INT64_MIN), other.next_heard(INT64_MIN)); number != INT64_MAX;) {
+    const Minutes& its = own.at(number);
+    const Minutes& run = other.at(number);
+    int64_t end = std::min(own.next_change(number), other.next_change(number));
+    uint64_t awaited = 0;
+    if (!awaiting_a_try.empty() && awaiting_a_try.overlaps({number * minute, end * minute})) {
+      end = number + 1;
+      awaited = mask_of(awaiting_a_try, number);
     }
+    const uint64_t reliefs = its.good & run.good & run.proven;
+    Minutes part = part_of(run, number, reliefs | ~(its.heard() | (run.good & awaited)));
+    part.count = end - number;
+    add_seconds(part, its);
+    if (part.heard() != 0) both.append(part);
+    number = std::min(own.next_heard(end), other.next_heard(end));
   }
-  both.put_in_order();
   return both;
 }
 
