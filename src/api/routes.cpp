@@ -250,8 +250,9 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
         const Cursor place{query.start, query.end};
         const bool may_be_renamed =
             !resumed && (query.src_site || query.dst_site) && !is_remembered(*history, query.start);
-        auto respond = [this, names, place, may_be_renamed, notes = foreseen_gaps(query, *history)](
-                           results::Answer answer, std::function<void(Response)> send) {
+        auto respond = [this, names, place, may_be_renamed, has_steps = query.step != 0,
+                        notes = foreseen_gaps(query, *history)](results::Answer answer,
+                                                                std::function<void(Response)> send) {
           answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
           if (!names && answer.rows.empty() && answer.next.empty())
             return send(error_response(400, names.error().message));
@@ -262,9 +263,9 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
           const auto next =
               answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
           const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
-          auto write = [progress = progress_of(next, loop_.wall_now() / 1s), answer = std::move(answer), next] {
-            return make_response(json_type, write_page(answer, next, progress));
-          };
+          auto write = [progress = has_steps ? progress_of(next, loop_.wall_now() / 1s) : std::nullopt,
+                        answer = std::move(answer),
+                        next] { return make_response(json_type, write_page(answer, next, progress)); };
           loop_.compute(pool, std::move(write), std::move(send));
         };
         std::string key(text_of(pack({"a query", 1}, query)));

@@ -350,12 +350,13 @@ TEST(Routes, StopReadingOnceNobodyWaitsOrReturns) {
       const std::string target = fmt::format("/api/v1/{}start=0&end=999", route);
       auto sink = rig.send(target + (has_a_cursor ? "&wait=1" : ""), [](const Response&) {});
       rig.world.run_for(2s);
+      const size_t asked = rig.service.queries.size();
       sink.reset();
       rig.world.run_for(2s);
       EXPECT_EQ(rig.service.last_progress->is_dropped, !has_a_cursor) << route;
       rig.world.run_for(37s);
       EXPECT_TRUE(rig.service.last_progress->is_dropped) << route;
-      EXPECT_EQ(rig.service.queries.size(), 1) << route;
+      EXPECT_EQ(rig.service.queries.size(), asked) << route;
       rig.service.latency = 1ms;
       rig.service.answer = {};
       EXPECT_THAT(*rig.get(target).body, HasSubstr(R"("unavailable":[])")) << route;

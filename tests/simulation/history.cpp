@@ -28,8 +28,13 @@ bool is_named(const results::Answer& answer, const GroupKey& key, const config::
   const std::array names{fmt::format("{} <-> {}", key.src_site, key.dst_site),
                          fmt::format("{} <-> {}", key.dst_site, key.src_site),
                          fmt::format("shard {} ", store::shard_of(lane))};
-  return std::ranges::any_of(answer.unavailable, [&](const std::string& entry) {
-    const auto says = [&](std::string_view words) { return entry.find(words) != std::string::npos; };
+  return std::ranges::any_of(answer.unavailable, [&](const results::Omission& entry) {
+    // A program goes by these, and a person by the text, so both must name it.
+    if (entry.lanes &&
+        std::ranges::count(*entry.lanes, results::Omission::Lane(std::minmax(key.src_site, key.dst_site))) == 0)
+      return false;
+    if (entry.seconds && !entry.seconds->contains(key.time)) return false;
+    const auto says = [&](std::string_view words) { return entry.text.find(words) != std::string::npos; };
     const auto is_unheard = [&](const std::string& site) {
       return first_network.site(config::id_of(site)) == nullptr && !says(site + " <->") && !says("<-> " + site);
     };

@@ -243,6 +243,23 @@ def test_a_period_whose_seconds_have_expired_is_shown_in_minutes(api, page):
     assert "00:00:00 to 00:01:00" in page.text("#period")
 
 
+def test_a_long_query_shows_its_progress_and_then_its_answer(api, page):
+    page.open(api, "fleet")
+    page.driver.execute_script(
+        """const realFetch = fetch;
+        window.fetch = async (url, options) => {
+            if (!url.includes("/flows") || window.isRead) return realFetch(url, options);
+            await new Promise((resolve) => setTimeout(resolve, 50));
+            return Response.json({next: "w1.1.", progress: 0.37}, {status: 202});
+        };
+        location.hash = arguments[0]""",
+        f"#/flows?port=7001&range=60&end={START + 60}",
+    )
+    page.text("main", "Reading: 37% done.")
+    page.driver.execute_script("window.isRead = true")
+    page.text("#flows tbody", "5% (120 of 2,400 packets)")
+
+
 def test_charts_zoom_by_mouse_keyboard_and_touch(api, page):
     def zoomed_range():
         return int(wait_for(lambda: page.settings()["range"] != "120" and page.settings()["range"]))

@@ -10,6 +10,11 @@ constexpr Nanos longest_unasked = 30s;
 constexpr Nanos longest_stall = 15s;
 constexpr Nanos longest_stall_as_a_last_resort = 45s;
 
+/// The scheduler promises a thread the memory for a page of the usual size. Each shard may fill a page of its own.
+size_t places_for(const results::Query& query) {
+  return query.limit == results::no_limit ? 1 : 1 + (std::max(query.limit, 1U) - 1) / results::Query().limit;
+}
+
 }  // namespace
 
 void Surveyor::answer(ShardQuery request, Answerer::Respond respond, bool for_peer) {
@@ -59,10 +64,11 @@ void Surveyor::start_shards() {
           (!next || survey->running() < next->running()))
         next = survey;
     }
-    if (!next || (next->running() > 0 && running_ >= threads)) return;
+    if (!next || (next->running() > 0 && places_taken_ + places_for(next->request.query) > threads)) return;
     const Shard shard = each(next->request.shards).front();
     next->request.shards &= ~only(shard);
-    if (++running_ > 1 && !memory_watch_) watch_memory();
+    places_taken_ += places_for(next->request.query);
+    if (places_taken_ > 1 && !memory_watch_) watch_memory();
     ShardQuery part = next->request;
     part.shards = only(shard);
     answerer_.answer_part(std::move(part), next->pulse,
@@ -78,12 +84,12 @@ void Surveyor::watch_memory() {
       survey->most_running = std::popcount(running) / 2;
       survey->pulse->halted |= running & ~only(each(running).front());
     }
-    running_ > 1 ? watch_memory() : memory_watch_.reset();
+    places_taken_ > 1 ? watch_memory() : memory_watch_.reset();
   });
 }
 
 void Surveyor::take(const SurveyPtr& survey, Shard shard, Answerer::Found found) {
-  --running_;
+  places_taken_ -= places_for(survey->request.query);
   survey->moved_at = loop_.steady_now();
   if ((survey->pulse->halted.fetch_and(~only(shard)) & found.declined) != 0) {
     survey->request.shards |= only(shard);

@@ -57,7 +57,7 @@ class Surveyor {
   const Agreement& agreement_;
   Answerer& answerer_;
   std::map<uint64_t, SurveyPtr> surveys_;
-  size_t running_ = 0;
+  size_t places_taken_ = 0;
   Timer memory_watch_;
 };
 

@@ -154,10 +154,13 @@ struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
 }  // namespace
 
 void IncidentFinder::find(const IncidentQuery& query, const Errand& errand, Done done) {
-  // What begins late in the period may show only with what follows.
+  // What begins late in the period may show only with what follows. A whole day's stored episodes have two hours of
+  // that.
+  const bool ends_with_a_day = query.end % (24 * hour) == 0 && query.end - query.start >= 24 * hour;
   look(query,
-       {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + 2 * hour,
-        query.segment == results::Segment::wan, query.only},
+       {results::hour_of(query.start) - hour - results::usual_span,
+        results::hour_of(query.end - 1) + (ends_with_a_day ? 3 : 2) * hour, query.segment == results::Segment::wan,
+        query.only},
        most_widenings, errand, std::move(done));
 }
 
