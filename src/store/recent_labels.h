@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "store/segment.h"
+#include "store/small_parts.h"
 
 namespace sojourn::store {
 
@@ -27,6 +28,7 @@ class RecentLabels {
   };
   using Entries = boost::unordered_flat_map<BatchId, std::shared_ptr<const Entry>, Hash>;
 
+  SmallParts small_parts_;
   mutable std::mutex mutex_;
   Entries young_;
   Entries old_;
