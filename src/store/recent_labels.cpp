@@ -5,13 +5,6 @@ namespace sojourn::store {
 void RecentLabels::add(const BatchId& id, Entry entry) {
   // Four seconds of a thousand probes. A label takes about 2 KiB.
   constexpr size_t most_young = 16'384;
-  // A collector matches about a third of the shards that it holds.
-  constexpr size_t least_records_read_together = 9;
-  if (const auto& records = entry.label.records; records.size() >= least_records_read_together) {
-    const uint64_t begin = records.front().second.offset;
-    const uint64_t end = records.back().second.offset + records.back().second.size;
-    entry.file = small_parts_.view(std::move(entry.file), {begin, static_cast<uint32_t>(end - begin)}, id.slot);
-  }
   auto shared = std::make_shared<const Entry>(std::move(entry));
   std::unique_lock lock(mutex_);
   young_[id] = std::move(shared);

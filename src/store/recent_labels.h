@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "store/segment.h"
-#include "store/small_parts.h"
 
 namespace sojourn::store {
 
@@ -28,7 +27,6 @@ class RecentLabels {
   };
   using Entries = boost::unordered_flat_map<BatchId, std::shared_ptr<const Entry>, Hash>;
 
-  SmallParts small_parts_;
   mutable std::mutex mutex_;
   Entries young_;
   Entries old_;
