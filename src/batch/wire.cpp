@@ -1,6 +1,7 @@
 #include "batch/wire.h"
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 #include "batch/flow_dictionary.h"
 #include "batch/key_coder.h"
 #include "batch/list_coder.h"
@@ -18,8 +19,7 @@ constexpr int slice_flag_bits = 5;
 constexpr std::array<uint8_t, sizeof(FlowKey)> blank_key{};
 
 /// Returns one more than the highest. The numbers of a damaged slice are wrong, but in the same way at both ends.
-uint64_t read_numbers(BitReader& in, uint32_t count, std::vector<uint32_t>& numbers) {
-  numbers.resize(count);
+uint64_t read_numbers(BitReader& in, std::span<uint32_t> numbers) {
   uint64_t next = 0;
   for (uint32_t& number : numbers) {
     next += uint64_t{in.number()} + 1;
@@ -127,7 +127,8 @@ struct WireEncoder::State {
   bool write_new_keys(const EncodedSlice& slice, SliceFront& front, const uint8_t* key, BitWriter& out) {
     constexpr size_t size = key_bytes[Family];
     if (front.runs[Family] == 0) return false;
-    const uint64_t table_size = read_numbers(front.numbers, front.runs[Family], numbers);
+    numbers.resize(front.runs[Family]);
+    const uint64_t table_size = read_numbers(front.numbers, numbers);
     uint8_t* const table = dictionary.table(slice.peer, slice.direction, Family, table_size).data();
     uint32_t known = 0;
     for (const uint32_t number : numbers) {
@@ -184,6 +185,8 @@ struct WireDecoder::State {
     ByteView bytes;
     std::optional<SliceFront> front;  ///< Unset if the slice came verbatim.
     std::optional<BitReader> new_keys;
+    std::array<std::span<const uint32_t>, family_count> numbers{};
+    std::array<uint64_t, family_count> table_sizes{};
     Bytes unpacked;  ///< Holds `bytes`, if it has lists.
 
     [[nodiscard]] size_t stored_size() const {
@@ -215,10 +218,37 @@ struct WireDecoder::State {
     return !in.failed() && in.rest().empty();
   }
 
+  /// A collector has far more keys than its caches hold. All of a batch's are sent for before any is waited for.
+  void read_all_numbers() {
+    size_t count = 0;
+    tables.clear();
+    for (const Arrival& arrival : arrivals) {
+      for (size_t family = 0; arrival.front && family < family_count; ++family) {
+        const uint32_t runs = arrival.front->runs[family];
+        count += runs;
+        tables.push_back(runs > 0 ? dictionary.place_of(arrival.peer, arrival.direction, family) : nullptr);
+      }
+    }
+    numbers.resize(count);
+    std::span<uint32_t> left = numbers;
+    auto table = tables.begin();
+    for (Arrival& arrival : arrivals) {
+      for (size_t family = 0; arrival.front && family < family_count; ++family, ++table) {
+        const std::span<uint32_t> own = left.first(arrival.front->runs[family]);
+        left = left.subspan(own.size());
+        arrival.table_sizes[family] = read_numbers(arrival.front->numbers, own);
+        arrival.numbers[family] = own;
+        if (*table == nullptr) continue;
+        for (const uint32_t number : own) prefetch_line(*table, number * key_bytes[family]);
+      }
+    }
+  }
+
   /// All of a batch's slices share one buffer.
   bool restore(std::vector<EncodedSlice>& slices) {
     size_t size = 0;
     for (const Arrival& arrival : arrivals) size += arrival.stored_size();
+    read_all_numbers();
     Bytes buffer(size);
     uint8_t* at = buffer.data();
     for (Arrival& arrival : arrivals) {
@@ -242,10 +272,10 @@ struct WireDecoder::State {
   bool restore_keys(Arrival& arrival, uint8_t*& at) {
     constexpr size_t size = key_bytes[Family];
     if (arrival.front->runs[Family] == 0) return true;
-    const uint64_t table_size = read_numbers(arrival.front->numbers, arrival.front->runs[Family], numbers);
-    uint8_t* const table = dictionary.table(arrival.peer, arrival.direction, Family, table_size).data();
+    uint8_t* const table =
+        dictionary.table(arrival.peer, arrival.direction, Family, arrival.table_sizes[Family]).data();
     uint8_t* key = at;
-    for (std::span<const uint32_t> left = numbers; !left.empty();) {
+    for (std::span<const uint32_t> left = arrival.numbers[Family]; !left.empty();) {
       const size_t known = arrival.new_keys ? arrival.new_keys->number(left.size()) : left.size();
       if (known > 0 && left[known - 1] >= most_flow_numbers) return false;
       for (const uint32_t number : left.first(known))
@@ -264,8 +294,10 @@ struct WireDecoder::State {
   KeyCoder coder;
   ListCoder lists;
   KnownAudiences audiences;
-  std::vector<Arrival> arrivals;
-  std::vector<uint32_t> numbers;
+  // Scratch for one report. All of a thread's connections share it, so that it stays in the cache.
+  static inline thread_local std::vector<Arrival> arrivals;
+  static inline thread_local std::vector<uint32_t> numbers;
+  static inline thread_local std::vector<const uint8_t*> tables;
 };
 
 WireDecoder::WireDecoder() : state_(std::make_unique<State>()) {}

@@ -278,8 +278,13 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void reply(const CollectorMessage& message) {
-    if (connection_->queued_bytes() > most_unread_reply_bytes) return expel("it does not read its replies");
-    connection_->send(pack(link_format, message, level().value_or(first_level)));
+    // Asking costs a system call.
+    if (most_queued_bytes_ > most_unread_reply_bytes) most_queued_bytes_ = connection_->queued_bytes();
+    if (most_queued_bytes_ > most_unread_reply_bytes) return expel("it does not read its replies");
+    constexpr size_t most_framing_bytes = 128;
+    Bytes bytes = pack(link_format, message, level().value_or(first_level));
+    most_queued_bytes_ += bytes.size() + most_framing_bytes;
+    connection_->send(std::move(bytes));
   }
 
   void expel(std::string_view why) {
@@ -314,6 +319,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Timer receipt_timer_;
   size_t unanswered_reports_ = 0;
   size_t unanswered_bytes_ = 0;
+  size_t most_queued_bytes_ = 0;  // The connection has no more than this.
 };
 
 void Shared::admit() {
