@@ -25,6 +25,7 @@ Slot offered_from(const Roll::Heard& heard) { return heard.status.oldest_unackno
 Roll::Roll(Loop& loop, Agreement& agreement, Ledger& ledger)
     : loop_(loop), agreement_(agreement), ledger_(ledger), started_(loop.steady_now()) {
   const Task follow = [this] {
+    doubted_at_ = loop_.steady_now();
     const auto before = std::exchange(retired_, {});
     for (const auto& [probe, version] : agreement_.charter().retired) {
       const bool is_known = before.contains(probe) && before.at(probe).version == version;
@@ -54,6 +55,7 @@ void Roll::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeS
 
 void Roll::note(config::ProbeId probe, Heard heard) {
   agreement_.learn(heard.status);
+  if (!agreement_.charter().reign.takes(heard.status)) doubted_at_ = loop_.steady_now();
   auto& copies = heard_[probe];
   const uint64_t origin = heard.status.origin;
   const auto is_newer_than = [&](const Heard& held) {

@@ -30,6 +30,8 @@ class Roll {
   [[nodiscard]] const Heard* heard(config::ProbeId probe) const;
   /// One for each data folder with which it has been heard `within` this time.
   [[nodiscard]] std::vector<const Heard*> copies_heard(config::ProbeId probe, Nanos within) const;
+  /// False only if the reign takes every status that has been heard `within` this time.
+  [[nodiscard]] bool may_hear_strangers(Nanos within) const { return loop_.steady_now() - doubted_at_ < within; }
   /// The origins of the data folders with which it has just been heard.
   [[nodiscard]] boost::container::small_vector<uint64_t, 2> origins_in_touch(config::ProbeId probe) const;
 
@@ -63,6 +65,7 @@ class Roll {
   Agreement& agreement_;
   Ledger& ledger_;
   Nanos started_;
+  Nanos doubted_at_ = started_;  // The charter changed then, or its reign did not take a status.
   boost::unordered_flat_map<config::ProbeId, std::map<uint64_t, Heard>> heard_;  // By origin.
   std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;

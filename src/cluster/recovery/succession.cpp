@@ -74,6 +74,7 @@ std::vector<Claimant> Succession::heard() const {
 }
 
 std::vector<Claimant> Succession::strangers() const {
+  if (!the_.roll.may_hear_strangers(status_lasts)) return {};
   std::vector<Claimant> strangers = heard();
   std::erase_if(strangers, [this](const Claimant& one) { return the_.agreement.charter().reign.takes(*one.status); });
   return strangers;
