@@ -143,7 +143,12 @@ uint64_t EventLoop::random() { return state_->random(); }
 
 void EventLoop::schedule(Nanos delay, Task task) {
   if (delay <= 0ns) return asio::post(state_->context, std::move(task));
-  auto timer = std::make_unique<asio::steady_timer>(state_->context, delay);
+  // Long delays are time limits, which nearly always lapse unneeded. Those may as well share a wake-up.
+  constexpr Nanos long_delay = 4s;
+  constexpr Nanos grain = 100ms;
+  Nanos due = steady_now() + delay;
+  if (delay >= long_delay) due += grain - due % grain;
+  auto timer = std::make_unique<asio::steady_timer>(state_->context, asio::steady_timer::time_point(due));
   asio::steady_timer& waiting = *timer;
   waiting.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) { task(); });
 }
