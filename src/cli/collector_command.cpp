@@ -88,7 +88,7 @@ void run(Options& options) {
 
   const auto disk = or_throw(io::open_folder(options.data_dir));
   // Input, results, the ledger and housekeeping may each be waiting for the disk, even on a small machine.
-  io::EventLoop loop(std::clamp(settings.cores, 6U, 8U));
+  io::EventLoop loop(std::max(std::clamp(settings.cores, 6U, 8U), cluster::matching_threads(settings)));
   const io::SideLoops sides = add_side_loops(loop, *settings.network, settings.founders.size());
   settings.probe_loop = sides.probes;
   const Identity self{Role::collector, api.collector};

@@ -45,8 +45,8 @@ class Node final : public Collector {
         store_(std::move(opened.input.store)),
         archive_(std::move(opened.archive)),
         agreement_(std::move(agreement)),
-        scheduler_(loop, {std::clamp(settings.cores, 3U, 7U) - 1, settings.memory, settings.gauge,
-                          std::clamp(settings.cores, 1U, 12U)}),
+        scheduler_(loop,
+                   {matching_threads(settings), settings.memory, settings.gauge, std::clamp(settings.cores, 1U, 12U)}),
         peers_(loop, transport, *agreement_, settings.memory),
         chains_(loop, scheduler_, *agreement_, peers_, *archive_),
         ledger_(loop, disk, *agreement_, peers_),
@@ -327,6 +327,12 @@ Result<Opened> open_disk(Disk& disk, const std::string& name, const std::vector<
 }
 
 }  // namespace
+
+unsigned matching_threads(const CollectorSettings& settings) {
+  // Each comes to hold the scratch memory of its largest job.
+  const unsigned most = std::max<size_t>(6, 3 * (settings.memory.bytes >> 30));
+  return std::clamp(settings.cores, 3U, most + 1) - 1;
+}
 
 Nanos input_beat(const config::Network& network) { return Intake::beat_for(network); }
 

@@ -24,6 +24,7 @@ struct CollectorSettings {
 
 /// How often to read probes' sockets. Collectors keep the same beat, so that each disk syncs once for all of them.
 [[nodiscard]] Nanos input_beat(const config::Network& network);
+[[nodiscard]] unsigned matching_threads(const CollectorSettings& settings);
 
 /// Use only on the loop's thread. Stop the loop before destroying it.
 class Collector : public Service, public batch::ReportSink {
