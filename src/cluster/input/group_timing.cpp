@@ -13,12 +13,17 @@ constexpr size_t slow_one_in = 8;
 constexpr Nanos slow_margin = 16ms;
 constexpr size_t most_delays = 8192;
 
+bool is_of_a_backlog(Slot slot, Nanos now) { return slot < slot_at(now) - live_slots; }
+
 }  // namespace
 
+bool GroupTiming::may_be_urgent(Slot slot, Nanos loss_wait, Nanos now) {
+  return is_of_a_backlog(slot, now) || (start_of(slot + 1) - loss_wait) % 1s < slot_length;
+}
+
 Nanos GroupTiming::due(Slot slot, Nanos loss_wait, Nanos now) {
-  if (slot < slot_at(now) - live_slots) return now;
-  const bool ends_a_loss_wait = (start_of(slot + 1) - loss_wait) % 1s < slot_length;
-  if (!ends_a_loss_wait || slot > slot_at(now)) return next_group(now);
+  if (is_of_a_backlog(slot, now)) return now;
+  if (!may_be_urgent(slot, loss_wait, now) || slot > slot_at(now)) return next_group(now);
   if (slot > newest_ && !delays_.empty()) {
     const auto slow = delays_.begin() + static_cast<ptrdiff_t>(delays_.size() / slow_one_in);
     std::ranges::nth_element(delays_, slow, std::greater());

@@ -15,6 +15,8 @@ class GroupTiming {
 
   [[nodiscard]] static Nanos next_group(Nanos now) { return now - now % period + period; }
 
+  /// Whether the slowest rows, or a backlog's pace, may depend on how soon a batch of `slot` is saved.
+  [[nodiscard]] static bool may_be_urgent(Slot slot, Nanos loss_wait, Nanos now);
   /// When to hand on a batch of `slot` that has come `now`. Times are Unix.
   [[nodiscard]] Nanos due(Slot slot, Nanos loss_wait, Nanos now);
 

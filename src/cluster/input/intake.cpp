@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/input/group_timing.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -309,8 +311,12 @@ void Intake::acknowledge() {
 
 void Intake::write(std::vector<store::Parcel> parcels, Task done) {
   if (store_.room() != store::Room::plenty) announce_failure();
+  const config::Network& network = *agreement_.atlas()->newest();
+  const Nanos now = peers_.wall_now();
+  bool is_urgent = done != nullptr;
   for (store::Parcel& parcel : parcels) {
     const store::BatchId& id = parcel.id;
+    is_urgent |= GroupTiming::may_be_urgent(id.slot, network.loss_wait, now);
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.shards_at(id.probe, id.slot) != 0 &&
              inventory.slots(id.probe, id.incarnation, parcel.shards).contains(id.slot);
@@ -322,8 +328,10 @@ void Intake::write(std::vector<store::Parcel> parcels, Task done) {
     queue_.push_back(std::move(parcel));
   }
   if (done) queue_callers_.push_back(std::move(done));
-  if (gathering_) return;
-  gathering_ = loop_.after(beat_for(*agreement_.atlas()->newest()) / gatherings_in_a_beat, [this] {
+  const Nanos wait = is_urgent ? beat_for(network) / gatherings_in_a_beat : GroupTiming::period / 4;
+  if (gathering_ && gathered_at_ <= loop_.steady_now() + wait) return;
+  gathered_at_ = loop_.steady_now() + wait;
+  gathering_ = loop_.after(wait, [this] {
     gathering_ = nullptr;
     flush_.request();
   });

@@ -150,6 +150,7 @@ class Intake {
   std::optional<Error> write_error_;
   Counters counters_;
   Timer gathering_;  // While the other collectors' groups of the same beat arrive.
+  Nanos gathered_at_{};
   Paced flush_;
   Paced acknowledge_;
 };
