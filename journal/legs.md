@@ -15,7 +15,7 @@ So every rule against false loss holds for legs without knowing of them, and the
 Clocks and rows are worked out by the same code as for other segments, between one set of probes where steps begin and one where they end.
 
 **The price.** Legs turn final no sooner than `wan`, and transits with them. While an end is blind, `wan` says nothing. A step between healthy taps then counts a loss only if the same flow is seen to get across it.
-No packet of a leg takes the fast path of plain packets.
+[Their cost](legs-cost.md) has its own entry.
 
 ## Coming or going
 
