@@ -19,7 +19,8 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("expiring", "84000252"),
         ("routes", "73"),
         ("routes", "83"),
-        ("routes", "94"),
+        ("routes", "152"),
+        ("routes", "236"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):
