@@ -97,7 +97,7 @@ class Matcher {
                                 Unsettled unsettled = Unsettled::rows);
   /// What the lane's records of that second show of its taps, as far as they are held. It may repeat a notice.
   [[nodiscard]] Scouting scout(config::Lane lane, Second second);
-  /// About how much memory its slices and joins take. It walks the slices held, and no record.
+  /// About how much memory its slices and joins take.
   [[nodiscard]] size_t bytes() const;
   /// Whether any slice of the lane is held.
   [[nodiscard]] bool has_traffic(config::Lane lane) const;

@@ -4,6 +4,8 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
+#include "base/vectors.h"
+
 namespace sojourn::results {
 namespace {
 
@@ -31,19 +33,22 @@ int64_t select(std::span<int64_t> values, uint64_t rank) {
   return values.front();
 }
 
-}  // namespace
-
-void Sketch::assign(std::span<const int32_t> values, size_t most_buckets) {
-  clear();
+SOJOURN_VECTORISED std::pair<int32_t, int32_t> range_of(std::span<const int32_t> values) {
   int32_t min = values.front();
   int32_t max = min;
   for (const int32_t value : values) {
     min = std::min(min, value);
     max = std::max(max, value);
   }
+  return {min, max};
+}
+
+}  // namespace
+
+void Sketch::assign(std::span<const int32_t> values, size_t most_buckets) {
+  clear();
   count_ = values.size();
-  min_ = min;
-  max_ = max;
+  std::tie(min_, max_) = range_of(values);
   if (values.size() > most_buckets) return absorb(values, most_buckets);
   values_.assign(values.begin(), values.end());
 }

@@ -63,6 +63,36 @@ TEST(Tallies, RowsAreExactForEveryNumberOfPackets) {
   }
 }
 
+TEST(Tallies, AWatchsFurtherPacketsCountInItsFlowButNotInThePathOrItsClasses) {
+  Lab lab({"ah", "bh1", "bh2"}, 16);
+  config::Network network = *lab.network;
+  network.watches.push_back({.name = "all"});
+  lab.network = std::make_shared<const config::Network>(std::move(network));
+  for (uint64_t id = 0; id < 160; ++id) {
+    const bool is_further = id % 16 > 1;
+    const Bytes bytes =
+        id % 16 == 0
+            ? Bytes{.id = id}
+            : Bytes{.id = id, .src_port = 7, .dst_port = Lab::watched_port, .watch_only = is_further, .dscp = 46};
+    lab.see("ah", id * 5ms, bytes);
+    lab.see(is_further ? "bh2" : "bh1", id * 5ms + (is_further ? 21ms : 20ms), bytes);
+    if (id % 16 == 1 || id % 16 == 2)
+      lab.see(is_further ? "bh2" : "bh1", id * 5ms + (is_further ? 21ms : 20ms) + 10us, bytes);
+  }
+  Matcher matcher = lab.matcher();
+  const Entry entry = Lab::judge(matcher, 0).segments.at(0).entries.at(0);
+  Sum path;
+  path.add(entry, entry.path);
+  EXPECT_EQ(path.counts, (Counts{.delivered = 20, .duplicates = 10}));
+  EXPECT_EQ(path.delays_us, std::vector<int32_t>(20, 20'000));
+  EXPECT_EQ(entry.circumstances.at(entry.path.circumstances).to, std::vector<std::string>{"bh1"});
+  ASSERT_EQ(entry.classes.size(), 2);
+  EXPECT_EQ(entry.classes[1].counts, (Counts{.delivered = 10, .duplicates = 10}));
+  EXPECT_EQ(entry.classes[1].timed, 10);
+  EXPECT_EQ(lab.flow(7).counts, (Counts{.delivered = 150, .duplicates = 20}));
+  EXPECT_EQ(lab.flow(7).delays_us.size(), 150);
+}
+
 TEST(Tallies, APathTimesAsManyPacketsAsItsFlowsThoughTheSendersClockRunsFree) {
   Lab lab({"ah", "bh1", "bh2"});
   for (uint64_t id = 0; id < 400; ++id) {

@@ -52,8 +52,6 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   const auto begin_at = [&](Stage stage) { return window_.begin() + window_.axis_error(stage).largest; };
   const Time upstream_begin = begin_at(upstream);
   const auto is_stranger = [&](const Group* group) {
-    const Sighting* sole = group->sole_at(upstream);
-    if (sole != nullptr && window_.slots.contains(sole->slot) && sole->at() >= upstream_begin) return false;
     const auto lacks_it = [&](Stage stage, Time since) {
       const auto sent = group->within(stage, window_.slots);
       return sent.empty() || times_of(sent).most < since;
@@ -63,13 +61,18 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
            shedding.keeps(*group, group->within(window_.from, window_.own_slots).front());
   };
   size_t strangers = 0;
-  for (const Block& block : blocks) {
-    for_each_group(block.groups, [&](const Group& group) {
-      strangers += strangers < most_stragglers && is_stranger(&group) ? 1 : 0;
+  const Scatter harmless{.slots = window_.own_slots.begin - slot_holding(upstream_begin) - 1,
+                         .latest = window_.end() - 1};
+  track.groups().find_irregular(window_.own_slots, harmless, [&](const Group& group) {
+    const auto seen = group.within(window_.from, window_.own_slots);
+    if (seen.empty() || !is_stranger(&group)) return false;
+    strangers += std::ranges::count_if(blocks, [&](const Block& block) {
+      return std::ranges::any_of(seen, [&](const Sighting& one) { return block.holds(one); });
     });
-  }
+    return strangers >= most_stragglers;
+  });
   // Behind a NAT every arrival is one.
-  if (strangers == 0 || (strangers == most_stragglers && !is_marked && std::ranges::none_of(others, came_by_several)))
+  if (strangers == 0 || (strangers >= most_stragglers && !is_marked && std::ranges::none_of(others, came_by_several)))
     return false;
   const Time memory = window_.longest_memory();
   if (window_.require_deep(track, window_.from, memory)) memory_ = memory;
