@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/charter/final_lanes.h"
 #include "cluster/query/lost_time.h"
 #include "cluster/query/omissions.h"
 
@@ -137,8 +138,9 @@ Second Answerer::final_until(ShardSet shards, Second start, Nanos fresh_for) {
     Finished& finished = finished_[shard];
     if (finished.atlas != agreement_.atlas() || loop_.steady_now() - finished.noted_at > fresh_for) {
       finished = {SlotRange{earliest_slot, latest_slot}, agreement_.atlas(), loop_.steady_now()};
-      for (const LaneLife& life : finished.atlas->lanes(shard))
-        finished.seconds -= life.seconds - chains_.tip(shard).final->seconds(life.lane);
+      static const RangeSet always(all_time);
+      const auto all_seconds = [](config::SiteId) -> const RangeSet& { return always; };
+      finished.seconds -= open_seconds(*finished.atlas, shard, *chains_.tip(shard).final, all_seconds).any;
     }
     const auto range = std::ranges::find_if(finished.seconds, [&](SlotRange some) { return some.contains(start); });
     until = range == finished.seconds.end() ? start : std::min(until, range->end);
