@@ -20,7 +20,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from live import LiveTraffic
+from live_traffic import LiveTraffic
 from plain_sums import PlainSums
 from questions import Question, questions
 
