@@ -31,7 +31,7 @@ class LiveTraffic:
             for probe in cluster["probes"]
             if probe["name"][:-1] in STAGES
         }
-        self.began = int(time.time())
+        self.began = self.steady_from = int(time.time())
         self.final_at: dict[int, float] = {}
         self.is_steady, self.must_stop = threading.Event(), threading.Event()
         self.threads = [threading.Thread(target=work) for work in (self.feed, self.follow)]
@@ -74,9 +74,9 @@ class LiveTraffic:
                 page = json.load(reply)
             cursor, now = page["next"], time.time()
             for row in page["rows"]:
-                if self.is_steady.is_set():
-                    self.final_at[row["time"]] = now
-                elif row["time"] > self.began + 3 and now - row["time"] < 5:
+                self.final_at[row["time"]] = now
+                if not self.is_steady.is_set() and row["time"] > self.began + 3 and now - row["time"] < 5:
+                    self.steady_from = row["time"]
                     self.is_steady.set()
 
     def lags(self, busy: list[tuple[float, float]]) -> tuple[list[float], list[float]]:
@@ -87,7 +87,7 @@ class LiveTraffic:
             time.sleep(0.1)
         final_at = dict(self.final_at)
         lags: tuple[list[float], list[float]] = ([], [])
-        for second in range(min(final_at, default=ended), ended + 1):
+        for second in range(self.steady_from, ended + 1):
             final = final_at.get(second, float("inf"))
             lags[any(start < final and end > second + 1 for start, end in busy)].append(final - second - 1)
         return lags

@@ -1,0 +1,35 @@
+# Long queries that use every core and never stop
+
+**The problem.** From the code of 0.6.0: a collector read its shards one after another on one thread, and with three collectors all final rows
+were read on the one that was asked. Five limits of 8 to 60 s then cut the answer short. Scaled to a month, a filter on flows needed hours.
+
+## The design
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What is one job? | A shard; a lane; a slice of time | A shard. Answers of shards already merge exactly. Slices of time would need histograms in answers. The price is that the busiest shard sets the least time. |
+| How does a replica take minutes? | A long limit on the call; asking again each second | Asking again. It carries the progress and the wish to stop, and a replica that reads nothing for 15 s declines. A long limit cannot tell a hung disk from a long read. |
+| Which threads? | The readers' pool; a pool of its own | Its own, at nice 15. The readers' pool also serves the live stream, and has matching's priority. |
+| How is a query continued? | Partial sums in the cursor; work kept on the collector | Kept for 30 s. A report has many dependent queries, and its sums are megabytes. After a failover the cursor begins the page or report again. |
+| What does an old program get at 45 s? | A partial report, as before; 504; 307 | 307, which most HTTP clients follow to the whole answer. A partial report needed a deadline in every step. Plain `curl` needs `-L`. |
+
+These were argued, and only the choices were built.
+
+## What was measured
+
+`bench/history/month`, 40 sites and 5,000 flows, on 4 cores of a machine with a load of 70 to 180. docs/history.md has the table.
+The gain of parallel reading alone was not measured, since it landed together with the stored sums. A month's report took 3.3 to 4.3 CPU seconds in 1.4 to 2.4 s.
+
+- **A wrong guess: 48 MiB a thread is enough.** With 12 threads and `limit=50000`, each shard filled a page of its own, and a collector peaked at
+  1,045 MiB of its 1,024, although shards are halted when memory runs short. With one place for each 10,000 rows the peak was 419 MiB.
+  A month in one row then took 2.2 s, down from 5.3, and by the hour 3.8 s, up from 1.2. Those are single runs.
+- **Watches' timelines** were laid over their paths minute by minute, and then sorted. Going run by run, and reading incidents beside the rest, took
+  a month's report from 3.3, 3.9 and 4.3 CPU seconds to 3.3, 3.3 and 3.5, and a year's from 11.5, 13.5 and 14.2 to 10.7, 12.6 and 12.7, with the same bytes.
+  That is within the noise. The rewrite also ends a wrong answer: a watch lost a run of whole minutes from its availability if its circuit relieved another in the first.
+- **Live seconds** had a median time to final of 0.39 s during queries, and 0.38 s between them, on light traffic. In that run the slowest were 3.85 s and "never".
+  The script then counted the probes' first backlog, and failed to record the second that began its measuring, which would give just that.
+
+## What is left
+
+A report's profile is flat, so it must read less. About half of what it merges is `egress`, which it mostly drops, and a carrier's report sums the other
+carrier's rows in full. DuckDB wins on reports while an hour has one second of traffic, and loses a month's from 60.
