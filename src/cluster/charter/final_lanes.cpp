@@ -45,7 +45,8 @@ void move_to_sites(const Atlas& atlas, Shard shard, store::FinalRanges& final) {
       in_all -= life - final.seconds(lane);
       in_some |= life;
     }
-    if (!(in_all &= in_some).empty()) final.add_to_site(shard, site.id, in_all);
+    in_all &= in_some;
+    if (!in_all.empty()) final.add_to_site(shard, site.id, in_all);
     left |= lacking - in_all;
   }
   for (auto& [fingerprint, seconds] : final.fingerprints) seconds &= left;

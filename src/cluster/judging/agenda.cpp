@@ -40,7 +40,16 @@ Agenda::Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo)
       shard_(shard),
       survey_(*atlas_, shard, memo),
       quiet_(*atlas_, shard, survey_),
-      states_(lanes().size()) {}
+      states_(lanes().size()) {
+  // With so few lanes, judging all at once is quicker than first skimming what waits. That counts most in a failover.
+  if (lanes().size() > atlas_->sites_in(shard).size()) return;
+  for (uint32_t index = 0; index < states_.size(); ++index) {
+    states_[index] = std::make_unique<LaneState>();
+    states_[index]->is_untried = true;
+    awake_.push_back(index);
+    quiet_.note_lane(index, true);
+  }
+}
 
 void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Climate& climate) {
   const bool wants_more = climate.roll_ups > std::exchange(climate_, climate).roll_ups;
@@ -127,7 +136,7 @@ void Agenda::wake_odd_lanes() {
 
 bool Agenda::has_work_of_its_own(uint32_t index) const {
   const LaneState& lane = *states_[index];
-  if (!lane.busy.empty()) return true;
+  if (lane.is_untried || !lane.busy.empty()) return true;
   const RangeSet unfinished = idle_.contains(index) ? lane.open | idle_.at(index) : lane.open;
   return !(unfinished & quiet_.odd_seconds(index)).empty();
 }
@@ -475,6 +484,7 @@ void Agenda::note_answer(const Finding& finding) {
   if (!states_[question.lane_index]) return;
   LaneState& lane = *states_[question.lane_index];
   const SlotRange second = just(question.second);
+  lane.is_untried = false;
   if (question.needs_rows) {
     for (RangeSet* set : {&lane.in_hand, &lane.debut, &lane.asked, &lane.unshown[0], &lane.unshown[1], &lane.shelved}) {
       if (!set->empty()) *set -= second;

@@ -173,6 +173,7 @@ class Agenda {
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.
     Slot progress = earliest_slot;
+    bool is_untried = false;  ///< It began awake, and stays so until it has been judged.
     Nanos watched_until{};
     Nanos backlog_grew_at{};
     Nanos gathered_at{};

@@ -32,14 +32,17 @@ void QuietSites::review(Moment moment, bool sweeping) {
   if (!sweeping && !survey_.has_news()) return;
   sweeping |= review_hours(sweeping);
   for (SitePlace place = 0; place < sites_.size(); ++place) {
-    if (sweeping || survey_.at(place).has_news) review_site(place, sweeping);
+    const Survey::Site& news = survey_.at(place);
+    if (!sweeping && !news.has_news) continue;
+    sweeping || news.has_other_seconds || sites_[place].stranded_since ? review_site(place, sweeping)
+                                                                       : review_reading(place);
   }
 }
 
 bool QuietSites::review_hours(bool sweeping) {
   if (sweeping) near_ = {};
   for (SitePlace place = 0; place < sites_.size(); ++place) {
-    if (sweeping || survey_.at(place).has_news) near_ |= survey_.at(place).outline->near;
+    if (sweeping || survey_.at(place).has_other_seconds) near_ |= survey_.at(place).outline->near;
   }
   const RangeSet before = std::exchange(near_hours_, whole_roll_ups(near_));
   if (sweeping || near_hours_ != before) known_hours_ = near_hours_ | whole_roll_ups(moment_.final->gained_since({}));
@@ -51,7 +54,6 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   const ShardSite& listed = layout_[place];
   Site& site = sites_[place];
   if (listed.lanes.empty()) return;
-  site.has_news = true;
   if (std::exchange(site.near_end, outline.near.hull().end) != outline.near.hull().end) site.near_end_at = moment_.now;
   const RangeSet unfinished = listed.seconds - moment_.final->of_site(listed.id);
   const Second oldest = site.open.empty() ? latest_slot : site.open.hull().begin;
@@ -59,10 +61,6 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   if (site.open.overlaps({earliest_slot, oldest})) oldest_opened_ = std::min(oldest_opened_, site.open.hull().begin);
 
   if (sweeping) tidy(place);
-  site.unread = {};
-  for (size_t position = 0; position < site.read.size(); ++position)
-    site.unread |= outline.input->probes[position].second.batches - site.read[position];
-
   site.odd = site.troubled;
   for (const RangeSet& absent : outline.absent) {
     if (!absent.empty()) site.odd |= absent & known_hours_;
@@ -70,17 +68,16 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   if (const BelowFloors* below = atlas_.below_floors(listed.id)) site.odd |= below->all;
   site.odd &= unfinished;
   const RangeSet reported = outline.reported & unfinished & near_hours_;
-  site.quiet = reported & outline.near;
-  if (!site.quiet.empty() && !site.unread.empty()) site.quiet -= atlas_.readers(site.unread, Reach::quiet);
+  site.calm = reported & outline.near;
   RangeSet unseen = reported - outline.near;
   if (!unseen.empty()) {
     const RangeSet idle =
         unseen & outline.complete & SlotRange{earliest_slot, outline.may_resume_from} &
         closable_seconds(outline.near, moment_.now - site.near_end_at, moment_.present, moment_.roll_ups);
-    site.quiet |= idle;
+    site.calm |= idle;
     unseen -= idle;
   }
-  site.quiet -= site.odd;
+  site.calm -= site.odd;
   // The rest are stranded: they turn final only in the lanes whose other end has batches about then. A site that is
   // catching up may yet close them by itself.
   if (!site.stranded_since || site.near_end <= moment_.present)
@@ -88,6 +85,22 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   if (moment_.now - *site.stranded_since >= patience()) site.odd |= unseen;
   if (unseen.empty()) site.stranded_since.reset();
   site.late = survey_.has_stopped(place, moment_.now - patience()) ? late_seconds(place, unfinished) : RangeSet();
+  review_reading(place);
+}
+
+void QuietSites::review_reading(SitePlace place) {
+  const auto& probes = survey_.at(place).outline->input->probes;
+  Site& site = sites_[place];
+  site.has_news = true;
+  site.unread = {};
+  for (size_t position = 0; position < site.read.size(); ++position)
+    site.unread |= probes[position].second.batches - site.read[position];
+  RangeSet quiet = site.calm;
+  if (!quiet.empty() && !site.unread.empty()) quiet -= atlas_.readers(site.unread, Reach::quiet);
+  if (quiet != site.quiet) {
+    site.quiet = std::move(quiet);
+    gains_beyond_ = nullptr;
+  }
   mark(place);
 }
 
@@ -118,7 +131,7 @@ void QuietSites::mark(SitePlace place) {
   const Site& site = sites_[place];
   const bool has_lanes_asleep = site.lanes_awake < layout_[place].lanes.size();
   if (to_skim_.test_set(place, has_lanes_asleep && !site.unread.empty()) || to_skim_[place]) unread_.reset();
-  if (gaining_.test_set(place, has_lanes_asleep && !site.quiet.empty()) || gaining_[place]) gains_beyond_ = nullptr;
+  gaining_[place] = has_lanes_asleep && !site.quiet.empty();
   odd_[place] = !site.odd.empty() || !site.late.empty();
 }
 
@@ -141,7 +154,9 @@ void QuietSites::note(std::span<const Contents::Batches> all) {
     site.troubled |= check_fingerprint(seconds_with(batches.slots), batches.fingerprint,
                                        was_like_most ? batches.fingerprint : commonest_fingerprint());
   }
-  for_each_place(told, [this](SitePlace place) { review_site(place, false); });
+  for_each_place(told, [this](SitePlace place) {
+    sites_[place].troubled.empty() ? review_reading(place) : review_site(place, false);
+  });
 }
 
 uint64_t QuietSites::commonest_fingerprint() const {
@@ -159,6 +174,7 @@ RangeSet QuietSites::check_fingerprint(const RangeSet& seconds, uint64_t own, ui
 void QuietSites::forget_contents(const store::FinalRanges& final) {
   fingerprints_ = final.fingerprints;
   owes_sweep_ = true;
+  gains_beyond_ = nullptr;
   for (SitePlace place = 0; place < sites_.size(); ++place) {
     Site& site = sites_[place];
     std::ranges::fill(site.read, RangeSet());
@@ -169,6 +185,7 @@ void QuietSites::forget_contents(const store::FinalRanges& final) {
 
 void QuietSites::note_lane(size_t lane_index, bool is_awake) {
   awake_[lane_index] = is_awake;
+  gains_beyond_ = nullptr;
   for (const SitePlace place : ends_[lane_index]) {
     is_awake ? ++sites_[place].lanes_awake : --sites_[place].lanes_awake;
     mark(place);

@@ -21,6 +21,7 @@ class QuietSites {
     RangeSet unread;    ///< Slots of the batches that no judge has told of.
     RangeSet odd;       ///< Seconds that it cannot gain by itself, so each of its lanes must be judged.
     RangeSet late;      ///< Seconds that wait for a probe which has stopped.
+    RangeSet calm;      ///< Seconds that it can gain, unless its unread batches say otherwise.
     RangeSet quiet;     ///< Seconds that it can gain now.
     RangeSet troubled;  ///< Seconds that read a batch which is not plain, or has another fingerprint.
     boost::container::small_vector<RangeSet, 1> read;  ///< By probe. With the slots that need no reading.
@@ -77,6 +78,8 @@ class QuietSites {
   /// Returns whether the hours in view have changed.
   bool review_hours(bool sweeping);
   void review_site(SitePlace place, bool sweeping);
+  /// The part of that which depends on what has been read.
+  void review_reading(SitePlace place);
   [[nodiscard]] Nanos patience() const;
   void tidy(SitePlace place);
   [[nodiscard]] RangeSet late_seconds(SitePlace place, const RangeSet& unfinished) const;

@@ -110,7 +110,7 @@ void Survey::update(const Coverage& coverage, Nanos wall_now, bool reader_waits)
   memo_.sites.resize(atlas_.sites().size());
   for (SitePlace place = 0; place < sites_.size(); ++place) {
     Site& site = sites_[place];
-    site.has_news = false;
+    site.has_news = site.has_other_seconds = false;
     if (const SiteInputPtr& input = coverage.site(vantage, site.id); input != site.input)
       take_in(site, input, memo_.sites[layout_[place].index], vantage.now);
   }
@@ -159,6 +159,8 @@ void Survey::take_in(Site& site, const SiteInputPtr& input, SurveyMemo::Site& me
 void Survey::make_news(Site& site, SurveyMemo::Site& memo) const {
   if (!memo.outline || memo.outline->input != site.input || memo.outline->added != site.added)
     memo.outline = std::make_shared<const Outline>(atlas_, site.id, site.input, site.added);
+  const auto seconds_of = [](const Outline& one) { return std::tie(one.near, one.reported, one.absent); };
+  site.has_other_seconds = !site.outline || seconds_of(*site.outline) != seconds_of(*memo.outline);
   site.outline = memo.outline;
   site.added = {};
   site.news_by.reset();

@@ -63,8 +63,9 @@ class Survey {
 
   struct Site {
     config::SiteId id = 0;
-    bool has_news = false;  ///< The last update() gave it a new outline.
-    SiteInputPtr input;     ///< It may be newer than the outline's.
+    bool has_news = false;           ///< The last update() gave it a new outline.
+    bool has_other_seconds = false;  ///< That has other near, reported or absent seconds, as every other slot does.
+    SiteInputPtr input;              ///< It may be newer than the outline's.
     std::optional<Nanos> news_by;
     /// Its probes that keep up have reported through this. `latest_slot` if none does.
     Slot progress = earliest_slot;

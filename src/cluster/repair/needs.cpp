@@ -26,8 +26,13 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
     for (const auto& [seconds, lanes] : open.by_kind) {
       if (!seconds.empty()) needs.by_kind.emplace_back(atlas.reach(seconds, Reach::widest), lanes);
     }
-    for (SitePlace place = 0; place < open.by_site.size(); ++place)
-      needs.add(atlas.sites_in(shard)[place].id, shard, atlas.reach(open.by_site[place], Reach::widest));
+    RangeSet slots;
+    for (SitePlace place = 0; place < open.by_site.size(); ++place) {
+      // Most sites are alike.
+      if (place == 0 || open.by_site[place] != open.by_site[place - 1])
+        slots = atlas.reach(open.by_site[place], Reach::widest);
+      needs.add(atlas.sites_in(shard)[place].id, shard, slots);
+    }
   }
   needs.of_lane = [atlas = atlas.shared_from_this(), near = std::move(near), finals](config::Lane lane) {
     const Shard shard = store::shard_of(lane);

@@ -1,0 +1,57 @@
+# Judging only the lanes that have traffic
+
+**Problem.** Every pair of sites had 1.1 KB of state, was asked about at each slot, had an entry in each second's needs, and was listed in every block's header.
+1,000 sites make 500,000 lanes, of which 20,000 had traffic. The event loop filled up, and rows took 46 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One set of seconds that is final for all lanes, with exceptions | Not built. A site that is added later would inherit it, and one late site makes all its lanes exceptions. |
+| One state for each group of lanes that are alike | Not built. Sites' batches come at different times, so the groups would split at every slot. |
+| **Seconds for each site.** A lane has those that both its sites have. | Kept. A lane with anything to judge wakes, and runs the same code as before. |
+
+Three things had to be in the chain, because another replica may finish a second:
+
+- **Withheld seconds.** One site has a slice, and the other reports later with none, since all was lost. The next proposer reads only the second site.
+- **Fingerprints.** Sites with different settings get rows with no traffic at all, and they too may report at different times.
+- **No second in vain.** A site gains a second only if that makes it final in some lane. Otherwise a shard's span would grow, and `recover` would close seconds that never were final.
+
+## Counted work
+
+`count_work`, on `wide.toml` with eight hubs and three collectors. The count of final rows is the same. "After" also has [fuller blocks](fuller-blocks.md), and others' small changes of that hour.
+
+| | 100 sites, 4 hubs each, 8 s | | 200 sites, 1 hub each, 7 s | |
+|---|---|---|---|---|
+| | Before | After | Before | After |
+| Collectors' instructions, millions | 5,237 | 3,005 | | |
+| CPU seconds in user mode, probes included | | | 9.3 | 4.7 |
+| MB written to disks | 26.3 | 15.0 | 50.0 | 15.1 |
+| MB between collectors | 14.0 | 9.6 | 22.6 | 10.1 |
+
+Of the 3,005, matching and scouting now take 31%, the agenda's reviews 14%, skims 9% and needs 2%.
+
+## What failed
+
+The first real run, `many.py 400 40 2`, took 66 s to final. The shared machine was at a load average of 280 and its disk stalled for seconds, but the profile showed lanes being reviewed again.
+Our reading is that sites which start or fall behind all look odd, so that every lane woke just when there was least time. Waking for seconds that can have no rows now waits a second for each 50 sites, and ten times that under strain.
+
+| One run each | Load average | Collectors' cores | Of those, loops | Worst time to final |
+|---|---|---|---|---|
+| Before | 120 to 180 | 3.53 | 1.13 | 4.1 s |
+| Waking at once | 280 | 3.07 | 1.30 | 66 s |
+| With patience | 260 | 3.37 | 0.69 | 19 s |
+
+Every row checked was right. The last two were starved, and read their input again, so **these runs do not show the goal of 3 s at 1,000 sites**.
+
+At first every lane began asleep. A collector that took a shard over then skimmed all that waited in one long job, and showed no lag meanwhile.
+So the simulation at twice the capacity never thinned. A shard with no more lanes than sites now begins with all awake.
+
+On paper, a lane first slept through any late probe. But then a dead edge probe would have kept the `wan` roll-ups of a thin lane provisional for hours. Such lanes now wake.
+
+## Left
+
+- Each shard still reads every site's headers, so that work goes with 48 times the probes. One skim for all of a collector's shards would end it.
+- The atlas keeps 88 bytes for each lane. Needs and the status pass over all lanes, though with little work for each.
+- A site whose axis error is over 0.6 s keeps all its lanes awake.
+- A shard still has one live judge. One lane dominates a busy shard, so judges by lane would gain little. Judges by direction would double that lane's joins. Neither was built.
