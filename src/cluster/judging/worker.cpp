@@ -478,6 +478,17 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
   }
 }
 
+RangeSet Worker::reviewed_seconds(config::Lane lane) const {
+  const match::Reviews& reviews = *context_.notices->reviewer().reviews();
+  RangeSet closed;
+  for (const config::SiteId site : agenda_->atlas().sites_of(lane)) {
+    for (const config::ProbeId probe : agenda_->atlas().sites().at(site)) {
+      if (reviews.contains(probe)) closed |= reviews.at(probe).closed;
+    }
+  }
+  return closed;
+}
+
 void Worker::collect(const results::Query& query, Provisional& provisional) {
   SlotRange seconds = seconds_read_by(query);
   if (seconds.begin < context_.heads_known_from) {
@@ -488,12 +499,17 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   const SlotRange past{earliest_slot, std::max(whole_second(context_.wall_now() - 500ms), provisional.losses_before)};
   const SlotRange shown_with_losses{seconds.begin, std::min(seconds.end, provisional.losses_before)};
   Agenda::SecondsByLane unshown;
+  // Another replica may not have read a review, and would take its losses back. So these are judged as if none were
+  // closed.
+  Agenda::SecondsByLane reviewed;
   // A standby has skimmed nothing, and so cannot tell which lanes have traffic.
   for (const uint32_t index : lanes_for(query, seconds, !acting_ || !shown_with_losses.empty())) {
     const config::Lane lane = agenda_->lanes()[index].lane;
     note_silences(index, query, seconds, provisional.silences);
     if (!agenda_->open(index).overlaps(seconds)) continue;
-    const RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) : agenda_->open(index) & past) & seconds;
+    RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) : agenda_->open(index) & past) & seconds;
+    if (agenda_->open(index).overlaps(shown_with_losses))
+      absent |= reviewed[index] = reviewed_seconds(lane) & agenda_->open(index) & shown_with_losses;
     if (agenda_->open(index).overlaps(shown_with_losses) &&
         (agenda_->may_have_lost_input(index, shown_with_losses) ||
          (acting_ && (agenda_->outdated(index) - absent).overlaps(shown_with_losses))))
@@ -507,9 +523,11 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   // A second can count as unshown and still have a draft, as when it was withdrawn with a job under way.
   // One that has gone back to being idle will never be judged again, so its draft says nothing.
   const auto takes_draft = [&](const Question& question) {
+    const auto is_among = [&](const Agenda::SecondsByLane& all) {
+      return all.contains(question.lane_index) && all.at(question.lane_index).contains(question.second);
+    };
     return concerns(question.lane) && agenda_->open(question.lane_index).contains(question.second) &&
-           !(judges && unshown.contains(question.lane_index) &&
-             unshown.at(question.lane_index).contains(question.second));
+           !is_among(reviewed) && !(judges && is_among(unshown));
   };
   board_.collect(seconds, query.kind, takes_draft, provisional.verdicts);
   const auto leave_out = [&](SlotRange some) {
@@ -519,7 +537,8 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   };
   if (!judges) return leave_out(seconds);
   Docket docket = *agenda_->docket(unshown, final());
-  docket.reviews = context_.notices->reviewer().reviews();
+  docket.reviews =
+      shown_with_losses.empty() ? context_.notices->reviewer().reviews() : std::make_shared<const match::Reviews>();
   leave_out({docket.questions.back().second + 1, latest_slot});
   provisional.dockets.emplace_back(shard_, std::move(docket));
 }

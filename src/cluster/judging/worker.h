@@ -152,6 +152,8 @@ class Worker {
   [[nodiscard]] std::vector<uint32_t> lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const;
   void run_live(std::optional<Docket> docket, Slot oldest);
   void resume_reviewed();
+  /// Those that the review of any of the lane's probes is known to have closed.
+  [[nodiscard]] RangeSet reviewed_seconds(config::Lane lane) const;
   void note_silences(size_t lane_index, const results::Query& query, SlotRange seconds, results::Silences& all) const;
   [[nodiscard]] bool committing() const;
   [[nodiscard]] const Chains::Tip& tip() const { return context_.chains.tip(shard_); }

@@ -96,6 +96,27 @@ TEST_F(ReviewPatience, ABacklogOutlastsEtcdAndACollector) {
   for (const char* name : {"c1", "c3"}) EXPECT_EQ(rig.await_final(name, seconds.begin, seconds.end, 20s), "");
 }
 
+// Another collector may not have read the review, and would take the loss back.
+TEST_F(ReviewPatience, ALossThatRestsOnAReviewIsPendingUntilItIsFinal) {
+  const SlotRange seconds = outage(20s);
+  const std::string key = fmt::format("review/{}", config::id_of("s1-h"));
+  for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::disk, 400ms);
+  while (!rig.world.etcd().entries.contains(key) && rig.now() < seconds.end + 30) rig.world.run_for(1ms);
+  rig.world.run_for(20ms);
+  for (const auto& [name, server] : rig.servers) {
+    rig.world.set_cut(name, fakes::etcd_name, true);
+    server.host->set_pool_delay(Pool::disk, 1ms);
+  }
+  rig.world.run_for(8s);
+  uint64_t pending = 0;
+  for (const results::Row& row : rig.paths("c1", seconds.begin, seconds.end).rows) {
+    if (row.state == results::State::final) continue;
+    EXPECT_EQ(row.lost, 0);
+    pending += row.pending;
+  }
+  EXPECT_GT(pending, 0);
+}
+
 TEST_F(ReviewPatience, ThoseThatEtcdHasLostAreWrittenBack) {
   EXPECT_LT(time_to_final(outage(20s)) / 1s, 10);
   Registry::Entries& entries = rig.world.etcd().entries;
