@@ -41,12 +41,16 @@ void DenseStart::write(BitWriter& out, const Legend& legend) const {
 }
 
 void DenseStart::read(BitReader& in, const Legend& legend) {
-  rows.clear();
-  for (size_t left = in.code(rows_order) % most_rows + 1; left > 0; --left) {
+  rows.resize(in.code(rows_order) % most_rows + 1);
+  for (Row& row : rows) {
     const uint64_t kind = in.code(kind_order);
-    if (kind >= legend.kinds.size()) return in.reject();
+    if (kind >= legend.kinds.size()) {
+      rows.clear();
+      return in.reject();
+    }
     const Scale& scale = legend.kinds[kind].scale;
-    rows.push_back({static_cast<uint32_t>(kind), scale.base + static_cast<int64_t>(in.code(scale.order))});
+    row.kind = static_cast<uint32_t>(kind);
+    row.least_delay = scale.base + static_cast<int64_t>(in.code(scale.order));
   }
 }
 

@@ -22,7 +22,9 @@ bool next_wanted_flow(SheetReader& reader, const LazySheet& sheet, const MergeRu
     const FlowKey& flow = reader.flow();
     if (rules.last_source && compare_addresses(flow.src, *rules.last_source) > 0) return false;
     if (rules.end_flow && flow >= *rules.end_flow) return false;
-    if (!rules.wants_flow || rules.wants_flow(flow)) return true;
+    if (rules.wants_flow && !rules.wants_flow(flow)) continue;
+    if (!rules.wants_peaks) return true;
+    if (Outline peaks; !reader.skim_peaks(peaks) || rules.wants_peaks(peaks)) return true;
   }
   return false;
 }

@@ -37,8 +37,10 @@ struct MergeRules {
   std::optional<Address> last_source;              ///< A sheet is read no further than this address.
   std::span<const FlowKey> only_flows;             ///< In order. Empty to take all.
   std::function<bool(const FlowKey&)> wants_flow;  ///< Empty to take all.
-  LabelFilter wants_label;                         ///< Empty to take all.
-  size_t most_open_bytes = SIZE_MAX;               ///< The merge fails if it needs more at once.
+  /// If given, a flow may be passed over in a sheet where this rejects the peaks of its rows.
+  std::function<bool(const Outline&)> wants_peaks;
+  LabelFilter wants_label;            ///< Empty to take all.
+  size_t most_open_bytes = SIZE_MAX;  ///< The merge fails if it needs more at once.
 };
 
 /// One thread at a time may use it. It keeps its memory from one merge to the next.

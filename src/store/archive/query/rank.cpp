@@ -72,7 +72,12 @@ Result<> offer_rows(Scanner& scanner, Walk& walk, Refs refs, Leaders& leaders,
     return score >= leaders.to_beat() &&
            leaders.could_take(score, walk.interval().begin, scanner.direction_of(refs.front()), flow);
   };
-  return scanner.scan(walk, refs, {.only_flows = only, .filter = beats}, [&](const Row& row) {
+  Scanner::Selection selection{.only_flows = only, .filter = beats};
+  if (scanner.query().order != Order::loss)
+    selection.wants_peaks = [&](const results::Outline& peaks) {
+      return score_of(scanner.query(), peaks) >= leaders.to_beat();
+    };
+  return scanner.scan(walk, refs, selection, [&](const Row& row) {
     leaders.offer(results::position_of(row), score);
     return true;
   });
@@ -140,24 +145,57 @@ Result<> offer_sums(Scanner& scanner, Walk& walk, Refs refs, Leaders& leaders) {
   return offer_rows(scanner, walk, theirs, leaders, {}, flows);
 }
 
-/// A row's maximum is that of one of its sheets, so these are read one by one, the most promising first.
-Result<> offer_peaks(Scanner& scanner, Walk& walk, Leaders& leaders) {
-  std::vector<std::pair<int64_t, const Walk::Ref*>> sheets;
+/// A sheet, or the minutes of one direction's hour that a shortcut has only the peaks of.
+struct Prospect {
+  int64_t peak = 0;
+  const Walk::Ref* ref = nullptr;
+  size_t sheets_read = 0;  ///< Of such an hour. Its peak is that of the next.
+
+  /// Among equals the first comes first, so that ties are soon settled.
+  bool operator<(const Prospect& other) const { return peak != other.peak ? peak < other.peak : ref > other.ref; }
+};
+using Prospects = std::priority_queue<Prospect>;
+
+Prospects prospects_in(const Scanner& scanner, const Walk& walk, int64_t least) {
+  std::vector<Prospect> all;
   for (const auto& group : walk.groups()) {
     for (const Walk::Ref& ref : group) {
-      if (const int64_t peak = score_of(scanner.query(), *ref.outline); peak >= leaders.to_beat())
-        sheets.emplace_back(peak, &ref);
+      if (const int64_t peak = score_of(scanner.query(), *ref.outline); peak >= least) all.push_back({peak, &ref});
     }
   }
-  std::ranges::stable_sort(sheets, std::greater(), [](const auto& sheet) { return sheet.first; });
-  for (const auto& [peak, ref] : sheets) {
-    if (peak < leaders.to_beat()) break;
-    if (!leaders.could_take(peak, walk.interval().begin, scanner.direction_of(*ref), ref->outline->first)) continue;
-    SOJOURN_TRY(ref->table() != Table::peaks
-                    ? offer_rows(scanner, walk, {ref, 1}, leaders)
-                    : scanner.plan().walk_behind(
-                          *ref, period_at(Tier::hours, ref->entry->time), scanner.walk_rules(Table::flows),
-                          [&](Walk& minutes, Refs) { return offer_peaks(scanner, minutes, leaders); }));
+  return Prospects({}, std::move(all));
+}
+
+bool could_lead(Scanner& scanner, const Walk& walk, const Prospect& one, const Leaders& leaders) {
+  return leaders.could_take(one.peak, walk.interval().begin, scanner.direction_of(*one.ref), one.ref->outline->first);
+}
+
+/// Reads as many of the hour's sheets again as have been read, and puts it back if it has more.
+Result<> offer_more_of(Scanner& scanner, const Prospect& hour, Prospects& prospects, Leaders& leaders) {
+  const auto read = [&](Walk& minutes, Refs) -> Result<> {
+    Prospects sheets = prospects_in(scanner, minutes, leaders.to_beat());
+    const size_t end = 2 * hour.sheets_read + 2;
+    for (size_t place = 0; place < end && !sheets.empty(); ++place, sheets.pop()) {
+      if (place >= hour.sheets_read && could_lead(scanner, minutes, sheets.top(), leaders))
+        SOJOURN_TRY(offer_rows(scanner, minutes, {sheets.top().ref, 1}, leaders));
+    }
+    // A sheet that peaks above the hour's brief flows does so with a flow that has a sum.
+    if (!sheets.empty()) prospects.push({std::min(hour.peak, sheets.top().peak), hour.ref, end});
+    return {};
+  };
+  return scanner.plan().walk_behind(*hour.ref, period_at(Tier::hours, hour.ref->entry->time),
+                                    scanner.walk_rules(Table::flows), read);
+}
+
+/// A row's maximum is that of one of its sheets, so these are read one by one, the most promising first.
+Result<> offer_peaks(Scanner& scanner, Walk& walk, Leaders& leaders) {
+  Prospects prospects = prospects_in(scanner, walk, leaders.to_beat());
+  while (!prospects.empty() && prospects.top().peak >= leaders.to_beat()) {
+    const Prospect next = prospects.top();
+    prospects.pop();
+    if (!could_lead(scanner, walk, next, leaders)) continue;
+    SOJOURN_TRY(next.ref->table() == Table::peaks ? offer_more_of(scanner, next, prospects, leaders)
+                                                  : offer_rows(scanner, walk, {next.ref, 1}, leaders));
   }
   return {};
 }

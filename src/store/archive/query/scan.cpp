@@ -122,6 +122,7 @@ results::MergeRules Scanner::rules_for(const Selection& selection) {
                             .classes = asked.by_dscp && rolls_up,
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
+                            .wants_peaks = selection.wants_peaks,
                             .most_open_bytes = most_open_bytes};
   if (const auto sources = sources_of(asked)) {
     rules.first_flow = std::max(rules.first_flow, FlowKey{.src = sources->first});

@@ -17,6 +17,7 @@ class Scanner {
     std::span<const FlowKey> only_flows;  ///< In order.
     Filter filter;
     results::Segments final_segments = results::every_segment;  ///< The others count as provisional.
+    std::function<bool(const results::Outline&)> wants_peaks;   ///< As in MergeRules.
   };
 
   Scanner(Plan& plan, std::span<const Source> sources) : plan_(plan), sources_(sources) {}
