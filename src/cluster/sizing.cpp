@@ -15,9 +15,9 @@ constexpr double input_bytes = 17;
 constexpr double result_bytes = 4;
 // With the reference load's flows, and with the shortcuts (journal/dense-minutes.md).
 constexpr double minute_bytes_a_record = 0.38;
-constexpr double minute_bytes_a_direction = 1400;
-constexpr double hour_bytes_a_direction = 6000;
-constexpr double hour_bytes_a_pool = 900;
+constexpr double minute_bytes_a_direction = 2200;
+constexpr double hour_bytes_a_direction = 18e3;
+constexpr double hour_bytes_a_pool = 1600;
 /// The default cap's share of the disk.
 constexpr double usable_share = 0.8;
 // Between two collectors, each way and each second (journal/K83.md).

@@ -113,7 +113,7 @@ std::string to_hex(const Hash& hash) { return fmt::format("{:02x}", fmt::join(ha
 Bytes encode_body(std::span<const match::Verdict* const> verdicts) {
   Labels labels;
   std::vector<Sheet> sheets;
-  SheetWriter writer(labels, sheets, false);
+  SheetWriter writer(labels, sheets);
   for (const match::Verdict* verdict : verdicts) {
     for (const RowKind kind : {RowKind::path, RowKind::flow})
       write_sheets(*verdict, kind, &match::SegmentVerdict::settled, writer);

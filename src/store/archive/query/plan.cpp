@@ -45,7 +45,7 @@ LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t
   results::Labels labels;
   std::vector<results::Sheet> sheets;
   const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
-  results::SheetWriter writer(labels, sheets, false);
+  results::SheetWriter writer(labels, sheets);
   results::write_sheets(verdict, kind, is_open, writer, only_flows);
   LooseSheets loose;
   ByTable<ListingBuilder> builders;
