@@ -104,6 +104,7 @@ Result<> run_daemon(DaemonSettings settings) {
   probe.secret = *secret;
   probe.resolve = resolve_host;
   probe.capture = source.kind();
+  probe.may_use_thread = probe.capture != packet::CaptureKind::file;
   // A large file takes long to look through, and until the probe has said hello, collectors do not wait for it.
   if (probe.capture == packet::CaptureKind::file) probe.file_begins = packet::first_stamp_of(settings.file);
   return run(loop, **disk, **transport, source, std::move(settings));

@@ -148,7 +148,8 @@ class Probe::State {
     packet::SamplerSettings sampling = sampling_;
     if (settings_.capture != CaptureKind::file) sampling.feeds = feed_.feeds();
     if (settings_.file_begins) sampling.feeds.left_groups = feed_.groups_left_before(*settings_.file_begins);
-    return {sampling, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
+    return {sampling, self().id,   settings_.capture,       incarnation_, resume_at, batch_bytes(),
+            true,     generation_, settings_.may_use_thread};
   }
 
   void remember_feeds() {

@@ -19,6 +19,7 @@ struct ProbeSettings {
   Resolver resolve;
   std::optional<Nanos> file_begins;  ///< As in SpoolSettings.
   Levels levels = levels_of_this_release();
+  bool may_use_thread = false;  ///< As in SealerSettings.
 };
 
 [[nodiscard]] Result<> check_settings(const ProbeSettings& settings);

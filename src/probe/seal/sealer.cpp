@@ -2,12 +2,10 @@
 
 #include <utility>
 
-#include "batch/multicast.h"
-#include "batch/slicer.h"
 #include "probe/seal/axis.h"
-#include "probe/seal/circuit_watch.h"
 #include "probe/seal/intake.h"
 #include "probe/seal/notice_pad.h"
+#include "probe/seal/slicing_stage.h"
 #include "probe/seal/stamp_grain.h"
 
 namespace sojourn::probe {
@@ -114,7 +112,7 @@ struct Sealer::State {
     intake.samplers().plan(to_axis, intake.sealed_until());
     if (progress.watching_since) intake.watch_from(*progress.watching_since);
     intake.add(block, times, progress.shift, to_axis);
-    slicer.note(intake.take_outside_frames());
+    slicing.note(intake.take_outside_frames());
     if (block.ended) return finish();
     if (!progress.read_through) return;
     Nanos through =
@@ -168,8 +166,7 @@ struct Sealer::State {
   [[nodiscard]] Slot slot_of(Nanos time) const { return slot_at(tamed(time + offset_at(time).offset)); }
 
   void emit_gap(SlotRange slots, Reason reason) {
-    if (!slots.empty())
-      finished.push_back({batch::Gap{settings.probe, slots, settings.incarnation, reason}, renumbering.has_value()});
+    if (!slots.empty()) slicing.add_gap({settings.probe, slots, settings.incarnation, reason}, renumbering.has_value());
   }
 
   /// Moves the cursor to the start of a slot, and does not vouch for the part of it before `from`.
@@ -272,14 +269,10 @@ struct Sealer::State {
     const size_t budget_bytes = std::min(regime.wire_budget_bytes, most_batch_bytes);
     notices.write(batch.header, budget_bytes, consumed_at);
     batch.header.passing = intake.foreigners().hosts().take(*regime.settings.network, batch.header, budget_bytes);
-    slicer.follow(regime.settings.network);
-    slicer.fill(batch, samples, budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
-    circuits.note(batch, regime.settings.network);
-    for (std::string& warning : circuits.take_warnings()) intake.warn(std::move(warning));
-    batch::name_audiences(batch, *regime.settings.network);
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
-    finished.push_back({std::move(batch), renumbering.has_value()});
+    slicing.add_batch(std::move(batch), renumbering.has_value(),
+                      {samples, intake.take_sidelights(), regime.settings.network, budget_bytes});
   }
 
   void finish() {
@@ -289,8 +282,9 @@ struct Sealer::State {
       intake.impair({judged - 1ns + 1us, *reached + 2 * slot_length, Reason::not_capturing});
       seal_until(*reached + 1ns, Nanos::max());
     }
+    slicing.finish();
     if (cursor) return emit_gap({cursor->slot, latest_slot}, Reason::not_capturing);
-    finished.push_back({batch::Gap{settings.probe, {settings.resume_at, latest_slot}, settings.incarnation}});
+    slicing.add_gap({settings.probe, {settings.resume_at, latest_slot}, settings.incarnation}, true);
   }
 
   [[nodiscard]] batch::Report renumbered(batch::Report report) const {
@@ -325,8 +319,7 @@ struct Sealer::State {
   std::unique_ptr<CaptureClock> clock;
   Axis axis;
   Intake intake;
-  batch::Slicer slicer;
-  CircuitWatch circuits;
+  SlicingStage slicing{settings.may_use_thread};
   NoticePad notices;
   size_t most_batch_bytes = SIZE_MAX;
   uint64_t epoch;
@@ -342,7 +335,6 @@ struct Sealer::State {
   Nanos silence_vouched{};
   Nanos clock_gap{};
   bool ended = false;
-  std::vector<Sealed> finished;
 };
 
 Sealer::Sealer(const SealerSettings& settings) : state_(std::make_unique<State>(settings)) {}
@@ -351,7 +343,12 @@ Sealer& Sealer::operator=(Sealer&&) noexcept = default;
 Sealer::~Sealer() = default;
 
 void Sealer::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
-std::vector<Sealed> Sealer::take() { return std::exchange(state_->finished, {}); }
+std::vector<Sealed> Sealer::take() {
+  std::vector<Sealed> reports = state_->slicing.take();
+  for (std::string& warning : state_->slicing.take_warnings()) state_->intake.warn(std::move(warning));
+  return reports;
+}
+
 std::vector<std::string> Sealer::take_warnings() { return state_->intake.take_warnings(); }
 
 std::vector<std::string> Sealer::misplaced_subnets() const {
@@ -391,7 +388,7 @@ void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_bud
 
 void Sealer::limit_batches(size_t wire_bytes) { state_->most_batch_bytes = wire_bytes; }
 
-void Sealer::thin(batch::Thinning thinning) { state_->slicer.thin(thinning); }
+void Sealer::thin(batch::Thinning thinning) { state_->slicing.thin(thinning); }
 
 std::optional<batch::Report> Sealer::place(batch::Report report) const {
   if (!state_->renumbering) return std::nullopt;

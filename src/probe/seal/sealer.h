@@ -20,6 +20,8 @@ struct SealerSettings {
   bool fits_snap_length = false;
   /// Added to the incarnation of its batches, since an earlier sealer of the same run may have had their slots.
   uint64_t generation = 0;
+  /// A big batch is then finished on another thread, and comes out of a later take(). Its bytes are the same.
+  bool may_use_thread = false;
 };
 
 struct Sealed {
