@@ -3,8 +3,6 @@
 namespace sojourn::packet {
 namespace {
 
-/// No link carries more than this after the IP header, not even with jumbo frames.
-constexpr uint32_t longest_unmerged = 16 * 1024;
 /// Bad frames closer together than this share one impairment.
 constexpr Nanos impairment_gap = 10ms;
 
@@ -25,6 +23,24 @@ bool may_be_private_tunnel(const IpPacket& packet) {
   constexpr uint16_t well_known_ports = 1024;
   return packet.proto == protocol::udp && std::min(packet.src_port(), packet.dst_port()) >= well_known_ports &&
          !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
+}
+
+/// A batch says only which large frames it had, so of like ones within a millisecond the first and the last will do.
+void add_large(std::vector<LaneFrame>& frames, const LaneFrame& large) {
+  constexpr size_t most_looked_at = 8;
+  const auto is_like = [&](const LaneFrame& one) {
+    return one.direction == large.direction && one.peer == large.peer && one.data_bytes == large.data_bytes &&
+           one.is_datagram == large.is_datagram;
+  };
+  const std::span recent = std::span(frames).last(std::min(frames.size(), most_looked_at));
+  const auto last = std::find_if(recent.rbegin(), recent.rend(), is_like);
+  const auto first = last == recent.rend() ? last : std::find_if(last + 1, recent.rend(), is_like);
+  if (first != recent.rend() && first->stamp <= last->stamp && last->stamp <= large.stamp &&
+      static_cast<uint64_t>(large.stamp.count()) - first->stamp.count() < Nanos(1ms).count()) {
+    last->stamp = large.stamp;
+  } else {
+    frames.push_back(large);
+  }
 }
 
 Fate skip(uint64_t& count) {
@@ -178,11 +194,11 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
   const uint32_t data_bytes = tcp_data_of(packet);
   if (data_bytes <= usual_segment && !is_datagram) return;
   const auto [peer, direction] = filing_of(sighting.route);
-  out.lane_frames.push_back({.stamp = stamp,
-                             .peer = peer,
-                             .direction = direction,
-                             .data_bytes = static_cast<uint16_t>(std::min(data_bytes, longest_unmerged)),
-                             .is_datagram = is_datagram});
+  add_large(out.lane_frames, {.stamp = stamp,
+                              .peer = peer,
+                              .direction = direction,
+                              .data_bytes = static_cast<uint16_t>(std::min(data_bytes, longest_unmerged)),
+                              .is_datagram = is_datagram});
 }
 
 void Admission::describe(const Sighting& sighting, Trace& trace) const {

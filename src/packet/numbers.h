@@ -76,6 +76,8 @@ inline constexpr uint32_t ethernet_bytes = 14;
 /// The most data that a TCP segment can hold on a link with the usual MTU.
 inline constexpr uint32_t usual_segment = 1460;
 inline constexpr uint32_t longest_ordinary = usual_segment + 20;
+/// No link carries more than this after the IP header, not even with jumbo frames.
+inline constexpr uint32_t longest_unmerged = 16 * 1024;
 
 namespace protocol {
 inline constexpr uint8_t hop_by_hop = 0;

@@ -112,7 +112,14 @@ struct Sampler::State {
       return Fate::unusual;
     const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
     if (recipe == nullptr) [[unlikely]]
-      return add_tunnelled<Ipv6>(frame, start.header, start.held, row, out);
+      return add_uncommon<Ipv6>(frame, start.header, start.held, row, out);
+    return add_bare<Ipv6>(frame, start, recipe, row, out);
+  }
+
+  /// For a packet that is in no tunnel.
+  template <bool Ipv6>
+  [[SOJOURN_AVX2, gnu::always_inline]] Fate add_bare(const Frame& frame, IpStart start, const Recipe* recipe,
+                                                     size_t row, Sampled& out) {
     if (admission.blind_spots().may_bypass_mirror(frame)) [[unlikely]]
       return Fate::unusual;
     const Fate fate = admission.admit_ordinary(
@@ -150,12 +157,25 @@ struct Sampler::State {
     admission.note_if_hollow(frame, &packet, out);
   }
 
-  /// For an ordinary packet in one tunnel.
   template <bool Ipv6>
-  [[SOJOURN_AVX2, gnu::noinline]] Fate add_tunnelled(const Frame& frame, const uint8_t* header, uint32_t held,
-                                                     size_t row, Sampled& out) {
+  [[SOJOURN_AVX2, gnu::noinline]] Fate add_large(const Frame& frame, IpStart start, const Recipe* recipe, size_t row,
+                                                 Sampled& out) {
+    const Fate fate = add_bare<Ipv6>(frame, start, recipe, row, out);
+    const IpPacket packet = plain_packet<Ipv6>(start);
+    if (fate == Fate::hashed) admission.note_if_large(frame.stamp, {&packet, &packet, admission.route_of(packet)}, out);
+    return fate;
+  }
+
+  /// For an ordinary packet in one tunnel, or a large one in none.
+  template <bool Ipv6>
+  [[SOJOURN_AVX2, gnu::noinline]] Fate add_uncommon(const Frame& frame, const uint8_t* header, uint32_t held,
+                                                    size_t row, Sampled& out) {
     const IpStart outer{header, held, Ipv6};
     const IpPacket tunnel = plain_packet<Ipv6>(outer);
+    if (tunnel.length > longest_ordinary) {
+      if (const Recipe* recipe = shortcut.recipe_for<Ipv6, true>(outer))
+        return add_large<Ipv6>(frame, outer, recipe, row, out);
+    }
     if (!is_plain<Ipv6>(outer) || held < tunnel.transport - header || tunnel.length > UINT16_MAX) return Fate::unusual;
     admission.blind_spots().note_outermost(frame, tunnel);
     if (admission.blind_spots().is_anothers_mirror(frame, tunnel)) return Fate::unusual;
@@ -338,7 +358,7 @@ struct Sampler::State {
 
   template <bool Ipv6, typename Kept>
   [[SOJOURN_AVX2, gnu::always_inline]] bool keep_ordinary(const IpStart& start, size_t row, Kept& kept) {
-    const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
+    const Recipe* recipe = shortcut.recipe_for<Ipv6, true>(start);
     if (recipe == nullptr) return false;
     const IpPacket packet = plain_packet<Ipv6>(start);
     if (admission.rates().may_apply_rule(packet)) return false;

@@ -132,12 +132,12 @@ class Shortcut {
   Shortcut(const Shortcut&) = delete;
   Shortcut& operator=(const Shortcut&) = delete;
 
-  /// Null unless the packet is ordinary and holds all that is hashed.
-  template <bool Ipv6>
+  /// Null unless the packet is ordinary and holds all that is hashed. With `Large`, a jumbo frame's will do too.
+  template <bool Ipv6, bool Large = false>
   [[nodiscard, gnu::always_inline]] const Recipe* recipe_for(const IpStart& start) const {
     constexpr uint32_t ip_bytes = Ipv6 ? ipv6_header_bytes : ipv4_header_bytes;
     const IpPacket packet = plain_packet<Ipv6>(start);
-    if (!is_plain<Ipv6>(start) || packet.length > longest_ordinary) [[unlikely]]
+    if (!is_plain<Ipv6>(start) || packet.length > (Large ? longest_unmerged : longest_ordinary)) [[unlikely]]
       return nullptr;
     const Recipe* recipe = by_protocol_[packet.proto] + std::min(packet.length, most_hashed_bytes);
     if (start.held < ip_bytes + recipe->least_held || port::is_tunnel(packet.transport + 2)) [[unlikely]]

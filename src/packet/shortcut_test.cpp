@@ -66,10 +66,27 @@ TEST(Shortcut, SparesTheSameFieldsAsTheGeneralPathDoes) {
   }
 }
 
+TEST(Shortcut, ARunOfLargeFramesLeavesANoteEachMillisecondAndOneAtItsEnd) {
+  const Bytes jumbo = ethernet(ipv4(17, udp(counting(8000))));
+  std::vector<Frame> frames(10'000, frame_of(jumbo));
+  for (Nanos stamp = 1s; Frame & frame : frames) frame.stamp = stamp += 1us;
+  Sampled sampled;
+  Sampler(settings_at("a", 16)).sample(frames, sampled);
+  std::erase_if(sampled.lane_frames, [](const LaneFrame& frame) { return !frame.is_datagram; });
+  // The first frames are counted singly, and those counts come between the notes.
+  ASSERT_EQ(std::ranges::count_if(sampled.lane_frames, [](const LaneFrame& frame) { return frame.stamp > 1005ms; }), 6);
+  EXPECT_EQ(sampled.lane_frames.front().stamp, frames.front().stamp);
+  EXPECT_EQ(sampled.lane_frames.back().stamp, frames.back().stamp);
+}
+
 TEST(Shortcut, JudgesDamagedFramesOfEveryFramingAsTheGeneralPathDoes) {
   const std::vector<Bytes> originals{ipv4(17, udp(counting(90))),
                                      ipv4(17, udp(counting(5), 7001)),
                                      ipv4(6, tcp(counting(1460))),
+                                     ipv4(6, tcp(counting(1461))),
+                                     ipv4(17, udp(counting(2000))),
+                                     ipv6(6, tcp(counting(1500))),
+                                     carrier(17, udp(counting(1600))),
                                      ipv4(1, counting(8)),
                                      ipv6(6, tcp({})),
                                      ipv6(17, udp(counting(70), 4788)),
