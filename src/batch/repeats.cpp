@@ -33,6 +33,11 @@ template <typename Item, size_t Size>
   items[0] = item;
 }
 
+size_t first_place_of(const packet::Sample& sample) {
+  constexpr uint64_t odd = 0x9e3779b97f4a7c15;  // Scatters a flood whose checks count up.
+  return sample.digest + (sample.check * odd >> 32);
+}
+
 }  // namespace
 
 std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples, Nanos loss_wait) {
@@ -54,6 +59,7 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples, Nano
       const Bucket& bucket = bucket_of(*by_time_[index + lookahead]);
       __builtin_prefetch(&bucket.tags);
       __builtin_prefetch(&bucket.memos);
+      __builtin_prefetch(&groups_[first_place_of(*by_time_[index + lookahead]) & (groups_.size() - 1)]);
     }
     add(*by_time_[index]);
   }
@@ -72,8 +78,7 @@ void RepeatFinder::make_room(size_t samples) {
 }
 
 [[gnu::always_inline]] inline RepeatFinder::Group& RepeatFinder::group_of(const packet::Sample& sample) {
-  constexpr uint64_t odd = 0x9e3779b97f4a7c15;  // Scatters a flood whose checks count up.
-  for (size_t place = sample.digest + (sample.check * odd >> 32);; ++place) {
+  for (size_t place = first_place_of(sample);; ++place) {
     Group& group = groups_[place & (groups_.size() - 1)];
     if (group.records == 0) return group;
     const packet::Sample& member = *kept_[group.last].sample;
