@@ -1,6 +1,4 @@
 // Runs in the NIC's driver for each frame: stamps it, and copies its head into this core's ring. It parses nothing.
-//
-// Frames are read only through helpers, since comparing pointers into one takes CAP_PERFMON on some kernels.
 #include <linux/bpf.h>
 // libbpf's header needs the kernel's types.
 #include <bpf/bpf_helpers.h>
@@ -21,8 +19,34 @@ MAPPED_ARRAY(pools, struct XdpPool);
 MAPPED_ARRAY(cores, struct XdpCore);
 MAPPED_ARRAY(blocks, struct XdpBlock);
 
+// Much quicker than the kernel's helper. 0 unless it is a head or a shorter frame, in one piece.
+XDP_INLINE int copy_words(struct xdp_md* frame, __u8* to, __u64 held) {
+  const __u8* from = (const __u8*)(long)frame->data;
+  const __u8* end = (const __u8*)(long)frame->data_end;
+  if (held == xdp_head_bytes && from + xdp_head_bytes <= end) {
+    *(__u32*)to = *(const __u32*)from;
+#pragma unroll
+    for (int at = xdp_head_bytes % 8; at < xdp_head_bytes; at += 8) *(__u64*)(to + at) = *(const __u64*)(from + at);
+    return 1;
+  }
+  __u64 last = held - 8;
+  barrier_var(last);
+  if (last > xdp_head_bytes - 8) return 0;
+#pragma unroll
+  for (int at = 0; at + 8 <= xdp_head_bytes; at += 8) {
+    if (from + at + 8 > end) break;
+    *(__u64*)(to + at) = *(const __u64*)(from + at);
+  }
+  const __u8* last_word = from + last;
+  barrier_var(last_word);
+  if (last_word + 8 > end) return 0;
+  *(__u64*)(to + last) = *(const __u64*)last_word;
+  return 1;
+}
+
 // 0 if there is no room. `key` is room for an index.
-XDP_INLINE int write_frame(struct xdp_md* frame, struct XdpPool* pool, struct XdpCore* core, __u32* key) {
+XDP_INLINE int write_frame(struct xdp_md* frame, struct XdpPool* pool, struct XdpCore* core, __u32* key,
+                           int copies_words) {
   *key = core->block;
   struct XdpBlock* block = bpf_map_lookup_elem(&blocks, key);
   if (block && xdp_ends_block(core->offset)) {
@@ -42,13 +66,14 @@ XDP_INLINE int write_frame(struct xdp_md* frame, struct XdpPool* pool, struct Xd
   // Older verifiers learn nothing from a comparison with 0, so it wraps round.
   held -= 1;
   barrier_var(held);
-  if (held >= xdp_whole_bytes || bpf_xdp_load_bytes(frame, 0, record->bytes, held + 1) != 0) return 0;
+  if (held >= xdp_whole_bytes) return 0;
+  const int is_copied = copies_words && copy_words(frame, record->bytes, held + 1);
+  if (!is_copied && bpf_xdp_load_bytes(frame, 0, record->bytes, held + 1) != 0) return 0;
   xdp_commit(core, record->held);
   return 1;
 }
 
-SEC("xdp.frags")
-int sojourn_capture(struct xdp_md* frame) {
+XDP_INLINE int capture(struct xdp_md* frame, int copies_words) {
   __u32 key = 0;
   struct XdpPool* pool = bpf_map_lookup_elem(&pools, &key);
   if (!pool) return XDP_ABORTED;
@@ -61,9 +86,16 @@ int sojourn_capture(struct xdp_md* frame) {
   if (!XDP_LOAD(core->is_writing)) {
     XDP_PUBLISH(core->is_writing, 1);
     barrier();
-    is_written = write_frame(frame, pool, core, &key);
+    is_written = write_frame(frame, pool, core, &key, copies_words);
     XDP_PUBLISH(core->is_writing, 0);
   }
   if (!is_written) __sync_fetch_and_add(&core->dropped, 1);
   return XDP_LOAD(pool->passes_on) ? XDP_PASS : XDP_DROP;
 }
+
+SEC("xdp.frags")
+int sojourn_capture(struct xdp_md* frame) { return capture(frame, 1); }
+
+// For kernels that let a program compare pointers into a frame only with CAP_PERFMON.
+SEC("xdp.frags")
+int sojourn_plain(struct xdp_md* frame) { return capture(frame, 0); }

@@ -15,15 +15,26 @@ extern const char xdp_object_end asm("_binary_program_bpf_end");
 namespace sojourn::packet {
 
 Result<XdpProgram> XdpProgram::load(std::optional<uint32_t> link_mbps) {
+  auto quick = load_named("sojourn_capture", link_mbps);
+  return quick ? std::move(quick) : load_named("sojourn_plain", link_mbps);
+}
+
+Result<XdpProgram> XdpProgram::load_named(std::string_view entry, std::optional<uint32_t> link_mbps) {
   libbpf_set_print(nullptr);
   const int cores = libbpf_num_possible_cpus();
   if (cores <= 0) return fail("/sys does not say how many cores there are");
   const size_t blocks = xdp_blocks_for(link_mbps, cores);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(&xdp_object_begin, &xdp_object_end - &xdp_object_begin, nullptr), bpf_object__close);
+  if (!object) return fail("libbpf cannot read the XDP program ({})", errno_text());
+  bpf_program* chosen = nullptr;
+  for (bpf_program* one = nullptr; (one = bpf_object__next_program(object.get(), one)) != nullptr;) {
+    if (bpf_program__name(one) == entry) chosen = one;
+    bpf_program__set_autoload(one, one == chosen);
+  }
   const auto array = [&](const char* name) { return bpf_object__find_map_by_name(object.get(), name); };
-  if (!object || bpf_map__set_max_entries(array("cores"), cores) != 0 ||
-      bpf_map__set_max_entries(array("blocks"), blocks) != 0 || bpf_object__load(object.get()) != 0) {
+  if (bpf_map__set_max_entries(array("cores"), cores) != 0 || bpf_map__set_max_entries(array("blocks"), blocks) != 0 ||
+      bpf_object__load(object.get()) != 0) {
     if (errno == EPERM) return fail("XDP takes CAP_BPF and CAP_NET_ADMIN");
     return fail("the kernel refuses the XDP program, which needs Linux 5.18 and {} MiB ({})",
                 blocks * sizeof(XdpBlock) >> 20, errno_text());
@@ -39,8 +50,7 @@ Result<XdpProgram> XdpProgram::load(std::optional<uint32_t> link_mbps) {
   loaded.memory_ = {static_cast<XdpPool*>(loaded.mappings_[0].get()),
                     {static_cast<XdpCore*>(loaded.mappings_[1].get()), static_cast<size_t>(cores)},
                     {static_cast<XdpBlock*>(loaded.mappings_[2].get()), blocks}};
-  loaded.program_ =
-      Descriptor(fcntl(bpf_program__fd(bpf_object__next_program(object.get(), nullptr)), F_DUPFD_CLOEXEC, 0));
+  loaded.program_ = Descriptor(fcntl(bpf_program__fd(chosen), F_DUPFD_CLOEXEC, 0));
   return loaded;
 }
 

@@ -55,6 +55,10 @@ struct Listener {
     }
   }
 
+  void await_frames(size_t count) {
+    for (const Nanos end = now() + 20s; frames.size() < count && now() < end;) read_through(now());
+  }
+
   [[nodiscard]] bool is_impaired(Nanos stamp, std::optional<Reason> reason = {}) const {
     return std::ranges::any_of(impairments, [&](const Impairment& one) {
       return one.reason == reason.value_or(one.reason) && one.begin <= stamp && stamp <= one.end;
@@ -79,6 +83,8 @@ class Xdp : public testing::Test {
     const auto attach = [](XdpProgram program) { return program.attach(link_of("tap0").index); };
     if (const Result<> tried = XdpProgram::load(1).and_then(attach); !tried) GTEST_SKIP() << tried.error().message;
     sender = Descriptor(socket(AF_PACKET, SOCK_RAW, 0));
+    // Just after a link comes up, its queue may still discard frames and report success.
+    ASSERT_TRUE(set_option(sender, SOL_PACKET, PACKET_QDISC_BYPASS, 1));
   }
   void TearDown() override { setns(original_namespace.get(), CLONE_NEWNET); }
 
@@ -108,12 +114,29 @@ TEST_F(Xdp, FramesOfEverySizeComeWithTheirLengthsAndTheTimeOfDay) {
     const Bytes sent = ethernet(ipv4(6, tcp(counting(size - 54))));
     const Nanos before = now();
     send(sent);
-    while (listener.frames.empty()) listener.read_through(now());
+    listener.await_frames(1);
     ASSERT_EQ(listener.frames.size(), 1);
     const Frame frame = std::exchange(listener.frames, {}).front();
     EXPECT_EQ(frame.wire_length, size);
     EXPECT_TRUE(std::ranges::equal(frame.bytes, frame_of(sent, 1, 244).bytes));
     EXPECT_TRUE(before <= frame.stamp && frame.stamp <= now() && !listener.is_impaired(frame.stamp));
+  }
+}
+
+TEST_F(Xdp, BothProgramsCopyEveryLengthExactly) {
+  for (const char* entry : {"sojourn_plain", "sojourn_capture"}) {
+    Result<XdpProgram> program = XdpProgram::load_named(entry, 1);
+    if (!program) GTEST_SKIP() << entry << ": " << program.error().message;
+    CoreRings rings(program->memory());
+    or_throw(program->attach(link_of("tap0").index));
+    for (size_t size = 14; size < 270; ++size) {
+      const Bytes sent = counting(size);
+      send(sent);
+      std::vector<Frame> frames;
+      for (const Nanos end = now() + 20s; frames.empty() && now() < end;) rings.take(Nanos::max(), frames);
+      ASSERT_EQ(frames.size(), 1);
+      ASSERT_TRUE(std::ranges::equal(frames[0].bytes, frame_of(sent, 1, 244).bytes)) << entry << " " << size;
+    }
   }
 }
 
@@ -127,7 +150,7 @@ TEST_F(Xdp, EitherWayAndOneOrTwoInterfacesGiveTheSameSamples) {
       finish_checksum(frame);
       send(frame, number % settings.interfaces.size() == 0 ? "wire0" : "wire1");
     }
-    while (listener.frames.size() < count) listener.read_through(now());
+    listener.await_frames(count);
     Sampled sampled;
     Sampler(settings_at("a", 2)).sample(listener.frames, sampled);
     std::set<std::tuple<uint64_t, uint16_t, uint8_t>> samples;
@@ -193,7 +216,7 @@ TEST_F(Xdp, APortThatTheHostBeginsToUseIsGivenBackAndCaptureGoesOn) {
     EXPECT_TRUE(&use != uses.data() || listener.is_impaired(used)) << "XDP missed the frame that the host sent";
     listener.frames.clear();
     send(datagram);
-    listener.read_through(now());
+    listener.await_frames(1);
     EXPECT_EQ(listener.frames.size(), 1);
   }
 }
@@ -205,7 +228,7 @@ TEST_F(Xdp, AnotherCaptureOfThePortGetsTheFramesToo) {
   first.read_through(now() + 1100ms);
   send(datagram);
   for (Listener* listener : {&first, &second}) {
-    for (const Nanos end = now() + 20s; listener->frames.empty() && now() < end;) listener->read_through(now());
+    listener->await_frames(1);
     EXPECT_EQ(listener->frames.size(), 1);
   }
 }
