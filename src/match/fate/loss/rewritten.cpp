@@ -36,6 +36,14 @@ bool may_have_come_from_outside(const Window& window, const Packet& packet) {
   return heard.frames > 0 || (heard.bits > 0 && !packet.sent->watch_only);
 }
 
+/// False if may_have_passed_untraced() would be. `is_rewriting` keeps an answer for the window's next packet.
+bool needs_the_ledger(const Window& window, const StageTraces& traces, const Packet& packet,
+                      std::optional<bool>& is_rewriting) {
+  if (!is_rewriting) is_rewriting = !traces.were_kept() || may_show_rewriting(window, traces);
+  return *is_rewriting ||
+         (!traces.would_list(*packet.group, *packet.sent) && may_have_come_from_outside(window, packet));
+}
+
 /// For a packet that would have left no trace: only a watch kept it, traces were shed, or the far probe kept none.
 bool may_have_passed_untraced(const Window& window, const StageTraces& traces, Ledger& ledger, const Packet& packet) {
   const Account& account = ledger.account_of(packet.group->flow);
@@ -125,11 +133,6 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
     return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
   };
   std::optional<bool> is_rewriting;
-  const auto needs_the_ledger = [&](const Packet& packet) {
-    if (!is_rewriting) is_rewriting = !traces.were_kept() || may_show_rewriting(window, traces);
-    return *is_rewriting ||
-           (!traces.would_list(*packet.group, *packet.sent) && may_have_come_from_outside(window, packet));
-  };
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;
     const Time sent = packet.sent->at();
@@ -158,7 +161,8 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
     } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
-               needs_the_ledger(packet) && may_have_passed_untraced(window, traces, ledger(), packet)) {
+               needs_the_ledger(window, traces, packet, is_rewriting) &&
+               may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);
     }
   }
