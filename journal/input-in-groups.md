@@ -65,5 +65,10 @@ We wanted 50 ms. But a writer that finds the pipe full drops frames unseen. With
 
 ## What is left
 
+**The goal for twelve collectors is missed.** At 9fad07a0, with `--sites 40 --fraction 0.25` and disks in memory, three took 2.95 cores and twelve 5.74 in the same 10 s of a run, which is 1.9 times. The bench's own steady figures were 3.05 and 5.00.
+Of the rise, 1.4 cores were in the loops, 0.9 in matching and 0.4 in reads. The second run's frames were up to 3.4 s late.
+
+`--scenario backbone` ran with right answers at `--sites 40 --fraction 0.004`. At `--sites 100 --fraction 0.02`, or 216,000 records/s, matching took 7.2 of 10.3 cores on the busy machine, and some rows were not final when the bench gave up.
+
 Most messages among twelve collectors are now news of heads and followers' queries, which go with commit rounds. A quiet probe's loop still wakes 44 times a second, and its disk thread 26.
 A probe that captures from an interface does not pause.
