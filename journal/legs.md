@@ -92,6 +92,8 @@ Those seven have only an untrue reason. Both sets were tuned to in the end, and 
 | Taps that see each other's frames made a going look like a coming, and a healthy tap took the blame for a hub that turns round | Any tap that saw it may fit the carrier, and a probe may be its own other side |
 | Twins that came by two carriers and died in the hub read as one bridged packet | Each has come, if a twin left by its carrier |
 | Twins among swapped copies were counted under one carrier in `wan` | Where the lane has copies, each carrier counts its own, as unknown |
+| A group moved to a hub just after that was blind, and the hub's own copies read as transits: 6 of 12 runs | The last way that was seen holds: 0 of 12 |
+| A hub that turns a group round dropped a coming, and its own delay was taken from the going: 12 of 12 runs | A frame with a lower hop limit than its flow has no delay while its tap is blind |
 | At 1 in 16, a moved host had no sampled answer | Its subnet's answers count |
 | Twins within twice the path's delay were one burst, so a resent packet hid its loss from the legs: 24 of 2,578 on healthy taps, and 10 of 94 paths short | Each sighting goes to the departure whose usual time it keeps, if `wan` agrees: 0 hidden. Segments that waited for the next second fell from 201 to 46. |
 | A NAT on the last leg was paired only with a departure | The hub's sighting is paired with the arrival. Of 10 simulated seeds that fell short by it, 2 still do. |

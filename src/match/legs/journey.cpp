@@ -172,9 +172,12 @@ class Tracer {
     if (const std::optional<Role> role = customs_.role_of(flow_, coming)) {
       // The site passes the group on at other times. If this one arrived without that, its route has changed.
       const NodeSet site = route_.taps[coming.node()].site;
+      // A blind tap may have missed its going, unless the group still went direct just before.
+      const bool went_direct =
+          !journey_.empty() && customs_.goes_direct_around(flow_, journey_.front().at())[0] == true;
       if (role == Role::goes || arrival_ == nullptr || (customs_.leaky() & site) != 0 ||
           fit_after_last(*arrival_) < fit_after_last(coming) ||
-          customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr)
+          (!went_direct && customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr))
         return false;
     }
     return journey_.empty() || may_go_direct(route_, journey_.back().node(), coming.node());
@@ -274,7 +277,8 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     NodeSet& way = ways_.try_emplace(flow, 0).first->second;
     for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
-    if (journey.size() == 2 && route.departures().contains(journey.front().node()))
+    if (journey.size() == 2 && route.departures().contains(journey.front().node()) &&
+        blind_.find(journey.front().at(), journey.back().at(), route.taps[journey.front().node()].partners) == nullptr)
       direct_[{flow, journey.front().at()}] = true;
   }
   const bool leaves_a_hub = journey.size() > 1 && route.on_the_way.contains(journey[journey.size() - 2].node());

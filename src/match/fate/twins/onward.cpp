@@ -1,6 +1,7 @@
 #include "match/fate/twins/onward.h"
 
 #include "config/routes.h"
+#include "match/fate/spells.h"
 
 namespace sojourn::match {
 namespace {
@@ -73,8 +74,33 @@ std::optional<NodeSet> OnwardCopies::ways_in(const Window& window, FlowId flow) 
   return ways.in | (ways.alone & ~ways.out);
 }
 
+/// A hand-off that sends a group back out reports only the first frame of each packet. If it dropped that, it has the
+/// second, with a lower hop limit.
+void OnwardCopies::find_halves(const Window& window) {
+  const Spells blind(window.blindness(handoffs, window.slots));
+  if (blind.empty()) return;
+  std::map<std::pair<FlowId, Node>, int> highest;
+  std::vector<std::tuple<FlowId, const Sighting*, int>> while_blind;
+  for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
+    for (const Group* group : block.groups) {
+      if (!is_multicast(window, *group)) continue;
+      const int limit = seers_of(window, *group).highest;
+      int& usual = highest[{group->flow, block.node}];
+      usual = std::max(usual, limit);
+      const Sighting& seen = group->within(handoffs, window.slots).front();
+      if (blind.find(seen.at() - copy_spacing, seen.at(), only(seen.node)) != nullptr)
+        while_blind.emplace_back(group->flow, &seen, limit);
+    }
+  }
+  for (const auto& [flow, seen, limit] : while_blind) {
+    if (limit < highest[{flow, +seen->node}]) halves_.insert(seen);
+  }
+}
+
 bool OnwardCopies::has_lone_ones(const Window& window, std::span<const Group* const> unusual) {
-  if (!ends_at_a_hub(window) || is_single(window.route.stages[handoffs])) return false;
+  if (!ends_at_a_hub(window)) return false;
+  find_halves(window);
+  if (is_single(window.route.stages[handoffs])) return !halves_.empty();
   if (window.blindness(handoffs, window.slots).empty() &&
       std::ranges::none_of(unusual, [&](const Group* group) { return is_multicast(window, *group); }))
     return false;
@@ -97,13 +123,15 @@ bool OnwardCopies::has_lone_ones(const Window& window, std::span<const Group* co
     if ((seers.all & usual.out & ~usual.in) != seers.all) continue;
     for (const Sighting& seen : group->within(handoffs, window.slots)) lone_.insert(&seen);
   }
-  return !lone_.empty();
+  return !lone_.empty() || !halves_.empty();
 }
 
 void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
-  if (lone_.empty()) return;
+  if (lone_.empty() && halves_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
   for (Packet& packet : packets) {
+    if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival)))
+      packet.arrival = nullptr;
     if (packet.fate != Fate::delivered || !lone_.contains(packet.arrival)) continue;
     packet.arrival = nullptr;
     packet.to = 0;

@@ -27,11 +27,13 @@ class OnwardCopies {
     NodeSet out = 0;
   };
 
+  void find_halves(const Window& window);
   bool ends_at_a_hub(const Window& window);
 
   std::optional<bool> ends_at_a_hub_;
   std::map<FlowId, Ways> ways_;
   std::set<const Sighting*> lone_;
+  std::set<const Sighting*> halves_;  // Goings whose comings were missed at the same probe.
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 
