@@ -14,9 +14,6 @@ constexpr double wander = 1e-6;
 constexpr Us negligible = 0.01;
 /// A busy hop's witnesses are a sample of its packets, and may pass over a run that is shorter than this.
 constexpr Us briefest_lone_excursion = 100'000;
-/// Limits that narrow a clock's interval by no more than this, plus this share of it, are not worth a graph.
-constexpr Us small_gain = 4;
-constexpr double small_share = 0.05;
 
 /// What the probe's clock read while the second's packets left it or reached it.
 Span span_in_use(Node node, std::span<const Timeline> timelines, const Traffic& traffic) {
@@ -95,12 +92,7 @@ Us min_delay_between(const config::Network& network, const Timeline& from, const
 
 Graph::Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
              const Doubts& doubts)
-    : timelines_(timelines),
-      doubts_(doubts),
-      hidden_steps_(timelines.size()),
-      blurs_(timelines.size()),
-      is_calm_(doubts.anchors.none() && doubts.rates.none() && !doubts.min_delays && !doubts.stamps),
-      searched_(timelines.size()) {
+    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()), blurs_(timelines.size()) {
   Limits limits;
   limits.reserve(traffic.size());
   edges_.reserve(traffic.size());
@@ -120,7 +112,6 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
     if (nearer[node]) clear_of(nearer[node], node, traffic, limits);
-    is_calm_ &= !steps[node] && hidden_steps_[node] == 0 && blurs_[node] == 0 && !timelines[node].stepped();
   }
   for (auto& [pair, found] : limits) {
     // Only now, since a step is placed by what the clock read as packets arrived, and not a delay before.
@@ -130,7 +121,6 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     const size_t from = vertex_of(pair.first);
     const size_t to = vertex_of(pair.second);
     if (from != to) {
-      is_calm_ &= !share_site(pair.first, pair.second) || !unsteady_.contains(std::minmax(from, to));
       edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
       // A WAN's own delay leaves room for any quiet slew, unless it is declared.
@@ -143,77 +133,6 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     if (timelines[node].has_anchors() && !pinned(node) && !doubts.anchors[node] && !doubts.rates[node])
       add_anchor_edges(node);
   }
-}
-
-Graph::Graph(const Graph* base)
-    : timelines_(base->timelines_),
-      base_(base),
-      hidden_steps_(timelines_.size()),
-      blurs_(timelines_.size()),
-      has_thin_hop_(base->has_thin_hop_) {}
-
-std::optional<Graph> Graph::extended(const Traffic& known, const Traffic& more, const config::Network& network) const {
-  Graph graph(this);
-  const auto was_searched = [&](Node node, Span span) {
-    return pinned(node) || (span.low >= searched_[node].low && span.high <= searched_[node].high);
-  };
-  for (const auto& [pair, crossed] : more) {
-    if (!was_searched(pair.first, crossed.departures) || !was_searched(pair.second, crossed.arrivals))
-      return std::nullopt;
-    const auto before = known.find(pair);
-    if (before != known.end() && before->second.fastest == crossed.fastest) continue;
-    std::vector<Limit> limits = limits_of(pair, crossed);
-    if (shows_a_step(pair.first, leg_of(pair, limits, true), known, more) ||
-        shows_a_step(pair.second, leg_of(pair, limits, false), known, more))
-      return std::nullopt;
-    sift(pair, limits);
-    for (const auto& [node, peer] : {pair, Pair(pair.second, pair.first)}) {
-      if (!may_slew_unseen(node)) continue;
-      const std::span<const Course> old = uncleared_legs(node, vertex_of(peer));
-      auto& legs = graph.uncleared_.try_emplace({node, vertex_of(peer)}, old.begin(), old.end()).first->second;
-      const Leg leg = leg_of(pair, limits, node == pair.first);
-      std::erase_if(legs, [&](const Course& one) { return one.peer == leg.peer && one.outward == leg.outward; });
-      legs.emplace_back(leg);
-    }
-    const Us min_delay = min_delay_between(network, timelines_[pair.first], timelines_[pair.second]);
-    if (outdoes_edges(pair, std::move(limits), min_delay)) return std::nullopt;
-  }
-  return graph;
-}
-
-bool Graph::shows_a_step(Node node, const Leg& leg, const Traffic& known, const Traffic& more) const {
-  if (!may_slew(node)) return false;
-  const double drift = freedom_between(node, vertex_of(leg.peer)).drift;
-  const std::optional<Step> jump = find_jump(leg, drift);
-  const std::vector<Excursion> excursions = find_excursions(leg, drift);
-  if (!jump && excursions.empty()) return false;
-  Limits limits;
-  for (const Traffic* traffic : {&more, &known}) {
-    for (const auto& [pair, crossed] : *traffic) {
-      if ((pair.first == node || pair.second == node) && (traffic == &more || !more.contains(pair)))
-        limits.emplace_back(pair, limits_of(pair, crossed));
-    }
-  }
-  const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
-  return (jump && is_the_clocks(*jump, leg, legs)) ||
-         std::ranges::any_of(excursions, [&](const Excursion& one) { return is_the_clocks(one, leg, legs); });
-}
-
-bool Graph::outdoes_edges(Pair pair, std::vector<Limit> limits, Us min_delay) const {
-  for (Limit& limit : limits) limit.received -= min_delay;
-  const size_t from = vertex_of(pair.first);
-  const size_t to = vertex_of(pair.second);
-  if (from == to) return std::ranges::any_of(limits, [](const Limit& limit) { return limit.lead() < 0; });
-  const Envelope envelope(std::move(limits), {freedom_between(from, to).drift, freedom_between(from, to).wander});
-  const bool outward = from != true_time();
-  const Span second = timelines_[outward ? from : to].second();
-  return second.empty() || std::ranges::any_of(std::array{second.low, second.high}, [&](Us instant) {
-           const Span other = recall_readings(outward ? from : to, instant, Pace::steady)[outward ? to : from].span;
-           const Us gain = outward ? other.high - envelope.latest_received(instant, Pace::steady)
-                                   : envelope.earliest_sent(instant, Pace::steady, -unbounded) - other.low;
-           return other.width() == unbounded ||
-                  gain > std::min(other.width(), small_gain + small_share * other.width());
-         });
 }
 
 Freedom Graph::freedom_between(size_t a, size_t b) const {
@@ -269,16 +188,16 @@ void Graph::sift(Pair pair, std::vector<Limit>& limits) const {
 std::vector<std::pair<size_t, Leg>> Graph::legs_of(Node node, const Limits& limits) const {
   std::vector<std::pair<size_t, Leg>> legs;
   for (const auto& [pair, found] : limits) {
-    if (pair.first == node) legs.emplace_back(vertex_of(pair.second), leg_of(pair, found, true));
-    if (pair.second == node) legs.emplace_back(vertex_of(pair.first), leg_of(pair, found, false));
+    const bool is_hop = share_site(pair.first, pair.second);
+    if (pair.first == node) legs.emplace_back(vertex_of(pair.second), Leg{found, true, is_hop});
+    if (pair.second == node) legs.emplace_back(vertex_of(pair.first), Leg{found, false, is_hop});
   }
   return legs;
 }
 
 std::span<const Course> Graph::uncleared_legs(Node node, size_t other) const {
   const auto found = uncleared_.find({node, other});
-  if (found != uncleared_.end()) return found->second;
-  return base_ != nullptr ? base_->uncleared_legs(node, other) : std::span<const Course>();
+  return found == uncleared_.end() ? std::span<const Course>() : found->second;
 }
 
 Us Graph::movement(Node node, size_t other, Span span) const {
@@ -322,20 +241,17 @@ Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
   return std::min(direct, indirect + drifted);
 }
 
-bool Graph::is_the_clocks(const Step& jump, const Leg& leg, std::span<const std::pair<size_t, Leg>> legs) const {
-  // A third free clock may be the same machine's, and have stepped too.
-  return std::ranges::none_of(legs, [&](const auto& other) {
-    return (other.first == vertex_of(leg.peer) || other.first == true_time()) && disproves(other.second, jump);
-  });
-}
-
 std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
   const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
   std::optional<Step> clearest;
   for (const auto& leg : legs) {
     const std::optional<Step> step = find_jump(leg.second, freedom_between(node, leg.first).drift);
     if (!step || (clearest && step->evidence <= clearest->evidence)) continue;
-    if (is_the_clocks(*step, leg.second, legs)) clearest = step;
+    // A third free clock may be the same machine's, and have stepped too.
+    const auto clears = [&](const auto& other) {
+      return (other.first == leg.first || other.first == true_time()) && disproves(other.second, *step);
+    };
+    if (std::ranges::none_of(legs, clears)) clearest = step;
   }
   return clearest;
 }
@@ -399,22 +315,6 @@ bool Graph::is_the_wans(const Excursion& excursion, std::span<const std::pair<si
   return is_cleared;
 }
 
-bool Graph::is_the_clocks(const Excursion& excursion, const Leg& leg,
-                          std::span<const std::pair<size_t, Leg>> legs) const {
-  const auto is_said = [&](Testimony word) {
-    // A third free clock may be the same machine's, and have stepped too.
-    return std::ranges::any_of(legs, [&](const auto& other) {
-      const bool has_same_ends = other.first == vertex_of(leg.peer);
-      const bool runs_back = other.second.outward != leg.outward;
-      const bool may_speak =
-          word == Testimony::confirms ? has_same_ends && runs_back : has_same_ends || other.first == true_time();
-      return may_speak && (runs_back || other.second.peer != leg.peer) && testimony_on(excursion, other.second) == word;
-    });
-  };
-  return !is_said(Testimony::refutes) && (excursion.is_plain || is_said(Testimony::confirms)) &&
-         (leg.is_hop || !is_the_wans(excursion, legs));
-}
-
 void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Excursion>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
@@ -422,11 +322,21 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
     const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
     for (const auto& leg : legs) {
       for (const Excursion& excursion : find_excursions(leg.second, freedom_between(node, leg.first).drift)) {
-        if (is_the_clocks(excursion, leg.second, legs)) found.emplace_back(node, leg.first, excursion);
+        const auto is_said = [&](Testimony word) {
+          // A third free clock may be the same machine's, and have stepped too.
+          return std::ranges::any_of(legs, [&](const auto& other) {
+            const bool may_speak = word == Testimony::confirms
+                                       ? other.first == leg.first && other.second.outward != leg.second.outward
+                                       : other.first == leg.first || other.first == true_time();
+            return may_speak && &other != &leg && testimony_on(excursion, other.second) == word;
+          });
+        };
+        if (!is_said(Testimony::refutes) && (excursion.is_plain || is_said(Testimony::confirms)) &&
+            (leg.second.is_hop || !is_the_wans(excursion, legs)))
+          found.emplace_back(node, leg.first, excursion);
       }
     }
   }
-  is_calm_ &= found.empty();
   for (const auto& [node, other, excursion] : found) {
     const Span when = excursion.when;
     const Span used = span_at_site(span_in_use, node, traffic, limits);
@@ -443,12 +353,10 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
 void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
-    if (pinned(node)) continue;
-    const Span used = searched_[node] = span_at_site(span_in_use, node, traffic, limits);
     if (!may_slew(node)) continue;
+    const Span used = span_at_site(span_in_use, node, traffic, limits);
     const Span passing = span_at_site(span_of_packets, node, traffic, limits);
     const Span timed = passing.empty() ? used : passing;
-    searched_[node] = {std::max(used.low, timed.low), std::min(used.high, timed.high)};
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
       if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
@@ -553,7 +461,6 @@ void Graph::add_anchor_edges(Node node) {
 }
 
 std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) const {
-  const std::vector<Edge>& edges = base_ != nullptr ? base_->edges_ : edges_;
   std::vector<Reading> readings(timelines_.size() + 1);
   readings[vertex].span = {reading, reading};
   // Bellman-Ford, for both ends at once. An edge is read at the time that the path to it gives, so the result does not
@@ -563,7 +470,7 @@ std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) 
   for (size_t round = 0; round < readings.size() && (high_moved.any() || low_moved.any()); ++round) {
     const NodeSet highs = std::exchange(high_moved, {});
     const NodeSet lows = std::exchange(low_moved, {});
-    for (const Edge& edge : edges) {
+    for (const Edge& edge : edges_) {
       Reading& from = readings[edge.from];
       Reading& to = readings[edge.to];
       const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high, pace, to.span.high) : unbounded;
@@ -584,19 +491,13 @@ std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) 
   return readings;
 }
 
-const std::vector<Reading>& Graph::recall_readings(size_t vertex, Us reading, Pace pace) const {
-  std::vector<Reading>& readings = (base_ != nullptr ? base_ : this)->recalled_[{vertex, reading, pace}];
-  if (readings.empty()) readings = readings_when(vertex, reading, pace);
-  return readings;
-}
-
 Us Graph::contradiction() const {
   Us size = pinned_contradiction_;
   for (size_t node = 0; node < timelines_.size(); ++node) {
     const Span second = timelines_[node].second();
     if (pinned(node) || second.empty()) continue;
     for (const Us instant : {second.low, second.high}) {
-      size = std::max(size, -recall_readings(node, instant, Pace::steady)[node].span.width() / 2);
+      size = std::max(size, -readings_when(node, instant, Pace::steady)[node].span.width() / 2);
     }
   }
   return size > negligible ? size : 0;

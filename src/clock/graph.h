@@ -2,7 +2,6 @@
 #pragma once
 
 #include <bitset>
-#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 
@@ -39,13 +38,6 @@ class Graph {
   Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
         const Doubts& doubts);
 
-  /// Whether no claim was doubted, no clock seems to have stepped or slewed, and every hop was shown to be steady.
-  [[nodiscard]] bool is_calm() const { return is_calm_; }
-  /// A graph for timing `more`, which replaces the `known` traffic of some pairs. It uses the edges of this one, which
-  /// must be calm and outlive it. Unset if `more` shows anything that they miss.
-  [[nodiscard]] std::optional<Graph> extended(const Traffic& known, const Traffic& more,
-                                              const config::Network& network) const;
-
   [[nodiscard]] size_t true_time() const { return timelines_.size(); }
   [[nodiscard]] bool pinned(Node node) const { return timelines_[node].stands_alone() && !doubts_.anchors[node]; }
   [[nodiscard]] const Doubts& doubts() const { return doubts_; }
@@ -70,8 +62,6 @@ class Graph {
 
   /// What every vertex can have read at the instant when `vertex` read `reading`.
   [[nodiscard]] std::vector<Reading> readings_when(size_t vertex, Us reading, Pace pace) const;
-  /// The same, for an instant that many pairs ask about. It lasts as long as the edges.
-  [[nodiscard]] const std::vector<Reading>& recall_readings(size_t vertex, Us reading, Pace pace) const;
   /// By how much the claims contradict each other, or 0.
   [[nodiscard]] Us contradiction() const;
 
@@ -85,20 +75,6 @@ class Graph {
     Basis basis = Basis::traffic;
   };
 
-  explicit Graph(const Graph* base);
-
-  /// Whether a leg of `more` holds a jump or an excursion that the probe's clock may have made.
-  [[nodiscard]] bool shows_a_step(Node node, const Leg& leg, const Traffic& known, const Traffic& more) const;
-  /// Whether all of a clock's `legs` leave it to blame for what one of them shows.
-  [[nodiscard]] bool is_the_clocks(const Step& jump, const Leg& leg,
-                                   std::span<const std::pair<size_t, Leg>> legs) const;
-  [[nodiscard]] bool is_the_clocks(const Excursion& excursion, const Leg& leg,
-                                   std::span<const std::pair<size_t, Leg>> legs) const;
-  /// Whether a pair's limits contradict the edges, or would give a much tighter bound.
-  [[nodiscard]] bool outdoes_edges(Pair pair, std::vector<Limit> limits, Us min_delay) const;
-  [[nodiscard]] Leg leg_of(Pair pair, std::span<const Limit> limits, bool outward) const {
-    return {limits, outward, share_site(pair.first, pair.second), outward ? pair.second : pair.first};
-  }
   [[nodiscard]] size_t vertex_of(Node node) const { return pinned(node) ? true_time() : node; }
   [[nodiscard]] std::vector<Limit> limits_of(Pair pair, const PairTraffic& traffic) const;
   /// Calls `visit` with each other vertex that has traffic with `node`, and with the limits to and from it.
@@ -136,7 +112,6 @@ class Graph {
 
   std::span<const Timeline> timelines_;
   Doubts doubts_;
-  const Graph* base_ = nullptr;  // If extended: it has the edges, and the legs that `uncleared_` lacks.
   std::vector<Edge> edges_;
   std::vector<Us> hidden_steps_;
   std::vector<Us> blurs_;
@@ -146,9 +121,6 @@ class Graph {
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
   bool has_thin_hop_ = false;
-  bool is_calm_ = true;
-  boost::container::small_vector<Span, 8> searched_;  // By node: the readings that the searches took to be in use.
-  mutable std::map<std::tuple<size_t, Us, Pace>, std::vector<Reading>> recalled_;
 };
 
 /// The operator's word on the least delay between two probes, or 0.

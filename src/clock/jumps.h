@@ -13,7 +13,6 @@ struct Leg {
   std::span<const Limit> limits;
   bool outward = false;
   bool is_hop = false;  ///< Within a site.
-  Node peer = 0;        ///< The probe at the other end.
 
   [[nodiscard]] Us Limit::*own_clock() const { return outward ? &Limit::sent : &Limit::received; }
   [[nodiscard]] Us Limit::*other_clock() const { return outward ? &Limit::received : &Limit::sent; }

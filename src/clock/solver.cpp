@@ -115,32 +115,6 @@ Traffic traffic_of(const config::Network& network, Second second, std::span<cons
   return summarise(timelines, second, fewer_packets ? *fewer_packets : crossings, fewer_hops ? *fewer_hops : hops);
 }
 
-/// Lets each pair that has packets in the second stand for any others that left in it, and took about as long.
-Traffic for_the_whole_second(std::span<const Timeline> timelines, Traffic traffic) {
-  constexpr Us least_margin = 5000;
-  for (auto& [pair, crossed] : traffic) {
-    if (crossed.leads.empty()) continue;
-    const Us margin = least_margin + crossed.leads.width();
-    crossed.leads = {crossed.leads.low - least_margin, crossed.leads.high + margin};
-    crossed.departures.include(timelines[pair.first].second());
-    crossed.arrivals = {crossed.departures.low + crossed.leads.low, crossed.departures.high + crossed.leads.high};
-  }
-  return traffic;
-}
-
-/// The traffic of the pairs that `packets` pass, with what is `known` of those pairs as further evidence.
-Traffic traffic_beside(const Traffic& known, Second second, std::span<const Timeline> timelines,
-                       std::span<const Crossing> packets) {
-  boost::container::small_vector<bool, 64> is_passed(timelines.size() * timelines.size());
-  for (const Crossing& packet : packets) is_passed[packet.from * timelines.size() + packet.to] = true;
-  std::vector<Crossing> evidence;
-  for (const auto& [pair, crossed] : known) {
-    if (is_passed[pair.first * timelines.size() + pair.second])
-      evidence.insert(evidence.end(), crossed.fastest.begin(), crossed.fastest.end());
-  }
-  return summarise(timelines, second, packets, evidence);
-}
-
 }  // namespace
 
 bool has_unanswered_slow_hop(std::span<const Timeline> timelines, std::span<const Crossing> crossings) {
@@ -170,38 +144,7 @@ bool has_unanswered_slow_hop(std::span<const Timeline> timelines, std::span<cons
   return false;
 }
 
-struct SharedGraphs::Entry {
-  Entry(const config::Network& network, Second second, std::span<const Timeline> probes,
-        std::span<const Crossing> crossings)
-      : second(second),
-        timelines(probes.begin(), probes.end()),
-        witnesses(crossings.begin(), crossings.end()),
-        traffic(for_the_whole_second(timelines, traffic_of(network, second, timelines, witnesses))),
-        graph(network, timelines, traffic, {}),
-        is_usable(graph.is_calm() && graph.contradiction() == 0) {}
-
-  [[nodiscard]] bool is_of(Second wanted, std::span<const Timeline> probes, std::span<const Crossing> crossings) const {
-    const auto window = [](const Timeline& timeline) { return std::pair(&timeline.probe(), timeline.slots()); };
-    return second == wanted && std::ranges::equal(timelines, probes, {}, window, window) &&
-           std::ranges::equal(witnesses, crossings);
-  }
-
-  Second second;
-  std::vector<Timeline> timelines;
-  std::vector<Crossing> witnesses;
-  Traffic traffic;
-  Graph graph;
-  bool is_usable;
-};
-
 struct Solution::State {
-  State(const config::Network& network, std::shared_ptr<const SharedGraphs::Entry> entry, Traffic own, Graph extended)
-      : shared(std::move(entry)),
-        timelines(shared->timelines),
-        anchors_sufficed(false),
-        traffic(std::move(own)),
-        solved{std::move(extended)},
-        timekeeper(network, timelines, traffic, solved) {}
   State(const config::Network& network, Second second, std::span<const Timeline> timelines,
         std::span<const Crossing> crossings)
       : timelines(timelines),
@@ -217,7 +160,6 @@ struct Solution::State {
     return answers.emplace_front(Pair(from, to), timekeeper.time(from, to)).second;
   }
 
-  std::shared_ptr<const SharedGraphs::Entry> shared;  ///< Null if the graph is its own.
   std::span<const Timeline> timelines;
   bool anchors_sufficed;
   Traffic traffic;
@@ -229,27 +171,6 @@ struct Solution::State {
 Solution::Solution(const config::Network& network, Second second, std::span<const Timeline> timelines,
                    std::span<const Crossing> crossings)
     : state_(std::make_unique<State>(network, second, timelines, crossings)) {}
-
-Solution::Solution(const config::Network& network, Second second, std::span<const Timeline> timelines,
-                   std::span<const Crossing> crossings, size_t witnesses, SharedGraphs& shared) {
-  if (witnesses > 0 && std::ranges::none_of(timelines, &Timeline::is_contradicted)) {
-    const std::span<const Crossing> evidence = crossings.first(witnesses);
-    auto& entries = shared.entries_;
-    const auto found =
-        std::ranges::find_if(entries, [&](const auto& entry) { return entry->is_of(second, timelines, evidence); });
-    const auto& entry =
-        found != entries.end()
-            ? *found
-            : entries.emplace_back(std::make_shared<SharedGraphs::Entry>(network, second, timelines, evidence));
-    if (entry->is_usable) {
-      Traffic own = traffic_beside(entry->traffic, second, timelines, crossings.subspan(witnesses));
-      if (std::optional<Graph> graph = entry->graph.extended(entry->traffic, own, network))
-        state_ = std::make_unique<State>(network, entry, std::move(own), std::move(*graph));
-    }
-  }
-  if (!state_) state_ = std::make_unique<State>(network, second, timelines, crossings);
-}
-
 Solution::Solution(Solution&&) noexcept = default;
 Solution& Solution::operator=(Solution&&) noexcept = default;
 Solution::~Solution() = default;

@@ -29,14 +29,6 @@ struct PairBound {
 /// are.
 [[nodiscard]] bool has_unanswered_slow_hop(std::span<const Timeline> timelines, std::span<const Crossing> crossings);
 
-/// Graphs made from witnesses alone, which the segments and directions of a lane's second have in common. A solution is
-/// the same whether it finds its graph here or makes it. Their headers must stay as they are while this lives.
-class SharedGraphs {
-  friend class Solution;
-  struct Entry;
-  std::vector<std::shared_ptr<const Entry>> entries_;
-};
-
 /// Pairs are worked out when first asked for, so one thread at a time may use a solution.
 class Solution {
  public:
@@ -46,10 +38,6 @@ class Solution {
   /// from the headers' hop samples.
   Solution(const config::Network& network, Second second, std::span<const Timeline> timelines,
            std::span<const Crossing> crossings);
-  /// The same, where the first `witnesses` of the crossings are only evidence. If they show calm clocks, and the others
-  /// neither dispute that nor add much, it rests on their graph in `shared`.
-  Solution(const config::Network& network, Second second, std::span<const Timeline> timelines,
-           std::span<const Crossing> crossings, size_t witnesses, SharedGraphs& shared);
   Solution(Solution&&) noexcept;
   Solution& operator=(Solution&&) noexcept;
   ~Solution();

@@ -148,7 +148,7 @@ bool only_drifted_on(Span side, std::span<const Course> legs, Span span, double 
 
 }  // namespace
 
-Course::Course(const Leg& leg) : leads(leg.limits.size()), outward(leg.outward), is_hop(leg.is_hop), peer(leg.peer) {
+Course::Course(const Leg& leg) : leads(leg.limits.size()), outward(leg.outward), is_hop(leg.is_hop) {
   std::ranges::transform(leg.limits, leads.begin(), [clock = leg.own_clock()](const Limit& limit) {
     return Lowest{limit.lead(), limit.*clock};
   });

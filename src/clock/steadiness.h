@@ -20,7 +20,6 @@ struct Course {
   std::vector<Lowest> mirrored;  ///< With time running backwards, in which a fall is a rise.
   bool outward;
   bool is_hop;
-  Node peer;
 };
 
 /// Within `span` of the clock that the legs are seen from, drift included. With no legs it is what any slew could do.

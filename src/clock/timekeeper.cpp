@@ -65,17 +65,12 @@ bool outgrows_hull(Span allowed, Us reading, const Graph& graph, Node node, size
 /// A thin hop, or one that a slew bends, may hold the clock at both ends of `span`, and not between them. Gives what
 /// the other clock can have led by there, less a `tilt` that grows evenly.
 Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t vertex) {
-  constexpr int fewest_pieces = 15;
-  // The instants lie on a grid, so that all pairs of the probe ask about the same ones.
-  constexpr Us usual_piece = 62'500;
+  constexpr int pieces = 16;
   Span offsets;
-  if (span.width() <= 0) return offsets;
-  const Us piece = std::ldexp(usual_piece, std::ilogb(span.width() / (fewest_pieces * usual_piece)));
-  const Us first = std::ceil(span.low / piece) * piece;
-  for (int index = 0; index < 2 * fewest_pieces && first + index * piece < span.high; ++index) {
-    const Us reading = first + index * piece;
-    const double share = (reading - span.low) / span.width();
-    const Span other = graph.recall_readings(node, reading, Pace::may_slew)[vertex].span;
+  for (int piece = 1; piece < pieces; ++piece) {
+    const double share = 1.0 * piece / pieces;
+    const Us reading = std::lerp(span.low, span.high, share);
+    const Span other = graph.readings_when(node, reading, Pace::may_slew)[vertex].span;
     offsets.include(Span{other.low - reading - tilt * share, other.high - reading - tilt * share});
   }
   return offsets;

@@ -21,11 +21,6 @@ struct PairTraffic {
   Us lone_excess = 0;
 };
 
-inline bool operator==(const Crossing& a, const Crossing& b) {
-  return a.from == b.from && a.to == b.to && a.sent.slot == b.sent.slot && a.sent.offset_us == b.sent.offset_us &&
-         a.received.slot == b.received.slot && a.received.offset_us == b.received.offset_us;
-}
-
 using Traffic = std::map<Pair, PairTraffic>;
 
 /// Leaves out the crossings that have an untimed stamp. `hops` are evidence only, and will not be timed.

@@ -366,14 +366,9 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
     drop_early_witnesses(crossings_, known, Spells(std::move(blind)), window_.slack, is_anchored_ ? 1 : 2);
 }
 
-/// Probes and witnesses are put in the same order for every segment and both directions, which can then share a graph.
 void Timing::add_witnesses_from_sites() {
-  timelines_.clear();
-  included_ = 0;
-  const bool is_backward = (window_.route.taps.front().site & window_.route.arrivals()) != 0;
   std::optional<Stage> previous;
-  for (Stage turn = 0; turn < stage_count; ++turn) {
-    const Stage stage = is_backward ? opposite(turn) : turn;
+  for (Stage stage = 0; stage < stage_count; ++stage) {
     const bool site_involved = at_source(stage) == at_source(window_.from) || at_source(stage) == at_source(window_.to);
     if (window_.route.stages[stage] == 0 || !site_involved) continue;
     window_.require(stage);
@@ -384,7 +379,6 @@ void Timing::add_witnesses_from_sites() {
     }
     previous = stage;
   }
-  shared_witnesses_ = crossings_.size();
 }
 
 inline void Timing::add_crossing(const Place& sent, const Place& arrival) {
@@ -410,8 +404,8 @@ void Timing::solve(std::span<const Packet> packets) {
     }
   }
   read_on_if_suspect();
-  solution_.emplace(*window_.route.network, window_.second, std::span(timelines_.data(), timelines_.size()), crossings_,
-                    shared_witnesses_, memo_.graphs());
+  solution_.emplace(*window_.route.network, window_.second, std::span(timelines_.data(), timelines_.size()),
+                    crossings_);
 }
 
 void Timing::decide_borderline(Followed& followed) const {

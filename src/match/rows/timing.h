@@ -78,7 +78,6 @@ class Timing {
   ByNode<clock::Node> places_;
   boost::container::small_vector<clock::Timeline, 8> timelines_;
   std::vector<clock::Crossing> crossings_;
-  size_t shared_witnesses_ = 0;  // How many of the first crossings the lane's other segments have too.
   std::optional<clock::Solution> solution_;
   std::forward_list<Aligned> aligned_;
   boost::container::flat_map<std::pair<Node, Node>, clock::PairBound> widened_;

@@ -32,7 +32,6 @@ class WitnessMemo {
  public:
   /// About `most` packets with no twin, between the lane's own nodes. They last as long as this does.
   [[nodiscard]] std::span<const clock::Crossing> witnesses(Window& window, const Stretch& stretch, size_t most);
-  [[nodiscard]] clock::SharedGraphs& graphs() { return graphs_; }
 
  private:
   using Question = std::tuple<const Track*, Stage, Stage, SlotRange, Time, size_t, size_t>;
@@ -44,7 +43,6 @@ class WitnessMemo {
   };
 
   std::vector<Answer> known_;
-  clock::SharedGraphs graphs_;
 };
 
 }  // namespace sojourn::match
