@@ -16,4 +16,35 @@ Every step gave the same rows, byte for byte.
 The last two are in 58e8d208. We had guessed that they would save a quarter. But the search for excursions was spared only a third of its work, and hashing took much of that back.
 Each segment adds its own packets and may have its own horizon, which is the likely reason that so few limits were the same.
 
-What is left is flat: building the graph takes 436 M, of which slews are 232, and reading it 182. A large gain needs fewer solutions, which changes bounds.
+That left `Timing` at 893 M: building the graph took 436, of which slews were 232, and reading it 182.
+
+## One graph for a lane's second: it lost
+
+We built a graph from witnesses alone, once for the lane and once for each free site, and let all segments and both directions use it (in 1733424e).
+A segment still got its own graph if the shared one showed a step or slew, or if its own packets showed one, contradicted it or would tighten it by 5%.
+We guessed that it would halve the cost. `Timing` fell to 852 M, and about 25 of the 41 saved came from reading the graph on a grid of instants.
+
+| Of 346 segments | |
+|---|---|
+| Shared graphs built | 146, at 2.0 M each with their traffic. A segment's own took 1.6 M. |
+| Used a shared graph | 242 |
+| Needed their own: the shared one was not calm | 44 |
+| Needed their own: their packets seemed to show a step | 49. Of these, 41 were between edges, where no other direction can show that a run of slow packets was only a queue. |
+| Needed their own: their packets were tighter | 11 |
+
+So 250 graphs replaced 346, and checking cost over 50 M. Bounds across the WAN stayed the same, and those of hops narrowed by 13% at the median, probably because fewer crossings call in more hop samples.
+It was not tried on clock faults, or live, where segments that settle at different times share nothing.
+To win, it would have to clear a run between edges by the hand-offs' traffic, and hand its own findings on to segments. Both change what counts as a step.
+
+## Searching and reading less
+
+| Step | M instructions saved | Kept |
+|---|---|---|
+| Search a hop between two free clocks from one end only, if that finds nothing and all its offsets are within 2 ms. Leave each search once its result is sure. These were measured together. | 151: slews 98, excursions 36, steps 10, hop samples 7 | Yes |
+| Where a thin hop would have the graph read at 15 more instants, add the most that quiet slews could do instead, if that is under 2% of the bound | 34 | Yes |
+| Put those instants on a grid, so that pairs share them | 15 | No. It moved hops' bounds by up to 4% either way. |
+
+`Timing` now takes 707 M, a fifth less, with a quarter fewer missed branches. The bounds of hops did not change from the 1st percentile of the ratio to the 99th. Across the WAN, new over old was 0.95, 1.00 and 1.02 at the 1st, 50th and 99th.
+The 633 mixes with a clock fault among the 2,000 from 9310000 scored the same before and after, line for line. The same 21 fail.
+
+What is left is flat: no function has over a seventh of it.

@@ -86,8 +86,7 @@ Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move
 void drop_strays(std::vector<Limit>& limits) {
   const size_t allowed = std::min(limits.size() / limits_per_stray, most_strays);
   if (allowed == 0) return;
-  Us least = unbounded;
-  for (const Limit& limit : limits) least = std::min(least, limit.lead());
+  const Us least = least_lead(limits);
   size_t close = 0;
   for (auto limit = limits.begin(); limit != limits.end() && close <= allowed; ++limit)
     close += limit->lead() - stray_distance <= least ? 1 : 0;

@@ -15,6 +15,12 @@ struct Limit {
   [[nodiscard]] Us lead() const { return received - sent; }
 };
 
+inline Us least_lead(std::span<const Limit> limits) {
+  Us least = unbounded;
+  for (const Limit& limit : limits) least = std::min(least, limit.lead());
+  return least;
+}
+
 /// How two clocks can move against each other, as fractions.
 struct Freedom {
   double drift = 0;   ///< Their rates differ by no more than this.

@@ -15,33 +15,38 @@ constexpr ptrdiff_t most_neighbours = 16;
 
 using Limits = std::span<const Limit>;
 
-Us floor_of(Limits limits) { return std::ranges::min(limits, {}, &Limit::lead).lead(); }
-
 /// How far the faster half of them reach above the fastest.
 Us waits_of(Limits limits) {
   std::vector<Us> leads(limits.size());
   std::ranges::transform(limits, leads.begin(), &Limit::lead);
   std::ranges::nth_element(leads, leads.begin() + std::ssize(leads) / 2);
-  return leads[leads.size() / 2] - floor_of(limits);
+  return leads[leads.size() / 2] - least_lead(limits);
 }
 
 /// The run of at least `fewest` whose leads, times `sign`, stand over both its neighbours' by the largest area.
 Limits clearest_run(Limits limits, double sign, size_t fewest) {
-  const auto height = [&](size_t index) { return sign * limits[index].lead(); };
+  struct Rung {
+    Us height;
+    size_t index;
+  };
+  thread_local std::vector<Rung> scratch;
+  if (scratch.size() < limits.size()) scratch.resize(limits.size());
+  Rung* const rising = scratch.data();
+  size_t count = 0;
   Limits clearest;
   Us largest = 0;
-  std::vector<size_t> rising;
-  for (size_t end = 0; end < limits.size(); rising.push_back(end++)) {
-    while (!rising.empty() && height(rising.back()) >= height(end)) {
-      const Us level = height(rising.back());
-      rising.pop_back();
-      if (rising.empty()) break;
-      const Limits run = limits.first(end).subspan(rising.back() + 1);
+  for (size_t end = 0; end < limits.size(); ++end) {
+    const Us height = sign * limits[end].lead();
+    while (count > 0 && rising[count - 1].height >= height) {
+      const Us level = rising[--count].height;
+      if (count == 0) break;
+      const Limits run = limits.first(end).subspan(rising[count - 1].index + 1);
       // Any two stragglers have a long run between them.
       const auto length = static_cast<double>(std::min(std::ssize(run), most_neighbours / 2));
-      const Us area = (level - std::max(height(rising.back()), height(end))) * length;
+      const Us area = (level - std::max(rising[count - 1].height, height)) * length;
       if (run.size() >= fewest && area > largest) std::tie(clearest, largest) = std::pair(run, area);
     }
+    rising[count++] = {height, end};
   }
   return clearest;
 }
@@ -51,8 +56,8 @@ std::optional<Excursion> excursion_of(Limits run, Limits all, const Leg& leg, do
   const Limits before = all.first(run.data() - all.data()).last(std::min(run.data() - all.data(), most_neighbours));
   const Limits rest = all.subspan(run.data() + run.size() - all.data());
   const Limits after = rest.first(std::min(std::ssize(rest), most_neighbours));
-  const Us rise = floor_of(run) - floor_of(before);
-  const Us fall = floor_of(run) - floor_of(after);
+  const Us rise = least_lead(run) - least_lead(before);
+  const Us fall = least_lead(run) - least_lead(after);
   const Us depth = std::min(std::abs(rise), std::abs(fall));
   const Us larger = std::max(std::abs(rise), std::abs(fall));
   // Beside a single step, some packet's wait always makes a second edge.
@@ -76,6 +81,9 @@ std::optional<Excursion> excursion_of(Limits run, Limits all, const Leg& leg, do
 }  // namespace
 
 std::vector<Excursion> find_excursions(const Leg& leg, double drift) {
+  Span leads;
+  for (const Limit& limit : leg.limits) leads.include(limit.lead());
+  if (leads.width() < least_depth) return {};
   const std::vector<Limit> limits = leg.in_order();
   std::vector<Excursion> found;
   for (const Limits run : {clearest_run(limits, 1, least_plateau), clearest_run(limits, -1, 1)}) {
@@ -98,7 +106,7 @@ Testimony testimony_on(const Excursion& excursion, const Leg& leg) {
   const auto nearest = outside.begin() + std::min(std::ssize(outside), most_neighbours);
   std::ranges::partial_sort(outside, nearest, {},
                             [&](const Limit& limit) { return std::abs(limit.*own - excursion.surely.middle()); });
-  const Us usual = floor_of({outside.begin(), nearest});
+  const Us usual = least_lead({outside.begin(), nearest});
   const double sign = excursion.forward != leg.outward ? 1 : -1;
   const auto shows_it = [&](const Limit& limit) { return sign * (limit.lead() - usual) > excursion.depth / 2; };
   if (3 * std::ranges::count_if(within, shows_it) >= std::ssize(within)) return Testimony::confirms;

@@ -98,12 +98,12 @@ class Floors {
 
   [[nodiscard]] bool surrounds(size_t part) const { return before_[part] != parts && after_[part] != parts; }
 
-  /// Whether a step that is over within `extra` + 1 parts could show in this direction.
-  [[nodiscard]] bool may_show_step(size_t extra, double drift) const {
+  /// The most that this direction shows of a step that is over within `extra` + 1 parts.
+  [[nodiscard]] Us most_unexplained(size_t extra, double drift) const {
     Us most = 0;
     for (size_t part = 0; part + extra < parts; ++part)
       most = std::max(most, shift_across(part, part + extra, drift).unexplained);
-    return most >= least_step;
+    return most;
   }
 
  private:

@@ -81,7 +81,38 @@ Span reach_of(LimitLists outward, LimitLists inward, Span used) {
   return {timeline.reading(stamp) - timeline.lateness(), timeline.reading(stamp) + 1};
 }
 
+/// Whether both clocks put the limits in the same order, so that a search from either end meets the same runs.
+bool have_one_order(std::span<const Limit> limits) {
+  const auto is_out_of_order = [](const Limit& one, const Limit& next) {
+    return next.sent <= one.sent || next.received <= one.received;
+  };
+  return std::ranges::adjacent_find(limits, is_out_of_order) == limits.end();
+}
+
 }  // namespace
+
+/// The pairs of free clocks in which a search from one end found nothing. The other end sees the mirror image.
+class Graph::QuietHops {
+ public:
+  void add(size_t node, size_t other) { searched_.emplace_back(node, other); }
+
+  /// Whether `other` has searched these limits, and the two clocks place each of them alike but for one offset.
+  [[nodiscard]] bool spares(size_t node, size_t other, LimitLists outward, LimitLists inward) const {
+    // Far less than a part of the window.
+    constexpr Us alike = 2000;
+    if (std::ranges::count(searched_, std::pair(other, node)) == 0) return false;
+    Span offsets;
+    for (const auto& [lists, sign] : {std::pair(outward, 1.0), std::pair(inward, -1.0)}) {
+      for (const std::span<const Limit> limits : lists) {
+        for (const Limit& limit : limits) offsets.include(sign * limit.lead());
+      }
+    }
+    return offsets.width() < alike;
+  }
+
+ private:
+  boost::container::small_vector<std::pair<size_t, size_t>, 16> searched_;
+};
 
 Us min_delay_between(const config::Network& network, const Timeline& from, const Timeline& to) {
   const auto declared = std::ranges::find_if(network.min_delays, [&](const config::MinDelay& floor) {
@@ -124,7 +155,9 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
       edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
       // A WAN's own delay leaves room for any quiet slew, unless it is declared.
-      has_thin_hop_ |= (share_site(pair.first, pair.second) || min_delay > 0) && edges_.back().envelope.has_gap();
+      const bool is_tight = share_site(pair.first, pair.second) || min_delay > 0;
+      has_thin_hop_ |= is_tight && edges_.back().envelope.has_gap();
+      has_unsteady_hop_ |= is_tight && unsteady_.contains(std::minmax(from, to));
       continue;
     }
     for (const Limit& limit : found) pinned_contradiction_ = std::max(pinned_contradiction_, -limit.lead());
@@ -232,7 +265,7 @@ Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
     if (!share_site(node, neighbour) || !may_slew_unseen(neighbour)) continue;
     const Us along_hop = movement(node, neighbour, span);
     for (const Course& hop : uncleared_legs(node, neighbour)) {
-      if (hop.leads.empty()) continue;
+      if (hop.leads.empty() || along_hop >= indirect || along_hop + drifted >= direct) continue;
       const Us lead = std::ranges::min(hop.leads, {}, &Lowest::lead).lead * (hop.outward ? 1 : -1);
       indirect =
           std::min(indirect, along_hop + movement_against_outsiders(neighbour, {span.low + lead, span.high + lead}));
@@ -269,10 +302,12 @@ void Graph::for_each_peer(Node node, const Limits& limits, Visit visit) const {
   }
 }
 
-std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
+std::optional<Step> Graph::step_of(Node node, const Limits& limits, QuietHops& quiet) const {
   std::optional<Step> clearest;
   for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
+    if (quiet.spares(node, other, outward, inward)) return;
     const std::optional<Step> step = find_step(outward, inward, freedom_between(node, other).drift);
+    if (!step) quiet.add(node, other);
     if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
   });
   return clearest;
@@ -286,7 +321,7 @@ Span Graph::span_at_site(SpanOf span_of, Node node, const Traffic& traffic, cons
     if ((pair.first != node && pair.second != node) || pinned(neighbour) || !share_site(node, neighbour)) continue;
     const Span theirs = span_of(neighbour, timelines_, traffic);
     if (theirs.empty() || found.empty()) continue;
-    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead();
+    const Us lead = least_lead(found);
     for (const Us end : {theirs.low, theirs.high}) used.include(pair.second == node ? end + lead : end - lead);
   }
   return used;
@@ -317,11 +352,16 @@ bool Graph::is_the_wans(const Excursion& excursion, std::span<const std::pair<si
 
 void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Excursion>> found;
+  boost::container::small_vector<const Limit*, 32> level;  // Lists in which one end has found no run.
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
     const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
     for (const auto& leg : legs) {
-      for (const Excursion& excursion : find_excursions(leg.second, freedom_between(node, leg.first).drift)) {
+      const std::span<const Limit> held = leg.second.limits;
+      if (std::ranges::count(level, held.data()) > 0 && have_one_order(held)) continue;
+      const std::vector<Excursion> excursions = find_excursions(leg.second, freedom_between(node, leg.first).drift);
+      if (excursions.empty()) level.push_back(held.data());
+      for (const Excursion& excursion : excursions) {
         const auto is_said = [&](Testimony word) {
           // A third free clock may be the same machine's, and have stepped too.
           return std::ranges::any_of(legs, [&](const auto& other) {
@@ -352,13 +392,18 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
 
 void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
+  QuietHops quiet;
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
     const Span used = span_at_site(span_in_use, node, traffic, limits);
     const Span passing = span_at_site(span_of_packets, node, traffic, limits);
     const Span timed = passing.empty() ? used : passing;
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
-      found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
+      if (!quiet.spares(node, other, outward, inward)) {
+        const Slews slews = find_slews(outward, inward, freedom_between(node, other).drift, used);
+        if (slews.has_signs) found.emplace_back(node, other, slews);
+        if (!slews.has_signs && !used.empty()) quiet.add(node, other);
+      }
       if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
                                                     steps[node], freedom_between(node, other).drift))
         unsteady_.insert(std::minmax(node, other));
@@ -381,8 +426,9 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
     if (!pinned(node) && !timelines_[node].is_on_crystal()) steps[node] = jump_of(node, limits);
   }
   for (auto& [pair, found] : limits) sift(pair, found);
+  QuietHops quiet;
   for (size_t node = 0; node < steps.size(); ++node) {
-    const std::optional<Step> step = pinned(node) ? std::nullopt : step_of(node, limits);
+    const std::optional<Step> step = pinned(node) ? std::nullopt : step_of(node, limits, quiet);
     if (!step) continue;
     // The two searches may have found one and the same.
     if (steps[node] && step->evidence > steps[node]->evidence / 2) steps[node]->shown_both_ways = step->shown_both_ways;
@@ -401,7 +447,7 @@ void Graph::share_within_sites(std::span<std::optional<Step>> steps, const Limit
       continue;
     const auto [shown, node] = steps[pair.first] ? pair : Pair(pair.second, pair.first);
     if (!may_slew_unseen(node)) continue;
-    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead() * (node == pair.second ? 1 : -1);
+    const Us lead = least_lead(found) * (node == pair.second ? 1 : -1);
     Step step = *steps[shown];
     step.when = {step.when.low + lead, step.when.high + lead};
     step.shown_both_ways = false;
@@ -422,7 +468,8 @@ std::vector<std::optional<Step>> Graph::nearer_steps(std::span<const std::option
       if (pair.first == node) keep_clear_of(*steps[node], used, &Limit::sent, found);
       if (pair.second == node) keep_clear_of(*steps[node], used, &Limit::received, found);
     }
-    nearer[node] = step_of(node, rest);
+    QuietHops none;
+    nearer[node] = step_of(node, rest, none);
     if (!nearer[node]) nearer[node] = jump_of(node, rest);
   }
   return nearer;

@@ -55,6 +55,8 @@ class Graph {
   }
   /// Whether a quiet slew can hide between two packets of some hop.
   [[nodiscard]] bool has_thin_hop() const { return has_thin_hop_; }
+  /// Whether a fast slew can.
+  [[nodiscard]] bool has_unsteady_hop() const { return has_unsteady_hop_; }
   /// Whether one of its hops leaves open that the clock moved by more than its drift within `span`.
   [[nodiscard]] bool may_have_bent(Node node, Span span) const;
   /// Whether both directions show that step.
@@ -67,6 +69,8 @@ class Graph {
 
  private:
   using Limits = std::vector<std::pair<Pair, std::vector<Limit>>>;
+
+  class QuietHops;
 
   struct Edge {
     size_t from = 0;
@@ -82,7 +86,7 @@ class Graph {
   void for_each_peer(Node node, const Limits& limits, Visit visit) const;
   /// Each with the vertex at its other end.
   [[nodiscard]] std::vector<std::pair<size_t, Leg>> legs_of(Node node, const Limits& limits) const;
-  [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits) const;
+  [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits, QuietHops& quiet) const;
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
   /// A few packets in a row that take another carrier look like an excursion. But they also made a hop at this end, and
   /// where that leads to a clock with a source, it would show a true one.
@@ -121,6 +125,7 @@ class Graph {
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
   bool has_thin_hop_ = false;
+  bool has_unsteady_hop_ = false;
 };
 
 /// The operator's word on the least delay between two probes, or 0.

@@ -1,7 +1,7 @@
 #include "clock/hops.h"
 
 #include <bit>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/prefetch.h"
 #include "clock/site_memo.h"
@@ -104,7 +104,10 @@ bool may_have_come_again(const Timeline& edge, const Crossing& crossing, uint64_
 
 /// Whether two hand-offs have an inbound sample in common.
 bool has_inbound_copies(Site site) {
-  std::vector<std::pair<uint64_t, const Timeline*>> seen;
+  if (std::ssize(site) - std::ranges::count_if(site, is_edge) < 2) return false;
+  thread_local boost::unordered_flat_map<uint64_t, const Timeline*> scratch;
+  auto& seen = scratch;
+  seen.clear();
   for (const Timeline* timeline : site) {
     if (is_edge(timeline)) continue;
     // Those that repeat count too, since at a tap that makes copies nearly all do.
@@ -112,14 +115,13 @@ bool has_inbound_copies(Site site) {
       const batch::Header* header = timeline->header(slot);
       if (header == nullptr) continue;
       for (const batch::HopSample& sample : header->hop_samples) {
-        if (sample.direction == batch::Direction::inbound && (!sample.repeated || header->copy_lag_us > 0))
-          seen.emplace_back(sample.digest, timeline);
+        if (sample.direction == batch::Direction::inbound && (!sample.repeated || header->copy_lag_us > 0) &&
+            seen.try_emplace(sample.digest, timeline).first->second != timeline)
+          return true;
       }
     }
   }
-  std::ranges::sort(seen);
-  const auto shared = [](const auto& a, const auto& b) { return a.first == b.first && a.second != b.second; };
-  return std::ranges::adjacent_find(seen, shared) != seen.end();
+  return false;
 }
 
 std::vector<Crossing> join(Site site, size_t depth) {

@@ -19,6 +19,16 @@ struct Direction {
   LimitLists lists;
   Floors floors;
 
+  [[nodiscard]] Span leads_within(Span span, Us Limit::*clock) const {
+    Span leads;
+    for (const std::span<const Limit> limits : lists) {
+      for (const Limit& limit : limits) {
+        if (limit.*clock >= span.low && limit.*clock <= span.high) leads.include(limit.lead());
+      }
+    }
+    return leads;
+  }
+
   [[nodiscard]] Us usual_change() const {
     std::vector<Us> changes;
     for (const std::span<const Limit> limits : lists) {
@@ -111,9 +121,13 @@ Slew judge(const Signs& signs, const Direction& falling, const Direction& rising
 /// A change of route elsewhere in the window can lower one direction's floor by more than a slew raised it. So the span
 /// in use is also searched by itself, where fewer packets must show more.
 void look_closely(const Direction& out, const Direction& in, double drift, Span used, Slews& all) {
+  if (out.leads_within(used, &Limit::sent).width() < least_slew ||
+      in.leads_within(used, &Limit::received).width() < least_slew)
+    return;
   Floors near_out;
-  Floors near_in;
   near_out.fill<&Limit::sent>(out.lists, used);
+  if (near_out.most_unexplained(0, drift) < least_slew) return;
+  Floors near_in;
   near_in.fill<&Limit::received>(in.lists, used);
   const auto [if_fast, if_slow] = signs_of(near_out, near_in, used, drift, used);
   for (const bool fast : {true, false}) {
@@ -192,8 +206,9 @@ Us bend_of(const Floors& out, const Floors& in) {
         std::ranges::lower_bound(outlines[1].begin(), outlines[1].end() - 1, limit.sent, {}, &Limit::sent);
     measured.push_back(std::max(limit.lead() + near->lead(), 0.0));
   }
+  const Us missing = std::ranges::min(measured) - round_trips.low;
+  if (missing <= least_bend) return 0;
   std::ranges::sort(measured);
-  const Us missing = measured.front() - round_trips.low;
   // Queues lengthen what is measured, so the shortest counts only if many others come close to it. They never make the
   // room negative.
   const bool is_measured = std::min(outlines[0].size(), outlines[1].size()) >= enough_round_trips &&
@@ -226,6 +241,8 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
     slews.size = std::max(slews.size, 2 * bend);
     slews.blur = std::max(slews.blur, bend);
   }
+  const auto is_suspected = [](const Slew& slew) { return slew.from != unbounded || slew.until != -unbounded; };
+  slews.has_signs = slews.size > 0 || is_suspected(slews.fast) || is_suspected(slews.slow);
   return slews;
 }
 

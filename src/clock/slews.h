@@ -17,8 +17,9 @@ struct Slews {
   Slew slow;
   Us size = 0;  ///< How far it moved, if it may have within the span in use.
   Us blur = 0;  ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
-  Us widest_shift = 0;   ///< Of either direction's floor, anywhere in the window.
-  bool is_sure = false;  ///< Both directions show it.
+  Us widest_shift = 0;     ///< Of either direction's floor, anywhere in the window.
+  bool is_sure = false;    ///< Both directions show it.
+  bool has_signs = false;  ///< Of any slew, anywhere in the window. Without them every limit holds.
 };
 
 /// A slew is a step with no one instant, so every instant is suspect that the traffic does not clear. Either list may

@@ -147,6 +147,22 @@ TEST(AnchoredSites, ALongerWindowHelpsOnlyASparseHop) {
   EXPECT_LT(error(1, 18), 570);
 }
 
+TEST(FreeSite, AThinHopAddsLittleToTheBoundOfALongPath) {
+  for (const double slew : {0.0, 500e-6, -500e-6}) {
+    const auto build = [&](Lab& lab) {
+      lab.add({.position = Position::edge, .step_at = 2e5, .slew = slew, .slew_for = 4e5});
+      lab.add(free_running);
+      lab.add({.site = 1, .source = ClockSource::declared});
+      lab.both_ways({.from = 0, .to = 1, .delay = 50, .per_second = 15, .mean_queue = 5});
+      lab.both_ways({.from = 1, .to = 2, .delay = 40'000, .per_second = 100, .mean_queue = 30});
+      lab.link({.from = 0, .to = 2, .delay = 40'050, .per_second = 100, .mean_queue = 30});
+      lab.run();
+    };
+    // A slew may leave so thin a hop no limits, and then nothing is timed.
+    EXPECT_LT(typical(0, 2, build, slew == 0 ? 1 : 0).error, 41'000) << slew;
+  }
+}
+
 TEST(AnchoredSites, HopsOf90PassAndHopsOf100DoNot) {
   for (const double hop : {5, 90, 100}) EXPECT_NEAR(TwoSites{.hop = hop}.edges().error, 2 * hop + 16, 3.5) << hop;
 }

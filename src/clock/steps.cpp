@@ -48,7 +48,8 @@ std::optional<Step> find_step(LimitLists outward, LimitLists inward, double drif
   const auto overlap_parts = static_cast<size_t>(std::min(longest_overlap / window.width(), 1.0) * parts) + 1;
   Floors out;
   out.fill<&Limit::sent>(outward, window);
-  if (!out.may_show_step(0, drift) && !out.may_show_step(overlap_parts, drift)) return std::nullopt;
+  if (out.most_unexplained(0, drift) < least_step && out.most_unexplained(overlap_parts, drift) < least_step)
+    return std::nullopt;
   Floors in;
   in.fill<&Limit::received>(inward, window);
   const Step sharp = likeliest_step(out, in, 0, window, drift);
