@@ -20,7 +20,7 @@ That left `Timing` at 893 M: building the graph took 436, of which slews were 23
 
 ## One graph for a lane's second: it lost
 
-We built a graph from witnesses alone, once for the lane and once for each free site, and let all segments and both directions use it (in 1733424e).
+We built a graph from witnesses alone, once for the lane and once for each free site, and let all segments and both directions use it (in cd65bbf7).
 A segment still got its own graph if the shared one showed a step or slew, or if its own packets showed one, contradicted it or would tighten it by 5%.
 We guessed that it would halve the cost. `Timing` fell to 852 M, and about 25 of the 41 saved came from reading the graph on a grid of instants.
 
