@@ -42,6 +42,18 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 - [The first thinning is sized by the lag](first-thinning.md)
 - [Probes made slow collectors slower](redialling.md)
 - [Reviews are read by key, and expire](bounded-reviews.md)
+- [Scouts that are late](late-scouts.md)
+- [Rules that leave plain records alone](cheaper-rules.md)
+- [What the clocks cost](cheaper-clocks.md)
+- [Legs at the cost of plain packets](legs-cost.md)
+- [Judging only the lanes that have traffic](active-lanes.md)
+- [Fewer, fuller blocks](fuller-blocks.md)
+- [Input in groups](input-in-groups.md)
+- [Long sums: pools by height, shortcuts by time](long-sums.md)
+- [Flows' minutes in half the bytes](dense-minutes.md)
+- [Long queries that use every core and never stop](long-queries.md)
+- [What probes gained in memory and CPU after 0.6.0](probe-growth.md)
+- [The bench read reports at 1.34% of a link](report-peak.md)
 
 ## Open
 
@@ -70,12 +82,9 @@ The tests are in `tests/known`.
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [automatic-rates](automatic-rates.md) | `auto` misses a fast flow that differs only in its IP IDs | `test_automatic_rates_measure_a_fast_flow_that_differs_only_in_its_ip_ids` |
-| [legs](legs.md) | Some mixes with a hub or standby have a wrong row | `hub-*.toml`, `standby-*.toml`, `test_seeds.py` |
-| [memory-budget](memory-budget.md) | A strained collector may find a leak too late | None: found by reading |
-| [multicast](multicast.md) | Two hubs on one carrier, and leaves in an earlier file | `test_seeds.py` |
-| [several-interfaces](several-interfaces.md) | A fibre that misses a few frames reads as loss | None |
-| [wrong-sources](wrong-sources.md) | A lie of over 14 s in files gives untrue reasons | None |
+| [automatic-rates](automatic-rates.md), [pairing-across-nat](pairing-across-nat.md) | False matches can pass 1 in 10^12 | None: by arithmetic |
+| [long-sums](long-sums.md) | An edit of the network file can stop a report from verifying | None |
+| [legs](legs.md) | Some seeds with a hub fall short, or meet a limit | `test_seeds.py` |
 
 ## Fixed
 
