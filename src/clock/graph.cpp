@@ -404,8 +404,11 @@ void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Tra
         if (slews.has_signs) found.emplace_back(node, other, slews);
         if (!slews.has_signs && !used.empty()) quiet.add(node, other);
       }
-      if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
-                                                    steps[node], freedom_between(node, other).drift))
+      if (!may_slew_unseen(node)) return;
+      const std::span<const Course> legs = uncleared_legs(node, other);
+      const double drift = freedom_between(node, other).drift;
+      if (has_a_slow_end(legs, timed, drift) ||
+          !is_shown_steady(legs, reach_of(outward, inward, timed), steps[node], drift))
         unsteady_.insert(std::minmax(node, other));
     });
   }

@@ -164,6 +164,21 @@ Us most_movement(std::span<const Course> legs, Span span, double drift) {
   return std::max(gained, most_change(legs, false, span, drift, gained));
 }
 
+bool has_a_slow_end(std::span<const Course> legs, Span span, double drift) {
+  const auto begins_slow = [&](std::vector<Lowest> Course::*order, Span within) {
+    Leads first;
+    for (const Course& leg : legs) {
+      const Leads leads = leg.*order;
+      if (leg.is_hop && !leads.empty() && (first.empty() || leads.front().time < first.front().time)) first = leads;
+    }
+    if (first.empty() || first.front().time < within.low - least_step || first.front().time > within.high) return false;
+    return std::ranges::any_of(first.first(std::min(std::ssize(first), enough_judges)), [&](const Lowest& next) {
+      return first.front().lead - next.lead > least_fast_slew + drift * (next.time - first.front().time);
+    });
+  };
+  return begins_slow(&Course::leads, span) || begins_slow(&Course::mirrored, {-span.high, -span.low});
+}
+
 bool is_shown_steady(std::span<const Course> legs, Span span, const std::optional<Step>& step, double drift) {
   if (std::ranges::none_of(legs, [](const Course& leg) { return std::ssize(leg.leads) >= least_judges; })) return false;
   if (!step) return only_drifted(legs, span, drift);
