@@ -31,6 +31,7 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 - [Automatic rates](automatic-rates.md)
 - [A path's classes](classes-of-a-path.md)
 - [Several interfaces as one tap](several-interfaces.md)
+- [Capture by XDP](xdp-capture.md)
 - [Zones](zones.md)
 - [Zones on real processes, and one quorum](zones-on-processes.md)
 - [Showing a spent margin](margin.md)

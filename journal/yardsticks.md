@@ -109,3 +109,16 @@ A notice from another of the hub's lanes is the unconfirmed guess.
 
 Twelve of the 13 planted bugs that need no restore are caught in this mode, nine by the first seed. `misread_as_damage` was not, in 44 seeds.
 `upkeep` catches it in one seed of 12, and here the faults are spread over far more probes.
+
+## The cost before any speed work
+
+This is `sojourn bench --duration 45 --flow-seconds 1 --seed 9127 --kill-collector-at 20` on the idle machine, three runs of each in turn. None had a wrong answer.
+
+| Measure | 71679a4c | 0.6.0 |
+|---|---|---|
+| Time to final after the kill: median; p99 | 0.71 to 0.73 s; 2.38 to 2.40 s | 0.63 to 0.64 s; 2.37 to 2.40 s |
+| The two survivors' cores | **6.86 to 7.13** | 5.02 to 5.22 |
+| All probes' cores | **6.87 to 7.01** | 6.27 to 6.45 |
+| Largest collector; largest probe, MiB | 937 to 941; **81 to 82** | 939 to 948; 48 to 51 |
+| Stored bytes a record | **3.55 to 3.64** | 2.95 to 3.14 |
+| Reports in a link's busiest 100 ms: at least; as the relay read them | 0.87 to 0.88%; **1.17 to 1.37%** | 0.88%; 1.04 to 1.11% |
