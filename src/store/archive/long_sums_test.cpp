@@ -229,6 +229,107 @@ TEST_F(StoredSums, OfAReportAreTheSameBytesFromEveryTierEvenWhereAWindowCutsAnHo
   expect_same_sums();
 }
 
+TEST_F(StoredSums, RankPathsFromInsideACutHourWhoseMinutesHaveExpired) {
+  replica_.archive->set_watches(watching({}, {{midnight + 7 * hour + 600, midnight + 8 * hour}}));
+  add_days();
+  settle(replica_);
+  replica_.retention = {.flow_seconds = 1h, .flow_minutes = 1h};
+  settle(replica_, 2h);
+  expect_same({.start = midnight + 7 * hour + 1200, .end = midnight + day, .step = 0, .order = Order::loss});
+}
+
+/// Late seconds, edits of the network file, upkeep, restarts, copying and expiry come in any order.
+class StoredSumsInAnyOrder : public StoredSums, public testing::WithParamInterface<int> {
+ protected:
+  Second draw(Second count) { return static_cast<Second>(random_() % count); }
+
+  template <typename T>
+  T one_of(std::initializer_list<T> choices) {
+    return choices.begin()[draw(std::ssize(choices))];
+  }
+
+  Second any_time(Second unit) { return midnight + (draw(3) * day + draw(3 * hour)) / unit * unit; }
+
+  /// With carriers, and with legs in place of `end_to_end` for some.
+  void add_a_run() {
+    for (Second time = any_time(1), left = draw(25); left-- > 0; time += 1 + draw(120)) {
+      if (!used_.insert(time).second) continue;
+      std::array verdicts{samples::random_verdict(random_, time / 60, "ops", "north", 24)};
+      // A flow's minute is one row, so a probe keeps its carrier for a whole one.
+      samples::add_carriers(verdicts.front());
+      verdicts.front().time = time;
+      for (FlowKey& flow : std::span(verdicts.front().flows).subspan(4)) flow.dst_port = time / 300 % 9;
+      if (time / 900 % 2 == 0) verdicts.front().segments.back().segment = results::Segment::leg;
+      commit(verdicts);
+    }
+  }
+
+  void edit_the_file() {
+    const Second start = any_time(60);
+    windows_.push_back({start, start + 60 + draw(90) * 60});
+    file_ = watching({{"voice", one_of({watched, {}})}}, {windows_.back()});
+  }
+
+  void replace_the_replica() {
+    Replica copy;
+    copy.commit({&last_, 1});
+    copy.backfill_from(replica_);
+    std::swap(replica_.disk, copy.disk);
+    std::swap(replica_.archive, copy.archive);
+  }
+
+  Query any_query() {
+    const Second unit = one_of<Second>({1, 60, hour, day, day, day});
+    Query query = one_of({whole(RowKind::path), whole(RowKind::flow), of_the_watch()});
+    query.start = any_time(unit);
+    query.end = std::max(query.start, any_time(unit)) + day;
+    query.segment = one_of<std::optional<results::Segment>>({{}, results::Segment::wan, results::Segment::leg});
+    if (query.pools || (query.kind == RowKind::path && draw(2) == 0)) {
+      const config::Maintenance& window = windows_[draw(std::ssize(windows_))];
+      query.by_carrier = true;
+      query.exclusions.resize(draw(2), {window.start, window.end});
+      return query;
+    }
+    query.step = one_of<uint32_t>({0, 0, hour, day});
+    query.order = one_of({Order::time, Order::loss, Order::delay, Order::variation});
+    query.limit = query.order == Order::time ? 400 : 1 + draw(30);
+    if (query.kind == RowKind::flow && draw(3) == 0) query.dscps = {46};
+    if (draw(4) == 0) query.from = "ops-2";
+    return query;
+  }
+
+  config::History file_;
+
+ private:
+  std::set<Second> used_;
+  std::vector<config::Maintenance> windows_;
+};
+
+TEST_P(StoredSumsInAnyOrder, GiveThePlainSumsOrSayThatRowsHaveExpired) {
+  random_.seed(GetParam());
+  edit_the_file();
+  add_second(midnight + 4 * day);
+  for (int turn = 0; turn < 40 && !HasFailure(); ++turn) {
+    if (turn == 25) replica_.retention = {.flow_seconds = 1h, .flow_minutes = 3h};
+    if (draw(2) == 0) add_a_run();
+    if (draw(8) == 0) edit_the_file();
+    if (draw(8) == 0) replica_.reopen();
+    if (draw(16) == 0) replace_the_replica();
+    replica_.archive->set_watches(file_);
+    if (draw(3) != 0) settle(replica_, one_of<Nanos>({1min, 1h}));
+    for (int count = 0; count < 4; ++count) {
+      const Query query = any_query();
+      const results::Answer answer = replica_.read(query);
+      if (turn >= 25 && has_any(answer.unavailable, {results::Omission::Kind::expired})) continue;
+      SCOPED_TRACE(fmt::format("turn {}, query {}", turn, count));
+      EXPECT_THAT(texts_of(answer.unavailable), testing::IsEmpty());
+      EXPECT_EQ(answer.rows, seconds_.read(query).rows);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StoredSumsInAnyOrder, testing::Range(10, 13));
+
 TEST(LongRows, WithTooManySheetsAreReadInSlices) {
   constexpr uint32_t flows = 1000;
   constexpr Second seconds = 300;

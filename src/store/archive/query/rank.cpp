@@ -230,7 +230,9 @@ Result<> read_leaders(Scanner& scanner, std::span<const Position> leaders, std::
   }
   for (auto& [direction, flows] : shortlist) std::ranges::sort(flows);
   if (wanted.empty()) return {};
-  const Walk::Rules rules = scanner.walk_rules(results::table_of(scanner.query().kind), &shortlist);
+  Walk::Rules rules = scanner.walk_rules(results::table_of(scanner.query().kind), &shortlist);
+  // The paths of a cut hour have outlines too, but those give a pool's key, and no flow.
+  if (rules.table == Table::paths) rules.only_flows = nullptr;
   return scanner.for_each_slice(rules, [&](Walk& walk) -> Result<> {
     for (const auto& group : walk.groups()) {
       const auto& by_time = wanted.at(scanner.direction_of(group.front()));
@@ -239,7 +241,7 @@ Result<> read_leaders(Scanner& scanner, std::span<const Position> leaders, std::
       const std::vector<FlowKey>& flows = found->second;
       std::vector<Walk::Ref> refs;
       std::ranges::copy_if(group, std::back_inserter(refs), [&](const Walk::Ref& ref) {
-        if (ref.outline == nullptr) return true;
+        if (ref.outline == nullptr || !rules.only_flows) return true;
         const auto next = std::ranges::lower_bound(flows, ref.outline->first);
         return next != flows.end() && *next <= ref.outline->last;
       });
