@@ -343,13 +343,12 @@ Sealer& Sealer::operator=(Sealer&&) noexcept = default;
 Sealer::~Sealer() = default;
 
 void Sealer::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
-std::vector<Sealed> Sealer::take() {
-  std::vector<Sealed> reports = state_->slicing.take();
-  for (std::string& warning : state_->slicing.take_warnings()) state_->intake.warn(std::move(warning));
-  return reports;
-}
+std::vector<Sealed> Sealer::take() { return state_->slicing.take(); }
 
-std::vector<std::string> Sealer::take_warnings() { return state_->intake.take_warnings(); }
+std::vector<std::string> Sealer::take_warnings() {
+  for (std::string& warning : state_->slicing.take_warnings()) state_->intake.warn(std::move(warning));
+  return state_->intake.take_warnings();
+}
 
 std::vector<std::string> Sealer::misplaced_subnets() const {
   const Intake& intake = state_->intake;
