@@ -49,6 +49,11 @@ So the simulation at twice the capacity never thinned. A shard with no more lane
 
 On paper, a lane first slept through any late probe. But then a dead edge probe would have kept the `wan` roll-ups of a thin lane provisional for hours. Such lanes now wake.
 
+Hubs were at first skimmed only in the shards where they had lanes of their own. A temporary check in the matcher looked for rows in seconds that `match/quiet.h` calls quiet.
+It found none in over 220,000 such verdicts of the simulation. But made-up input did: with a blind source and a last leg that drops everything, only the hub has slices, and its leg has 100 losses a second.
+Hubs are now skimmed for their spokes' lanes. Waiting for them too would make that verdict the same whenever they report, but a dead probe at a hub would then wake every lane.
+Giving such seconds no rows at all would do so too, and would hide a true loss in `analyze`. Neither was built.
+
 ## Left
 
 - Each shard still reads every site's headers, so that work goes with 48 times the probes. One skim for all of a collector's shards would end it.

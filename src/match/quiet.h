@@ -4,7 +4,7 @@
 //  - every probe has a batch or a gap in each slot of quiet_reach();
 //  - each of those batches is plain, follows the verdict's network file, and has no slice of the lane;
 //  - no probe has a gap in the second itself, within its term;
-// and all batches of the second itself have one fingerprint.
+// and all batches of the second itself have one fingerprint, and no hub's batch that it was given has such a slice.
 #pragma once
 
 #include "batch/batch.h"

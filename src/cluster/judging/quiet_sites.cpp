@@ -24,7 +24,11 @@ QuietSites::QuietSites(const Atlas& atlas, Shard shard, const Survey& survey)
       to_skim_(layout_.size()),
       odd_(layout_.size()),
       gaining_(layout_.size()),
-      awake_(ends_.size()) {}
+      awake_(ends_.size()) {
+  for (SitePlace place = 0; place < sites_.size(); ++place) {
+    for (const SitePlace hub : layout_[place].vias) sites_[hub].spokes.push_back(place);
+  }
+}
 
 void QuietSites::review(Moment moment, bool sweeping) {
   moment_ = std::move(moment);
@@ -51,21 +55,20 @@ bool QuietSites::review_hours(bool sweeping) {
 
 void QuietSites::review_site(SitePlace place, bool sweeping) {
   const Outline& outline = *survey_.at(place).outline;
-  const ShardSite& listed = layout_[place];
   Site& site = sites_[place];
-  if (listed.lanes.empty()) return;
+  if (sweeping) tidy(place);
+  if (layout_[place].lanes.empty()) return review_reading(place);
   if (std::exchange(site.near_end, outline.near.hull().end) != outline.near.hull().end) site.near_end_at = moment_.now;
-  const RangeSet unfinished = listed.seconds - moment_.final->of_site(listed.id);
+  const RangeSet unfinished = unfinished_at(place);
   const Second oldest = site.open.empty() ? latest_slot : site.open.hull().begin;
   site.open = outline.near & unfinished;
   if (site.open.overlaps({earliest_slot, oldest})) oldest_opened_ = std::min(oldest_opened_, site.open.hull().begin);
 
-  if (sweeping) tidy(place);
   site.odd = site.troubled;
   for (const RangeSet& absent : outline.absent) {
     if (!absent.empty()) site.odd |= absent & known_hours_;
   }
-  if (const BelowFloors* below = atlas_.below_floors(listed.id)) site.odd |= below->all;
+  if (const BelowFloors* below = atlas_.below_floors(layout_[place].id)) site.odd |= below->all;
   site.odd &= unfinished;
   const RangeSet reported = outline.reported & unfinished & near_hours_;
   site.calm = reported & outline.near;
@@ -97,7 +100,7 @@ void QuietSites::review_reading(SitePlace place) {
     site.unread |= probes[position].second.batches - site.read[position];
   RangeSet quiet = site.calm;
   if (!quiet.empty() && !site.unread.empty()) quiet -= atlas_.readers(site.unread, Reach::quiet);
-  if (quiet != site.quiet) {
+  if (quiet != site.quiet || !site.spokes.empty()) {
     site.quiet = std::move(quiet);
     gains_beyond_ = nullptr;
   }
@@ -111,12 +114,18 @@ Nanos QuietSites::patience() const {
          (moment_.thrifty ? patience_under_strain : 1);
 }
 
+RangeSet QuietSites::unfinished_at(SitePlace place) const {
+  const ShardSite& listed = layout_[place];
+  return listed.lanes.empty() ? RangeSet() : listed.seconds - moment_.final->of_site(listed.id);
+}
+
 void QuietSites::tidy(SitePlace place) {
   const auto& probes = survey_.at(place).outline->input->probes;
   Site& site = sites_[place];
-  const RangeSet unfinished = layout_[place].seconds - moment_.final->of_site(layout_[place].id);
-  const RangeSet wanted = atlas_.reach(unfinished, Reach::quiet);
+  RangeSet unfinished = unfinished_at(place);
   site.troubled &= unfinished;
+  for (const SitePlace spoke : site.spokes) unfinished |= unfinished_at(spoke);
+  const RangeSet wanted = atlas_.reach(unfinished, Reach::quiet);
   site.read.resize(probes.size());
   for (size_t position = 0; position < probes.size(); ++position)
     site.read[position] = probes[position].second.batches - (wanted - site.read[position]);
@@ -129,9 +138,10 @@ RangeSet QuietSites::late_seconds(SitePlace place, const RangeSet& unfinished) c
 
 void QuietSites::mark(SitePlace place) {
   const Site& site = sites_[place];
-  const bool has_lanes_asleep = site.lanes_awake < layout_[place].lanes.size();
-  if (to_skim_.test_set(place, has_lanes_asleep && !site.unread.empty()) || to_skim_[place]) unread_.reset();
-  gaining_[place] = has_lanes_asleep && !site.quiet.empty();
+  const auto has_lanes_asleep = [this](SitePlace one) { return sites_[one].lanes_awake < layout_[one].lanes.size(); };
+  const bool may_wake_lanes = has_lanes_asleep(place) || std::ranges::any_of(site.spokes, has_lanes_asleep);
+  if (to_skim_.test_set(place, may_wake_lanes && !site.unread.empty()) || to_skim_[place]) unread_.reset();
+  gaining_[place] = has_lanes_asleep(place) && !site.quiet.empty();
   odd_[place] = !site.odd.empty() || !site.late.empty();
 }
 
@@ -144,6 +154,7 @@ void QuietSites::note(std::span<const Contents::Batches> all) {
     if (site.read.empty() || site.read[batches.position].contains(batches.slots)) continue;
     told.set(place);
     site.read[batches.position].add(batches.slots);
+    if (layout_[place].lanes.empty()) continue;
     if (!batches.are_plain) site.troubled |= atlas_.readers(batches.slots, Reach::quiet);
     // When the settings change, all sites follow at the same second.
     const bool was_like_most = site.fingerprint && site.fingerprint == commonest_fingerprint();
@@ -189,6 +200,7 @@ void QuietSites::note_lane(size_t lane_index, bool is_awake) {
   for (const SitePlace place : ends_[lane_index]) {
     is_awake ? ++sites_[place].lanes_awake : --sites_[place].lanes_awake;
     mark(place);
+    for (const SitePlace hub : layout_[place].vias) mark(hub);
   }
 }
 
@@ -235,6 +247,14 @@ std::vector<Skim> QuietSites::skims(SlotRange slots) const {
   return skims;
 }
 
+RangeSet QuietSites::gainable(SitePlace place) const {
+  RangeSet seconds = sites_[place].quiet;
+  for (const SitePlace hub : layout_[place].vias) {
+    if (!seconds.empty() && !sites_[hub].unread.empty()) seconds -= atlas_.readers(sites_[hub].unread, Reach::quiet);
+  }
+  return seconds;
+}
+
 const std::vector<std::pair<config::SiteId, RangeSet>>& QuietSites::gains(
     const std::shared_ptr<const store::FinalRanges>& final) const {
   if (gains_beyond_ == final) return gains_;
@@ -242,12 +262,12 @@ const std::vector<std::pair<config::SiteId, RangeSet>>& QuietSites::gains(
   gains_.clear();
   for_each_place(gaining_, [&](SitePlace place) {
     const ShardSite& listed = layout_[place];
-    const RangeSet fresh = sites_[place].quiet - final->of_site(listed.id);
+    const RangeSet fresh = gainable(place) - final->of_site(listed.id);
     RangeSet in_vain = fresh;
     for (auto index = listed.lanes.begin(); index != listed.lanes.end() && !in_vain.empty(); ++index) {
       if (awake_[*index]) continue;
       const SitePlace other = ends_[*index][ends_[*index][0] == place ? 1 : 0];
-      in_vain -= sites_[other].quiet;
+      in_vain -= gainable(other);
       if (!in_vain.empty()) in_vain -= final->of_site(layout_[other].id);
     }
     if (in_vain != fresh) gains_.emplace_back(listed.id, fresh - in_vain);

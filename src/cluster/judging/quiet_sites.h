@@ -2,7 +2,8 @@
 //
 // Such a lane is asleep: it has no state, and is never judged. Each site's batches are skimmed instead. Where they show
 // nothing out of the ordinary (match/quiet.h), the site gains that second, and it is final between any two that have.
-// The agenda wakes a lane that has a slice, or an open second that is odd at one of its ends.
+// The agenda wakes a lane that has a slice, or an open second that is odd at one of its ends. A hub's slices
+// count too, as far as its batches have come. To wait for them would let one dead probe hold up every idle lane.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
@@ -22,13 +23,14 @@ class QuietSites {
     RangeSet odd;       ///< Seconds that it cannot gain by itself, so each of its lanes must be judged.
     RangeSet late;      ///< Seconds that wait for a probe which has stopped.
     RangeSet calm;      ///< Seconds that it can gain, unless its unread batches say otherwise.
-    RangeSet quiet;     ///< Seconds that it can gain now.
+    RangeSet quiet;     ///< Seconds that it can gain, unless its hubs' unread batches say otherwise.
     RangeSet troubled;  ///< Seconds that read a batch which is not plain, or has another fingerprint.
     boost::container::small_vector<RangeSet, 1> read;  ///< By probe. With the slots that need no reading.
     std::optional<uint64_t> fingerprint;               ///< As last read.
     Second near_end = earliest_slot;                   ///< Of the seconds that have a batch in reach.
     Nanos near_end_at{};
     std::optional<Nanos> stranded_since;
+    std::vector<SitePlace> spokes;  ///< The sites that list it in `via`.
     size_t lanes_awake = 0;
     bool has_news = false;  ///< Since the last for_each_odd_lane().
   };
@@ -81,6 +83,9 @@ class QuietSites {
   /// The part of that which depends on what has been read.
   void review_reading(SitePlace place);
   [[nodiscard]] Nanos patience() const;
+  /// The seconds that it has yet to gain.
+  [[nodiscard]] RangeSet unfinished_at(SitePlace place) const;
+  [[nodiscard]] RangeSet gainable(SitePlace place) const;
   void tidy(SitePlace place);
   [[nodiscard]] RangeSet late_seconds(SitePlace place, const RangeSet& unfinished) const;
   /// Settles the fingerprint of those that have none yet, and returns those that have another than `own`.

@@ -1,6 +1,8 @@
 // Lanes that are asleep turn final by their sites, and wake for whatever could give them rows.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {
@@ -94,6 +96,141 @@ TEST_F(QuietLanes, ADeadEdgeProbeHoldsUpNoRollUpOfTheWan) {
   const std::vector<results::Row> rows = rig.ask("c1", minute).rows;
   ASSERT_EQ(rows.size(), 1);
   EXPECT_EQ(rows[0].state, results::State::final);
+}
+
+using Edit = std::function<void(batch::Batch&)>;
+
+void report_from(Rig& rig, Slot slot, const Edit& edit) {
+  rig.world.schedule(std::max(start_of(slot + 1) - rig.world.now(), 0ns), [&rig, slot, edit] {
+    for (const auto& [name, probe] : rig.probes) {
+      batch::Batch batch = rig.batch_of(name, slot);
+      edit(batch);
+      rig.offer(name, std::move(batch));
+    }
+    report_from(rig, slot + 1, edit);
+  });
+}
+
+/// All probes go live, and each batch is edited before it is first sent.
+void report_edited(Rig& rig, const Edit& edit) {
+  rig.all_go_live();
+  for (auto& [name, probe] : rig.probes) probe.live = false;
+  report_from(rig, std::get<batch::Gap>(rig.probes["s0-e"].unacknowledged.begin()->second.first).slots.end, edit);
+}
+
+/// Of three sites, the hub has no lane of its own in the path's shard.
+TEST(AQuietLane, WakesForTrafficThatOnlyItsHubSaw) {
+  Rig rig(1, 3, 3);
+  std::string text = network_text(3);
+  text.insert(text.find("prefixes"), "via = [\"s2\"]\n");
+  text.replace(text.rfind("edge"), 4, "handoff");
+  ASSERT_TRUE(rig.order(order::Apply{"hub.toml", text}));
+  rig.sends = [](int src, int dst, Slot) { return src == 0 && dst == 1; };
+  batch::Slice passing;
+  or_throw(batch::decode_slice(rig.batch_of("s0-h", 0).slices.at(0).bytes.view(), passing));
+  rig.sends = [](int, int, Slot) { return false; };
+  const Second burst = rig.now() + 15;
+  report_edited(rig, [&](batch::Batch& batch) {
+    if (batch.header.site != config::id_of("s2") || batch.header.slot != first_slot_of(burst)) return;
+    for (batch::Record& record : passing.records)
+      record.hop_limit = batch.header.probe == config::id_of("s2-e") ? 60 : 59;
+    batch.slices.push_back({packet::peer_between(config::id_of("s0"), config::id_of("s1")), batch::Direction::through,
+                            batch::encode_slice(passing)});
+  });
+  rig.world.run_for(25s);
+  const std::vector<results::Row> rows =
+      rig.ask("c1", {.start = burst, .end = burst + 1, .segment = results::Segment::transit}).rows;
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(std::tuple(rows[0].state, rows[0].delivered), std::tuple(results::State::final, 3U));
+  EXPECT_GE(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 2);
+}
+
+/// Lone slots of traffic on random paths, half of which lose everything, so that only one end has a slice.
+class ScatteredTraffic : public testing::TestWithParam<uint64_t> {
+ protected:
+  using Burst = std::tuple<Second, int, int>;
+
+  ScatteredTraffic() {
+    rig.sends = [this](int src, int dst, Slot slot) {
+      return bursts.contains({second_of(slot), src, dst}) && slot % slots_per_second == (src + dst) % slots_per_second;
+    };
+    report_edited(rig, [](batch::Batch& batch) {
+      if (batch.header.site % 2 == 1)
+        std::erase_if(batch.slices, [](const auto& slice) { return slice.direction == batch::Direction::inbound; });
+    });
+  }
+
+  int pick(int count) { return static_cast<int>(random() % count); }
+
+  void strike() {
+    const std::string collector = fmt::format("c{}", pick(3) + 1);
+    const int kind = pick(8);
+    if (kind < 2) {
+      rig.crash(collector, kind == 0);
+      rig.start(collector);
+    } else if (kind == 2) {
+      heal_collectors();
+      rig.isolate(collector, pick(2) == 0);
+    } else if (kind == 3) {
+      heal_collectors();
+    } else {
+      for (auto& [name, probe] : rig.probes) probe.cut = pick(probe.cut ? 2 : 8) == 0;
+    }
+  }
+
+  void heal_collectors() {
+    for (const auto& [name, server] : rig.servers) {
+      for (const auto& [other, its_server] : rig.servers) rig.world.set_cut(name, other, false);
+      rig.world.set_cut(name, fakes::etcd_name, false);
+    }
+  }
+
+  void suffer_for(int seconds) {
+    for (int slot = 0; slot < seconds * slots_per_second; ++slot) {
+      const int src = pick(sites);
+      bursts.emplace(rig.now() + 1, src, (src + 1 + pick(sites - 1)) % sites);
+      rig.world.run_for(slot_length);
+      if (pick(4) == 0) strike();
+    }
+    heal_collectors();
+  }
+
+  /// Returns the first second of that.
+  Second list_sites(int count) {
+    EXPECT_TRUE(rig.await_settled(20s));
+    EXPECT_TRUE(rig.order(order::Apply{"next.toml", network_text(count)}));
+    rig.world.run_for(2s);
+    return rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  }
+
+  std::mt19937_64 random{GetParam()};
+  std::set<Burst> bursts;
+  Rig rig{GetParam(), 3, sites};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ScatteredTraffic, testing::Range<uint64_t>(0, 2));
+
+TEST_P(ScatteredTraffic, GetsAllItsRowsThroughFaultsAndWhileSitesGoAndComeBack) {
+  constexpr int staying = sites - 3;
+  suffer_for(8);
+  const Second gone = list_sites(staying);
+  suffer_for(8);
+  const SlotRange away{gone, list_sites(sites)};
+  suffer_for(12);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(20s);
+
+  EXPECT_GE(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 3);
+  std::set<Burst> found;
+  for (const results::Row& row : rig.paths("c1", rig_start, rig.now()).rows) {
+    EXPECT_EQ(row.state, results::State::final);
+    if (row.sent() == 3) found.emplace(row.time, std::stoi(row.src_site.substr(1)), std::stoi(row.dst_site.substr(1)));
+  }
+  std::erase_if(bursts, [&](const Burst& burst) {
+    return away.contains(std::get<0>(burst)) && std::max(std::get<1>(burst), std::get<2>(burst)) >= staying;
+  });
+  std::vector<Burst> wrong;
+  std::ranges::set_symmetric_difference(found, bursts, std::back_inserter(wrong));
+  EXPECT_EQ(wrong, std::vector<Burst>());
 }
 
 }  // namespace
