@@ -83,6 +83,32 @@ void add_pursuers(const Window& window, Node from, Time last_arrival, std::vecto
   }
 }
 
+/// A slice lists a flow once for each of its DSCPs, and for each name that a NAT gave it. By key: whether that may have
+/// put its plain trips out of order. Empty if that holds for none.
+std::vector<bool> keys_listed_in_parts(const Window& window, const PlainEntry& plain) {
+  const Track& track = *window.route.track;
+  const bool may_be_renamed = track.has_aliases() && window.from != track.first_stage();
+  if (!may_be_renamed &&
+      std::ranges::all_of(plain.flows, [](const PlainFlow& one) { return one.key == one.flow.id(); }))
+    return {};
+  std::vector<bool> in_parts(plain.keys);
+  for (const PlainFlow& one : plain.flows) {
+    if (one.key != one.flow.id() || (may_be_renamed && !track.aliases_of(one.flow.id()).empty()))
+      in_parts[one.key] = in_parts[one.flow.id()] = true;
+  }
+  return in_parts;
+}
+
+/// The same trips, with each flow's in order of leaving. They last until the next call.
+std::span<const PlainTrip> in_order(std::span<const PlainTrip> trips, const std::vector<bool>& in_parts) {
+  if (in_parts.empty()) return trips;
+  thread_local std::vector<PlainTrip> ordered;
+  ordered.assign(trips.begin(), trips.end());
+  const auto is_in_order = [&](const PlainTrip& trip) { return !in_parts[trip.key().id()]; };
+  std::ranges::stable_sort(std::ranges::stable_partition(ordered, is_in_order), {}, &PlainTrip::sent_us);
+  return ordered;
+}
+
 }  // namespace
 
 std::vector<Overtaken> find_overtaken(const Window& window, Node from, const PlainEntry& plain,
@@ -103,7 +129,7 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
   add_pursuers(window, from, last_arrival, others);
   std::ranges::sort(others, std::greater(), [](const Trip& trip) { return std::pair(trip.flow.id(), trip.left); });
 
-  // A flow's plain trips are in order already, so its others are slipped in among them.
+  // A flow's plain trips are taken in order, and its others are slipped in among them.
   const size_t flows = window.route.track->groups().flows().size();
   thread_local std::vector<uint32_t> next_other;  // By flow: 1 more than its place. All zeros between calls.
   thread_local std::vector<MarkedFlow> flow_of_key;
@@ -130,8 +156,9 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
       next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
     }
   };
+  const std::vector<bool> in_parts = keys_listed_in_parts(window, plain);
   for (const PlainRun& run : std::views::reverse(std::span(plain.runs.data(), plain.runs.size()))) {
-    for (const PlainTrip& one : std::views::reverse(run.trips)) {
+    for (const PlainTrip& one : std::views::reverse(in_order(run.trips, in_parts))) {
       const MarkedFlow flow = flow_of[one.key().id()];
       const int64_t left = turn_of(run.slot, one.sent_us());
       const uint32_t next = next_of[flow.id()];

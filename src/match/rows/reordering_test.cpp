@@ -76,5 +76,13 @@ TEST(Reordering, APacketOfTheNextSecondOvertakesButOneOfAnotherFlowDoesNot) {
   EXPECT_EQ(Lab::judge(matcher, 1).segments.at(0).entries.at(0).path.counts.reordered, 0);
 }
 
+TEST(Reordering, AFlowWithSeveralDscpsIsOneRace) {
+  Lab lab;
+  for (uint64_t id = 0; id < 300; ++id)
+    lab.cross(id * 3ms, id == 100 ? 24ms : 20ms, {.id = id, .dscp = static_cast<uint8_t>(id % 3 * 10)});
+  Matcher matcher = lab.matcher();
+  EXPECT_EQ(Lab::judge(matcher, 0).segments.at(0).entries.at(0).path.counts.reordered, 1);
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
