@@ -230,10 +230,16 @@ class TestWithFaults:
     def test_fleet_gives_each_cause_once_and_a_frozen_collector_shows_as_stale(self, ailing, page):
         (first, _, third), _ = ailing
         page.open(first["api"], "fleet")
+
+        def troubles_after_the_takeover():
+            """Until the others have caught up on c3's shards, their results really are late."""
+            troubles = page.texts(".trouble")
+            said = " ".join(troubles)
+            return "south-e1" in said and "south-h2" in said and "north ⇄ south" not in said and troubles
+
         with frozen(third):
             page.text("#troubles", "Collector c3")
-            page.text("#troubles", "south-e1")
-            collector, probe, clock = page.texts(".trouble")
+            collector, probe, clock = wait_for(troubles_after_the_takeover, 90)
             assert "cannot be reached from c1" in collector and "replace-collector c3" in collector
             assert "ops-h1 has been silent" in probe and "sojourn retire ops-h1" in probe
             assert "Bad clock at south" in clock and "south-h2" in clock
