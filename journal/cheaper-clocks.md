@@ -41,10 +41,35 @@ To win, it would have to clear a run between edges by the hand-offs' traffic, an
 | Step | M instructions saved | Kept |
 |---|---|---|
 | Search a hop between two free clocks from one end only, if that finds nothing and all its offsets are within 2 ms. Leave each search once its result is sure. These were measured together. | 151: slews 98, excursions 36, steps 10, hop samples 7 | Yes |
-| Where a thin hop would have the graph read at 15 more instants, add the most that quiet slews could do instead, if that is under 2% of the bound | 34 | Yes |
+| Where a thin hop would have the graph read at 15 more instants, add the most that quiet slews could do instead, if that is under 2% of the bound | 34 | No: see below. |
 | Put those instants on a grid, so that pairs share them | 15 | No. It moved hops' bounds by up to 4% either way. |
 
 `Timing` now takes 707 M, a fifth less, with a quarter fewer missed branches. The bounds of hops did not change from the 1st percentile of the ratio to the 99th. Across the WAN, new over old was 0.95, 1.00 and 1.02 at the 1st, 50th and 99th.
 The 633 mixes with a clock fault among the 2,000 from 9310000 scored the same before and after, line for line. The same 21 fail.
 
 What is left is flat: no function has over a seventh of it.
+
+## Two of those steps narrowed bounds
+
+The mixes leave a WAN's bound much room, since their paths are nearly symmetric. So we compared the solver before and after on 40,000 lanes of the unit tests' lab, five pairs each.
+Half had 99.8% of the round trip one way, and four in five had a slew, a step, or a step and back.
+
+| Step | What we found | What we did |
+|---|---|---|
+| Reading only the ends of a second | Five pairs newly escaped their bounds, by up to 4.9 ms, where a clock stepped and came back. The 15 instants had covered more than quiet slews. | Undid it |
+| Searching a hop from one end | 890 of 80,000 hops' bounds narrowed, some to a quarter, though none newly escaped. The search for a bend is no mirror image. | The first end also looks for the other's bend |
+
+With both, no bound was 0.1% narrower than before. The figure of 707 M is from before these, and was not measured again.
+
+## Slews at the end of a hop's packets
+
+In 24,000 lanes, two pairs each, a slew of a twelfth caught up to 12 ms of a hop's first or last packets.
+
+| Rule | Pairs outside the delay's bound | Furthest |
+|---|---|---|
+| Doubt a hop whose first or last limit is 0.2 ms slow | 4,382 | 0.65 ms |
+| Also keep that packet where its bin has one that is 0.2 ms faster | 3,003 | 0.51 ms |
+| Also doubt a fast one, and ask before limits are outvoted | 1,145 | 0.29 ms |
+| Keep it where its bin has one that is 20 µs faster (kept) | 1,020 | 0.14 ms |
+
+The rest moved by about 0.2 ms or less, as a LAN's queue does. Doubting those would cost thin hops their bounds whenever an end packet waited.

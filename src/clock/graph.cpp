@@ -131,6 +131,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     if (doubts.rates[pair.first] || doubts.rates[pair.second]) continue;
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
+  doubt_odd_ends(traffic, limits);
   clear_of_excursions(traffic, limits);
   std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
   share_within_sites(steps, limits);
@@ -155,9 +156,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
       edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
       // A WAN's own delay leaves room for any quiet slew, unless it is declared.
-      const bool is_tight = share_site(pair.first, pair.second) || min_delay > 0;
-      has_thin_hop_ |= is_tight && edges_.back().envelope.has_gap();
-      has_unsteady_hop_ |= is_tight && unsteady_.contains(std::minmax(from, to));
+      has_thin_hop_ |= (share_site(pair.first, pair.second) || min_delay > 0) && edges_.back().envelope.has_gap();
       continue;
     }
     for (const Limit& limit : found) pinned_contradiction_ = std::max(pinned_contradiction_, -limit.lead());
@@ -327,6 +326,27 @@ Span Graph::span_at_site(SpanOf span_of, Node node, const Traffic& traffic, cons
   return used;
 }
 
+Span Graph::timed_span(Node node, const Traffic& traffic, const Limits& limits) const {
+  const Span passing = span_at_site(span_of_packets, node, traffic, limits);
+  return passing.empty() ? span_at_site(span_in_use, node, traffic, limits) : passing;
+}
+
+void Graph::doubt_odd_ends(const Traffic& traffic, const Limits& limits) {
+  for (size_t node = 0; node < timelines_.size(); ++node) {
+    if (!may_slew_unseen(node)) continue;
+    const Span timed = timed_span(node, traffic, limits);
+    const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
+    for (size_t other = 0; other <= true_time(); ++other) {
+      boost::container::small_vector<Leg, 8> hop;
+      for (const auto& [end, leg] : legs) {
+        if (end == other) hop.push_back(leg);
+      }
+      if (!hop.empty() && has_an_odd_end({hop.data(), hop.size()}, timed, freedom_between(node, other).drift))
+        unsteady_.insert(std::minmax(node, other));
+    }
+  }
+}
+
 void Graph::allow_for(const Slews& slews, Node node, size_t other) {
   const bool is_remote = other == true_time() || !share_site(node, other);
   for (size_t moved = 0; moved < timelines_.size(); ++moved) {
@@ -396,19 +416,15 @@ void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Tra
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
     const Span used = span_at_site(span_in_use, node, traffic, limits);
-    const Span passing = span_at_site(span_of_packets, node, traffic, limits);
-    const Span timed = passing.empty() ? used : passing;
+    const Span timed = timed_span(node, traffic, limits);
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       if (!quiet.spares(node, other, outward, inward)) {
         const Slews slews = find_slews(outward, inward, freedom_between(node, other).drift, used);
         if (slews.has_signs) found.emplace_back(node, other, slews);
         if (!slews.has_signs && !used.empty()) quiet.add(node, other);
       }
-      if (!may_slew_unseen(node)) return;
-      const std::span<const Course> legs = uncleared_legs(node, other);
-      const double drift = freedom_between(node, other).drift;
-      if (has_a_slow_end(legs, timed, drift) ||
-          !is_shown_steady(legs, reach_of(outward, inward, timed), steps[node], drift))
+      if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
+                                                    steps[node], freedom_between(node, other).drift))
         unsteady_.insert(std::minmax(node, other));
     });
   }

@@ -55,8 +55,6 @@ class Graph {
   }
   /// Whether a quiet slew can hide between two packets of some hop.
   [[nodiscard]] bool has_thin_hop() const { return has_thin_hop_; }
-  /// Whether a fast slew can.
-  [[nodiscard]] bool has_unsteady_hop() const { return has_unsteady_hop_; }
   /// Whether one of its hops leaves open that the clock moved by more than its drift within `span`.
   [[nodiscard]] bool may_have_bent(Node node, Span span) const;
   /// Whether both directions show that step.
@@ -103,6 +101,9 @@ class Graph {
   /// Its free neighbours take their time through it, so their packets count too.
   template <typename SpanOf>
   [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
+  [[nodiscard]] Span timed_span(Node node, const Traffic& traffic, const Limits& limits) const;
+  /// Before any limit is taken for a stray or outvoted, as the few within a slew would be.
+  void doubt_odd_ends(const Traffic& traffic, const Limits& limits);
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && !timelines_[node].is_on_crystal(); }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
   [[nodiscard]] std::span<const Course> uncleared_legs(Node node, size_t other) const;
@@ -125,7 +126,6 @@ class Graph {
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
   bool has_thin_hop_ = false;
-  bool has_unsteady_hop_ = false;
 };
 
 /// The operator's word on the least delay between two probes, or 0.

@@ -27,6 +27,7 @@ class Lab {
     double slew = 0;  ///< A fraction, by which it runs fast for `slew_for` from `step_at` on.
     double slew_for = 0;
     double stamp_error = 0;  ///< Either way, as from a NIC's clock.
+    Span sees{-unbounded, unbounded};
   };
 
   struct Link {
@@ -201,6 +202,7 @@ class Lab {
 
   std::optional<Sighting> see(Node node, double time) {
     const Clock& clock = clocks_[node];
+    if (time < clock.tap.sees.low || time > clock.tap.sees.high) return std::nullopt;
     double stall = 0;
     if (clock.tap.software_stamps) {
       const double into_stall = std::fmod(time + 1e8 - clock.stall_phase, 500'000);

@@ -242,7 +242,9 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
     slews.blur = std::max(slews.blur, bend);
   }
   const auto is_suspected = [](const Slew& slew) { return slew.from != unbounded || slew.until != -unbounded; };
-  slews.has_signs = slews.size > 0 || is_suspected(slews.fast) || is_suspected(slews.slow);
+  // Round trips are measured from the outward packets, so the other end may see a bend that this one does not.
+  slews.has_signs =
+      slews.size > 0 || is_suspected(slews.fast) || is_suspected(slews.slow) || bend_of(in.floors, out.floors) > 0;
   return slews;
 }
 

@@ -163,6 +163,29 @@ TEST(FreeSite, AThinHopAddsLittleToTheBoundOfALongPath) {
   }
 }
 
+/// The whole site's clock steps and comes back between the ends of the second. Nearly all of the WAN's round trip is
+/// one way, which leaves the bound no room.
+Lab::Score out_and_back_beside_a_thin_hop(int seed) {
+  Lab lab(seed);
+  Lab::Tap tap{.axis_error = 0, .step_at = 3e5, .step = seed % 2 == 0 ? 1500.0 : -1500.0, .step_for = 4e5};
+  lab.add(tap);
+  tap.position = Position::edge;
+  lab.add(tap);
+  lab.add({.site = 1, .source = ClockSource::declared});
+  lab.both_ways({0, 1, 50, 15, 5});
+  lab.link({0, 2, 100, 10, 500});
+  lab.link({2, 0, 80'000, 10, 500});
+  lab.run();
+  return lab.score(0, 2);
+}
+
+TEST(FreeSite, ALongPathsBoundHeedsPacketsBetweenTheEndsOfTheSecond) {
+  int escapes = 0;
+  for (int seed = 0; seed < 200; ++seed) escapes += out_and_back_beside_a_thin_hop(seed).outside_bound > 0 ? 1 : 0;
+  // So few packets' queues can hide so small a step. By the two ends alone, 22 escape.
+  EXPECT_LE(escapes, 1);
+}
+
 TEST(AnchoredSites, HopsOf90PassAndHopsOf100DoNot) {
   for (const double hop : {5, 90, 100}) EXPECT_NEAR(TwoSites{.hop = hop}.edges().error, 2 * hop + 16, 3.5) << hop;
 }
@@ -524,6 +547,31 @@ TEST(Slews, NoLimitOfAThinHopIsCarriedAcrossOne) {
     lab.run(8, 1);
     EXPECT_EQ(lab.score(0, 1).outside_bound, 0) << seed;
   }
+}
+
+TEST(Slews, OneThatCatchesOnlyAHopsFirstOrLastPacketsIsAllowedFor) {
+  // A slew that moves them by less passes for a queue.
+  constexpr double unseen = 160;
+  int bounded = 0;
+  for (int seed = 0; seed < 1200; ++seed) {
+    Lab lab(seed);
+    const bool begins = seed % 2 == 0;
+    const double end = lab.uniform(2e5, 8e5);
+    const double caught = lab.uniform(0, 12'000);
+    Lab::Tap blinded = disciplined;
+    blinded.sees = begins ? Span{end, unbounded} : Span{-unbounded, end};
+    lab.add(blinded);
+    lab.add({.step_at = begins ? end + caught - 1e6 : end - caught,
+             .slew = (seed % 4 < 2 ? 1.0 : -1.0) / 12,
+             .slew_for = 1e6});
+    lab.both_ways({0, 1, 50, seed % 3 == 0 ? 1000.0 : 250.0, 10});
+    lab.run(2, 2);
+    for (const Lab::Score& score : {lab.score(0, 1), lab.score(1, 0)}) {
+      EXPECT_LE(score.worst_miss, score.error + unseen) << "seed " << seed;
+      bounded += score.bound.delay_error ? 1 : 0;
+    }
+  }
+  EXPECT_GT(bounded, 1800);
 }
 
 TEST(Slews, AWholeSitesStretchesALongHop) {

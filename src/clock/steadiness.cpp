@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <ranges>
 #include <tuple>
 
@@ -146,6 +147,34 @@ bool only_drifted_on(Span side, std::span<const Course> legs, Span span, double 
       parts, {std::max(span.low, side.low + sampling_gap), std::min(span.high, side.high - sampling_gap)}, drift);
 }
 
+using FewLeads = boost::container::static_vector<Lowest, enough_judges>;
+
+/// The first leads of whichever leg of a hop begins first. With `backwards`, time runs the other way.
+FewLeads outermost(std::span<const Leg> legs, bool backwards) {
+  FewLeads first;
+  for (const Leg& leg : legs) {
+    if (!leg.is_hop || leg.limits.empty()) continue;
+    FewLeads leads;
+    for (size_t i = 0; i < std::min(leg.limits.size(), FewLeads::capacity()); ++i) {
+      const Limit& limit = leg.limits[backwards ? leg.limits.size() - 1 - i : i];
+      leads.push_back({limit.lead(), limit.*leg.own_clock() * (backwards ? -1 : 1)});
+    }
+    if (first.empty() || leads.front().time < first.front().time) first = leads;
+  }
+  return first;
+}
+
+bool begins_oddly(const FewLeads& leads, Span span, double drift) {
+  if (leads.size() < 2 || leads.front().time < span.low - least_step || leads.front().time > span.high) return false;
+  const auto stands_over = [&](const Lowest& one, const Lowest& other) {
+    return one.lead - other.lead > least_fast_slew + drift * std::abs(one.time - other.time);
+  };
+  // Any one of the others may have met a queue, and the nearest may lie within the slew too.
+  const Leads further = Leads(leads.data(), leads.size()).subspan(leads.size() / 2);
+  return std::ranges::any_of(leads, [&](const Lowest& next) { return stands_over(leads.front(), next); }) ||
+         std::ranges::all_of(further, [&](const Lowest& next) { return stands_over(next, leads.front()); });
+}
+
 }  // namespace
 
 Course::Course(const Leg& leg) : leads(leg.limits.size()), outward(leg.outward), is_hop(leg.is_hop) {
@@ -164,19 +193,9 @@ Us most_movement(std::span<const Course> legs, Span span, double drift) {
   return std::max(gained, most_change(legs, false, span, drift, gained));
 }
 
-bool has_a_slow_end(std::span<const Course> legs, Span span, double drift) {
-  const auto begins_slow = [&](std::vector<Lowest> Course::*order, Span within) {
-    Leads first;
-    for (const Course& leg : legs) {
-      const Leads leads = leg.*order;
-      if (leg.is_hop && !leads.empty() && (first.empty() || leads.front().time < first.front().time)) first = leads;
-    }
-    if (first.empty() || first.front().time < within.low - least_step || first.front().time > within.high) return false;
-    return std::ranges::any_of(first.first(std::min(std::ssize(first), enough_judges)), [&](const Lowest& next) {
-      return first.front().lead - next.lead > least_fast_slew + drift * (next.time - first.front().time);
-    });
-  };
-  return begins_slow(&Course::leads, span) || begins_slow(&Course::mirrored, {-span.high, -span.low});
+bool has_an_odd_end(std::span<const Leg> legs, Span span, double drift) {
+  return begins_oddly(outermost(legs, false), span, drift) ||
+         begins_oddly(outermost(legs, true), {-span.high, -span.low}, drift);
 }
 
 bool is_shown_steady(std::span<const Course> legs, Span span, const std::optional<Step>& step, double drift) {

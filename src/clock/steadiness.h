@@ -25,9 +25,9 @@ struct Course {
 /// Within `span` of the clock that the legs are seen from, drift included. With no legs it is what any slew could do.
 [[nodiscard]] Us most_movement(std::span<const Course> legs, Span span, double drift);
 
-/// Whether a hop's first packet or its last, in either direction, is within `span` and slow. Nothing beyond it shows
-/// whether it met a queue or the end of a slew.
-[[nodiscard]] bool has_a_slow_end(std::span<const Course> legs, Span span, double drift);
+/// Whether a hop's first packet or its last, in either direction, is within `span` and much slower or faster than those
+/// beside it. Nothing beyond it shows that it met no slew.
+[[nodiscard]] bool has_an_odd_end(std::span<const Leg> legs, Span span, double drift);
 
 /// Whether the legs show that the clock only drifted within `span`, but for the step if there is one.
 [[nodiscard]] bool is_shown_steady(std::span<const Course> legs, Span span, const std::optional<Step>& step,

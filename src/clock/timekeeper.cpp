@@ -12,8 +12,6 @@ namespace {
 constexpr Us margin = 2000;
 /// A delay is rounded to whole microseconds.
 constexpr Us rounding = 0.5;
-/// A bound may grow by this share to spare a closer look.
-constexpr double small_share = 0.02;
 
 Nanos rounded_up(Us time) { return Nanos(static_cast<int64_t>(std::ceil(std::min(time, 1e15) * 1000))); }
 int32_t clamped(Us time) { return static_cast<int32_t>(std::clamp(time, -2e9, 2e9)); }
@@ -126,16 +124,10 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Span bend = may_bend ? bend_within(span, graph, node, vertex) : Span{0, 0};
   Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
               std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
-  // The furthest that quiet slews, out and back, can take the clock from a line between the two ends.
-  const Us quiet_bow = quiet_slew * span.width() / 2;
-  if (graph.has_thin_hop() && 2 * quiet_bow < small_share * offset.width() && !may_bend && !graph.has_unsteady_hop() &&
-      !graph.may_have_bent(node, span)) {
-    offset = widened(offset, quiet_bow);
-  } else if (graph.has_thin_hop() || graph.may_have_bent(node, span) ||
-             (may_bend && (outgrows_hull(at_first, span.low, graph, node, vertex) ||
-                           outgrows_hull(at_last, span.high, graph, node, vertex)))) {
+  if (graph.has_thin_hop() || graph.may_have_bent(node, span) ||
+      (may_bend && (outgrows_hull(at_first, span.low, graph, node, vertex) ||
+                    outgrows_hull(at_last, span.high, graph, node, vertex))))
     offset.include(offsets_within(span, tilt, graph, node, vertex));
-  }
   // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
   const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;

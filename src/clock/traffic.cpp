@@ -19,6 +19,8 @@ struct Bin {
   const Crossing* crossing;
 };
 
+uint32_t bin_of(const Crossing& crossing) { return std::min(crossing.sent.offset_us >> bin_shift, bins_per_slot - 1); }
+
 /// One pair's crossings, in a bin for each 8 ms. Most bins stay empty, so only a bit says which are in use.
 struct PairBins {
   std::unique_ptr<std::array<Bin, bins_per_slot>[]> bins;  // NOLINT(*-avoid-c-arrays): left uninitialised.
@@ -27,7 +29,9 @@ struct PairBins {
   Span departures;
   Span arrivals;
   Span leads;
-  Bin last{unbounded, nullptr};  ///< To arrive.
+  Bin first{unbounded, nullptr};  ///< To arrive.
+  Us first_arrival = unbounded;
+  Bin last{unbounded, nullptr};
   Us last_arrival = -unbounded;
 
   template <typename Visit>
@@ -42,7 +46,11 @@ struct PairBins {
       last = {lead, &crossing};
       last_arrival = arrival;
     }
-    const uint32_t index = std::min(crossing.sent.offset_us >> bin_shift, bins_per_slot - 1);
+    if (arrival <= first_arrival && (arrival < first_arrival || lead > first.lead)) {
+      first = {lead, &crossing};
+      first_arrival = arrival;
+    }
+    const uint32_t index = bin_of(crossing);
     Bin& bin = bins[slot][index];
     if ((used[slot] >> index & 1) == 0) {
       used[slot] |= 1U << index;
@@ -76,6 +84,16 @@ bool ends_hidden(std::span<const Timeline> timelines, const PairBins& pair, Us f
     arrivals.include(timelines[crossing.to].reading(crossing.received));
   }
   return fast.high < slow.low;
+}
+
+/// Whether a hop's first or last packet lost its bin to a faster one. It may be all that shows a slew.
+bool is_hidden_slow_end(std::span<const Timeline> timelines, const PairBins& pair, const Bin& end) {
+  const Timeline& from = timelines[end.crossing->from];
+  const Timeline& to = timelines[end.crossing->to];
+  const auto may_slew_unseen = [](const Timeline& tap) { return !tap.has_anchors() && !tap.is_on_crystal(); };
+  const Bin& kept = pair.bins[end.crossing->sent.slot - from.slots().begin][bin_of(*end.crossing)];
+  return end.lead - kept.lead > least_step && from.probe().site == to.probe().site &&
+         (may_slew_unseen(from) || may_slew_unseen(to));
 }
 
 /// How far the second's slowest packet and its fastest stand out from those that one step cannot have moved too.
@@ -140,13 +158,15 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
     const Pair ends(i / nodes, i % nodes);
     PairTraffic& kept = traffic[ends] = {{}, pair.departures, pair.arrivals, pair.leads};
     kept.lone_excess = lone_excess(timelines, second, ends, pair.leads, crossings);
-    kept.fastest.reserve(pair.count + 1);
+    kept.fastest.reserve(pair.count + 2);
+    if (is_hidden_slow_end(timelines, pair, pair.first)) kept.fastest.push_back(*pair.first.crossing);
     Us fastest = unbounded;
     pair.for_each_bin([&](const Bin& bin) {
       kept.fastest.push_back(*bin.crossing);
       fastest = std::min(fastest, bin.lead);
     });
-    if (ends_hidden(timelines, pair, fastest, crossings)) kept.fastest.push_back(*pair.last.crossing);
+    if (is_hidden_slow_end(timelines, pair, pair.last) || ends_hidden(timelines, pair, fastest, crossings))
+      kept.fastest.push_back(*pair.last.crossing);
   }
   return traffic;
 }

@@ -11,7 +11,7 @@ namespace sojourn::clock {
 using Pair = std::pair<Node, Node>;
 
 struct PairTraffic {
-  std::vector<Crossing> fastest;  ///< One for every 8 ms that had any.
+  std::vector<Crossing> fastest;  ///< One for every 8 ms that had any, and a slow first or last one.
   // Over the crossings that left in the second.
   Span departures;
   Span arrivals;
