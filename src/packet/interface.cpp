@@ -186,6 +186,26 @@ bool Interface::has_address(const LinkState& own, uint8_t family) const {
   return found;
 }
 
+bool Interface::has_route(const LinkState& own) {
+  // Only a strict socket's lists are filtered. Without that, any route counts.
+  const Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const int strict = 1;
+  setsockopt(netlink.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &strict, sizeof strict);
+  const struct {
+    nlmsghdr header;
+    rtmsg route;
+    rtattr attribute;
+    int index;
+  } request{
+      .header = {.nlmsg_len = sizeof request, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+      .route = {.rtm_family = AF_INET},
+      .attribute = {.rta_len = RTA_LENGTH(sizeof(int)), .rta_type = RTA_OIF},
+      .index = own.index};
+  bool found = false;
+  ask_kernel(netlink, &request.header, RTM_NEWROUTE, [&](const nlmsghdr* /*route*/) { found = true; });
+  return found;
+}
+
 std::optional<uint32_t> Interface::speed_mbps() const {
   ethtool_cmd settings{.cmd = ETHTOOL_GSET};
   const uint32_t speed = ask_driver(SIOCETHTOOL, &settings) ? ethtool_cmd_speed(&settings) : 0;

@@ -68,6 +68,8 @@ class Interface {
   [[nodiscard]] std::optional<std::string> first_above(const LinkState& own) const;
   /// `family` is AF_INET or AF_INET6.
   [[nodiscard]] bool has_address(const LinkState& own, uint8_t family) const;
+  /// Whether an IPv4 route leads through it. The kernel walks all its routes to answer.
+  [[nodiscard]] static bool has_route(const LinkState& own);
   /// Nothing if the driver does not say, as while the link is down.
   [[nodiscard]] std::optional<uint32_t> speed_mbps() const;
   /// Those that are switched on, and then those that merge frames beneath it.

@@ -22,6 +22,8 @@ constexpr Nanos survey_period = 1s;
 constexpr Nanos warning_period = 1min;
 /// Some drivers reset the link when they are given an XDP program.
 constexpr Nanos longest_reset = 5s;
+/// A host that has a use for a port shows it this soon after the link comes up.
+constexpr Nanos setup_time = 3s;
 
 Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -29,15 +31,19 @@ struct OpenedRing {
   std::unique_ptr<Ring> ring;
   std::string method;  ///< How it captures, and why.
   std::vector<std::string> warnings;
+  Nanos hidden_for{};  ///< Another probe's XDP program hides the frames until that probe has noticed this one.
 };
+
+OpenedRing read_by_xdp(const Interface& interface, std::unique_ptr<Ring> ring) {
+  return {std::move(ring), fmt::format("{} is read by XDP, since the host does not use it", interface.name())};
+}
 
 /// By XDP, unless there is an objection to that, or one turns up.
 Result<OpenedRing> open_ring(const Interface& interface, const LinkState& link, std::optional<Error> objection) {
   const std::string& name = interface.name();
   if (!objection) {
     auto ring = open_xdp_ring(interface, link);
-    if (ring)
-      return OpenedRing{std::move(*ring), fmt::format("{} is read by XDP, since the host does not use it", name)};
+    if (ring) return read_by_xdp(interface, std::move(*ring));
     objection = ring.error();
   }
   std::vector<std::string> warnings;
@@ -54,8 +60,9 @@ Result<OpenedRing> open_ring(const Interface& interface, const LinkState& link, 
   }
   auto ring = open_packet_ring(name, link, std::move(clock));
   SOJOURN_TRY(ring);
+  const bool has_xdp = interface.link_state().value_or(link).has_xdp;
   return OpenedRing{std::move(*ring), fmt::format("{} is read by AF_PACKET, since {}", name, objection->message),
-                    std::move(warnings)};
+                    std::move(warnings), has_xdp ? 2 * survey_period : 0ns};
 }
 
 /// The state to go on from, once a link that was as `before` has got over being given an XDP program.
@@ -82,8 +89,8 @@ class InterfaceRing final : public TapRing {
         interface_(std::move(interface)),
         link_(await_reset(interface_, link)),
         ring_(std::move(opened.ring)),
-        // Another probe's XDP program hides the frames until that probe has noticed this one.
-        hidden_at_first_(link.has_xdp ? 2 * survey_period : 0ns),
+        hidden_at_first_(opened.hidden_for),
+        awaits_setup_(!link.up),
         fresh_warnings_(std::move(opened.warnings)) {
     survey();
   }
@@ -146,6 +153,7 @@ class InterfaceRing final : public TapRing {
     const std::optional<LinkState> link = interface_.link_state();
     const bool same_device = link && link->index == ring_->interface_index();
     if (!same_device || !link->has_stayed_up_since(link_)) {
+      up_since_ = now;
       impair(since, Reason::link_down);
       warn(link ? "the link is or was down" : "the interface is gone; waiting for it to return");
     }
@@ -163,7 +171,10 @@ class InterfaceRing final : public TapRing {
       replace_ring(*link, fit.error());
       impair(since - counting_lag_, Reason::not_capturing);
     }
-    if (same_device || (link && replace_ring(*link, membership_.objection_to_xdp))) link_ = *link;
+    if (same_device && awaits_setup_ && now - up_since_ >= setup_time) try_xdp(*link);
+    awaits_setup_ |= !same_device;
+    if (same_device || (link && replace_ring(*link, membership_.objection_to_xdp.value_or(Error{"it is new"}))))
+      link_ = *link;
     // A new device was attached only just now, so the time since `now` is in doubt as well.
     link_.up &= same_device;
   }
@@ -174,18 +185,34 @@ class InterfaceRing final : public TapRing {
   }
 
   /// The new device may have another kind of link, and another clock. What the old ring holds is read first.
-  bool replace_ring(const LinkState& link, const std::optional<Error>& objection_to_xdp) {
+  bool replace_ring(const LinkState& link, const Error& objection_to_xdp) {
     if (!ring_->is_empty()) return false;
     auto opened = open_ring(interface_, link, objection_to_xdp);
     if (!opened) {
       warn(opened.error().message);
       return false;
     }
-    ring_ = std::move(opened->ring);
-    counting_lag_ = interface_.counting_lag();
-    fresh_warnings_.push_back(opened->method);
-    std::ranges::move(opened->warnings, std::back_inserter(fresh_warnings_));
+    adopt(std::move(*opened));
     return true;
+  }
+
+  void try_xdp(const LinkState& link) {
+    awaits_setup_ = false;
+    if (membership_.objection_to_xdp) return;
+    auto ring = open_xdp_ring(interface_, link, ring_->sinks());
+    if (!ring) return;
+    adopt(read_by_xdp(interface_, std::move(*ring)));
+    // A busy ring is never empty, so what the old one held is given up.
+    impair(std::min(read_through_, link_checked_ - counting_lag_), Reason::not_capturing);
+  }
+
+  void adopt(OpenedRing opened) {
+    ring_ = std::move(opened.ring);
+    counting_lag_ = interface_.counting_lag();
+    if (opened.hidden_for > 0ns)
+      impairments_.push_back({link_checked_, system_now() + opened.hidden_for, Reason::not_capturing});
+    fresh_warnings_.push_back(opened.method);
+    std::ranges::move(opened.warnings, std::back_inserter(fresh_warnings_));
   }
 
   /// From `since`, when the evidence was last clean, to this moment.
@@ -207,10 +234,12 @@ class InterfaceRing final : public TapRing {
   LinkState link_;
   std::unique_ptr<Ring> ring_;
   Nanos hidden_at_first_;
+  bool awaits_setup_;  // It was down or new when its ring was opened, so XDP has yet to be tried.
   Underlay underlay_;
   Nanos surveyed_at_{};
   Nanos counting_lag_ = interface_.counting_lag();
   Nanos link_checked_ = system_now();
+  Nanos up_since_ = link_checked_;
   Nanos ring_checked_ = link_checked_;
   Nanos read_through_ = link_checked_;
   bool started_ = false;

@@ -80,6 +80,7 @@ class PacketRing final : public Ring {
   [[nodiscard]] bool has_more_ready() const override;
   [[nodiscard]] bool is_empty() const override;
   uint64_t take_drops() override;
+  [[nodiscard]] size_t sinks() const override { return sinks_.size(); }
 
  private:
   [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;

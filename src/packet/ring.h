@@ -34,6 +34,8 @@ class Ring {
   [[nodiscard]] virtual bool is_empty() const = 0;
   /// Frames that found the ring full since the last call.
   [[nodiscard]] virtual uint64_t take_drops() = 0;
+  /// How many sockets it has that each take one protocol (sinks.h).
+  [[nodiscard]] virtual size_t sinks() const { return 0; }
 
   /// Fails, with the reason, once this way of capturing no longer suits the interface. The ring then gets no more
   /// frames. A thorough review costs some questions to the kernel.

@@ -17,6 +17,7 @@ class Sinks {
   bool claim(const sockaddr_ll& origin);
   /// Makes `socket` receive only frames of protocols that may yet be claimed.
   bool filter_unclaimed(const Descriptor& socket) const;
+  [[nodiscard]] size_t size() const { return by_protocol_.size(); }
 
  private:
   std::map<uint16_t, Descriptor> by_protocol_;  ///< In network order.

@@ -96,21 +96,25 @@ def as_the_service():
     """A prefix that leaves a command only the capabilities that the probe's unit has."""
     unit = (Path(__file__).parents[2] / "deploy/systemd/sojourn-probe@.service").read_text()
     names = re.search("^CapabilityBoundingSet=(.*)", unit, re.MULTILINE)[1].lower().replace("cap_", "+").split()
+    ours = re.search("^Capability bounding set: (.*)", run("setpriv", "--dump"), re.MULTILINE)[1].split(",")
+    if lacking := {"setpcap", *(name[1:] for name in names)} - set(ours):
+        pytest.skip(f"this machine withholds the capabilities {sorted(lacking)}")
     return ["setpriv", f"--bounding-set=-all,{','.join(names)}"]
 
 
 def test_ports_that_only_listen_are_read_by_xdp_with_the_services_rights(trial):
+    service = as_the_service()
     tap = OpticalTap(trial.net)
     for setting in Path("/proc/sys/net/ipv6/conf").glob("fibre-*/disable_ipv6"):
         setting.write_text("1")
     as_root = sojourn("doctor", *BOTH, check=False).stdout
-    if refusal := re.search("since (XDP takes|the kernel refuses|its driver refuses).*", as_root):
+    if refusal := re.search("since (XDP takes|XDP's rings|/sys does|the kernel refuses|its driver refuses).*", as_root):
         pytest.skip(refusal[0])
     assert as_root.count("is read by XDP") == 2
 
     trial.send_steadily(size=1200)
     trial.start(BARE_SITES + probe("west-e1") + probe("east-e1"), {"west-e1": "west"})
-    process = trial.cluster.run("east-e1", *BOTH, prefix=as_the_service())
+    process = trial.cluster.run("east-e1", *BOTH, prefix=service)
     trial.ping("east", WEST)
     trial.begin()
     assert run("ip", "link").count(" xdp ") == 2

@@ -68,15 +68,17 @@ Result<> check_unused_by_host(const Interface& interface, const LinkState& link)
   return {};
 }
 
-Result<> check_fit(const Interface& interface, const LinkState& link) {
+Result<> check_fit(const Interface& interface, const LinkState& link, size_t own_sinks) {
   if (link.has_xdp) return fail("it has an XDP program already, such as a running probe's");
   if (link.hardware_type != ARPHRD_ETHER) return fail("it is not an Ethernet port");
   // Those run XDP on merged frames, or count what it takes as dropped, or hand it to ports that are not checked here.
   if (!link.kind.empty() && link.kind != "veth") return fail("it is a {} device, and not a NIC", link.kind);
   SOJOURN_TRY(check_unused_by_host(interface, link));
   if (link.frames_sent > most_greetings) return fail("the host has sent {} frames on it", link.frames_sent);
-  if (listeners_on(link.index).for_one_protocol > 0) return fail("another program listens on it");
+  if (listeners_on(link.index).for_one_protocol > own_sinks) return fail("another program listens on it");
   if (interface.stamping_clock()) return fail("its NIC stamps frames, and XDP would lose those stamps");
+  if (Interface::has_route(link)) return fail("the host has a route through it");
+  if (!link.up) return fail("it is down, and the host may yet set it up");
   return {};
 }
 
@@ -87,7 +89,12 @@ class XdpRing final : public Ring {
     share_with_other_captures();
   }
 
-  Result<> attach() { return program_.attach(link_.index); }
+  Result<> attach() {
+    SOJOURN_TRY(program_.attach(link_.index));
+    // A capture that began just now saw no program, and does not know that it would miss frames.
+    share_with_other_captures();
+    return {};
+  }
 
   void release() override { rings_.release(); }
   [[nodiscard]] int descriptor() const override { return -1; }
@@ -162,8 +169,8 @@ class XdpRing final : public Ring {
 
 }  // namespace
 
-Result<std::unique_ptr<Ring>> open_xdp_ring(const Interface& interface, const LinkState& link) {
-  SOJOURN_TRY(check_fit(interface, link));
+Result<std::unique_ptr<Ring>> open_xdp_ring(const Interface& interface, const LinkState& link, size_t own_sinks) {
+  SOJOURN_TRY(check_fit(interface, link, own_sinks));
   // It is bound to a protocol that no Ethernet frame has.
   Descriptor idle(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
   if (!idle || !listen_promiscuously(idle, link.index, htons(ETH_P_CONTROL)))

@@ -59,6 +59,10 @@ struct Listener {
     for (const Nanos end = now() + 20s; frames.size() < count && now() < end;) read_through(now());
   }
 
+  void await_warning(const char* text) {
+    for (const Nanos end = now() + 20s; warnings.find(text) == std::string::npos && now() < end;) read_through(now());
+  }
+
   [[nodiscard]] bool is_impaired(Nanos stamp, std::optional<Reason> reason = {}) const {
     return std::ranges::any_of(impairments, [&](const Impairment& one) {
       return one.reason == reason.value_or(one.reason) && one.begin <= stamp && stamp <= one.end;
@@ -78,7 +82,9 @@ class Xdp : public testing::Test {
  protected:
   void SetUp() override {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace: " << errno_text();
-    std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
+    const char* no_ipv6 = "/proc/sys/net/ipv6/conf/default/disable_ipv6";
+    if (std::ifstream(no_ipv6) && !(std::ofstream(no_ipv6) << 1 << std::flush))
+      GTEST_SKIP() << "cannot switch IPv6 off";
     if (!lay_cable(0) || !lay_cable(1)) GTEST_SKIP() << "cannot make veth pairs";
     const auto attach = [](XdpProgram program) { return program.attach(link_of("tap0").index); };
     if (const Result<> tried = XdpProgram::load(1).and_then(attach); !tried) GTEST_SKIP() << tried.error().message;
@@ -187,7 +193,10 @@ TEST_F(Xdp, APortThatTheHostMayUseIsLeftToIt) {
   const auto method = [&] { return Listener(one_port).tap.methods.front(); };
   ASSERT_TRUE(ip("address add 192.0.2.1/24 dev tap0"));
   EXPECT_THAT(method(), HasSubstr("AF_PACKET, since it has an IPv4 address"));
-  ASSERT_TRUE(ip("address flush dev tap0"));
+  ASSERT_TRUE(ip("address flush dev tap0\nroute add 192.0.2.0/24 dev tap0 table 7"));
+  EXPECT_THAT(method(), HasSubstr("AF_PACKET, since the host has a route through it"));
+  ASSERT_TRUE(ip("route replace 192.0.2.0/24 dev tap1 table 7"));
+  EXPECT_THAT(method(), HasSubstr("read by XDP"));
   if (ip("link add upper link tap0 type macvlan")) {
     EXPECT_THAT(method(), HasSubstr("AF_PACKET, since upper gets its frames through it"));
     ASSERT_TRUE(ip("link del upper"));
@@ -242,8 +251,38 @@ TEST_F(Xdp, ALinkThatFlapsOrIsReplacedIsAnImpairmentAndCaptureResumes) {
     for (listener.frames.clear(); listener.frames.empty() && now() < down + 20s; listener.read_through(now()))
       send(datagram);
     EXPECT_TRUE(listener.is_impaired(down, Reason::link_down));
-    EXPECT_TRUE(!listener.frames.empty() && link_of("tap0").has_xdp);
+    EXPECT_FALSE(listener.frames.empty());
+    EXPECT_EQ(listener.warnings.find("AF_PACKET, since it is new") != std::string::npos, is_replaced);
+    if (is_replaced) listener.await_warning("read by XDP");
+    EXPECT_TRUE(link_of("tap0").has_xdp);
   }
+}
+
+TEST_F(Xdp, APortThatIsDownGetsItOnlyIfTheHostThenLeavesItAlone) {
+  ASSERT_TRUE(ip("link set tap0 down\nlink set tap1 down"));
+  Listener listener({.interfaces = {"tap1", "tap0"}});
+  EXPECT_THAT(listener.tap.methods, testing::Each(HasSubstr("AF_PACKET, since it is down")));
+  ASSERT_TRUE(ip("link set tap1 up\naddress add 192.0.2.1/24 dev tap1\nlink set tap0 up"));
+  // The ring opens a socket for this protocol, which is no other program's.
+  const Bytes frame = ethernet(ipv6(17, udp(counting(100))));
+  std::vector<std::pair<Nanos, Nanos>> sends;
+  for (const Nanos end = now() + 20s; !link_of("tap0").has_xdp && now() < end; listener.read_through(1ns)) {
+    const Nanos before = now();
+    send(frame);
+    sends.emplace_back(before, now());
+  }
+  ASSERT_TRUE(link_of("tap0").has_xdp);
+  listener.read_through(now());
+  EXPECT_FALSE(link_of("tap1").has_xdp);
+  const auto is_clear = [&](auto send) {
+    return !listener.is_impaired(send.first) && !listener.is_impaired(send.second);
+  };
+  const auto last_clear = std::ranges::find_if(sends.rbegin(), sends.rend(), is_clear);
+  EXPECT_GE(std::ssize(listener.frames), sends.rend() - last_clear);
+  listener.frames.clear();
+  send(frame);
+  listener.await_frames(1);
+  EXPECT_EQ(listener.frames.size(), 1);
 }
 
 }  // namespace
