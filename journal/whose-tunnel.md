@@ -93,6 +93,18 @@ Their removal gave no new wrong mix in the 3,000, or in 1,000 thin ones with mov
 | `shown_sound_at`, `mark_elsewhere` | With these and 13 others off, 2690's false loss doubled and a unit test failed. They were not swept alone. |
 | `keep_to_lossy_flows` | No mix edits data, so a sweep says nothing of it |
 
+## Quiet flows in a steady tunnel
+
+Mix 191000015 called two samples lost, of flows that had been in a steady tunnel for 6 s, beside 10% loss. It passed for a limit, but one of those flows had lost
+all 8 of its samples. The long look back was taken only to refute cover that the usual window had found, and that window had too few samples to find any.
+It is now also taken when the lane lacks a packet for each of the tunnel's frames. Each variant was run on `mix.py m 400 --first 201000000 --detours 1`, where 191 of 8,496 paths fell short before.
+
+| Which packets that look may excuse | Wrong rows in the mix, of 2 | Short paths |
+|---|---|---|
+| Any | 0 | 194 |
+| Those of flows with no match and 6 missing | 1 | 191 |
+| Those of flows with no match and 2 missing (chosen) | 0 | 191 |
+
 ## Two smaller bugs
 
 **A quiet flow's IP IDs are changed.** A UDP flow that loses several samples and matches none now looks 12 s further back for a stranger.

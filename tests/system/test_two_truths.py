@@ -106,6 +106,27 @@ def test_a_copy_that_trails_by_20_s_is_a_retransmission_that_the_first_tap_misse
     assert [tap.pcap() for tap in copied.taps.values()] == [tap.pcap() for tap in resent.taps.values()]
 
 
+@pytest.mark.parametrize("source", ["10.1.0.9", "10.1.0.1"], ids=["plain", "nat"])
+def test_a_lost_packet_whose_twin_the_edge_misses_and_a_copy_that_gets_through_give_the_same_captures(tmp_path, source):
+    """The hand-off sees both frames, and the WAN drops the first."""
+    copied, resent = worlds = [World({"a": "e1 h1", "b": "e1"}) for _ in range(2)]
+    first, second = T0 + 2 * S + MS, T0 + 2 * S + 15 * MS
+    for world in worlds:
+        world.random.randrange = lambda low, high: low
+        world.taps["a-h1"].rewrite = lambda one: replace(one, src=source)
+        world.taps["a-e1"].blind = lambda time: time == second
+        for n in range(500):
+            world.send(T0 + n * 10 * MS, "a", "b", world.packet("a", "b", src_port=7000))
+        world.chatter(T0 - 4 * S, T0 + 9 * S)
+    packet = copied.packet("a", "b", src_port=7000)
+    copied.send(first, "a", "b", packet, wan=20 * MS + second - first, copies=[(1, 0, second - first)])
+    resent.send(first, "a", "b", packet, reach=2)
+    resent.send(second, "a", "b", packet)
+    assert [tap.pcap() for tap in copied.taps.values()] == [tap.pcap() for tap in resent.taps.values()]
+    assert truly_lost(copied) == 0 < truly_lost(resent)
+    assert totals(analyze(resent, tmp_path), "end_to_end") == {"sent": 501, "lost": 0, "unknown": 0}
+
+
 def test_a_feed_that_is_down_from_the_start_and_an_outage_give_the_same_captures(tmp_path):
     down, outage = worlds = [World({"a": "h1", "b": "h1"}) for _ in range(2)]
     down.taps["b-h1"].wire = lambda packet: []

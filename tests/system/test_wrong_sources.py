@@ -114,8 +114,9 @@ def test_a_lie_beyond_what_scouts_read_gives_no_loss(tmp_path, early_by_s, has_s
     world.send(T0 + (25 if early_by_s > 0 else 5) * S, "a", "d")
     rows = analyze(world, tmp_path)
     assert [lost_between(rows, *lane) for lane in ("ab", "ba", "ac", "ad", "da", "bc", "db")] == [0] * 5 + [1, 1]
-    of_a = [row for row in rows if "a" in (row["src_site"], row["dst_site"]) and row["segment"] == "wan"]
+    of_a = [row for row in rows if "a" in (row["src_site"], row["dst_site"])]
     assert reasons_in(of_a) == {"clock_uncertain"}
+    assert reasons_in(row for row in rows if "a" not in (row["src_site"], row["dst_site"])) == {"not_capturing"}
 
 
 def with_short_flows(early_by_s, gap_ms, seconds=60):

@@ -531,19 +531,28 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
 
   const bool has_tunnels = !is_done() && !tunnels_at(window, track, window.to, window.slots).empty();
   const SortedTunnels outside = has_tunnels ? sort_tunnels(window, forth()) : SortedTunnels{};
+  const auto is_of_an_absent_flow = [&](const Packet& one) {
+    return may_be_disguised(window, one) && forth().account_of(one.group->flow).trail.matched.empty();
+  };
   // `cover_in` gives the cover over a ledger's slots.
   const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in) {
     std::vector<Packet*> covered;
+    bool only_absent_flows = false;
     const auto ask = [&](Ledger& ledger) {
       std::vector<Suspect> suspects = suspects_for_a_tunnel(
           window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, outside.one_fits_absent_flows, packets);
       const Volume cover = cover_in(ledger);
       for (const Suspect* one : Weighing(window, ledger, suspects, kind, cover).covered()) {
-        if (one->packet != nullptr) covered.push_back(one->packet);
+        const Trail& flow = one->account->trail;
+        const bool is_absent = flow.matched.empty() && flow.missing > 1;
+        if (one->packet != nullptr && (is_absent || !only_absent_flows)) covered.push_back(one->packet);
       }
     };
     if (!is_done()) ask(forth());
-    if (kind >= Kind::old_tunnel && !covered.empty()) {
+    // A flow that is always in the tunnel may have too few samples in the usual window to show that.
+    only_absent_flows = covered.empty() && kind == Kind::old_tunnel && outside.one_fits_absent_flows &&
+                        std::ranges::any_of(packets, is_of_an_absent_flow);
+    if (only_absent_flows || (kind >= Kind::old_tunnel && !covered.empty())) {
       // The flows may have crossed beside it earlier.
       covered.clear();
       if (const std::unique_ptr<Ledger> deep = forth().far_back(false)) ask(*deep);
