@@ -12,6 +12,10 @@ def test_each_receiver_has_its_legs_at_the_hub_that_feeds_it():
     sojourn("scenarios", Path(__file__).with_name("two_hubs.toml"), "--seed", 3, "--seeds", 3, "--one-in", 1)
 
 
+def test_a_group_that_moves_to_one_of_two_hubs_has_its_legs_there_at_once():
+    sojourn("scenarios", Path(__file__).with_name("group_moves_to_a_hub.toml"), "--seeds", 20, "--one-in", 1)
+
+
 def test_a_copy_that_leaves_a_hub_does_not_enter_it_where_the_way_in_was_missed(tmp_path):
     """The hub b gets the group at h1, which misses one packet in ten, and sends it on by h2."""
     world = Feed(b="e1 h1 h2", c="e1 h2")
@@ -60,4 +64,23 @@ def test_beside_blind_taps_nothing_shows_whether_a_hub_passes_a_group_on(tmp_pat
         captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
         assert fates(rows, "c", "leg") == {"unknown": 400}
         assert fates(rows, "c", "transit") == {}
+    assert captures[0] and captures[0] == captures[1]
+
+
+def test_with_the_source_and_its_way_in_blind_a_hubs_one_frame_may_be_coming_or_going(tmp_path):
+    """The group reaches b and c directly over Green, or b gets it over the other carrier and sends it on."""
+    captures = []
+    for name, before in (("direct", {"a-h2": 1}), ("through", {"a-h1": 1, "b-h1": 4})):
+        world = Feed(a="h1 h2", b="h1 h2", c="h2")
+        world.keys["c"] = 'via = ["b"]'
+        world.run(lambda _: before | {"b-h2": 5, "c-h2": 8})
+        began = min(frame[0] for frame in world.taps["a-h1"].frames) + S // 2
+        for blind in ("a-h1", "a-h2", "b-h1"):
+            world.taps[blind].frames[:] = [frame for frame in world.taps[blind].frames if frame[0] < began]
+        folder = tmp_path / name
+        folder.mkdir()
+        rows = analyze(world, folder)
+        captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
+        assert fates(rows, "c", "leg") == {}
+        assert any(row["unknown_because"] for row in rows if (row["dst_site"], row["segment"]) == ("c", "leg"))
     assert captures[0] and captures[0] == captures[1]

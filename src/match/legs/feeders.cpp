@@ -11,33 +11,43 @@ constexpr double clear_share = 4;
 /// Stamps are rounded, so a smaller difference means nothing.
 constexpr double rounding_us = 1;
 
+const Sighting* seen_by(Node node, std::span<const Sighting* const> sightings) {
+  const auto seen = std::ranges::find_if(sightings, [&](const Sighting* one) { return one->node == node; });
+  return seen != sightings.end() ? *seen : nullptr;
+}
+
 }  // namespace
 
-void Feeders::add(const Address& group, std::span<const Sighting* const> sightings) {
-  for (const Sighting* from : sightings) {
-    for (const Sighting* to : sightings) {
-      if (from == to) continue;
-      Link& link = links_[{group, +from->node, +to->node}];
-      const Time delay = to->at() - from->at();
-      if (link.packets++ > 0) link.changes += std::abs(delay - link.last_delay);
-      link.last_delay = delay;
+const Feeders::Contest& Feeders::contest(const Address& group, Node one, Node other, Node to) const {
+  const auto [known, is_new] = contests_.try_emplace({group, one, other, to});
+  Contest& found = known->second;
+  if (!is_new || !packets_.contains(group)) return found;
+  std::array<Time, 2> last_delays{};
+  for (const auto& [sightings, ended] : packets_.at(group)) {
+    const Sighting* arrival = seen_by(to, sightings);
+    if (arrival == nullptr) continue;
+    const std::array sent{ended.contains(one) ? nullptr : seen_by(one, sightings),
+                          ended.contains(other) ? nullptr : seen_by(other, sightings)};
+    for (const size_t side : {0, 1}) found.packets[side] += sent[side] != nullptr ? 1 : 0;
+    if (sent[0] == nullptr || sent[1] == nullptr) continue;
+    for (const size_t side : {0, 1}) {
+      const Time delay = arrival->at() - sent[side]->at();
+      if (found.shared > 0) found.changes[side] += std::abs(delay - last_delays[side]);
+      last_delays[side] = delay;
     }
+    ++found.shared;
   }
+  return found;
 }
 
 int Feeders::compare(const Address& group, Node one, Node other, Node to, bool are_abreast) const {
-  std::array<double, 2> jitter{};
-  std::array<int64_t, 2> packets{};
-  for (size_t index = 0; const Node from : {one, other}) {
-    const auto found = links_.find({group, from, to});
-    if (found == links_.end() || found->second.packets < fewest_packets) return 0;
-    packets[index] = found->second.packets;
-    jitter[index] = static_cast<double>(found->second.changes) / static_cast<double>(packets[index] - 1);
-    ++index;
-  }
+  const auto& [packets, shared, changes] = contest(group, one, other, to);
+  if (shared < fewest_packets) return 0;
+  const auto steps = static_cast<double>(shared - 1);
+  const std::array jitter{static_cast<double>(changes[0]) / steps, static_cast<double>(changes[1]) / steps};
   const auto [least, most] = std::ranges::minmax(jitter);
   const int steadier = jitter[0] < jitter[1] ? 1 : -1;
-  const double clear_ratio = 1 + clear_share / std::sqrt(static_cast<double>(std::ranges::min(packets)));
+  const double clear_ratio = 1 + clear_share / std::sqrt(static_cast<double>(shared));
   if (most > clear_ratio * least + rounding_us) return steadier;
   if (!are_abreast) return 0;
   // This comes second, since a tap may miss packets.

@@ -12,21 +12,28 @@ namespace sojourn::match {
 
 class Feeders {
  public:
-  /// One packet's first sighting at each probe. Packets must come in the order in which they left.
-  void add(const Address& group, std::span<const Sighting* const> sightings);
+  /// One packet's first sighting at each probe, and the hubs' probes at which it `ended`. Packets must come in the
+  /// order in which they left, and before any question.
+  void add(const Address& group, std::vector<const Sighting*> sightings, const NodeSet& ended) {
+    packets_[group].emplace_back(std::move(sightings), ended);
+  }
 
   /// Above 0 if `to` has the group by `one` rather than by `other`, below 0 for the reverse, and 0 if nothing shows it.
   /// Unless they `are_abreast`, it may have passed both, so only a clear difference counts.
   [[nodiscard]] int compare(const Address& group, Node one, Node other, Node to, bool are_abreast) const;
 
  private:
-  struct Link {
-    Time last_delay = 0;
-    Time changes = 0;  ///< Of the delay, from each packet to the next, summed.
-    int64_t packets = 0;
+  /// Of two probes that may feed a third. Routes change, so only the packets that both sent show which is steadier.
+  struct Contest {
+    std::array<int64_t, 2> packets{};  ///< That each sent, and that arrived.
+    int64_t shared = 0;
+    std::array<Time, 2> changes{};  ///< Of the delay, from each shared packet to the next, summed.
   };
 
-  std::map<std::tuple<Address, Node, Node>, Link> links_;
+  [[nodiscard]] const Contest& contest(const Address& group, Node one, Node other, Node to) const;
+
+  std::map<Address, std::vector<std::pair<std::vector<const Sighting*>, NodeSet>>> packets_;
+  mutable std::map<std::tuple<Address, Node, Node, Node>, Contest> contests_;
 };
 
 }  // namespace sojourn::match

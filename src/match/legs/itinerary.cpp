@@ -39,6 +39,16 @@ std::optional<Visit> merged(const Journey& copies, Time spread) {
   return first;
 }
 
+/// The probes that have their site's only frame of a packet.
+NodeSet mere_receivers(const Route& route, const Journey& on_the_way) {
+  NodeSet nodes = 0;
+  for (const Visit& visit : on_the_way) {
+    const auto is_there = [&](const Visit& one) { return route.taps[visit.node()].site.contains(one.node()); };
+    if (visit.extra_copies == 0 && std::ranges::count_if(on_the_way, is_there) == 1) nodes |= visit.nodes;
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
@@ -141,7 +151,7 @@ Feeders Itinerary::find_feeders() {
           seers |= visit.nodes;
         }
       }
-      feeders.add(address, firsts);
+      feeders.add(address, std::move(firsts), mere_receivers(route_, burst.on_the_way));
     }
   }
   return feeders;
