@@ -166,6 +166,7 @@ void Agenda::review_lane(size_t index, bool sweeping) {
   }
   changed &= lane.open;
   lane.stale |= changed;
+  lane.unread |= changed;
   if (!lane.resting.empty()) lane.resting -= changed;
   if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
   lane.holed = (low.holed | high.holed) & lane.shown;
@@ -195,10 +196,11 @@ void Agenda::review_open(size_t index) {
     opened_older_ |= opened.overlaps(
         seconds_before(std::min(shown_before_, lane.open.empty() ? latest_slot : lane.open.hull().begin)));
     lane.stale |= opened;
+    lane.unread |= opened;
     lane.open = std::move(open);
     for (RangeSet* set :
          {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked, &lane.premature,
-          &lane.wide, &lane.reviewed, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
+          &lane.wide, &lane.unread, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set &= lane.open;
     }
   }
@@ -448,6 +450,8 @@ std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, RangeSet& any, Sl
     LaneState& lane = *states_[question.lane_index];
     const SlotRange second = just(question.second);
     lane.*queue -= second;
+    if (lane.unread.contains(second)) taken->unread.add(second);
+    lane.unread -= second;
     question.needs_rows = queue == &LaneState::due ? needs_rows(lane, question.second) : queue == &LaneState::backlog;
     if (!question.needs_rows) continue;
     lane.stale -= second;
@@ -497,10 +501,11 @@ void Agenda::note_answer(const Finding& finding) {
   }
 }
 
-void Agenda::put_back(const Question& question) {
+void Agenda::put_back(const Question& question, bool is_unread) {
   if (!states_[question.lane_index]) return;
   LaneState& lane = *states_[question.lane_index];
   lane.in_hand -= just(question.second);
+  if (is_unread) lane.unread |= lane.open & just(question.second);
   make_due(lane, lane.open & just(question.second));
 }
 
@@ -509,7 +514,6 @@ void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
   LaneState& lane = *states_[lane_index];
   const RangeSet open = lane.open & seconds;
   lane.in_hand -= seconds;
-  lane.reviewed |= open;
   make_due(lane, open);
   press(lane, open - seconds_before(overdue_before_ - pressing_seconds));
 }
@@ -517,7 +521,7 @@ void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
 void Agenda::ask_again(const Question& question) {
   if (!states_[question.lane_index]) return;
   LaneState& lane = *states_[question.lane_index];
-  lane.stale |= lane.open & just(question.second);
+  for (RangeSet* set : {&lane.stale, &lane.unread}) *set |= lane.open & just(question.second);
   is_gathering_ |= question.second < live_from_;
 }
 

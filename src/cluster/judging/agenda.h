@@ -85,7 +85,7 @@ class Agenda {
   /// Call before note_answer(). Unless it `is_whole`, some batches could not be read.
   void note_contents(Contents contents, bool is_whole);
   void note_answer(const Finding& finding);
-  void put_back(const Question& question);
+  void put_back(const Question& question, bool is_unread = false);
   /// The reviews that these seconds waited for have closed.
   void note_reviewed(size_t lane_index, const RangeSet& seconds);
   /// The answer may have missed some input.
@@ -158,6 +158,7 @@ class Agenda {
     RangeSet open;
     RangeSet ripe;       ///< Open, with all of its usual reach there.
     RangeSet stale;      ///< Input has come since its rows were made.
+    RangeSet unread;     ///< Input has come since it was last tried, and so scouted.
     RangeSet due;        ///< Came due while live.
     RangeSet pressing;   ///< No longer live, but worth a try ahead of the backlog.
     RangeSet backlog;    ///< Came due when it was old.
@@ -168,7 +169,6 @@ class Agenda {
     RangeSet asked;      ///< A reader waits for its first rows.
     RangeSet wide;       ///< Reads beyond the usual reach.
     RangeSet holed;      ///< Shown, and not worth judging again until its probes' backlog comes.
-    RangeSet reviewed;   ///< It has been scouted, and is tried again for its reviews.
     RangeSet shelved;
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.

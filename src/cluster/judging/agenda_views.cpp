@@ -95,8 +95,8 @@ RangeSet Agenda::unread() const {
   RangeSet unread = (survey_.unannounced() & old) | (seconds_with(quiet_.unread()) & seconds_before(overdue_before_));
   const bool has_overdue = has_backlog() || lag() > 1;
   for (const LaneState& lane : states()) {
-    if (lane.stale.overlaps(old)) unread |= lane.stale & old;
-    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) - lane.reviewed;
+    if (lane.unread.overlaps(old)) unread |= lane.unread & old;
+    if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) & lane.unread;
   }
   return unread;
 }

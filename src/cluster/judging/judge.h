@@ -19,6 +19,7 @@ struct Docket {
   match::OpenReview open_review = match::OpenReview::await;
   bool scouts = false;  ///< Its findings are to have notices and contents.
   std::vector<Skim> skims;
+  RangeSet unread;  ///< Its seconds that have input which no job has scouted.
 };
 
 /// About how much memory it holds.

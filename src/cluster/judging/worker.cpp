@@ -276,7 +276,8 @@ void Worker::judge_backlog() {
 RangeSet Worker::unscouted() const {
   if (!acting_) return {};
   RangeSet seconds = agenda_->unread();
-  if (backlog_.busy) seconds.add(backlog_.seconds);
+  if (backlog_.busy) seconds |= backlog_.unread;
+  if (live_.busy) seconds |= live_.unread & SlotRange{earliest_slot, agenda_->live_from()};
   if (const std::optional<Slot> live = overdue_to_scout()) seconds.add({second_of(*live), latest_slot});
   return seconds;
 }
@@ -295,15 +296,13 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   if (committing() && unreviewed_.has_room() && &bench == &backlog_) taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
-  bench.seconds = taken.questions.empty()
-                      ? SlotRange()
-                      : SlotRange{taken.questions.front().second, taken.questions.back().second + 1};
+  bench.unread = taken.unread;
   bench.started_at = context_.loop.steady_now();
   const Work work = &bench == &live_ ? Work::live : Work::backlog;
   context_.scheduler.begin_job(work);
   running_[++jobs_] = bench.started_at;
-  const Nanos scouts_until =
-      std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(bench.seconds.end));
+  const Second end = taken.questions.empty() ? 0 : taken.questions.back().second + 1;
+  const Nanos scouts_until = std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(end));
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   context_.loop.compute(
       Pool::compute,
@@ -342,7 +341,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
   const Nanos now = context_.loop.steady_now();
   agenda_->note_contents(std::move(findings.contents), findings.missing.empty());
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size()))
-    agenda_->put_back(question);
+    agenda_->put_back(question, docket.unread.contains(question.second));
   for (Finding& finding : findings.findings) {
     const Question& question = finding.question;
     agenda_->note_answer(finding);

@@ -133,8 +133,8 @@ class Worker {
     bool busy = false;
     size_t bytes = 0;  ///< That the judge held after its last job.
     Nanos started_at{};
-    Nanos took{};       ///< Its last job.
-    SlotRange seconds;  ///< Of its job.
+    Nanos took{};     ///< Its last job.
+    RangeSet unread;  ///< What its job is the first to scout.
   };
 
   void start_afresh();
