@@ -179,7 +179,7 @@ void Matcher::forget(SlotRange slots) {
 }
 
 Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Unsettled unsettled) {
-  Judgement judgement{.settled = wanted};
+  Judgement judgement{.settled = wanted, .review_seconds = {second, second + 1}};
   const config::Network& network = *state_->network;
   const std::array sites{state_->site(lane.low), state_->site(lane.high)};
   if (sites[0] == nullptr || sites[1] == nullptr || lane.low >= lane.high) return judgement;
@@ -218,8 +218,10 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     for (SegmentVerdict& verdict : judgement.verdicts[direction].segments) {
       const Segment segment = verdict.segment;
       Progress& progress = open.progress[direction][static_cast<int>(segment)];
-      if (is_part_of_wan(segment) && !legs)
-        legs = judge_legs(route, second, absent, provisional, progress, witnesses, flows, wan_awaits);
+      if (is_part_of_wan(segment) && !legs) {
+        legs = judge_legs(route, second, absent, provisional, progress, witnesses, flows, wan_awaits,
+                          judgement.review_seconds);
+      }
       SegmentJudgement judged = is_part_of_wan(segment) ? std::move((*legs)[segment == Segment::leg ? 0 : 1])
                                                         : judge_segment(route, segment, second, absent, provisional,
                                                                         progress, witnesses, flows);

@@ -45,8 +45,10 @@ struct Judgement {
   /// Nothing more can settle until one of these has been added, as a batch or as a gap. For each probe, the first slot
   /// that is lacking.
   std::vector<std::pair<config::ProbeId, Slot>> awaited;
-  /// The probes whose reviews it needs, and which have not closed the second.
+  /// The probes whose reviews it needs, and which have not closed all of `review_seconds`.
   std::vector<config::ProbeId> unreviewed;
+  /// Its own second, and any beside it whose open reviews its legs have met.
+  SlotRange review_seconds;
   /// By direction: for a degraded path, the probe or hop at fault and what would mend it.
   std::array<std::string, 2> clock_blame;
 };

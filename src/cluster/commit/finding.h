@@ -23,7 +23,8 @@ struct Finding {
   bool reads_wide = false;             ///< It waits for input beyond the usual reach.
   std::array<std::string, 2> clock_blame;
   size_t bytes = 0;
-  std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews.
+  std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews,
+  SlotRange review_seconds;                 ///< of these seconds.
   bool is_in_touch = false;                 ///< Its probes could all hear notices, so it waits only for late scouts.
   bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
 };

@@ -301,9 +301,10 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
   finding.bytes = bytes_of(finding);
   finding.reads_gaps = finding.settled != 0 && has_gaps_in_reach(docket, question);
   finding.unreviewed = std::move(judgement.unreviewed);
+  const SlotRange reviewed = finding.review_seconds = judgement.review_seconds;
   const auto was_out_of_touch = [&](config::SiteId site) {
     return out_of_touch_[site].overlaps(
-        {first_slot_of(question.second), docket.era.reach(question.second, Reach::widest).end});
+        {first_slot_of(reviewed.begin), docket.era.reach(reviewed.end - 1, Reach::widest).end});
   };
   finding.is_in_touch =
       !finding.unreviewed.empty() && std::ranges::none_of(match::sites_of(*network_, question.lane), was_out_of_touch);

@@ -5,12 +5,22 @@ namespace {
 
 constexpr size_t budget_bytes = 2 << 20;
 
-bool say_the_same(const match::Reviews& before, const match::Reviews& now, config::ProbeId probe, Second second) {
+bool say_the_same(const match::Reviews& before, const match::Reviews& now, config::ProbeId probe, SlotRange seconds) {
   static const match::Review blank;
   const match::Review& one = before.contains(probe) ? before.at(probe) : blank;
   const match::Review& other = now.contains(probe) ? now.at(probe) : blank;
-  return one.doubts_in(second) == other.doubts_in(second) &&
-         std::ranges::equal(one.vias_in(second), other.vias_in(second));
+  for (Second second = seconds.begin; second < seconds.end; ++second) {
+    if (one.doubts_in(second) != other.doubts_in(second) ||
+        !std::ranges::equal(one.vias_in(second), other.vias_in(second)))
+      return false;
+  }
+  return true;
+}
+
+RangeSet moved_back(const RangeSet& seconds, Second by) {
+  RangeSet moved;
+  for (const SlotRange range : seconds) moved.add({range.begin - by, range.end - by});
+  return moved;
 }
 
 }  // namespace
@@ -22,7 +32,8 @@ void WaitingRoom::note(const Finding& finding) {
   if (question.wanted == 0) return;
   take(question.lane_index, question.second);
   for (const config::ProbeId probe : finding.unreviewed) {
-    awaited_[{question.lane_index, probe}].add(question.second);
+    for (Second second = finding.review_seconds.begin; second < finding.review_seconds.end; ++second)
+      awaited_[{question.lane_index, probe, second - question.second}].add(second);
     seen_ = nullptr;
   }
 }
@@ -44,20 +55,20 @@ WaitingRoom::Released WaitingRoom::release(const match::ReviewsPtr& reviews) {
   Released released;
   if (empty() || std::exchange(seen_, reviews) == reviews) return released;
   std::map<uint32_t, RangeSet> closed;
-  for (auto& [key, seconds] : awaited_) {
-    if (!reviews->contains(key.second)) continue;
-    closed[key.first] |= seconds & reviews->at(key.second).closed;
-    seconds -= reviews->at(key.second).closed;
+  for (auto& [need, seconds] : awaited_) {
+    if (!reviews->contains(need.probe)) continue;
+    closed[need.lane_index] |= moved_back(seconds & reviews->at(need.probe).closed, need.offset);
+    seconds -= reviews->at(need.probe).closed;
   }
   std::erase_if(awaited_, [](const auto& entry) { return entry.second.empty(); });
-  for (const auto& [key, seconds] : awaited_) closed[key.first] -= seconds;
+  for (const auto& [need, seconds] : awaited_) closed[need.lane_index] -= moved_back(seconds, need.offset);
 
   for (const auto& [lane_index, seconds] : closed) {
     for (const SlotRange range : seconds) {
       for (Second second = range.begin; second < range.end; ++second) {
         std::optional<Kept> kept = take(lane_index, second);
         const bool stands = kept && std::ranges::all_of(kept->finding.unreviewed, [&](config::ProbeId probe) {
-                              return say_the_same(*kept->reviews, *reviews, probe, second);
+                              return say_the_same(*kept->reviews, *reviews, probe, kept->finding.review_seconds);
                             });
         stands ? released.standing.push_back(std::move(*kept)) : released.to_judge[lane_index].add(second);
       }

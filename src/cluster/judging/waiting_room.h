@@ -32,9 +32,18 @@ class WaitingRoom {
   [[nodiscard]] Released release(const match::ReviewsPtr& reviews);
 
  private:
+  /// A lane's seconds each wait for the probe's review of the second that is `offset` later.
+  struct Need {
+    uint32_t lane_index = 0;
+    config::ProbeId probe = 0;
+    Second offset = 0;
+
+    auto operator<=>(const Need&) const = default;
+  };
+
   std::optional<Kept> take(uint32_t lane_index, Second second);
 
-  std::map<std::pair<uint32_t, config::ProbeId>, RangeSet> awaited_;  // By lane index.
+  std::map<Need, RangeSet> awaited_;  // The seconds of the review.
   std::map<std::pair<uint32_t, Second>, Kept> kept_;
   size_t kept_bytes_ = 0;
   match::ReviewsPtr seen_;  // They close none of the awaited seconds.

@@ -347,8 +347,10 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     agenda_->note_answer(finding);
     if (!findings.missing.empty()) agenda_->ask_again(question);
     unreviewed_.note(finding);
-    for (const config::ProbeId probe : finding.unreviewed)
-      context_.notices->reviewer().want(probe, question.second, finding.is_in_touch);
+    for (const config::ProbeId probe : finding.unreviewed) {
+      for (Second second = finding.review_seconds.begin; second < finding.review_seconds.end; ++second)
+        context_.notices->reviewer().want(probe, second, finding.is_in_touch);
+    }
     if (finding.unreviewed.empty() || docket.open_review == match::OpenReview::await) {
       take_in(std::move(finding), job);
       continue;

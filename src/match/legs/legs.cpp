@@ -24,13 +24,14 @@ Route as_one_step(const Route& route) {
 class LegJudge {
  public:
   LegJudge(const Route& route, Second second, NodeSet absent, bool provisional, Progress& progress,
-           WitnessMemo& witnesses)
+           WitnessMemo& witnesses, SlotRange& review_seconds)
       : whole_route_(route),
         second_(second),
         absent_(absent),
         provisional_(provisional),
         progress_(progress),
-        memo_(witnesses) {}
+        memo_(witnesses),
+        review_seconds_(review_seconds) {}
 
   std::array<SegmentJudgement, 2> run(FlowIndex& flows, std::vector<std::pair<config::ProbeId, Slot>> wan_awaits) {
     awaited_ = std::move(wan_awaits);
@@ -83,8 +84,12 @@ class LegJudge {
     WitnessMemo memo;
     std::vector<FlowKey> keys;
     FlowIndex flows(*whole_route_.track, keys);
+    const NodeSet unreviewed = std::exchange(whole_route_.unreviewed, 0);
     const SegmentJudgement wan = judge_segment(whole_route_, Segment::wan, second, second == second_ ? absent_ : 0,
                                                false, progress, memo, flows);
+    if (whole_route_.unreviewed != 0)
+      review_seconds_ = {std::min(review_seconds_.begin, second), std::max(review_seconds_.end, second + 1)};
+    whole_route_.unreviewed |= unreviewed;
     // Input beyond this second's own reach is not kept for it.
     const SlotRange kept = reach(*whole_route_.network, second_, Micros(most_axis_error));
     const auto is_beyond = [&](const auto& one) { return one.second != latest_slot && !kept.contains(one.second); };
@@ -204,6 +209,7 @@ class LegJudge {
   bool provisional_;
   Progress& progress_;
   WitnessMemo& memo_;
+  SlotRange& review_seconds_;
   std::vector<std::pair<config::ProbeId, Slot>> awaited_;  // By `wan`.
   Route route_;
   Route step_;
@@ -218,9 +224,12 @@ class LegJudge {
 
 std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, NodeSet absent, bool provisional,
                                            Progress& progress, WitnessMemo& witnesses, FlowIndex& flows,
-                                           std::vector<std::pair<config::ProbeId, Slot>> wan_awaits) {
-  if (route.on_the_way != 0)
-    return LegJudge(route, second, absent, provisional, progress, witnesses).run(flows, std::move(wan_awaits));
+                                           std::vector<std::pair<config::ProbeId, Slot>> wan_awaits,
+                                           SlotRange& review_seconds) {
+  if (route.on_the_way != 0) {
+    return LegJudge(route, second, absent, provisional, progress, witnesses, review_seconds)
+        .run(flows, std::move(wan_awaits));
+  }
   // The one leg is all of `wan`.
   SegmentJudgement leg = judge_segment(route, Segment::leg, second, absent, provisional, progress, witnesses, flows);
   SegmentJudgement transit{.verdict = {.segment = Segment::transit, .settled = leg.verdict.settled}};

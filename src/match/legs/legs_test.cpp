@@ -85,6 +85,25 @@ void expect_each_step_to_have_its_own(const Way& way, bool bridges = false) {
 
 TEST(Legs, LossAndDelayShowOnTheirOwnStepAndNoOther) { expect_each_step_to_have_its_own(by_hub); }
 
+TEST(Legs, ThoseThatWaitForTheReviewOfAnEarlierSecondNameIt) {
+  Lab lab = lab_of({by_hub});
+  send_lossy(lab, by_hub);
+  send(lab, by_hub, 1995ms, {.id = 1000}, 3);
+  lab.tamper("bh-blue", [](batch::Batch& batch) { batch.header.out_of_touch = true; });
+  const auto judge = [&](SlotRange closed) {
+    Matcher matcher = lab.matcher();
+    const auto reviews = std::make_shared<Reviews>();
+    (*reviews)[config::id_of("bh-blue")].closed = closed;
+    matcher.consult(reviews, OpenReview::await);
+    return matcher.judge(Lab::lane(), start + 2, segment_bit(Lab::direction(), Segment::leg));
+  };
+  const Judgement waiting = judge({start + 2, start + 3});
+  EXPECT_EQ(waiting.settled, 0);
+  EXPECT_EQ(waiting.unreviewed, std::vector{config::id_of("bh-blue")});
+  EXPECT_TRUE(waiting.review_seconds.contains(start + 1));
+  EXPECT_NE(judge(waiting.review_seconds).settled, 0);
+}
+
 TEST(Legs, AHubMayBridge) { expect_each_step_to_have_its_own(by_hub, true); }
 
 TEST(Legs, AHubMayBridgeOneFlowAndRouteAnother) {

@@ -1,0 +1,46 @@
+#include "cluster/judging/waiting_room.h"
+
+#include <gtest/gtest.h>
+
+namespace sojourn::cluster {
+namespace {
+
+/// Holds a finding on second 10 that presumed on a probe's review of seconds 9 and 10.
+class AFindingOnLegs : public testing::Test {
+ protected:
+  static constexpr config::ProbeId probe = 7;
+
+  AFindingOnLegs() {
+    const Finding finding{
+        .question = {.second = 10, .wanted = match::all_segments}, .unreviewed = {probe}, .review_seconds = {9, 11}};
+    room.note(finding);
+    room.keep({finding, 1, std::make_shared<const match::Reviews>()});
+  }
+
+  WaitingRoom::Released close(Second second) {
+    reviews[probe].closed.add(second);
+    return room.release(std::make_shared<const match::Reviews>(reviews));
+  }
+
+  WaitingRoom room;
+  match::Reviews reviews;
+};
+
+TEST_F(AFindingOnLegs, WaitsForEverySecondThatItRestsOn) {
+  const WaitingRoom::Released early = close(10);
+  EXPECT_TRUE(early.standing.empty());
+  EXPECT_TRUE(early.to_judge.empty());
+  EXPECT_EQ(close(9).standing.size(), 1);
+  EXPECT_TRUE(room.empty());
+}
+
+TEST_F(AFindingOnLegs, IsJudgedAgainIfAnyOfThemHasANewDoubt) {
+  reviews[probe].add({batch::Notice::Kind::seems_to_miss}, SlotRange{9, 10});
+  EXPECT_TRUE(close(9).to_judge.empty());
+  const WaitingRoom::Released released = close(10);
+  EXPECT_TRUE(released.standing.empty());
+  EXPECT_TRUE(released.to_judge.at(0) == RangeSet(SlotRange{10, 11}));
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
