@@ -69,6 +69,18 @@ TEST(Stream, AWriterPausedForLongIsNotVouchedFor) {
   EXPECT_EQ(live.missing(t0 + 7s, t0 + 17s), 0);
 }
 
+TEST(Stream, NorIsOneThatPausesJustAfterItsStart) {
+  for (const char* clock : {declared_clock, no_source}) {
+    for (const Nanos ran : {100ms, 200ms, 400ms, 1500ms}) {
+      Live live(CaptureKind::stream, clock);
+      live.run(ran);
+      live.writer_paused = true;
+      live.run(25s);
+      for (const Nanos time : {2s, 10s, 18s}) EXPECT_EQ(live.tap.health_at(t0 + time), "tap_silent") << ran / 1ms;
+    }
+  }
+}
+
 // Rows of a dead mirror must be final within 10 s, so no rule can keep what a writer holds back for longer.
 TEST(Stream, AStalledWriterAndADeadMirrorGiveTheSameInputAndReports) {
   std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};

@@ -132,7 +132,9 @@ double SilenceWatch::clumps_in(Nanos time) const {
 
 Nanos SilenceWatch::overdue_after() const {
   if (!first_frame_) return longest_start;
-  if (ticks_seen_ < ticks_in_a_rhythm || recent_time() < rate_window) return longest_first_gap;
+  // A busy tap whose writer stalls just after its start has shown no more than one burst.
+  const bool may_be_busy = kind_.is_stream && std::cmp_greater_equal(recent_frames_, frames_in_a_burst);
+  if ((ticks_seen_ < ticks_in_a_rhythm || recent_time() < rate_window) && !may_be_busy) return longest_first_gap;
   // The beats may be the measured packets, of which two in a row may be lost. But a stream's writer may be stalled.
   const Nanos usual = sparse_gaps_.usual_pause();
   return std::max(least_overdue, kind_.is_stream ? 2 * usual : 3 * usual + usual / 2);
