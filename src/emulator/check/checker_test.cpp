@@ -335,6 +335,13 @@ TEST(History, CatchesChangedRowsAndLossTakenBack) {
   EXPECT_EQ(faults_of({settled, row(results::State::provisional, 5, 3)}, {settled}), "2 loss_taken_back");
 }
 
+TEST(History, PacketsAfterTheLastReadingAreExtraAndNotGone) {
+  History history;
+  history.observe({.time = 5, .state = results::State::final, .delivered = 1});
+  history.observe({.time = 6, .state = results::State::final});
+  EXPECT_EQ(history.finish(5).fault_list(), "1 extra_row");
+}
+
 TEST(History, ARowIsGoneOnlyIfItsDirectionWasRead) {
   History history;
   for (const char* site : {"north", "south"})

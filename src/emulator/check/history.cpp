@@ -64,6 +64,10 @@ void History::leave_unread(const std::string& src_site, const std::string& dst_s
 Score History::finish(Second end) {
   for (const auto& [key, seen] : rows_) {
     if (seen.confirmed || unread_.contains(seen.direction) || (seen.time >= end && !seen.has_packets)) continue;
+    if (seen.time >= end) {
+      score_.report(Fault::extra_row, fmt::format("a row of second {} has packets, after the last one", seen.time));
+      continue;
+    }
     score_.report(seen.final_hash != 0 ? Fault::final_changed : Fault::loss_taken_back,
                   fmt::format("a row of second {} was read once, and is gone", seen.time));
   }
