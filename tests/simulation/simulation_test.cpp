@@ -65,6 +65,11 @@ TEST_F(Simulation, KeepsEveryPromiseThroughHubsAndToReceivers) {
   expect_promises_kept(seeds / 20 + 1, {}, Mode::routes);
 }
 
+// In the first second, a hub with no clock source moves on the axis by 25 ms.
+TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
+  EXPECT_EQ(describe(184, simulate(184, {.mode = Mode::routes})), "");
+}
+
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 
 TEST_F(Simulation, KeepsEveryPromiseThroughAnUpgrade) {

@@ -11,9 +11,9 @@ constexpr double clear_share = 4;
 /// Stamps are rounded, so a smaller difference means nothing.
 constexpr double rounding_us = 1;
 
-const Sighting* seen_by(Node node, std::span<const Sighting* const> sightings) {
-  const auto seen = std::ranges::find_if(sightings, [&](const Sighting* one) { return one->node == node; });
-  return seen != sightings.end() ? *seen : nullptr;
+const Feeders::Stamp* seen_by(Node node, std::span<const Feeders::Stamp> sightings) {
+  const auto seen = std::ranges::find(sightings, node, &Feeders::Stamp::node);
+  return seen != sightings.end() ? &*seen : nullptr;
 }
 
 }  // namespace
@@ -23,16 +23,19 @@ const Feeders::Contest& Feeders::contest(const Address& group, Node one, Node ot
   Contest& found = known->second;
   if (!is_new || !packets_.contains(group)) return found;
   std::array<Time, 2> last_delays{};
+  std::array<uint64_t, 3> last_epochs{};
   for (const auto& [sightings, ended] : packets_.at(group)) {
-    const Sighting* arrival = seen_by(to, sightings);
+    const Stamp* arrival = seen_by(to, sightings);
     if (arrival == nullptr) continue;
     const std::array sent{ended.contains(one) ? nullptr : seen_by(one, sightings),
                           ended.contains(other) ? nullptr : seen_by(other, sightings)};
     for (const size_t side : {0, 1}) found.packets[side] += sent[side] != nullptr ? 1 : 0;
     if (sent[0] == nullptr || sent[1] == nullptr) continue;
+    const std::array epochs{sent[0]->epoch, sent[1]->epoch, arrival->epoch};
+    const bool is_comparable = std::exchange(last_epochs, epochs) == epochs && found.shared > 0;
     for (const size_t side : {0, 1}) {
-      const Time delay = arrival->at() - sent[side]->at();
-      if (found.shared > 0) found.changes[side] += std::abs(delay - last_delays[side]);
+      const Time delay = arrival->at - sent[side]->at;
+      if (is_comparable) found.changes[side] += std::abs(delay - last_delays[side]);
       last_delays[side] = delay;
     }
     ++found.shared;

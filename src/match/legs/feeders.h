@@ -12,9 +12,16 @@ namespace sojourn::match {
 
 class Feeders {
  public:
+  /// By the probe's own clock. Its place on the axis may move by far more than a path's jitter.
+  struct Stamp {
+    Node node;
+    uint64_t epoch;
+    Time at;
+  };
+
   /// One packet's first sighting at each probe, and the hubs' probes at which it `ended`. Packets must come in the
   /// order in which they left, and before any question.
-  void add(const Address& group, std::vector<const Sighting*> sightings, const NodeSet& ended) {
+  void add(const Address& group, std::vector<Stamp> sightings, const NodeSet& ended) {
     packets_[group].emplace_back(std::move(sightings), ended);
   }
 
@@ -32,7 +39,7 @@ class Feeders {
 
   [[nodiscard]] const Contest& contest(const Address& group, Node one, Node other, Node to) const;
 
-  std::map<Address, std::vector<std::pair<std::vector<const Sighting*>, NodeSet>>> packets_;
+  std::map<Address, std::vector<std::pair<std::vector<Stamp>, NodeSet>>> packets_;
   mutable std::map<std::tuple<Address, Node, Node, Node>, Contest> contests_;
 };
 

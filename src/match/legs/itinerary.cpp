@@ -39,6 +39,14 @@ std::optional<Visit> merged(const Journey& copies, Time spread) {
   return first;
 }
 
+Feeders::Stamp stamp_of(const Route& route, const Sighting& seen) {
+  const auto node = static_cast<Node>(seen.node);
+  const auto held = route.taps[node].holdings->batches({seen.slot, seen.slot + 1});
+  if (held.empty()) return {node, 0, seen.at()};
+  const batch::ClockEvidence& clock = held[0].header->clock;
+  return {node, clock.epoch, in_micros(clock.start) + static_cast<Time>(seen.offset_us)};
+}
+
 /// The probes that have their site's only frame of a packet.
 NodeSet mere_receivers(const Route& route, const Journey& on_the_way) {
   NodeSet nodes = 0;
@@ -143,11 +151,11 @@ Feeders Itinerary::find_feeders() {
     for (size_t index = 0; index < packets.size(); index += std::max<size_t>(1, packets.size() / most_surveyed)) {
       const Group* group = packets[index].second;
       const Burst burst = gather(group, route_.through->groups().find(group->key));
-      std::vector<const Sighting*> firsts;
+      std::vector<Feeders::Stamp> firsts;
       NodeSet seers = 0;
       for (const Journey* visits : {&burst.sent, &burst.on_the_way, &burst.arrived}) {
         for (const Visit& visit : *visits) {
-          if (!seers.contains(visit.node())) firsts.push_back(visit.seen);
+          if (!seers.contains(visit.node())) firsts.push_back(stamp_of(route_, *visit.seen));
           seers |= visit.nodes;
         }
       }
