@@ -86,6 +86,9 @@ The tests are in `tests/known`.
 | [automatic-rates](automatic-rates.md), [pairing-across-nat](pairing-across-nat.md) | False matches can pass 1 in 10^12 | None: by arithmetic |
 | [long-sums](long-sums.md) | An edit of the network file can stop a report from verifying | None |
 | [legs](legs.md) | Some seeds with a hub fall short, or meet a limit | `test_seeds.py` |
+| [active-lanes](active-lanes.md) | A hub's late records of a second that neither end saw give no rows | None |
+| [cheaper-clocks](cheaper-clocks.md) | A step that is taken back, or a slight slew, can escape a bound | None |
+| [fresh-mixes](fresh-mixes.md) | 35 of 880 fresh mixes have a wrong row | None yet |
 
 ## Fixed
 
