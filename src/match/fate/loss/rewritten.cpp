@@ -74,11 +74,14 @@ GroupsByFlow missing_by_flow(const Window& window, std::span<const Packet> packe
 }
 
 /// The packets of each flow that arrived unchanged, and have no twin.
-GroupsByFlow controls_of(const Window& window) {
+GroupsByFlow controls_of(const Window& window, DelayRange wait) {
   GroupsByFlow controls;
   for (const Block& block : window.route.track->blocks(window.from, window.witness_slots())) {
     for_each_group(block.groups, [&](const Group& group) {
-      if (group.within(window.to, window.slots).empty() || group.within(window.from, window.slots).size() > 1) return;
+      const auto near = group.within(window.from, window.slots);
+      const auto far = group.within(window.to, window.slots);
+      // What came before the packet left is the arrival of a twin that left before the window.
+      if (far.empty() || near.size() != 1 || far[0].at() < near[0].at() + wait.least) return;
       controls[group.flow].push_back(&group);
     });
   }
@@ -120,7 +123,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
     return traces.find(track, *group, sent, slots_due(window, wait, sent.at())).is_sure;
   };
   const auto has_lookalikes = [&](FlowId flow) {
-    if (!controls) controls = controls_of(window);
+    if (!controls) controls = controls_of(window, wait);
     const auto [known, is_new] = lookalikes.try_emplace(flow);
     if (!is_new) return known->second;
     const size_t alike = std::ranges::count_if((*controls)[flow], is_traced);
