@@ -16,6 +16,14 @@ NodeSet hubs_after(const Route& route, Node from) {
   return hubs;
 }
 
+/// A copy that outlasts the loss wait is lost, and may be either carrier's.
+bool all_came_in_time(const Window& window, std::span<const Sighting> sent, std::span<const Sighting> arrived) {
+  const auto is_timely = [&](const Sighting& left, const Sighting& came) {
+    return came.at() - left.at() + window.slack <= window.loss_wait;
+  };
+  return arrived.size() >= sent.size() && std::ranges::equal(sent, arrived.first(sent.size()), is_timely);
+}
+
 void doubt(Packet& packet, bool fare_alike) {
   packet.arrival = nullptr;
   packet.delay_us.reset();
@@ -43,7 +51,7 @@ void doubt_crossed_copies(const Window& window, Followed& followed) {
     const auto sent = share.whole->within(window.from, window.slots);
     const auto arrived = share.whole->within(window.to, window.slots);
     if (std::ranges::any_of(sent, may_be_swapped))
-      doubt(packet, packet.fate == Fate::delivered ? arrived.size() >= sent.size() : arrived.empty());
+      doubt(packet, packet.fate == Fate::delivered ? all_came_in_time(window, sent, arrived) : arrived.empty());
   }
 }
 
