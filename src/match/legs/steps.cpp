@@ -424,9 +424,13 @@ class StepFollower {
       // And the one that arrived must not be one that the site missed.
       const bool sees_all = (itinerary_.leaky() & site) == 0 &&
                             itinerary_.blindness().find(burst.sent.front().at(), journey.back().at(), site) == nullptr;
-      add_frames(
-          burst, side, packets,
-          all_arrived && !has_an_unseen_copy(burst) && ((is_one_row && sees_all) || sure == std::ssize(senders)));
+      // Nor one that went direct, while the site passed none on.
+      const bool passes_on = std::ranges::any_of(sides, [&](const Journey& other) {
+        return other.front().role == Role::goes && site.contains(other.front().node());
+      });
+      add_frames(burst, side, packets,
+                 all_arrived && !has_an_unseen_copy(burst) &&
+                     ((is_one_row && sees_all && passes_on) || sure == std::ssize(senders)));
     }
   }
 
