@@ -1,0 +1,35 @@
+# Fresh mixes after the speed work
+
+A model that wrote none of the faster matcher ran 880 mixes that no rule was tuned to, once each. None became wrong, but 35 were wrong before and still are.
+Each line gives the runs with a wrong row at 0835622b, and then after that work.
+
+- `mix.py m 400 --first 201000000 --detours 1`: 16 and 16. Ten are untrue reasons. False loss: 201000019, 117, 359, 381. Delay outside its bound: 190. Wrong only under `--strict-seconds`: 292. None was examined for being a limit.
+- `mix.py m 200 --first 202000000 --routes 1`: 8 and 6. Missed loss: 202000097. Short counts: 043, 122.
+- 200 with watches (`--first 203000000 --routes 0.5 --nats 0.2 --detours 0.2`, then 1 in 16 and watched_share 0.05, 0.3, 0.9 in turn): 12 and 11.
+- 80 under `auto` (`--first 204000000 --routes 0.5`, half watched): 2 and 2; short paths 18 and 23 of 1,818.
+
+## Fixed
+
+Each mix is in `tests/system/mended_mixes`, and is wrong without its fix.
+
+| Mix | Cause | Fix, and its cost in that mix |
+|---|---|---|
+| 201000381, 81 false losses | A flow moved behind a public NAT as the window began. Arrivals from just before, with their later twins' departures, passed for delivered packets that have traces too. So the flow's traces were ignored as somebody else's. | A packet is no control if it arrived before it left. Loss found falls from 92.44% to 91.13%. |
+| 203000191, missed loss | Copies that a hub may have swapped were all delivered if as many arrived as left, even after the loss wait. | Each must be in time, or all are unknown. Decided falls from 97.94% to 97.89%. They are paired in order, so a late copy may still pass for a later twin's. |
+| 203000050, missed loss | Twins at a hub that dropped everything counted as one delivered in transit, since one with those bytes arrived. | Where a repeat may be lost, the hub must be seen to pass one on. Decided is unchanged. |
+
+## Still wrong
+
+These are in `tests/known/mixes`. No test builds a second truth for any of them, so none counts as a limit.
+"Needs" comes from dropping each rule in turn, which was not done for the last two. The causes are guesses from the rows and the code.
+
+| Mix | Wrong | Needs | Guess |
+|---|---|---|---|
+| 201000019 | False loss, 6 rows | Only the public tunnel, which takes a tenth of the hosts from the start | Too few packets beside 10% loss. It may be the first limit in `docs/limits.md`. |
+| 203000158, watched share 0.9 | One false loss | Only the public tunnel, which lasts 0.68 s | It may have brought one frame, which `is_lone` discounts: the same limit. |
+| 201000117 | One false loss | Both tunnels: one in the WAN, and one in egress until 1.83 s | The flow crosses after the egress tunnel ends, while the other keeps the cover high, and so has an alibi. |
+| 201000359 | False loss, 6 rows | The steady tunnel, and the public NAT that ends at 4.78 s | Traced packets count as crossing beside the tunnel, and give their flows an alibi once those are back in it. |
+| 202000043 | Transit is short by 8 or more in one second | The hub, its outage from 4.64 s, and a subnet that moves there at 5.05 s | `Residents` dates a move from the last crossing, so packets that the hub dropped before it are in no transit. |
+| 202000122 | Transit is short by 1 in one second | The hub, the move, and the blind and slewing destination | `Residents` takes a packet that the hub dropped for a resident's, 2 s before the move. |
+| 202000097 | One lost packet of a leg is delivered, 58 ms too slowly | | A twin left while the source was blind, and went direct as the hub's turn ended. |
+| 201000190 | One delay is 19 ms over the true maximum | | The leaky first tap missed the twin that arrived. It may be the limit "A first tap misses a twin". |
