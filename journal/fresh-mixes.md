@@ -33,3 +33,6 @@ These are in `tests/known/mixes`. No test builds a second truth for any of them,
 | 202000122 | Transit is short by 1 in one second | The hub, the move, and the blind and slewing destination | `Residents` takes a packet that the hub dropped for a resident's, 2 s before the move. |
 | 202000097 | One lost packet of a leg is delivered, 58 ms too slowly | | A twin left while the source was blind, and went direct as the hub's turn ended. |
 | 201000190 | One delay is 19 ms over the true maximum | | The leaky first tap missed the twin that arrived. It may be the limit "A first tap misses a twin". |
+
+Forty more mixes (`mix.py m 40 --first 205000000 --routes 1 --detours 0.5`) score the same before and after the three fixes.
+Two are wrong, and were not traced: short counts in 205000020, which is in `tests/known/mixes` too, and untrue reasons in 205000035.
