@@ -46,6 +46,8 @@ Every row checked was right. The last two were starved, and read their input aga
 
 At first every lane began asleep. A collector that took a shard over then skimmed all that waited in one long job, and showed no lag meanwhile.
 So the simulation at twice the capacity never thinned. A shard with no more lanes than sites now begins with all awake.
+That left the fault in networks of over about 100 sites, which the simulation does not reach. With every lane made to begin asleep, `--squeeze cores` thinned in 1 of seeds 1 to 6, and 4 were late.
+A skim that waits now counts as lag, and takes its turn by its age. All 6 then thinned and none was late, though seed 1 still thinned at the end of its run.
 
 On paper, a lane first slept through any late probe. But then a dead edge probe would have kept the `wan` roll-ups of a thin lane provisional for hours. Such lanes now wake.
 

@@ -76,6 +76,7 @@ void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Clima
     note_busy(lane, final->withheld(lane));
   if (!skim_by_ && quiet_.unread().overlaps({old_slots().end, latest_slot}))
     skim_by_ = climate.now + (knew_chain ? longest_wait_to_skim : 0ns);
+  if (skim_by_) skim_owed_from_ = std::min(skim_owed_from_, overdue_before_);
   if (!sweeping && !gathers && !survey_.has_news()) return;
   for (const uint32_t index : awake_) {
     if (sweeping || std::ranges::any_of(survey_.sites(index), &Survey::Site::has_news) ||
@@ -349,12 +350,17 @@ void Agenda::shed_lag() {
   }
   any_backlog_ |= any_due_ & late;
   any_due_ -= late;
+  skim_owed_from_ = latest_slot;
 }
 
 Second Agenda::first_awaited() const { return first_short_of(wait_slots_, survey_.rear()) - 1; }
 
 std::optional<Second> Agenda::next_live() const {
   return any_due_.empty() ? std::nullopt : std::optional(any_due_.hull().begin);
+}
+
+Second Agenda::lag() const {
+  return overdue_before_ - std::min(next_live().value_or(overdue_before_), skim_owed_from_);
 }
 
 SlotRange Agenda::old_slots() const {
@@ -365,6 +371,7 @@ bool Agenda::must_skim(Nanos now) const { return skim_by_ && now >= std::max(*sk
 
 std::optional<Docket> Agenda::with_skims(std::optional<Docket> docket) {
   skim_by_.reset();
+  skim_owed_from_ = latest_slot;
   std::vector<Skim> skims = quiet_.skims({old_slots().end, latest_slot});
   if (skims.empty()) return docket;
   if (!docket) docket = Docket{atlas_->era_at(overdue_before_), {}};

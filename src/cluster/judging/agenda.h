@@ -62,8 +62,8 @@ class Agenda {
   /// Adds the live batches that are to be skimmed, to an empty docket if there is none. Returns none if there is no
   /// work.
   [[nodiscard]] std::optional<Docket> with_skims(std::optional<Docket> docket);
-  /// By how many seconds judging has fallen behind the input.
-  [[nodiscard]] Second lag() const { return overdue_before_ - next_live().value_or(overdue_before_); }
+  /// By how many seconds judging has fallen behind the input. Skims count, since lanes that are asleep wait for them.
+  [[nodiscard]] Second lag() const;
   /// The input before this is not worth keeping in memory for live seconds.
   [[nodiscard]] Slot oldest_live_slot() const;
   /// The oldest second if it is urgent, and otherwise all that are due.
@@ -230,6 +230,7 @@ class Agenda {
   std::vector<uint32_t> awake_;
   bool knows_chain_ = false;  // Its lanes and sites have taken in all that other collectors' blocks say.
   std::optional<Nanos> skim_by_;
+  Second skim_owed_from_ = latest_slot;  // What `overdue_before_` was when live batches began to wait for a skim.
   Nanos skims_rest_until_{};
   Nanos old_skims_rest_until_{};
   std::map<size_t, RangeSet> idle_;  // By lane index.

@@ -98,6 +98,16 @@ TEST_F(QuietLanes, ADeadEdgeProbeHoldsUpNoRollUpOfTheWan) {
   EXPECT_EQ(rows[0].state, results::State::final);
 }
 
+TEST_F(QuietLanes, ThatWaitForASkimCountAsLag) {
+  rig.sends = [](int, int, Slot) { return false; };
+  rig.world.run_for(10s);
+  const Rig::Server& server = rig.servers["c1"];
+  EXPECT_EQ(server.collector->self().load, Load());
+  server.host->set_pool_delay(Pool::compute, 10h);
+  rig.world.run_for(5s);
+  EXPECT_GE(server.collector->self().load.lag, 3);
+}
+
 using Edit = std::function<void(batch::Batch&)>;
 
 void report_from(Rig& rig, Slot slot, const Edit& edit) {

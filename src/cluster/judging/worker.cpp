@@ -96,7 +96,8 @@ void Worker::review() {
 void Worker::note_if_free() {
   const std::optional<Second> next = agenda_->next_live();
   const bool rests = !live_.judge && !turn_due();
-  if (!next || !agenda_->is_urgent(*next) || rests) free_at_ = context_.loop.steady_now();
+  const bool is_pressed = agenda_->lag() > 0 || (next && agenda_->is_urgent(*next));
+  if (!is_pressed || rests) free_at_ = context_.loop.steady_now();
 }
 
 bool Worker::is_late() const {
@@ -195,7 +196,8 @@ void Worker::resume_reviewed() {
 std::optional<Second> Worker::next_live() const {
   if (!can_judge_live()) return std::nullopt;
   const std::optional<Second> second = agenda_->next_live();
-  if (agenda_->must_skim(context_.loop.steady_now())) return second.value_or(agenda_->overdue_before());
+  if (agenda_->must_skim(context_.loop.steady_now()))
+    return agenda_->lag() > 0 ? agenda_->overdue_before() - agenda_->lag() : second.value_or(agenda_->overdue_before());
   // Fewer and larger jobs cost less.
   const bool can_wait = context_.scheduler.is_thrifty() && second && !agenda_->is_urgent(*second) &&
                         context_.loop.steady_now() - fresh_job_at_ < thrifty_job_spacing;
