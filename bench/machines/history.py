@@ -6,7 +6,6 @@ import ctypes
 import gc
 import json
 import math
-import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -24,9 +23,8 @@ BACKLOG_S = 60
 MINUTE_S = 60
 REACH_BEFORE_S, REACH_AFTER_S = 1, 4
 FIRST = "the first"
-SITE_PAIR = re.compile(r"([\w.-]+) <-> ([\w.-]+)")
-UNLISTED_SHARDS = re.compile(r"more site pairs \(in shards ([\d, ]+)\)")
-SHARD = re.compile(r"shard (\d+) ")
+KINDS_FOR_ALL_PATHS = ("cut_off", "starting")
+KINDS_FOR_NAMED_PATHS = ("provisional", "unreachable", "lacking", "lost")
 SHARDS = 48
 
 
@@ -52,34 +50,27 @@ class Group(NamedTuple):
 
 @dataclass
 class Gap:
-    """One entry of `unavailable`."""
+    """One entry of `omissions`."""
 
-    pairs: set[frozenset[str]] | None  # None if a reader cannot tell which, so that it may be any.
-    only_provisional: bool
+    kind: str
+    pairs: set[frozenset[str]] | None
     shard: int | None
-    unlisted_shards: set[int] | None  # Of the pairs beyond its list, if it gives them.
+    times: list[Json] | None
 
     @classmethod
-    def parse(cls, text: str, query: Json) -> "Gap":
-        pairs = {frozenset(pair) for pair in SITE_PAIR.findall(text)}
-        asked = {query[end] for end in ("src_site", "dst_site") if end in query}
-        # A list that is cut short starts with the pairs that were asked about, so any other pair shows it has them all.
-        is_open = "more site pairs" in text and all(asked <= pair for pair in pairs)
-        shard = SHARD.match(text)
-        unlisted = UNLISTED_SHARDS.search(text) if is_open else None
-        return cls(
-            None if is_open and not unlisted else pairs,
-            text.startswith("some provisional rows"),
-            int(shard[1]) if shard else None,
-            {int(number) for number in unlisted[1].split(",")} if unlisted else None,
-        )
+    def parse(cls, entry: Json) -> "Gap":
+        pairs = None if entry["lanes"] is None else {frozenset(lane) for lane in entry["lanes"]}
+        return cls(entry["kind"], pairs, entry.get("shard"), entry["times"])
 
     def has(self, group: Group) -> bool:
-        if self.shard is not None:
-            return self.shard == shard_of(group.src_site, group.dst_site)
-        if self.unlisted_shards and shard_of(group.src_site, group.dst_site) in self.unlisted_shards:
-            return True
-        return self.pairs is None or {group.src_site, group.dst_site} in self.pairs
+        end = group.time + (MINUTE_S if group.kind == "minute" else 1)
+        if self.times is not None and not any(time["start"] < end and group.time < time["end"] for time in self.times):
+            return False
+        if self.kind not in KINDS_FOR_ALL_PATHS + KINDS_FOR_NAMED_PATHS:
+            return False
+        if self.pairs is not None:
+            return {group.src_site, group.dst_site} in self.pairs
+        return self.kind in KINDS_FOR_ALL_PATHS or self.shard == shard_of(group.src_site, group.dst_site)
 
 
 @dataclass
@@ -89,7 +80,7 @@ class Answer:
     query: Json
     asked: float
     answered: float
-    unavailable: list[str]
+    omissions: list[Json]
     groups: dict[Group, Json]
 
     @cached_property
@@ -98,7 +89,7 @@ class Answer:
 
     @cached_property
     def gaps(self) -> list[Gap]:
-        return [Gap.parse(text, self.query) for text in self.unavailable]
+        return [Gap.parse(entry) for entry in self.omissions]
 
     def covers(self, group: Group) -> bool:
         query = self.query
@@ -111,8 +102,8 @@ class Answer:
         )
 
     def names(self, group: Group, final: bool) -> bool:
-        """Whether `unavailable` told the reader that these rows may be missing."""
-        return any(gap.has(group) and not (final and gap.only_provisional) for gap in self.gaps)
+        """Whether `omissions` told the reader that these rows may be missing."""
+        return any(gap.has(group) and not (final and gap.kind == "provisional") for gap in self.gaps)
 
 
 @dataclass
@@ -129,7 +120,7 @@ def parse_answer(entry: Json) -> Answer:
     for name, summary in entry["groups"].items():
         second, *rest = name.split()
         groups[Group(int(second), *rest)] = summary
-    fields = [entry[name] for name in ("api", "route", "query", "asked", "answered", "unavailable")]
+    fields = [entry[name] for name in ("api", "route", "query", "asked", "answered", "omissions")]
     return Answer(*fields, groups=groups)  # type: ignore[misc]
 
 
@@ -378,7 +369,7 @@ def main() -> None:
     answers = [parse_answer(entry) for entry in entries if "groups" in entry]
     print(
         f"{len(answers)} answers with {sum(group['rows'] for answer in answers for group in answer.groups.values())} "
-        f"rows; {sum(bool(answer.unavailable) for answer in answers)} named something unavailable, "
+        f"rows; {sum(bool(answer.omissions) for answer in answers)} named something unavailable, "
         f"{sum(any(gap.pairs is None for gap in answer.gaps) for answer in answers)} without saying which paths; "
         f"{sum('error' in entry for entry in entries)} requests failed"
     )

@@ -107,12 +107,12 @@ class Reader:
         page = self.get(route, query)
         if route == "status":
             return {"answered": time.time(), "status": page}
-        rows, unavailable = page["rows"], page["unavailable"]
+        rows, omissions = page["rows"], page.get("omissions", [])  # 0.6.0 has none, and so gets no excuse.
         while route != "stream" and page["next"] is not None:
             page = self.get(route, query | {"cursor": page["next"]})
             rows += page["rows"]
-            unavailable += page["unavailable"]
-        return {"answered": time.time(), "rows": rows, "unavailable": unavailable, "next": page["next"]}
+            omissions += page.get("omissions", [])
+        return {"answered": time.time(), "rows": rows, "omissions": omissions, "next": page["next"]}
 
     def ask(self, route: str, query: Json) -> None:
         write_down(self.log, self.hear(route, query))

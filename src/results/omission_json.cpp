@@ -34,6 +34,7 @@ json::object json_of(const Omission& omission) {
                      {"lanes", nullptr},
                      {"times", nullptr}};
   if (omission.seconds) entry["times"] = times_json(*omission.seconds);
+  if (omission.shard) entry["shard"] = *omission.shard;
   if (!omission.lanes) return entry;
   json::array& lanes = entry["lanes"].emplace_array();
   for (const auto& [site, other_site] : *omission.lanes) lanes.push_back(json::array{site, other_site});

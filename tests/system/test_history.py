@@ -26,10 +26,10 @@ def row(**changes):
     return fields | {"unknown_because": [], "waiting_for": []} | changes
 
 
-def answer(at, *rows, route="paths", unavailable=(), api="c1", **query):
+def answer(at, *rows, route="paths", omissions=(), api="c1", **query):
     query = {name: value for name, value in ({"src_site": "a", "start": 0, "end": 60} | query).items() if value != ANY}
     entry = {"api": api, "route": route, "query": query}
-    entry |= {"asked": at, "answered": at + 0.5, "unavailable": unavailable, "groups": record.summarise(list(rows))}
+    entry |= {"asked": at, "answered": at + 0.5, "omissions": omissions, "groups": record.summarise(list(rows))}
     return history.parse_answer(entry)
 
 
@@ -38,11 +38,11 @@ def broken_times(answers, apis=("c1",), **changes):
     return [rule for rule, _ in history.judge_times(history.time_streams(answers, options), set(apis), options)]
 
 
-def unreached(pairs):
-    return [f"{pairs}: no collector in reach can answer"]
+def omitted(kind, *lanes, times=None, **more):
+    """A lane is the letters of its two sites."""
+    return [{"kind": kind, "lanes": lanes or None, "times": times and [dict(zip(("start", "end"), times))], **more}]
 
 
-CUT_SHORT = "a <-> c, and 2 more site pairs"
 EARLY = row(state="provisional")
 LATER = row(time=6)
 SOUTH = row(src_site="south", dst_site="ops")  # A cluster has it in shard 7.
@@ -56,21 +56,22 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
         (None, [answer(1, row()), answer(1.2, EARLY), answer(1.3)]),
         (
             None,
-            [answer(1, SOUTH, src_site="south"), answer(2, unavailable=["shard 7 lacks results"], src_site="south")],
+            [answer(1, SOUTH, src_site="south"), answer(2, omissions=omitted("lacking", shard=7), src_site="south")],
         ),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
-        (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, b <-> a"))]),
-        (None, [answer(1, row()), answer(2, unavailable=unreached(CUT_SHORT))]),
-        (None, [answer(1, EARLY), answer(2, unavailable=["some provisional rows of a <-> b"]), answer(3, row())]),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("a <-> c, a <-> bb"))]),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("c <-> d, and 2 more site pairs"))]),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached(f"{CUT_SHORT} (in shards 7)"))]),
-        (None, [answer(1, row()), answer(2, unavailable=unreached(f"{CUT_SHORT} (in shards 7, 38)"))]),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=["some provisional rows of a <-> b"])]),
-        ("loss_vanished", [answer(1, EARLY), answer(2, unavailable=unreached("a <-> c")), answer(3, row())]),
-        (None, [answer(1, row()), answer(20, route="stream", unavailable=unreached("a <-> b"))]),
-        ("stream_skipped", [answer(1, row()), answer(20, route="stream", unavailable=unreached("a <-> c"))]),
-        ("minute_differs", [MINUTE, answer(2, row(), unavailable=unreached("a <-> c"))]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("lacking", shard=7))]),
+        (None, [answer(1, row()), answer(2, omissions=omitted("unreachable", "ac", "ba"))]),
+        (None, [answer(1, row()), answer(2, omissions=omitted("cut_off"))]),
+        (None, [answer(1, EARLY), answer(2, omissions=omitted("provisional", "ab")), answer(3, row())]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("unreachable", "ac", ("a", "bb")))]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("unreachable"))]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("lost", "ab", times=(0, 5)))]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("awaited", "ab"))]),
+        (None, [answer(1, row()), answer(2, omissions=omitted("lost", times=(5, 6), shard=38))]),
+        ("final_vanished", [answer(1, row()), answer(2, omissions=omitted("provisional", "ab"))]),
+        ("loss_vanished", [answer(1, EARLY), answer(2, omissions=omitted("unreachable", "ac")), answer(3, row())]),
+        (None, [answer(1, row()), answer(20, route="stream", omissions=omitted("unreachable", "ab"))]),
+        ("stream_skipped", [answer(1, row()), answer(20, route="stream", omissions=omitted("unreachable", "ac"))]),
+        ("minute_differs", [MINUTE, answer(2, row(), omissions=omitted("unreachable", "ac"))]),
         (None, [answer(1, row(), route="stream"), answer(2, row(), route="stream", src_site=ANY)]),
         ("stream_skipped", [answer(1, row(src_site="z"), src_site="z"), answer(20, route="stream", src_site=ANY)]),
         ("final_vanished", [answer(1, row(src_site="z"), route="stream", src_site=ANY), answer(2, src_site="z")]),
