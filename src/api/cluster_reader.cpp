@@ -68,6 +68,18 @@ void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Over
   });
 }
 
+void ClusterReader::history_at(std::optional<uint64_t> version,
+                               std::function<void(uint64_t, Result<config::History>)> done) {
+  const auto choose =
+      back_here<cluster::NetworkFiles>([this, version, done = std::move(done)](cluster::NetworkFiles files) {
+        if (!version) return done(files.newest_version, std::move(files.history));
+        loop_.compute(
+            Pool::read, [files = std::move(files), asked = *version] { return files.history_at(asked); },
+            std::bind_front(done, *version));
+      });
+  service_loop_.post([this, choose] { choose(service_.network_files()); });
+}
+
 void ClusterReader::relay(const std::weak_ptr<Errand>& errand, const cluster::ProgressPtr& progress) {
   loop_.schedule(relay_period, [this, errand, progress] {
     const auto unanswered = errand.lock();

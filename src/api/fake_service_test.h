@@ -36,6 +36,7 @@ class FakeService final : public cluster::Service {
   [[nodiscard]] config::History history() const override {
     return versions.empty() ? config::History{{0, network_}} : versions;
   }
+  [[nodiscard]] cluster::NetworkFiles network_files() const override { return {1, history()}; }
   void watch_commits(cluster::CommitEvents given) override { events = std::move(given); }
 
   Nanos latency = 2ms;

@@ -37,6 +37,18 @@ constexpr std::array<ReportForm, 4> report_forms{{{json_type, reports::report_js
                                                   {"text/html; charset=utf-8", reports::report_html},
                                                   {"application/octet-stream", nullptr}}};
 
+Response write_report(const ReportForm& form, uint64_t network_version, const reports::ReportRequest& request,
+                      const reports::ReportInput& input) {
+  reports::SlaReport report = reports::make_report(request, input);
+  report.network_version = network_version;
+  const Result<> names = check_names(request.query, request.history, request.carrier);
+  if (!names && std::ranges::all_of(report.lines, [](const reports::ReportLine& line) { return line.from.empty(); }))
+    return error_response(400, names.error().message);
+  return make_response(form.content_type, request.query.sums
+                                              ? std::string(text_of(encode_report_evidence(request, input)))
+                                              : form.write(report));
+}
+
 Result<> check_one_row(const Window& window) {
   if (window.end - window.start > last_second) return fail("start must be 0 or later for a row over the whole time");
   return {};
@@ -332,7 +344,7 @@ Result<> Routes::evidence(const Call& call) {
   with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
     cluster_.queue_query(query, reply, [this, query](results::Answer answer, auto send) {
       const bool finished = answer.evidence.empty() && answer.heights == query.after;
-      results::EvidencePage page{std::move(answer.evidence), texts_of(answer.unavailable),
+      results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
                                  finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
       auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
       render("application/octet-stream", std::move(write), std::move(send));
@@ -383,6 +395,7 @@ Result<> Routes::report(const Call& call) {
   query.segment = query.segment.value_or(results::Segment::wan);
   query.step = 0;
   const auto carrier = call.parameters.text("carrier");
+  const std::optional<uint64_t> version = call.parameters.integer("network_version", 1, INT64_MAX);
   Window window = read_window(call.parameters, usual_report_window);
   // A line that awaits any record is inconclusive, so the seconds that are merely young are left out.
   window.least_age = (call.network->loss_wait + 8s) / 1s;
@@ -397,26 +410,23 @@ Result<> Routes::report(const Call& call) {
                                   "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
     reply(std::move(response));
   };
-  with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
+  const auto gather = [this, form, send, carrier, reply = call.reply](results::Query asked, uint64_t judged_by,
+                                                                      Result<config::History> history) {
+    if (!history) return reply(error_response(400, "network_version: " + history.error().message));
     const auto read_all = [this, reply](const results::Query& query, const Errand& errand,
                                         ClusterReader::Answered done) {
       cluster_.query_all_pages(query, reply, errand, std::move(done));
     };
-    reports::gather_report(
-        cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s}, read_all,
-        errand_of({reply}), [this, form, send](reports::ReportRequest request, reports::ReportInput input) {
-          auto write = [form, request = std::move(request), input = std::move(input)] {
-            const reports::SlaReport report = reports::make_report(request, input);
-            const Result<> names = check_names(request.query, request.history, request.carrier);
-            if (!names &&
-                std::ranges::all_of(report.lines, [](const reports::ReportLine& line) { return line.from.empty(); }))
-              return error_response(400, names.error().message);
-            return make_response(form.content_type, request.query.sums
-                                                        ? std::string(text_of(encode_report_evidence(request, input)))
-                                                        : form.write(report));
-          };
-          loop_.compute(Pool::read, std::move(write), send);
-        });
+    const auto write = [this, form, send, judged_by](reports::ReportRequest request, reports::ReportInput input) {
+      loop_.compute(Pool::read, std::bind_front(write_report, form, judged_by, std::move(request), std::move(input)),
+                    send);
+    };
+    reports::gather_report(cluster_, finder_,
+                           {std::move(asked), carrier, std::move(*history), {}, loop_.wall_now() / 1s}, read_all,
+                           errand_of({reply}), write);
+  };
+  with_window(window, query, [this, version, gather](results::Query asked) {
+    cluster_.history_at(version, std::bind_front(gather, std::move(asked)));
   });
   return {};
 }

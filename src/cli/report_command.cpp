@@ -15,6 +15,8 @@ void add_report_command(CLI::App& app) {
   add_window_options(command, options->parameters);
   add_path_filters(command, options->parameters);
   pass_on(command, options->parameters, "carrier", "That carrier's lines alone, with totals and incidents");
+  pass_on(command, options->parameters, "network_version",
+          "Make it as when this version of the network file was the newest");
   command.add_option("--format", options->parameters["format"], "The default is csv; html is a page to print")
       ->check(CLI::IsMember({"csv", "html", "json"}));
   command.callback([options] {

@@ -4,7 +4,6 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>
-#include <set>
 
 #include "api/page.h"
 #include "cli/reading.h"
@@ -16,7 +15,6 @@
 #include "io/replace_file.h"
 #include "reports/proof/claims.h"
 #include "results/evidence.h"
-#include "results/omission_json.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cli {
@@ -161,7 +159,7 @@ std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audi
       results::Answer answer = archive->answer(query, archive->shards(), {});
       cluster::name_lost_time(answer, query, archive->shards(), *atlas, *archive);
       moved = std::exchange(query.after, answer.heights) != answer.heights;
-      pages.emplace_back(results::encode_evidence({std::move(answer.evidence), texts_of(answer.unavailable)}));
+      pages.emplace_back(results::encode_evidence({std::move(answer.evidence), std::move(answer.unavailable)}));
     }
   }
   return pages;
@@ -212,9 +210,7 @@ void note_period(Audit& audit, const results::EvidencePage& page) {
 }
 
 /// The cluster's own sums lack such seconds too, and no other source has them.
-bool is_written_off(const std::string& cause) {
-  return results::omission_of_old_text(cause).kind == results::Omission::Kind::lost;
-}
+bool is_written_off(const results::Omission& gap) { return gap.kind == results::Omission::Kind::lost; }
 
 void run_for_report(const Options& options, const std::string& report) {
   if (!options.backup.empty()) {
@@ -235,7 +231,7 @@ void run(const Options& options) {
   auto [pages, source] = !options.evidence.empty() ? load_evidence(options.evidence)
                          : !options.backup.empty() ? Pages{read_evidence(options.backup, audit)}
                                                    : Pages{fetch_evidence(options.api, audit)};
-  std::set<std::string> unavailable;
+  results::Omissions unavailable;
   std::map<results::Shard, results::BlockHeader> lasts;
   for (const SharedBytes& bytes : pages) {
     const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
@@ -244,13 +240,10 @@ void run(const Options& options) {
       if (block.header.height > lasts[block.header.shard].height) lasts[block.header.shard] = block.header;
     }
     note_period(audit, page);
-    unavailable.insert(page.unavailable.begin(), page.unavailable.end());
+    add_omissions(unavailable, page.unavailable);
   }
   for (const auto& [shard, last] : lasts) note_write_offs(audit, last);
-  if (std::ranges::any_of(unavailable, [](const std::string& cause) {
-        return results::omission_of_old_text(cause).kind == results::Omission::Kind::expired;
-      }))
-    audit.note_expiry();
+  if (has_any(unavailable, {results::Omission::Kind::expired})) audit.note_expiry();
 
   using enum Audit::Source;
   if (!std::ranges::all_of(unavailable, is_written_off)) source = may_have_hidden_some;
@@ -259,7 +252,7 @@ void run(const Options& options) {
     write_out(fmt::format("line {}: {}\n", line, problem));
   }
   if (!findings.empty()) {
-    for (const std::string& cause : unavailable) write_out(fmt::format("evidence may be missing: {}\n", cause));
+    for (const results::Omission& cause : unavailable) write_out(fmt::format("evidence may be missing: {}\n", cause));
     throw std::runtime_error(fmt::format("{} of {} rows do not match the chain", findings.size(), audit.rows()));
   }
   // Not before: once the blocks have expired, the file of an earlier run is the only proof.
@@ -272,7 +265,7 @@ void run(const Options& options) {
   for (const auto& [shard, head] : audit.heads()) {
     write_out(fmt::format("shard {} block {} {}\n", shard, head.first, results::to_hex(head.second)));
   }
-  for (const std::string& cause : unavailable) write_out(fmt::format("no row or sum covers this: {}\n", cause));
+  for (const results::Omission& cause : unavailable) write_out(fmt::format("no row or sum covers this: {}\n", cause));
   if (const size_t trusted = source == names_its_periods ? or_throw(audit.findings(may_have_hidden_some)).size() : 0) {
     write_out(fmt::format(
         "That {} of the sums lack no second rests on this older file's word, and not on the hashes.\n", trusted));

@@ -5,6 +5,7 @@
 
 #include "base/record_file.h"
 #include "cluster/admin/steward.h"
+#include "cluster/charter/network_history.h"
 #include "cluster/input/probe_gateway.h"
 #include "cluster/input/via_teller.h"
 #include "cluster/overview.h"
@@ -161,10 +162,10 @@ class Node final : public Collector {
   [[nodiscard]] CollectorView self() const override { return overview_.self(); }
 
   [[nodiscard]] config::NetworkPtr network() const override { return agreement_->atlas()->newest(); }
-  [[nodiscard]] config::History history() const override {
-    config::History history;
-    for (const Era& era : agreement_->atlas()->eras()) history.push_back({era.seconds.begin, era.network});
-    return history;
+  [[nodiscard]] config::History history() const override { return history_of(*agreement_->atlas()); }
+  [[nodiscard]] NetworkFiles network_files() const override {
+    const Charter& charter = agreement_->charter();
+    return {charter.revisions.back().version, history(), charter.former_files};
   }
 
   void note_certificate(Second expires, std::optional<std::string> warning) override {

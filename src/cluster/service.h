@@ -6,6 +6,7 @@
 
 #include "base/etcd_member.h"
 #include "batch/link/report_sink.h"
+#include "cluster/charter/former_files.h"
 #include "cluster/schedule/load.h"
 #include "results/query.h"
 
@@ -141,6 +142,8 @@ class Service {
   [[nodiscard]] virtual config::NetworkPtr network() const = 0;
   /// Every version that the cluster still keeps.
   [[nodiscard]] virtual config::History history() const = 0;
+  /// Those, and the ones that only old reports need.
+  [[nodiscard]] virtual NetworkFiles network_files() const = 0;
   /// Replaces the one listener.
   virtual void watch_commits(CommitEvents events) = 0;
 };

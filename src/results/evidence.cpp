@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <set>
 
+#include "results/omission_json.h"
 #include "results/row_text.h"
 #include "results/sheets/sheet_merge.h"
 
@@ -13,7 +14,15 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Format evidence_format{"the evidence", 1};
+constexpr Format evidence_format{"the evidence", 2};
+constexpr Format first_evidence_format{evidence_format.name, 1};
+
+/// As releases up to 0.6.0 gave and saved it.
+struct FirstEvidencePage {
+  std::vector<Evidence> blocks;
+  std::vector<std::string> unavailable;
+  std::string next;
+};
 
 json::value json_of(const Row& row) {
   std::string text;
@@ -78,7 +87,15 @@ std::optional<std::string> first_difference(const json::value& truth, const json
 
 Bytes encode_evidence(const EvidencePage& page) { return pack(evidence_format, page); }
 
-Result<EvidencePage> decode_evidence(const SharedBytes& bytes) { return unpack<EvidencePage>(evidence_format, bytes); }
+Result<EvidencePage> decode_evidence(const SharedBytes& bytes) {
+  if (bytes.empty() || bytes.view().front() != first_evidence_format.version)
+    return unpack<EvidencePage>(evidence_format, bytes);
+  return unpack<FirstEvidencePage>(first_evidence_format, bytes).map([](FirstEvidencePage old) {
+    EvidencePage page{std::move(old.blocks), {}, std::move(old.next)};
+    std::ranges::transform(old.unavailable, std::back_inserter(page.unavailable), omission_of_old_text);
+    return page;
+  });
+}
 
 Result<> Audit::add_row(size_t line, std::string json) {
   json::error_code problem;

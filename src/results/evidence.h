@@ -9,10 +9,10 @@
 
 namespace sojourn::results {
 
-/// One answer of the API's evidence route.
+/// One answer of the API's evidence route. Users save these, so a change to Omission needs a new version of it too.
 struct EvidencePage {
   std::vector<Evidence> blocks;
-  std::vector<std::string> unavailable;
+  Omissions unavailable;
   std::string next;  ///< To send back as `cursor`. Empty on the last page.
 };
 

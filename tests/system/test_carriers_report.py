@@ -70,6 +70,7 @@ def test_a_removed_site_keeps_its_watchs_line(watched):
     assert before["total"]["outcome"] == "breached"
     apply(cluster, without)
     wait_for(lambda: "gone-a" not in [site["name"] for site in cluster.get("network")["sites"]])
+    before["network_version"] += 1
     assert cluster.get("report", carrier="Blue", **MINUTE) == before
 
 

@@ -481,6 +481,7 @@ def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
     for old, new in (("Blue", "Azure"), ("rates-a-h1", "another"), ("rates-a", "renamed")):
         apply(cluster, network := network.replace(old, new))
         wait_for(lambda: new in str(cluster.get("network")))
+        before["network_version"] += 1
         assert cluster.get("report", **TWO_MINUTES) == before
     for asked in ({"src_site": "rates-a"}, {"src_site": "renamed"}, {"carrier": "Blue"}, {"from": "rates-a-h1"}):
         assert cluster.get("report", **TWO_MINUTES, **asked)["lines"] == before["lines"]

@@ -4,7 +4,7 @@ import json
 
 from harness import sojourn
 from known_traffic import START
-from test_report import CASES, Traffic, network_of
+from test_report import CASES, Traffic, apply, network_of
 
 SETTINGS = """watch = [{name = "telecommand", dst = "10.1.0.9/32", dst_port = 7002}]
 sla = [{max_loss_percent = 5}, {watch = "telecommand", max_loss_percent = 1}]
@@ -52,5 +52,17 @@ def test_a_report_verifies_with_its_watches_and_an_edited_one_does_not(start_clu
             refused = verify(json.dumps(edited), *source)
             assert refused.returncode == 1 and finding in refused.stdout, refused
     assert verify(as_csv.replace("breached", "met"), *live).returncode == 1
+
+    version = json.loads(as_json)["network_version"]
+    as_of_old = json.dumps({name: value for name, value in json.loads(as_json).items() if name != "network_version"})
+    assert verify(as_of_old, *live).stdout == said.stdout
+    for settings in SETTINGS.replace("= 5", "= 50").replace("00:10Z", "00:12Z").replace("7002", "7001"), "":
+        apply(cluster, network_of(cases, settings))
+        assert json.loads(report("--format", "json", *options))["lines"] != json.loads(as_json)["lines"]
+        assert verify(as_json, *live).stdout == verify(as_csv, *live).stdout == said.stdout
+        assert report("--network-version", version, *options) == as_csv
+    assert verify(json.dumps(json.loads(as_json) | {"network_version": version + 1}), *live).returncode == 1
+    assert "has no version 99" in verify(json.dumps(json.loads(as_json) | {"network_version": 99}), *live).stderr
+
     evidence.write_bytes(evidence.read_bytes()[:-9])
     assert "damaged" in verify(as_json, "--evidence", evidence).stderr

@@ -208,7 +208,7 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     const config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network),
                                 text};
     // One that a fast clock dated far ahead must not hold up its successors.
-    charter.withdraw_from(next.in_force_from);
+    charter.make_way_for(next);
     const Slot unfinished = std::min(first_needed, intake_.known_through());
     const Second kept_from = revisions.empty() ? next.in_force_from : revisions.front().in_force_from;
     while (revisions.size() >= most_unfinished_revisions ||

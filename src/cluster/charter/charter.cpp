@@ -79,8 +79,9 @@ Result<Charter> unpack_charter(const Bytes& plain, Level newest) {
 
 }  // namespace
 
-void Charter::withdraw_from(Second second) {
-  for (; !revisions.empty() && revisions.back().in_force_from >= second; revisions.pop_back()) {
+void Charter::make_way_for(const config::Revision& next) {
+  keep_as_former(former_files, revisions, next);
+  for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {
     if (withdrawn.size() >= most_revisions) withdrawn.erase(withdrawn.begin());
     withdrawn.push_back(revisions.back());
   }

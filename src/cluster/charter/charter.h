@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/level.h"
+#include "cluster/charter/former_files.h"
 #include "cluster/charter/reign.h"
 #include "store/inventory.h"
 
@@ -42,10 +43,11 @@ struct Charter {
   std::vector<std::string> given_up;             ///< The leavers that were out of reach when their removal was ordered.
   Level level = first_level;                     ///< The one in force (base/level.h). The charter is written at it.
   Second level_from = second_of(earliest_slot);  ///< The first second that this level's rules judge.
+  FormerFiles former_files;
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;
-  /// Takes back the versions of the network file that count from `second` or later.
-  void withdraw_from(Second second);
+  /// Call it before `next` joins the revisions. It takes back those that count from the same second or later.
+  void make_way_for(const config::Revision& next);
 };
 
 /// Compressed, since revisions mostly repeat each other. Leaves out the oldest revisions if they are too large.

@@ -48,8 +48,9 @@ void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& n
   }
   const uint64_t version =
       next_file_version(charter.revisions.back().version, std::max(charter.version, version_after_loss(0, now)));
-  charter.withdraw_from(lost.kept_until);
-  charter.revisions.push_back({version, lost.kept_until, network.text});
+  const config::Revision next{version, lost.kept_until, network.text};
+  charter.make_way_for(next);
+  charter.revisions.push_back(next);
 }
 
 }  // namespace

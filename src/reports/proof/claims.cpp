@@ -76,7 +76,10 @@ Result<> Claims::read_csv(std::string_view text) {
       if (rest == nullptr || *rest != 0) return fail("line {} has a {} that is not a time in UTC", number, name);
       line[name] = timegm(&parts);
     }
-    for (const char* note : {"unmeasured", "unavailable"}) line.erase(note);
+    if (number > 2 && field_of(line, "network_version") != network_version_)
+      return fail("line {} has another network_version than those before it", number);
+    network_version_ = field_of(line, "network_version");
+    for (const char* note : {"unmeasured", "unavailable", "network_version"}) line.erase(note);
     // It only carried those notes.
     if (std::ranges::count(line, "", [](const auto& field) { return field.value(); }) + 3 == std::ssize(line))
       lines_.pop_back();
@@ -92,6 +95,7 @@ Result<> Claims::read_json(std::string_view text) {
   const json::object* const report = value.if_object();
   if (report == nullptr || !report->contains("lines") || !report->at("lines").is_array())
     return fail("not a report: it has no list of lines");
+  network_version_ = field_of(*report, "network_version");
   const auto add = [&](const json::value& given, std::initializer_list<const char*> from_the_report) -> Result<> {
     if (!given.is_object()) return fail("not a report: one of its lines is not an object");
     json::object& line = lines_.emplace_back(given.get_object());
@@ -119,6 +123,7 @@ size_t Claims::provisional_lines() const {
 std::vector<Claims::Parameters> Claims::possible_requests() const {
   std::vector<Parameters> requests(1);
   for (const char* name : {"start", "end", "segment"}) requests.front()[name] = field_of(lines_.front(), name);
+  if (!network_version_.empty()) requests.front()["network_version"] = network_version_;
   if (is_a_total(lines_.back())) requests.front()["carrier"] = field_of(lines_.back(), "carrier");
   for (const char* name : {"src_site", "dst_site", "from"}) {
     const std::string value = field_of(lines_.front(), name);

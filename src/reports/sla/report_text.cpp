@@ -242,6 +242,7 @@ std::string report_json(const SlaReport& report) {
   json::object whole{{"start", report.start},
                      {"end", report.end},
                      {"segment", results::name_of(report.segment)},
+                     {"network_version", report.network_version},
                      {"lines", std::move(lines)},
                      {"unmeasured", json::value_from(report.unmeasured)}};
   write_omissions(whole, report.unavailable);
@@ -263,14 +264,15 @@ std::string report_json(const SlaReport& report) {
 std::string report_csv(const SlaReport& report) {
   std::string text = "start,end,segment";
   for (const auto& [name, value] : fields_of({})) text += fmt::format(",{}", std::string_view(name));
-  text += ",unmeasured,unavailable\n";
+  text += ",network_version,unmeasured,unavailable\n";
   const std::string unmeasured = fmt::to_string(fmt::join(report.unmeasured, " "));
   const std::string unavailable = results::csv_cell(fmt::to_string(fmt::join(texts_of(report.unavailable), "; ")));
   const std::string period =
       fmt::format("{},{},{}", utc(report.start), utc(report.end), results::name_of(report.segment));
+  const std::string notes = fmt::format(",{},{},{}\n", report.network_version, unmeasured, unavailable);
   // A heading alone would say that there was no traffic.
   if (report.lines.empty() && !report.total && !unavailable.empty())
-    text += fmt::format("{}{},{},{}\n", period, std::string(fields_of({}).size(), ','), unmeasured, unavailable);
+    text += period + std::string(fields_of({}).size(), ',') + notes;
   const auto add_line = [&](const ReportLine& line) {
     text += period;
     for (const auto& [name, value] : fields_of(line)) {
@@ -281,7 +283,7 @@ std::string report_csv(const SlaReport& report) {
         text += value.is_string() ? results::csv_cell(value.get_string()) : write_json(value);
       }
     }
-    text += fmt::format(",{},{}\n", unmeasured, unavailable);
+    text += notes;
   };
   std::ranges::for_each(report.lines, add_line);
   if (report.total) add_line(*report.total);

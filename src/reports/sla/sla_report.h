@@ -73,6 +73,7 @@ struct SlaReport {
   bool has_all_outages = true;
   std::vector<std::string> unmeasured;  ///< Kinds of traffic that the network has, and that are in no line.
   std::vector<config::Maintenance> maintenance;
+  uint64_t network_version = 0;  ///< Of the newest file in the request's history. make_report() cannot tell it.
 };
 
 struct ReportRequest {

@@ -238,6 +238,12 @@ TEST_F(StoredSums, RankPathsFromInsideACutHourWhoseMinutesHaveExpired) {
   expect_same({.start = midnight + 7 * hour + 1200, .end = midnight + day, .step = 0, .order = Order::loss});
 }
 
+TEST(WantedPools, StillCutTheHourOfAWindowThatWasRemoved) {
+  config::History history = watching({}, {{midnight + 600, midnight + hour}});
+  history.push_back({midnight + hour, watching({}).front().network});
+  EXPECT_TRUE(pools_wanted_by(history).contains({.is_of_paths = true, .cut_hour = midnight}));
+}
+
 /// Late seconds, edits of the network file, upkeep, restarts, copying and expiry come in any order.
 class StoredSumsInAnyOrder : public StoredSums, public testing::WithParamInterface<int> {
  protected:

@@ -67,8 +67,12 @@ WantedPools pools_wanted_by(const config::History& history) {
     if (pool.cut_hour != time) wanted[pool] = latest_slot;
   };
   std::map<std::string_view, FlowPool> latest;
+  // Also of windows that have been removed, since a report that was made with one must stay provable.
+  std::set<Second> ends_of_windows;
   for (size_t index = 0; index < history.size(); ++index) {
     if (!history[index].network) return {};
+    for (const config::Maintenance& window : history[index].network->maintenance)
+      ends_of_windows.insert({window.start, window.end});
     for (const auto& [name, pool] : pools_by_name(*history[index].network)) {
       whole[pool] = index + 1 < history.size() ? history[index + 1].since + pooled_after_removal : latest_slot;
       FlowPool& before = latest.try_emplace(name, pool).first->second;
@@ -77,12 +81,10 @@ WantedPools pools_wanted_by(const config::History& history) {
       cut_at(history[index].since, pool);
     }
   }
-  for (const config::Maintenance& window : history.back().network->maintenance) {
-    for (const Second time : {window.start, window.end}) {
-      cut_at(time, {.is_of_paths = true});
-      for (const auto& [pool, until] : whole) {
-        if (time < until) cut_at(time, pool);
-      }
+  for (const Second time : ends_of_windows) {
+    cut_at(time, {.is_of_paths = true});
+    for (const auto& [pool, until] : whole) {
+      if (time < until) cut_at(time, pool);
     }
   }
   wanted.merge(whole);
