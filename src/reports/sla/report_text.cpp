@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 
 #include "reports/json_values.h"
@@ -16,11 +17,18 @@ namespace {
 
 std::string crossed(const ReportLine& line) { return fmt::to_string(fmt::join(line.other_carriers, " + ")); }
 
+/// Rounds to nine digits.
+double figure(double value) {
+  std::array<char, 32> digits{};
+  const char* end = std::to_chars(digits.begin(), digits.end(), value, std::chars_format::scientific, 8).ptr;
+  std::from_chars(digits.data(), end, value);
+  return value;
+}
+
 /// The columns of both JSON and CSV.
 json::object fields_of(const ReportLine& line) {
-  const auto figure = [](double value) { return std::stod(fmt::format("{:.9g}", value)); };
-  const auto low = [&](Bounds range) { return figure(range.low); };
-  const auto high = [&](Bounds range) { return figure(range.high); };
+  const auto low = [](Bounds range) { return figure(range.low); };
+  const auto high = [](Bounds range) { return figure(range.high); };
   const auto unless_unknown = [&](uint64_t count) {
     return count == 0 && line.has_unrecorded_time ? json::value() : json::value(count);
   };
