@@ -8,7 +8,7 @@ namespace {
 
 /// Limits on what is read, which keep every sum inside its type. Delays are 32-bit, so nothing real comes near them.
 constexpr uint64_t longest_span = uint64_t{1} << 40;
-constexpr uint64_t largest_count = uint64_t{1} << 44;
+constexpr uint64_t largest_count = uint64_t{1} << 47;
 constexpr unsigned widest_shift = 36;
 
 /// The first number is one of these, or a list of values with its length and the bits that each takes.

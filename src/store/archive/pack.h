@@ -22,7 +22,19 @@ using Range = RangeSet::Range;
 inline constexpr Range all_time{earliest_slot, latest_slot};
 
 /// Those after `hours` are shortcuts (shortcuts.h).
-enum class Tier : uint8_t { seconds, minutes, hours, path_days, pool_days, episode_days, flow_hours, flow_days };
+enum class Tier : uint8_t {
+  seconds,
+  minutes,
+  hours,
+  path_days,
+  pool_days,
+  episode_days,
+  flow_hours,
+  flow_days,
+  path_weeks,
+  pool_weeks,
+  episode_weeks
+};
 /// Those that hold the history.
 inline constexpr std::array all_tiers{Tier::seconds, Tier::minutes, Tier::hours};
 
@@ -33,11 +45,12 @@ using ByTable = std::array<T, results::table_count>;
 
 constexpr size_t index_of(auto enumerator) { return static_cast<size_t>(enumerator); }
 constexpr bool is_shortcut(Tier tier) { return tier > Tier::hours; }
+constexpr bool has_episodes(Tier tier) { return tier == Tier::episode_days || tier == Tier::episode_weeks; }
 constexpr Second resolution_of(Tier tier) {
-  return std::array{1, 60, 3600, 86'400, 86'400, 86'400, 3600, 86'400}[index_of(tier)];
+  return std::array{1, 60, 3600, 86'400, 86'400, 86'400, 3600, 86'400, 604'800, 604'800, 604'800}[index_of(tier)];
 }
-inline constexpr std::array tier_names{"seconds",  "minutes",     "hours",     "pathdays",
-                                       "pooldays", "episodedays", "flowhours", "flowdays"};
+inline constexpr std::array tier_names{"seconds",   "minutes",  "hours",     "pathdays",  "pooldays",    "episodedays",
+                                       "flowhours", "flowdays", "pathweeks", "poolweeks", "episodeweeks"};
 constexpr const char* name_of(Tier tier) { return tier_names[index_of(tier)]; }
 
 constexpr bool overlap(Range a, Range b) { return std::max(a.begin, b.begin) < std::min(a.end, b.end); }

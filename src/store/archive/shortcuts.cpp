@@ -25,8 +25,7 @@ constexpr Second episodes_look_ahead = Second{2} * 3600;
 }  // namespace
 
 Range reach_of(Tier tier, Range period) {
-  return tier == Tier::episode_days ? Range{period.begin - episodes_look_back, period.end + episodes_look_ahead}
-                                    : period;
+  return has_episodes(tier) ? Range{period.begin - episodes_look_back, period.end + episodes_look_ahead} : period;
 }
 
 RangeSet periods_reaching(Tier tier, const RangeSet& times) {

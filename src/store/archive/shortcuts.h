@@ -1,4 +1,4 @@
-// A shortcut is a pack that holds one hour or one day of a shard, summed from all heights (docs/formats/archive.md).
+// A shortcut is a pack that holds an hour, day or week of a shard, summed from all heights (docs/formats/archive.md).
 //
 // It only saves reading: an answer is the same without it. So each replica makes its own, none is ever lacking, and one
 // that is damaged or out of date is dropped. Seconds become final in any order, so a shortcut can go out of date at any
@@ -12,8 +12,8 @@ namespace sojourn::store {
 
 struct History;
 
-inline constexpr std::array shortcut_tiers{Tier::path_days, Tier::pool_days, Tier::episode_days, Tier::flow_hours,
-                                           Tier::flow_days};
+inline constexpr std::array shortcut_tiers{Tier::path_days, Tier::pool_days,  Tier::episode_days, Tier::flow_hours,
+                                           Tier::flow_days, Tier::path_weeks, Tier::pool_weeks,   Tier::episode_weeks};
 
 /// The times whose rows go into the shortcut for `period`. Episodes depend on the hours around them.
 [[nodiscard]] Range reach_of(Tier tier, Range period);

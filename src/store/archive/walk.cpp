@@ -89,7 +89,7 @@ std::shared_ptr<const LooseSheets> Walk::encode(const Provisional& provisional) 
 
 Result<> Walk::queue_slabs(const Source& source) {
   if (source.table) return queue_slabs(source, *source.table);
-  if (source.tier() == Tier::episode_days) return queue_slabs(source, Table::episodes);
+  if (has_episodes(source.tier())) return queue_slabs(source, Table::episodes);
   if (!is_shortcut(source.tier())) return queue_slabs(source, rules_.table);
   if (rules_.table == Table::flows && rules_.brief_flows) SOJOURN_TRY(queue_slabs(source, *rules_.brief_flows));
   return queue_slabs(source, rules_.table == Table::losses ? Table::ranked_losses : rules_.table);

@@ -9,7 +9,16 @@ using results::Episode;
 using results::Trouble;
 
 constexpr Format day_format{"a day's episodes", 1};
+constexpr Format week_format{"a week's episodes", 1};
 constexpr Second day_length = resolution_of(Tier::episode_days);
+
+/// A week keeps its days apart, and so gives the same episodes as they do. It lists those that have rows.
+struct DayOfAWeek {
+  uint8_t number = 0;
+  results::Segments segments = 0;  ///< Of those rows.
+  EpisodesByRow around;
+};
+using Week = std::vector<DayOfAWeek>;
 
 /// These can last for months, and are plain runs of seconds. So they are cut at midnight and joined again.
 bool is_a_run(const Episode& one) { return one.trouble == Trouble::blind_tap || one.trouble == Trouble::bad_clock; }
@@ -79,24 +88,31 @@ auto place_of(const Episode& one) {
 
 class Finder {
  public:
-  Finder(Plan& plan, const Walk::Ref& any) : plan_(plan), any_(any), window_(plan.grid().window()) {}
+  Finder(Plan& plan, const Walk::Ref& any)
+      : plan_(plan), any_(any), window_(plan.grid().window()), segments_(segments_of(plan.query())) {}
 
   Result<> read_days(Walk& walk, std::span<const Walk::Ref> refs) {
-    std::set<Second> starts;
+    RangeSet with_rows;
+    RangeSet in_weeks;
     std::map<Second, const Walk::Ref*> stored;
     for (const Walk::Ref& ref : refs) {
-      if (ref.table() == Table::episodes) {
+      const Tier tier = ref.opened->source->tier();
+      if (tier == Tier::episode_weeks) {
+        SOJOURN_TRY(read_week(walk, ref));
+        in_weeks.add(period_at(tier, ref.entry->time));
+      } else if (tier == Tier::episode_days) {
         stored[ref.entry->time] = &ref;
-      } else if (plan_.episode_days().contains(ref.entry->time)) {
-        starts.insert(round_down(ref.entry->time, day_length));
+      } else if (tier != Tier::path_weeks) {
+        with_rows.add(period_at(Tier::episode_days, ref.entry->time));
       }
     }
-    for (const Second start : starts) {
-      const Range period{start, start + day_length};
-      auto around = stored.contains(start) ? read_stored(walk, *stored[start]) : find_around(period);
-      SOJOURN_TRY(around);
-      if (!any_crosses(*around, period.begin) && !any_crosses(*around, period.end))
-        days_[start] = starting_in(period, std::move(*around));
+    for (const Range& days : (with_rows & plan_.episode_days()) - in_weeks) {
+      for (Second start = days.begin; start < days.end; start += day_length) {
+        auto around = stored.contains(start) ? read_stored<EpisodesByRow>(walk, *stored[start], day_format)
+                                             : find_around({start, start + day_length});
+        SOJOURN_TRY(around);
+        take_day(start, std::move(*around));
+      }
     }
     return {};
   }
@@ -114,19 +130,30 @@ class Finder {
   }
 
  private:
-  Result<EpisodesByRow> read_stored(Walk& walk, const Walk::Ref& ref) const {
-    auto found =
-        walk.read(ref).and_then([](const SharedBytes& bytes) { return unpack<EpisodesByRow>(day_format, bytes); });
-    const results::Segments wanted = segments_of(plan_.query());
-    if (found) std::erase_if(*found, [&](const auto& row) { return (wanted & results::only(row.first.segment)) == 0; });
-    return found;
+  template <typename Stored>
+  static Result<Stored> read_stored(Walk& walk, const Walk::Ref& ref, const Format& format) {
+    return walk.read(ref).and_then([&](const SharedBytes& bytes) { return unpack<Stored>(format, bytes); });
+  }
+
+  Result<> read_week(Walk& walk, const Walk::Ref& ref) {
+    return read_stored<Week>(walk, ref, week_format).map([&](Week week) {
+      for (DayOfAWeek& day : week) {
+        if ((day.segments & segments_) != 0) take_day(ref.entry->time + day.number * day_length, std::move(day.around));
+      }
+    });
+  }
+
+  void take_day(Second start, EpisodesByRow around) {
+    std::erase_if(around, [&](const auto& row) { return (segments_ & results::only(row.first.segment)) == 0; });
+    if (!any_crosses(around, start) && !any_crosses(around, start + day_length))
+      days_.insert_or_assign(days_.end(), start, starting_in({start, start + day_length}, std::move(around)));
   }
 
   Result<EpisodesByRow> find_around(Range period) {
     EpisodesByRow found;
     const Range reach = reach_of(Tier::episode_days, period);
     const auto find = [&](Walk& walk, std::span<const Walk::Ref> refs) {
-      return episodes_in(walk.sheets_of(refs), period, segments_of(plan_.query())).map([&](EpisodesByRow some) {
+      return episodes_in(walk.sheets_of(refs), period, segments_).map([&](EpisodesByRow some) {
         found = std::move(some);
       });
     };
@@ -174,6 +201,7 @@ class Finder {
   Plan& plan_;
   const Walk::Ref& any_;
   Range window_;
+  results::Segments segments_;
   std::map<Second, EpisodesByRow> days_;  ///< Those that stand alone, by start.
   EpisodesByRow all_;
 };
@@ -185,10 +213,23 @@ RowName row_name(const results::Figures& row, const results::Labels& labels) {
   return {label.segment, labels.probe(label.from), std::string(labels.carrier_of(row.terms.label))};
 }
 
-Result<Bytes> encode_episodes(Range day, std::span<const results::LazySheet> sheets) {
-  return episodes_in(sheets, day, results::every_segment).map([](const EpisodesByRow& around) {
-    return pack(day_format, around);
-  });
+Result<Bytes> encode_episodes(const Pack& shortcut, Walk& walk, std::span<const Walk::Ref> refs) {
+  Week week;
+  for (uint8_t number = 0; number * day_length < resolution_of(shortcut.tier); ++number) {
+    const Range day = period_at(Tier::episode_days, shortcut.times.begin + number * day_length);
+    const Range reach = reach_of(Tier::episode_days, day);
+    std::vector<Walk::Ref> in_reach;
+    results::Segments segments = 0;
+    for (const Walk::Ref& ref : refs) {
+      if (reach.contains(ref.entry->time)) in_reach.push_back(ref);
+      if (day.contains(ref.entry->time)) segments |= ref.entry->segments;
+    }
+    auto around = episodes_in(walk.sheets_of(in_reach), day, results::every_segment);
+    SOJOURN_TRY(around);
+    if (shortcut.tier == Tier::episode_days) return pack(day_format, *around);
+    if (segments != 0) week.push_back({number, segments, std::move(*around)});
+  }
+  return pack(week_format, week);
 }
 
 Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const Walk::Ref> refs) {

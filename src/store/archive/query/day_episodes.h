@@ -27,8 +27,8 @@ struct RowName {
 /// A row with none is there too if it may have a move, or hide trouble. Any other is of no interest to that reader.
 using EpisodesByRow = std::map<RowName, std::vector<results::Episode>>;
 
-/// For the table of episodes. `sheets` are one direction's paths, over the reach of `day`.
-[[nodiscard]] Result<Bytes> encode_episodes(Range day, std::span<const results::LazySheet> sheets);
+/// A sheet for a shortcut of episodes. `refs` are one direction's paths, over its reach.
+[[nodiscard]] Result<Bytes> encode_episodes(const Pack& shortcut, Walk& walk, std::span<const Walk::Ref> refs);
 
 /// Those of the plan's whole window, but for moves. `refs` are one direction's paths and episodes in it.
 [[nodiscard]] Result<EpisodesByRow> episodes_by_days(Plan& plan, Walk& walk, std::span<const Walk::Ref> refs);

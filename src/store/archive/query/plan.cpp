@@ -173,14 +173,14 @@ RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
 
 std::vector<Tier> Plan::useful_shortcuts() const {
   if (grid_.length() < resolution_of(Tier::hours)) return {};
-  if (pool_) return {Tier::pool_days};
+  if (pool_) return {Tier::pool_weeks, Tier::pool_days};
   if (query_.kind == RowKind::flow) {
     if (!query_.exclusions.empty()) return {};
     return {Tier::flow_days, Tier::flow_hours};
   }
-  if (!query_.episodes) return {Tier::path_days};
+  if (!query_.episodes) return {Tier::path_weeks, Tier::path_days};
   if (episode_days_.empty()) return {};
-  return {Tier::episode_days, Tier::path_days};
+  return {Tier::episode_weeks, Tier::episode_days, Tier::path_weeks, Tier::path_days};
 }
 
 RangeSet Plan::add_shortcuts(const History& history, const RangeSet& avoided, std::vector<Source>& sources) {
@@ -188,17 +188,23 @@ RangeSet Plan::add_shortcuts(const History& history, const RangeSet& avoided, st
   const std::vector<Tier> tiers = useful_shortcuts();
   if (!shortcuts.basis || tiers.empty()) return {};
   const RangeSet changed = changed_since(history, *shortcuts.basis, shortcuts.lost);
-  RangeSet covered;
+  RangeSet with_sums;
+  RangeSet with_episodes;
+  RangeSet weeks_with_episodes;
   for (const Tier tier : tiers) {
-    const RangeSet served = tier == Tier::episode_days ? episode_days_ : grid_.served_by(tier);
+    RangeSet& covered = has_episodes(tier) ? with_episodes : with_sums;
+    RangeSet served = has_episodes(tier) ? episode_days_ : grid_.served_by(tier);
+    // A week's sum does not tell which of its days have rows, but its episodes do.
+    if (tier == Tier::path_weeks && query_.episodes) served &= weeks_with_episodes;
     for (const PackPtr& pack :
          shortcuts.packs_within(tier, served - covered - periods_reaching(tier, changed | avoided))) {
       if (pool_ && !times_without(*pool_, pack).empty()) continue;
       sources.push_back(pool_ ? source_of_pool(*pool_, pack, pack->times) : Source{pack->times, pack});
-      if (tier != Tier::episode_days) covered.add(pack->times);
+      covered.add(pack->times);
     }
+    if (tier == Tier::episode_weeks) weeks_with_episodes = covered;
   }
-  return covered;
+  return with_sums;
 }
 
 RangeSet Plan::times_without(const FlowPool& pool, const PackPtr& pack) {

@@ -157,7 +157,8 @@ Result<> LongSums::note_made(const Pack& pack) {
   if (!hours || hours->heights != pack.heights) return {};
   notes_[pack.shard].pooled.insert(hours);
   return library_.change_shortcuts(pack.shard, [&](Shortcuts& all, std::vector<PackPtr>& removed) {
-    all.forget(Tier::pool_days, periods_reaching(Tier::pool_days, hours->times), removed);
+    for (const Tier tier : {Tier::pool_days, Tier::pool_weeks})
+      all.forget(tier, periods_reaching(tier, hours->times), removed);
   });
 }
 

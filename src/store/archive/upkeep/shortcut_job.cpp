@@ -6,7 +6,7 @@ namespace sojourn::store {
 namespace {
 
 /// They have no traces, which are most of an hour's bytes.
-class PathDay final : public ShortcutJob {
+class PathSums final : public ShortcutJob {
  public:
   using ShortcutJob::ShortcutJob;
 
@@ -23,7 +23,7 @@ class PathDay final : public ShortcutJob {
   }
 };
 
-class PoolDay final : public ShortcutJob {
+class PoolSums final : public ShortcutJob {
  public:
   using ShortcutJob::ShortcutJob;
 
@@ -33,7 +33,7 @@ class PoolDay final : public ShortcutJob {
     return {};
   }
 
-  /// A pool that roll-ups still lack is left out. The day is made again once they have it.
+  /// A pool that roll-ups still lack is left out. The shortcut is made again once they have it.
   Result<> add_stage_of(const FlowPool& pool) {
     auto found = sources_for({.kind = results::RowKind::flow, .flows = pool.flows, .dscps = pool.dscps, .pools = true});
     SOJOURN_TRY(found);
@@ -48,15 +48,15 @@ class PoolDay final : public ShortcutJob {
   }
 };
 
-class EpisodeDay final : public ShortcutJob {
+class Episodes final : public ShortcutJob {
  public:
   using ShortcutJob::ShortcutJob;
 
  private:
   Result<> add_stages(const WantedPools& /*pools*/) override {
-    const Range reach = reach_of(Tier::episode_days, pack().times);
+    const Range reach = reach_of(pack().tier, pack().times);
     return add_stage_for({}, {.interval_at = [reach](Second) { return reach; }}, [this](Group group) {
-      return encode_episodes(pack().times, walk().sheets_of(group)).map([&](Bytes bytes) {
+      return encode_episodes(pack(), walk(), group).map([&](Bytes bytes) {
         unwritten().push_back({name_for(group, Table::episodes), std::nullopt, std::move(bytes)});
         unwritten().back().name.time = pack().times.begin;
         return true;
@@ -72,13 +72,16 @@ Result<std::unique_ptr<PackJob>> ShortcutJob::start(Library& library, const Hist
   std::unique_ptr<ShortcutJob> job;
   switch (tier) {
     case Tier::path_days:
-      job = std::make_unique<PathDay>(library, history, tier, period);
+    case Tier::path_weeks:
+      job = std::make_unique<PathSums>(library, history, tier, period);
       break;
     case Tier::pool_days:
-      job = std::make_unique<PoolDay>(library, history, tier, period);
+    case Tier::pool_weeks:
+      job = std::make_unique<PoolSums>(library, history, tier, period);
       break;
     case Tier::episode_days:
-      job = std::make_unique<EpisodeDay>(library, history, tier, period);
+    case Tier::episode_weeks:
+      job = std::make_unique<Episodes>(library, history, tier, period);
       break;
     default:
       job = job_for_flows(library, history, tier, period);
