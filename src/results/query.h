@@ -112,6 +112,9 @@ struct Query {
   Second lives_until = earliest_slot;
   bool by_dscp = false;  ///< In place of each path row, one for each of its classes.
   bool sums = false;     ///< For a report's rows: take only final seconds, and fill the answer's `sums`.
+  /// For a report's sums. If set, rows that it does not show may be bare, with only names, counts and episodes: those
+  /// of `with_egress` and of `episodes`, and those that cannot concern this carrier, unless it is empty.
+  std::optional<std::string> focus;
 };
 
 /// A collector that cannot learn the newest heads may not know the newest network file either.

@@ -221,7 +221,8 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
                              .limit = results::no_limit,
                              .by_carrier = true,
                              .with_legs = true,
-                             .episodes = true};
+                             .episodes = true,
+                             .focus = ""};
   cluster_.query_all_pages(
       query, errand.part(0, rows_share),
       [this, overview, errand, only = context.only, done = std::move(done)](results::Answer answer) {

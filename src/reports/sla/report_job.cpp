@@ -47,6 +47,7 @@ class Job : public std::enable_shared_from_this<Job> {
     const results::Query& query = request_.query;
     const config::Network& network = *request_.history.back().network;
     request_.maintenance = windows_for(query, network);
+    if (!query.sums) request_.query.focus = request_.carrier.value_or("");
     for (const config::Version& version : config::versions_during(request_.history, query.start, INT64_MAX)) {
       const config::Network& then = *version.network;
       const auto has_its_thresholds = [&](const config::Probe& probe) {
@@ -189,7 +190,7 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
-    if (watch == input_.watches.end()) return end_branch();
+    if (watch == input_.watches.end()) return watches_need_bare_paths() ? read_all_carriers() : end_branch();
     const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
     if (part == parts.size()) return ask_for_watch(std::next(watch));
     const double each = watches_share / static_cast<double>(input_.watches.size());
@@ -219,6 +220,32 @@ class Job : public std::enable_shared_from_this<Job> {
       input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
                                           results::Omission::Kind::unattributed});
     ask_for_watch(input_.watches.begin());
+  }
+
+  /// A watch's line takes its time from its path's rows. They were read earlier, and may have left out other seconds,
+  /// so
+  /// another carrier's watch can have crossed this one though its path had not.
+  [[nodiscard]] bool watches_need_bare_paths() const {
+    const std::string carrier = request_.query.focus.value_or("");
+    if (carrier.empty()) return false;
+    std::set<results::Direction> crossed;
+    for (const auto& [watch, answer] : input_.watches) {
+      for (const results::Row& row : answer.rows) {
+        if (row.segment == request_.query.segment &&
+            (row.carrier.empty() || std::ranges::count(row.other_carriers, carrier) > 0))
+          crossed.emplace(row.src_site, row.dst_site);
+      }
+    }
+    return !crossed.empty() && std::ranges::any_of(input_.paths.rows, [&](const results::Row& row) {
+      return row.segment == request_.query.segment && !row.carrier.empty() && row.carrier != carrier &&
+             !row.availability && crossed.contains({row.src_site, row.dst_site});
+    });
+  }
+
+  void read_all_carriers() {
+    request_.query.focus = "";
+    for (auto& [watch, answer] : input_.watches) answer = {};
+    ask_for_paths();
   }
 
   void end_branch() {

@@ -74,6 +74,7 @@ std::vector<results::Query> rows_for(const ReportRequest& request, const std::st
       parts.push_back(query);
       parts.back().start = *start;
       parts.back().end = *end;
+      parts.back().focus.reset();  // Rival readings are compared in full.
     }
   }
   return parts;

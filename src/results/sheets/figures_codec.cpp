@@ -127,7 +127,8 @@ void set_counts(Figures& figures, const Counts& counts) {
   figures.blind_seconds = static_cast<uint32_t>(counts[6]);
 }
 
-void read_counts(ByteReader& in, Figures& figures, unsigned version, Second time) {
+/// Returns whether it read all of them.
+bool read_counts(ByteReader& in, Figures& figures, unsigned version, Second time, bool may_stop) {
   Counts counts{};
   const uint64_t contents = in.varint();
   const auto has = [contents](Content flag) { return (contents & flag) != 0; };
@@ -141,6 +142,12 @@ void read_counts(ByteReader& in, Figures& figures, unsigned version, Second time
     read_unsampled(in, figures.unsampled);
   }
   if (has(has_extras)) figures.extras = read_extras(in);
+  // A mixture comes last, and only the timeline tells that a row with no seconds is rowless.
+  if (may_stop && !has(has_mixture) && counts[5] > 0) {
+    figures.timeline.clear();
+    set_counts(figures, counts);
+    return false;
+  }
   if (has(has_traffic)) get(in, figures.traffic.emplace());
   if (has(has_classes)) {
     const ByteView classes = in.sized();
@@ -158,9 +165,44 @@ void read_counts(ByteReader& in, Figures& figures, unsigned version, Second time
     if (has(has_extras)) mixture.packets.extras = read_extras(in);
   }
   set_counts(figures, counts);
+  return true;
 }
 
 int64_t read_offset(ByteReader& in) { return tamed(static_cast<int64_t>(in.varint())); }
+
+void read_sketches(ByteReader& in, Figures& figures, int64_t base) {
+  figures.delay.read(in, base);
+  if (figures.rolled_up) figures.variation.read(in, 0);
+}
+
+void read_the_rest(ByteReader& in, Figures& figures, Form form, unsigned version, Second time, bool may_stop) {
+  figures.variation_blur = 0;
+  figures.vanished = 0;
+  figures.extras = {};
+  figures.unsampled.clear();
+  figures.traffic.reset();
+  figures.classes.clear();
+  figures.variation_max = figures.variation.max();
+  figures.mixture.reset();
+  figures.stored_trace = {};
+  if (form != Form::full) {
+    figures.timeline.clear();
+    return set_counts(figures, {});
+  }
+
+  if (!read_counts(in, figures, version, time, may_stop)) return;
+  if (figures.rolled_up) {
+    figures.variation_blur = read_offset(in);
+    if (figures.variation_blur > 0) figures.variation_max = read_offset(in);
+    if (figures.lost > 0) {
+      get(in, figures.worst_second);
+      figures.worst_second.time = time + tamed(figures.worst_second.time);
+    }
+  } else if (figures.delay.error() > 0) {
+    figures.p50 = figures.delay.min() + read_offset(in);
+    figures.p99 = figures.delay.min() + read_offset(in);
+  }
+}
 
 }  // namespace
 
@@ -202,39 +244,18 @@ void read_figures(ByteReader& in, Figures& figures, Form form, unsigned version,
     figures.delay.assign_one(base + tamed(unzigzag(in.varint())));
     if (figures.rolled_up) figures.variation.assign_one(0);
   } else {
-    figures.delay.read(in, base);
-    if (figures.rolled_up) figures.variation.read(in, 0);
+    read_sketches(in, figures, base);
   }
   read_all_but_sketches(in, figures, form, version, time);
 }
 
-void read_all_but_sketches(ByteReader& in, Figures& figures, Form form, unsigned version, Second time) {
-  figures.variation_blur = 0;
-  figures.vanished = 0;
-  figures.extras = {};
-  figures.unsampled.clear();
-  figures.traffic.reset();
-  figures.classes.clear();
-  figures.variation_max = figures.variation.max();
-  figures.mixture.reset();
-  figures.stored_trace = {};
-  if (form != Form::full) {
-    figures.timeline.clear();
-    return set_counts(figures, {});
-  }
+void read_at_least_counts(ByteReader& in, Figures& figures, unsigned version, int64_t base, Second time) {
+  read_sketches(in, figures, base);
+  read_the_rest(in, figures, Form::full, version, time, true);
+}
 
-  read_counts(in, figures, version, time);
-  if (figures.rolled_up) {
-    figures.variation_blur = read_offset(in);
-    if (figures.variation_blur > 0) figures.variation_max = read_offset(in);
-    if (figures.lost > 0) {
-      get(in, figures.worst_second);
-      figures.worst_second.time = time + tamed(figures.worst_second.time);
-    }
-  } else if (figures.delay.error() > 0) {
-    figures.p50 = figures.delay.min() + read_offset(in);
-    figures.p99 = figures.delay.min() + read_offset(in);
-  }
+void read_all_but_sketches(ByteReader& in, Figures& figures, Form form, unsigned version, Second time) {
+  read_the_rest(in, figures, form, version, time, false);
 }
 
 }  // namespace sojourn::results

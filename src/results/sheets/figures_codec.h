@@ -22,7 +22,10 @@ void write_figures(ByteWriter& out, const Figures& figures, Form form, Second ti
 /// Sets all but the terms and `rolled_up`, which must be set already. `base` is 0 except in a sheet of version 1.
 void read_figures(ByteReader& in, Figures& figures, Form form, unsigned version, int64_t base, Second time);
 
-/// The ends of those two. Only the full form has one.
+/// The same for the full form, but it may stop after the counts and extras, and leave the timeline empty.
+void read_at_least_counts(ByteReader& in, Figures& figures, unsigned version, int64_t base, Second time);
+
+/// The ends of write_figures() and read_figures(). Only the full form has one.
 void write_all_but_sketches(ByteWriter& out, const Figures& figures, Second time);
 void read_all_but_sketches(ByteReader& in, Figures& figures, Form form, unsigned version, Second time);
 

@@ -29,6 +29,24 @@ bool next_wanted_flow(SheetReader& reader, const LazySheet& sheet, const MergeRu
   return false;
 }
 
+/// With no histogram to tell how many samples were timed, such a sum always has a mixture.
+void add_weights(Figures& total, const Terms& terms, const Estimates& packets, uint64_t timed, Labels& labels) {
+  total.terms.label = labels.join(total.terms.label, terms.label);
+  total.terms.one_in = std::max(total.terms.one_in, terms.one_in);
+  Mixture& sum = total.mixture ? *total.mixture : total.mixture.emplace();
+  sum.packets += packets;
+  sum.timed_samples += timed;
+}
+
+void add_counts(Figures& total, const Figures& part, Labels& labels) {
+  add_weights(total, part.terms, part.estimates(), part.timed_samples(), labels);
+  total.delivered += part.delivered;
+  total.lost += part.lost;
+  total.unknown += part.unknown;
+  total.pending += part.pending;
+  total.extras += part.extras;
+}
+
 auto undecodable(const char* what, const LazySheet& sheet) {
   return fail("{} of time {} cannot be decoded", what, sheet.time);
 }
@@ -103,7 +121,8 @@ class SheetMerger::Inputs {
     input.bytes = bytes->size();
     open_bytes_ += input.bytes;
     if (open_bytes_ > rules_.most_open_bytes) return fail("one row would cover too much data; use a smaller step");
-    input.reader = std::make_unique<SheetReader>(std::move(*bytes), input.sheet->time, labels_, rules_.wants_label);
+    input.reader = std::make_unique<SheetReader>(std::move(*bytes), input.sheet->time, labels_, rules_.wants_label,
+                                                 rules_.only_counts);
     return {};
   }
 
@@ -122,7 +141,7 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
     for (const LazySheet& sheet : sheets) {
       auto bytes = sheet.load();
       SOJOURN_TRY(bytes);
-      SheetReader reader(std::move(*bytes), sheet.time, labels_, rules.wants_label);
+      SheetReader reader(std::move(*bytes), sheet.time, labels_, rules.wants_label, rules.only_counts);
       while (next_wanted_flow(reader, sheet, rules)) {
         if (!take_rows(reader, sheet, rules)) return undecodable("classes", sheet);
       }
@@ -153,13 +172,25 @@ Result<> SheetMerger::visit_parts(std::span<const LazySheet> sheets, const Merge
   return {};
 }
 
+void SheetMerger::take_plain_second(const SheetReader& reader, const MergeRules& rules) {
+  for (size_t row = 0; const auto& [kind, copies] : plain_.shape->rows) {
+    const auto delays = std::span(plain_.delays[row++]).first(plain_.packets);
+    const Terms* terms = reader.terms_of(kind);
+    if (terms == nullptr) continue;
+    Figures& total = total_for(terms->label, rules);
+    if (reader.is_only_counted(kind)) {
+      const Estimates samples{.delivered = delays.size(), .timed = terms->unbounded ? 0 : delays.size()};
+      add_weights(total, *terms, samples.weighed(terms->one_in), delays.size(), labels_);
+      total.delivered += delays.size();
+    } else {
+      total.add_plain(*terms, delays, copies, labels_);
+    }
+  }
+}
+
 bool SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
   if (rules.roll_up && rules.weighs && !rules.skips && reader.read_plain_second(plain_)) {
-    for (size_t row = 0; const auto& [kind, copies] : plain_.shape->rows) {
-      const auto delays = std::span(plain_.delays[row++]).first(plain_.packets);
-      if (const Terms* terms = reader.terms_of(kind))
-        total_for(terms->label, rules).add_plain(*terms, delays, copies, labels_);
-    }
+    take_plain_second(reader, rules);
     return true;
   }
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
@@ -176,7 +207,7 @@ bool SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const M
       const bool is_old = reader.version() < 3 || (row->active_seconds > 0 && row->timeline.has_unrecorded());
       if (is_old && row->rolled_up && row->active_seconds != 1 && rules.finest_rate)
         total.doubt_weights(*row, rules.finest_rate(reader.flow(), sheet, row->terms.one_in));
-      total.add(*row, sheet.time, labels_);
+      reader.is_only_counted(reader.kind()) ? add_counts(total, *row, labels_) : total.add(*row, sheet.time, labels_);
       if (rules.kind == RowKind::path) total.add_time(*row, sheet.time, labels_);
       if (rules.traces) total.add_trace(*row, sheet.time, labels_);
       if (rules.classes && !class_sums_[&total].add(*row, sheet.time, labels_)) return false;

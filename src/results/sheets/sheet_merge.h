@@ -41,6 +41,9 @@ struct MergeRules {
   std::function<bool(const Outline&)> wants_peaks;
   LabelFilter wants_label;            ///< Empty to take all.
   size_t most_open_bytes = SIZE_MAX;  ///< The merge fails if it needs more at once.
+  /// In a roll-up: the rows whose delays and timelines are not needed. A sum that takes any of them is good only for
+  /// its label, rate, counts, extras, estimates and numbers of seconds, and for those only if it takes no others.
+  LabelFilter only_counts;
 };
 
 /// One thread at a time may use it. It keeps its memory from one merge to the next.
@@ -63,6 +66,7 @@ class SheetMerger {
  private:
   class Inputs;
 
+  void take_plain_second(const SheetReader& reader, const MergeRules& rules);
   /// False if a row's classes are damaged.
   bool take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules);
   Figures& total_for(LabelId label, const MergeRules& rules);

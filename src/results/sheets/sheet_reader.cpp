@@ -15,10 +15,14 @@ void note_unexplained(Figures& figures) {
 
 }  // namespace
 
-SheetReader::SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted)
+SheetReader::SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted,
+                         const LabelFilter& only_counts)
     : bytes_(std::move(bytes)), in_(bytes_.view()), time_(time), labels_(labels) {
   version_ = read_legend(in_, legend_, labels);
-  for (const Kind& kind : legend_.kinds) wanted_.push_back(!wanted || wanted(labels[kind.terms.label]));
+  for (const Kind& kind : legend_.kinds) {
+    wanted_.push_back(!wanted || wanted(labels[kind.terms.label]));
+    only_counted_.push_back(only_counts && wanted_.back() && only_counts(labels[kind.terms.label]));
+  }
   if (version_ == 1) return;
   heads_ = ByteReader(in_.sized());
   packed_ = in_.sized();
@@ -74,7 +78,8 @@ bool SheetReader::next_plain_row(Figures& figures, PlainFlow& plain) {
   if (plain_rows_read_ == 0 && !read_plain(plain)) return false;
   while (plain_rows_read_ < plain.shape->rows.size()) {
     const size_t row = plain_rows_read_++;
-    if (!wanted_[plain.shape->rows[row].kind]) continue;
+    kind_ = plain.shape->rows[row].kind;
+    if (!wanted_[kind_]) continue;
     plain.fill(figures, row, legend_);
     return true;
   }
@@ -107,12 +112,12 @@ bool SheetReader::next_dense_row(Figures& figures) {
     while (!rows.empty() && !wanted_[rows.back().kind]) rows.pop_back();
   }
   while (plain_rows_read_ < rows.size()) {
-    const uint32_t kind = rows[plain_rows_read_].kind;
-    figures.terms = legend_.kinds[kind].terms;
+    kind_ = rows[plain_rows_read_].kind;
+    figures.terms = legend_.kinds[kind_].terms;
     figures.allows_for_sampling = false;
     dense_rows_.read(dense_bits_, plain_rows_read_++, figures, time_);
     if (dense_bits_.position() > packed_end_) return reject();
-    if (wanted_[kind]) return true;
+    if (wanted_[kind_]) return true;
   }
   return false;
 }
@@ -133,11 +138,19 @@ bool SheetReader::next_row(Figures& figures, PlainFlow& scratch) {
       // Before version 5, a sheet of paths' seconds marked that in the place of plain flows.
       figures.allows_for_sampling =
           version_ < 5 ? legend_.shapes.empty() && !packed_.empty() : is_of_paths_ && !legend_.rolled_up;
-      read_figures(in, figures, form, version_, version_ == 1 ? legend_.kinds[number].scale.base : 0, time_);
+      const int64_t base = version_ == 1 ? legend_.kinds[number].scale.base : 0;
+      if (form == Form::full && only_counted_[number]) {
+        ByteReader row(in.raw(size));
+        read_at_least_counts(row, figures, version_, base, time_);
+        if (row.failed()) return reject();
+      } else {
+        read_figures(in, figures, form, version_, base, time_);
+      }
       if (version_ < 5 && labels_[figures.terms.label].segment == Segment::egress) note_unexplained(figures);
     }
     if (in.failed()) return reject();
     rows_ = in.rest();
+    kind_ = static_cast<uint32_t>(number);
     if (wanted_[number]) return true;
   }
   return false;

@@ -13,8 +13,9 @@ using LabelFilter = std::function<bool(const Label&)>;
 /// Goes flow by flow. Damage ends it early and sets failed().
 class SheetReader {
  public:
-  /// Passes over the rows that `wanted`, if given, rejects.
-  SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted = {});
+  /// Passes over the rows that `wanted`, if given, rejects. Those that `only_counts` accepts may get no more.
+  SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted = {},
+              const LabelFilter& only_counts = {});
 
   /// Moves to the next flow that is not before `lowest`, past any rows that were not read. False at the end.
   [[nodiscard]] bool next_flow(const FlowKey& lowest = {});
@@ -32,6 +33,9 @@ class SheetReader {
   [[nodiscard]] const Terms* terms_of(uint32_t kind) const {
     return wanted_[kind] ? &legend_.kinds[kind].terms : nullptr;
   }
+  [[nodiscard]] bool is_only_counted(uint32_t kind) const { return only_counted_[kind]; }
+  /// Of the row that next_row() gave.
+  [[nodiscard]] uint32_t kind() const { return kind_; }
   [[nodiscard]] unsigned version() const { return version_; }
   [[nodiscard]] bool failed() const { return in_.failed(); }
 
@@ -51,6 +55,8 @@ class SheetReader {
   bool is_of_paths_ = false;
   Legend legend_;
   boost::container::small_vector<bool, 16> wanted_;  ///< Beside the kinds.
+  boost::container::small_vector<bool, 16> only_counted_;
+  uint32_t kind_ = 0;
 
   ByteReader heads_{ByteView()};
   ByteReader keys_{ByteView()};

@@ -24,6 +24,9 @@ class Excluder {
     return left_out_[labels_.circuit(sum.terms.label)].timeline;
   }
 
+  /// Call it before that merge is repeated.
+  void forget_left_out() { left_out_.clear(); }
+
  private:
   /// In order of precedence.
   enum class Taken : uint8_t { no, in_doubt, surely };

@@ -35,7 +35,8 @@ RowMaker::RowMaker(Subject subject, const results::Labels& labels, const Filter&
       labels_(labels),
       filter_(filter),
       visit_(visit),
-      excluder_(query_, subject_.direction.first, subject_.direction.second, labels) {}
+      excluder_(query_, subject_.direction.first, subject_.direction.second, labels),
+      focus_(query_, labels) {}
 
 State RowMaker::state_of(match::Segment segment) const {
   return (subject_.final_segments & results::only(segment)) != 0 ? State::final : State::provisional;
@@ -54,10 +55,14 @@ Row RowMaker::row_of(const FlowKey& flow, const Figures& figures, bool is_in_dou
           .dst_site = subject_.direction.second};
   row.is_in_doubt = is_in_doubt;
   results::fill_names(row, figures.terms.label, labels_);
-  query_.by_carrier || !query_.exclusions.empty()
-      ? results::fill_report_numbers(row, figures, excluded_seconds(query_.exclusions, row),
-                                     excluder_.left_out_of(figures))
-      : results::fill_numbers(row, figures);
+  if (focus_.is_bare(figures)) {
+    fill_counts(row, figures);
+  } else if (query_.by_carrier || !query_.exclusions.empty()) {
+    results::fill_report_numbers(row, figures, excluded_seconds(query_.exclusions, row),
+                                 excluder_.left_out_of(figures));
+  } else {
+    results::fill_numbers(row, figures);
+  }
   row.state = state_of(row.segment);
   if (query_.kind == results::RowKind::flow) row.flow = flow;
   if (const auto& probes = subject_.waits[index_of(row.segment)])
@@ -97,7 +102,21 @@ Result<bool> RowMaker::apply_exclusions(results::SheetMerger& merger, std::span<
   return true;
 }
 
+void RowMaker::apply_focus(results::MergeRules& rules) {
+  if (!query_.focus || !rules.roll_up) return;
+  // Doubtful time may have crossed other carriers than the rest did.
+  if (!in_doubt_.empty()) focus_.keep_other_carriers_whole();
+  rules.only_counts = std::bind_front(&Focus::leaves_bare, &focus_);
+}
+
+bool RowMaker::needs_another_merge() {
+  excluder_.forget_left_out();
+  return std::exchange(lacks_figures_, false);
+}
+
 bool RowMaker::take(const FlowKey& flow, std::span<const Figures* const> rows) {
+  lacks_figures_ = focus_.was_too_narrow(rows);
+  if (lacks_figures_) return false;
   // A report must learn that they may still change.
   if (query_.with_egress && (!query_.by_carrier || state_of(match::Segment::egress) == State::final))
     rows = without_plain_egress(rows, labels_);

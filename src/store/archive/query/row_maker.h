@@ -4,6 +4,7 @@
 
 #include "store/archive/query/day_episodes.h"
 #include "store/archive/query/exclusions.h"
+#include "store/archive/query/focus.h"
 
 namespace sojourn::store {
 
@@ -35,6 +36,10 @@ class RowMaker {
   /// whether to go on.
   [[nodiscard]] Result<bool> apply_exclusions(results::SheetMerger& merger, std::span<const results::LazySheet> sheets,
                                               results::MergeRules& rules);
+  /// Makes `rules` only count the rows that the query lets be bare. Call it after apply_exclusions().
+  void apply_focus(results::MergeRules& rules);
+  /// Whether the merge must be repeated under the same rules, since take() found that it needs more than was summed.
+  [[nodiscard]] bool needs_another_merge();
   /// Takes what a merge under those rules gives. Returns whether to go on.
   [[nodiscard]] bool take(const FlowKey& flow, std::span<const results::Figures* const> rows);
   /// Call it after the merge.
@@ -51,8 +56,10 @@ class RowMaker {
   const Filter& filter_;
   const Visitor& visit_;
   Excluder excluder_;
+  Focus focus_;
   std::map<RowName, results::Row> in_doubt_;
   bool are_classes_sound_ = true;
+  bool lacks_figures_ = false;
 };
 
 }  // namespace sojourn::store

@@ -188,7 +188,10 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     if (compares) note_sight(direction, rows);
     return maker.take(flow, rows);
   };
-  SOJOURN_TRY(merge_with_brief_flows(plan_, walk, refs, merger_, rules, take));
+  maker.apply_focus(rules);
+  do {
+    SOJOURN_TRY(merge_with_brief_flows(plan_, walk, refs, merger_, rules, take));
+  } while (maker.needs_another_merge());
   return maker.outcome();
 }
 
