@@ -33,6 +33,23 @@ class Reckoner {
     reached_ = seconds.end;
   }
 
+  /// The same as good() for each of the first of `minutes` that are not eventful. Returns how many those are.
+  size_t calm(std::span<const Minutes> minutes) {
+    size_t count = 0;
+    for (; count < minutes.size() && !minutes[count].is_eventful(); ++count) {
+      const Minutes& run = minutes[count];
+      const SlotRange seconds{run.start() + std::countr_zero(run.good), run.heard_until()};
+      if (count == 0) {
+        good(seconds);
+        continue;
+      }
+      const Second silence = length_of({reached_, seconds.begin});
+      out_.sum.available += length_of(seconds) + (silence <= longest_silence ? silence : 0);
+      reached_ = seconds.end;
+    }
+    return count;
+  }
+
   void deserted(Second time, Second chance_silence) {
     // If it was down as traffic left, the silence is suspect.
     if (runs_.empty() && !desertion_) desertion_ = {time, time + chance_silence};
@@ -227,7 +244,7 @@ void reckon_seconds(const SecondStates& seconds, Second end, const RangeSet& cut
   for (size_t index = 0; index < minutes.size(); ++index) {
     const Minutes& run = minutes[index];
     if (!run.is_eventful()) {
-      reckoner.good({run.start() + std::countr_zero(run.good), run.heard_until()});
+      index += reckoner.calm(minutes.subspan(index)) - 1;
       continue;
     }
     for (uint64_t left = run.heard(); left != 0; left &= left - 1) {
