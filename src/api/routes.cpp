@@ -375,8 +375,11 @@ Result<> Routes::matrix(const Call& call) {
 
 void Routes::fetch_matrix(Window window, results::Segment segment, const Errand& errand,
                           const std::function<void(Response)>& done) {
-  const results::Query cells{
-      .step = 0, .segment = segment, .limit = results::no_limit, .with_egress = segment == results::Segment::wan};
+  const results::Query cells{.step = 0,
+                             .segment = segment,
+                             .limit = results::no_limit,
+                             .with_egress = segment == results::Segment::wan,
+                             .focus = ""};
   with_window(window, cells, [this, errand, done](results::Query query) {
     cluster_.query_all_pages(query, errand, [this, query, done](results::Answer answer) {
       auto rows = std::make_shared<const results::Answer>(std::move(answer));

@@ -104,6 +104,26 @@ TEST(Routes, ReportNoWatchAsMetIfAHostThatLeftItLostPacketsInAMinuteWhoseSeconds
   }
 }
 
+TEST(Routes, ReadAnotherCarriersPathInFullIfOnlyItsWatchCrossedTheReportsCarrier) {
+  for (const bool crosses : {false, true}) {
+    Rig rig;
+    std::string text = test_network()->text;
+    text.replace(text.find("sla = ["), std::string::npos,
+                 "sla = [{watch = 'telecommand', min_availability_percent = 99}]");
+    rig.service.use(or_throw(config::parse_network(text, "test")));
+    rig.service.answer_to = [&](const results::Query& query) {
+      results::Row row = path_row(600, "north-h2");
+      row.carrier = "Red";
+      if (query.pools && crosses) row.other_carriers = {"Blue"};
+      if (!query.pools && query.focus != "Blue") row.availability = {.available = 300};
+      return results::Answer{{row}};
+    };
+    const auto report = boost::json::parse(*rig.get("/api/v1/report?start=600&end=900&carrier=Blue").body);
+    EXPECT_EQ(report.at("total").at("availability_outcome"), "no_threshold");
+    EXPECT_EQ(rig.service.queries.back().focus, crosses ? "" : "Blue");
+  }
+}
+
 TEST(Routes, ReportNoBreachOfADeadPathWhoseWayCannotBeRead) {
   for (const bool can_be_read : {true, false}) {
     Rig rig;
