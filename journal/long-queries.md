@@ -29,7 +29,33 @@ The gain of parallel reading alone was not measured, since it landed together wi
 - **Live seconds** had a median time to final of 0.39 s during queries, and 0.38 s between them, on light traffic. In that run the slowest were 3.85 s and "never".
   The script then counted the probes' first backlog, and failed to record the second that began its measuring, which would give just that.
 
+## Reports that read less
+
+At 40 sites a month's report took 1.45 s and a year's 4.67, against DuckDB's 0.50 and 0.74. With 8 sites and 60 seconds of traffic an hour, two runs gave
+0.34 and 0.24 s against 0.95 and 0.40 for a month, and 0.95 and 0.72 against 1.23 and 0.65 for a year.
+
+**Our guess was that `egress` and the other carrier's rows were the cost.** For a year they were not. The kernel had 35% of the profile, since each shard
+read five files a day: its paths twice, its episodes, and its pools for each watch.
+
+The steps were measured one on top of the other, on 20 sites and 1,250 flows, with three collectors on 3 cores of a machine with a load of 60 to 160.
+The figures are the collectors' CPU seconds in three runs, which were not alternated. Fourteen reports, lists and sums had the same bytes after each step.
+
+| Step | A month | A year |
+|---|---|---|
+| Before | 0.72, 0.76, 0.85 | 3.98, 4.55, 4.55 |
+| Shortcuts of weeks, and JSON without a serializer for each value | 0.48, 0.53, 0.56 | 1.10, 1.12, 1.12 |
+| Only counts for the rows that a report does not show | 0.33, 0.35, 0.38 | 0.73, 0.86, 0.92 |
+| Calm minutes reckoned in one loop, which is within the noise | 0.28, 0.32, 0.39 | 0.80, 0.82, 0.85 |
+| Time to answer, before and after | 0.34 to 0.38 s; 0.18 to 0.25 | 1.50 to 1.77 s; 0.35 to 0.37 |
+
+The JSON was not measured alone. Its thread had about 7% of a month's profile, so nearly all of that step is the weeks'.
+
+- **Weeks, and nothing longer.** A maintenance window splits any shortcut that it starts or ends in, and most networks have one every month. This was argued, and not built.
+- **A week keeps its days' episodes apart.** Episodes depend on how much time is in view, and a replica with no shortcut must find the same ones.
+- **Other carriers' rows cannot be skipped.** Their counts show what `wan` missed. They are needed whole if they crossed the report's carrier, delivered nothing or name no carrier,
+  which only their sum shows. So a direction is merged again if it turns out so. The price, which was not measured, is two merges for a path that crosses only at times.
+
 ## What is left
 
-A report's profile is flat, so it must read less. About half of what it merges is `egress`, which it mostly drops, and a carrier's report sums the other
-carrier's rows in full. DuckDB wins on reports while an hour has one second of traffic, and loses a month's from 60.
+The profile is flat again. Before the last two steps a fifth of a month's went on the episodes of the hours before and after the period, whose listings are decoded anew for each direction.
+Incidents merge the paths' sums a second time, and each watch is a survey of its own, after the one before.
