@@ -1,1 +1,4 @@
 sojourn_module(io USES base OpenSSL::SSL)
+if(NOT SOJOURN_SANITIZE)
+  target_link_libraries(io_test PRIVATE PkgConfig::jemalloc)
+endif()
