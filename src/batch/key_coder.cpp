@@ -17,8 +17,14 @@ uint8_t* bytes_in(Part& part) {
 
 }  // namespace
 
-std::array<KeyCoder::Field, 4> KeyCoder::fields_of(KeyPlace place) {
-  if (parts_ > most_parts || lists_.size() > most_lists) *this = {};
+bool KeyCoder::forget_if_full() {
+  if (parts_ <= most_parts && lists_.size() <= most_lists) return false;
+  *this = {};
+  return true;
+}
+
+// This, add() and read_part() are inlined so that a reader's sizes are constants, and it makes no call and no division.
+[[gnu::always_inline]] inline std::array<KeyCoder::Field, 4> KeyCoder::fields_of(KeyPlace place) {
   const size_t address = (key_bytes[place.family] - 6) / 2;
   const bool outbound = place.direction == Direction::outbound;
   // The probe's own hosts, and the ports, are shared by all lanes.
@@ -31,7 +37,7 @@ std::array<KeyCoder::Field, 4> KeyCoder::fields_of(KeyPlace place) {
            {2 * address + 2, 4, most_services, ports + 1}}};
 }
 
-void KeyCoder::add(const Field& field, List& list) {
+[[gnu::always_inline]] inline void KeyCoder::add(const Field& field, List& list) {
   if (list.added < field.capacity) {
     list.parts.resize(list.parts.size() + field.bytes);
     ++parts_;
@@ -54,6 +60,7 @@ void KeyCoder::spell_out(BitWriter& out, const Field& field, List& list, const P
 }
 
 void KeyCoder::write(BitWriter& out, KeyPlace place, const uint8_t* key) {
+  forget_if_full();
   for (const Field& field : fields_of(place)) {
     List& list = lists_[field.list];
     Part part{};
@@ -74,22 +81,40 @@ void KeyCoder::write(BitWriter& out, KeyPlace place, const uint8_t* key) {
   }
 }
 
-void KeyCoder::read(BitReader& in, KeyPlace place, uint8_t* key) {
-  for (const Field& field : fields_of(place)) {
-    List& list = lists_[field.list];
-    const uint8_t* part = bytes_in(list.last);
-    if (in.bits(1) != 0) {
-      const size_t known = list.parts.empty() ? 0 : in.bits(field.place_bits(list));
-      if (known >= field.parts_in(list)) return in.reject();
-      part = &list.parts[known * field.bytes];
-    } else {
-      if (in.bits(1) == 0) list.last_mask = in.bits(field.bytes);
-      for (uint32_t mask = list.last_mask; mask != 0; mask &= mask - 1)
-        bytes_in(list.last)[std::countr_zero(mask)] = in.bits(8);
-      add(field, list);
-    }
-    std::memcpy(key + field.offset, part, field.bytes);
+[[gnu::always_inline]] inline void KeyCoder::read_part(BitReader& in, const Field& field, List& list, uint8_t* key) {
+  const uint8_t* part = bytes_in(list.last);
+  if (in.bits(1) != 0) {
+    const size_t known = list.parts.empty() ? 0 : in.bits(field.place_bits(list));
+    if (known >= field.parts_in(list)) return in.reject();
+    part = &list.parts[known * field.bytes];
+  } else {
+    if (in.bits(1) == 0) list.last_mask = in.bits(field.bytes);
+    for (uint32_t mask = list.last_mask; mask != 0; mask &= mask - 1)
+      bytes_in(list.last)[std::countr_zero(mask)] = in.bits(8);
+    add(field, list);
   }
+  std::memcpy(key + field.offset, part, field.bytes);
 }
+
+template <size_t Family>
+void KeyCoder::Reader<Family>::read(BitReader& in, uint8_t* key) {
+  if (coder_.forget_if_full() || lists_[0] == nullptr) {
+    const std::array fields = fields_of({peer_, direction_, Family});
+    // A new list may move the others.
+    for (const Field& field : fields) coder_.lists_.try_emplace(field.list);
+    std::ranges::transform(fields, lists_.begin(),
+                           [this](const Field& field) { return &coder_.lists_.at(field.list); });
+  }
+  const auto [source, destination, source_port, service] = fields_of({peer_, direction_, Family});
+  BitReader bits = in;  // Stays in registers.
+  coder_.read_part(bits, source, *lists_[0], key);
+  coder_.read_part(bits, destination, *lists_[1], key);
+  coder_.read_part(bits, source_port, *lists_[2], key);
+  coder_.read_part(bits, service, *lists_[3], key);
+  in = bits;
+}
+
+template class KeyCoder::Reader<0>;
+template class KeyCoder::Reader<1>;
 
 }  // namespace sojourn::batch

@@ -22,8 +22,8 @@ struct KeyPlace {
 class KeyCoder {
  public:
   void write(BitWriter& out, KeyPlace place, const uint8_t* key);
-  /// Damage makes `in` fail.
-  void read(BitReader& in, KeyPlace place, uint8_t* key);
+  template <size_t Family>
+  class Reader;
 
  private:
   using Part = std::array<uint64_t, 2>;
@@ -54,13 +54,32 @@ class KeyCoder {
     [[nodiscard]] size_t next_byte(const List& values) const { return values.added % capacity * bytes; }
   };
 
-  [[nodiscard]] std::array<Field, 4> fields_of(KeyPlace place);
+  [[nodiscard]] static std::array<Field, 4> fields_of(KeyPlace place);
+  /// Comes before each key. True if it did forget.
+  bool forget_if_full();
   static void spell_out(BitWriter& out, const Field& field, List& list, const Part& part);
   /// Appends `list.last`, over the oldest once the list is full.
   void add(const Field& field, List& list);
+  void read_part(BitReader& in, const Field& field, List& list, uint8_t* key);
 
   boost::unordered_flat_map<uint64_t, List> lists_;
   size_t parts_ = 0;
+};
+
+/// Reads one slice's new keys of one family. Nothing else may use the coder meanwhile.
+template <size_t Family>
+class KeyCoder::Reader {
+ public:
+  Reader(KeyCoder& coder, Peer peer, Direction direction) : coder_(coder), peer_(peer), direction_(direction) {}
+
+  /// Damage makes `in` fail.
+  void read(BitReader& in, uint8_t* key);
+
+ private:
+  KeyCoder& coder_;
+  Peer peer_;
+  Direction direction_;
+  std::array<List*, 4> lists_{};  // By field, from the first key on.
 };
 
 }  // namespace sojourn::batch

@@ -56,7 +56,9 @@ Places Places::from_bytes(ByteView bytes) {
 }
 
 std::vector<PlaceCount> Places::counts() const {
-  std::vector<PlaceCount> counts;
+  // Matchers keep the list, so it is made once, at its exact size.
+  thread_local std::vector<PlaceCount> counts;
+  counts.clear();
   BitReader in(bytes());
   int64_t level = 0;
   // The zeros that pad the last byte read as a place that is cut short.

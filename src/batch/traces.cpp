@@ -81,7 +81,11 @@ void read_entries(BitReader& in, std::vector<uint64_t>& entries) {
   const unsigned plain_bits = plain_bits_for(count);
   uint64_t high = 0;
   for (uint32_t index = 0; index < count && !in.failed(); ++index) {
-    while (in.bits(1) == 0 && !in.failed()) ++high;
+    for (unsigned zeros = bit_window; zeros == bit_window && !in.failed();) {
+      zeros = std::countr_zero(in.peek() | uint64_t{1} << bit_window);
+      in.skip(std::min(zeros + 1, bit_window));
+      high += zeros;
+    }
     const uint64_t entry = high << plain_bits | in.bits(plain_bits);
     if (high >> (entry_bits - plain_bits) != 0 || (index > 0 && entry <= entries.back())) return in.reject();
     entries.push_back(entry);
@@ -95,6 +99,7 @@ Result<Traces> Traces::decode(ByteView bytes) {
   traces.were_kept_ = bytes.size() != 1 || bytes.front() != not_kept;
   if (bytes.empty() || !traces.were_kept_) return traces;
   BitReader in(bytes);
+  traces.entries_.reserve(8 * bytes.size() / plain_bits_for(bytes.size()));
   for (uint8_t& shed_bits : traces.shed_bits_) {
     shed_bits = in.number(all_shed);
     const ptrdiff_t earlier = std::ssize(traces.entries_);

@@ -19,12 +19,32 @@ constexpr int slice_flag_bits = 5;
 constexpr std::array<uint8_t, sizeof(FlowKey)> blank_key{};
 
 /// Returns one more than the highest. The numbers of a damaged slice are wrong, but in the same way at both ends.
-uint64_t read_numbers(BitReader& in, std::span<uint32_t> numbers) {
+uint64_t read_numbers(BitReader& in, std::span<uint32_t> numbers, auto on_number) {
   uint64_t next = 0;
+  BitReader bits = in;  // Stays in registers.
+  // Most steps are short, so one look at the stream gives several, and none waits for a load.
+  uint64_t word = 0;
+  unsigned bits_left = 0;
   for (uint32_t& number : numbers) {
-    next += uint64_t{in.number()} + 1;
+    constexpr unsigned most_zeros = 6;
+    if (bits_left <= 2 * most_zeros) {
+      word = bits.peek();
+      bits_left = bit_window;
+    }
+    if ((word & low_bits(most_zeros + 1)) != 0) [[likely]] {
+      const unsigned zeros = std::countr_zero(word);
+      next += (word >> (zeros + 1) & low_bits(zeros)) | uint64_t{1} << zeros;
+      word >>= 2 * zeros + 1;
+      bits_left -= 2 * zeros + 1;
+      bits.skip(2 * zeros + 1);
+    } else {
+      next += uint64_t{bits.number()} + 1;
+      bits_left = 0;
+    }
     number = std::min<uint64_t>(next - 1, most_flow_numbers);
+    on_number(number);
   }
+  in = bits;
   return next;
 }
 
@@ -128,7 +148,7 @@ struct WireEncoder::State {
     constexpr size_t size = key_bytes[Family];
     if (front.runs[Family] == 0) return false;
     numbers.resize(front.runs[Family]);
-    const uint64_t table_size = read_numbers(front.numbers, numbers);
+    const uint64_t table_size = read_numbers(front.numbers, numbers, [](uint32_t) {});
     uint8_t* const table = dictionary.table(slice.peer, slice.direction, Family, table_size).data();
     uint32_t known = 0;
     for (const uint32_t number : numbers) {
@@ -236,10 +256,12 @@ struct WireDecoder::State {
       for (size_t family = 0; arrival.front && family < family_count; ++family, ++table) {
         const std::span<uint32_t> own = left.first(arrival.front->runs[family]);
         left = left.subspan(own.size());
-        arrival.table_sizes[family] = read_numbers(arrival.front->numbers, own);
+        // Decoding goes on while the keys come. A burst of requests would only wait for room.
+        const auto send_for = [keys = *table, size = key_bytes[family]](uint32_t number) {
+          if (keys != nullptr) prefetch_line(keys, number * size);
+        };
+        arrival.table_sizes[family] = read_numbers(arrival.front->numbers, own, send_for);
         arrival.numbers[family] = own;
-        if (*table == nullptr) continue;
-        for (const uint32_t number : own) prefetch_line(*table, number * key_bytes[family]);
       }
     }
   }
@@ -274,6 +296,7 @@ struct WireDecoder::State {
     if (arrival.front->runs[Family] == 0) return true;
     uint8_t* const table =
         dictionary.table(arrival.peer, arrival.direction, Family, arrival.table_sizes[Family]).data();
+    KeyCoder::Reader<Family> reader(coder, arrival.peer, arrival.direction);
     uint8_t* key = at;
     for (std::span<const uint32_t> left = arrival.numbers[Family]; !left.empty();) {
       const size_t known = arrival.new_keys ? arrival.new_keys->number(left.size()) : left.size();
@@ -281,7 +304,7 @@ struct WireDecoder::State {
       for (const uint32_t number : left.first(known))
         std::memcpy(std::exchange(key, key + size), table + number * size, size);
       if (known == left.size()) break;
-      coder.read(*arrival.new_keys, {arrival.peer, arrival.direction, Family}, key);
+      reader.read(*arrival.new_keys, key);
       if (left[known] < most_flow_numbers) std::memcpy(table + left[known] * size, key, size);
       key += size;
       left = left.subspan(known + 1);
