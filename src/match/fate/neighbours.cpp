@@ -159,8 +159,12 @@ bool Neighbours::is_an_odd_way(NodeSet nodes) const {
 }
 
 const Custom& Neighbours::custom_between(NodeSet nodes) {
-  if (spread_between(nodes).packets < fewest_for_a_scale) nodes = all_nodes;
-  const auto known = std::ranges::find(customs_, nodes, &std::pair<NodeSet, Custom>::first);
+  const auto find = [&] { return std::ranges::find(customs_, nodes, &std::pair<NodeSet, Custom>::first); };
+  auto known = find();
+  if (known == customs_.end() && spread_between(nodes).packets < fewest_for_a_scale) {
+    nodes = all_nodes;
+    known = find();
+  }
   if (known != customs_.end()) return known->second;
   std::vector<Witness> witnesses;
   for (const Hop& hop : hops_) {
