@@ -32,8 +32,10 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
     boost::sort::pdqsort_branchless(turns.begin(), turns.end());
     cells.resize(turns.size());
     std::ranges::transform(turns, cells.begin(), [&](uint64_t turn) { return listed[static_cast<uint32_t>(turn)]; });
-    if (std::ranges::adjacent_find(turns, {}, [](uint64_t turn) { return turn >> 32; }) != turns.end())
-      std::ranges::sort(cells, {}, order_of);
+    for (size_t first = 0, end = 1; first < turns.size(); first = end++) {
+      while (end < turns.size() && turns[end] >> 32 == turns[first] >> 32) ++end;
+      if (end > first + 1) std::ranges::sort(std::span(cells).subspan(first, end - first), {}, order_of);
+    }
     for (size_t index = 0; const auto& [group, sighting] : cells) {
       // A rewritten packet's record now has its sender's digest and flow, which order those of one instant otherwise.
       const auto ties_with = [&, own = sighting](size_t other) {
