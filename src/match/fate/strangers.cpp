@@ -7,6 +7,8 @@
 namespace sojourn::match {
 namespace {
 
+constexpr Slot usual_slots_under_way = 2;
+
 /// Tests arrivals against the senders in some slots.
 class StrangerTest {
  public:
@@ -54,14 +56,20 @@ void Strangers::find(auto visit) const {
     }
     return;
   }
-  const Scatter harmless{.slots = seen_in_.begin - stretch_.slots.begin,
-                         .reversal = lead_ + copy_spacing,
-                         .reversal_of_twins = lead_ + copy_spacing};
-  stretch_.track.groups().find_irregular(seen_in_, harmless, [&](const Group& group) {
-    return std::ranges::any_of(group.within(stretch_.to, seen_in_), [&](const Sighting& arrival) {
-      return test.passes({&group, &arrival}) && visit(Stranger{&group, &arrival});
+  // Any packet in the first slots may have left before the window. In the rest, only the irregular ones need a look.
+  const Slot filled = std::max(seen_in_.begin, std::min(stretch_.slots.begin + usual_slots_under_way, seen_in_.end));
+  bool is_done = false;
+  for (const SlotRange part : {SlotRange{seen_in_.begin, filled}, SlotRange{filled, seen_in_.end}}) {
+    if (part.empty() || is_done) continue;
+    const Scatter harmless{.slots = part.begin - stretch_.slots.begin,
+                           .reversal = lead_ + copy_spacing,
+                           .reversal_of_twins = lead_ + copy_spacing};
+    stretch_.track.groups().find_irregular(part, harmless, [&](const Group& group) {
+      return is_done = std::ranges::any_of(group.within(stretch_.to, part), [&](const Sighting& arrival) {
+               return test.passes({&group, &arrival}) && visit(Stranger{&group, &arrival});
+             });
     });
-  });
+  }
 }
 
 bool Strangers::seem_none() const {

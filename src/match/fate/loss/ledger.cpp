@@ -1,5 +1,6 @@
 #include "match/fate/loss/ledger.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
@@ -141,6 +142,11 @@ int bits_to_thin_by(const Stretch& stretch) {
   return static_cast<int>(std::bit_width(records_in(near) * unmatched / sampled / most_unmatched));
 }
 
+/// One flow's are nearly always in order already.
+void put_in_order(std::vector<Time>& times) {
+  if (!std::ranges::is_sorted(times)) boost::sort::pdqsort_branchless(times.begin(), times.end());
+}
+
 void put_in_order(std::vector<Loose>& packets) {
   const auto rank = [](const Loose& one) {
     return std::tuple(one.node, hash_value(one.account->flow), one.account->server);
@@ -199,17 +205,17 @@ Account& Ledger::open(const batch::Witness& witness) {
 }
 
 void Ledger::enter(Account& account, Loose packet, std::optional<Time> arrived, bool counts_if_missing) {
-  const Time sent = packet.at;
+  if (arrived) return enter_match(account, packet.at, packet.node, *arrived);
   packet.account = &account;
-  if (!arrived) {
-    if (counts_if_missing) missing_.push_back(packet);
-    return;
-  }
+  if (counts_if_missing) missing_.push_back(packet);
+}
+
+[[gnu::always_inline]] inline void Ledger::enter_match(Account& account, Time sent, Node node, Time arrived) {
   ++matched_;
   last_match_ = std::max(last_match_, sent);
   account.trail.matched.push_back(sent);
-  account.trail.nodes |= only(packet.node);
-  const Time delay = *arrived - sent;
+  account.trail.nodes |= only(node);
+  const Time delay = arrived - sent;
   slowest_ = std::max(slowest_, delay);
   if (-lead_ <= delay && delay <= window_.loss_wait) timings_.push_back(delay);
 }
@@ -225,6 +231,19 @@ void Ledger::enter_rewritten(Account& account, Loose packet, std::optional<Time>
 bool Ledger::may_be_a_twins(Time sent, Time sent_again, Time arrived) const {
   return sent_again <= arrived + lead_ || arrived < sent - lead_ - usual_longest_delay ||
          (arrived - sent > window_.loss_wait / 2 && was_blind(arrived - usual_longest_delay, arrived));
+}
+
+[[gnu::always_inline]] inline bool Ledger::enter_plain(const Group& group, std::span<Account*> by_flow) {
+  if (!group.ordinary || by_flow[group.flow] == nullptr || group.sole_at(stretch_.to) == nullptr) return false;
+  const Words& sent = group.cells[stretch_.from].words;
+  const Words& arrival = group.cells[stretch_.to].words;
+  const Time left = sent.at();
+  const Time delay = arrival.at() - left;
+  if (!stretch_.slots.contains(arrival.slot()) || delay < -lead_ || delay > window_.loss_wait / 2) return false;
+  ++lone_matches_;
+  lone_frames_ += 1 + arrival.copies();
+  enter_match(*by_flow[group.flow], left, static_cast<Node>(sent.node()), left + delay);
+  return true;
 }
 
 void Ledger::enter_records() {
@@ -245,9 +264,9 @@ void Ledger::enter_records() {
   };
   const DisputedOwnTraffic own_traffic(window_, track, stretch_.from, slots, stretch_.to, slots);
   const StageTraces far_traces = traces_at(stretch_.to);
+  std::vector<Account*> by_flow(track.groups().flows().size());
   for (const Block& block : near) {
-    for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
-      if (!lists(group)) return;
+    const auto enter_any = [&](const Group& group) {
       const Sighting& sent = group.within(stretch_.from, {block.slot, block.slot + 1}).front();
       if (sent.node != block.node) return;
       const auto seen = group.within(stretch_.to, slots);
@@ -266,7 +285,7 @@ void Ledger::enter_records() {
       }
       const Loose packet{
           .at = sent.at(), .node = static_cast<Node>(sent.node), .is_extra = !stretch_.shedding.is_even(group, sent)};
-      Account& account = open(group.flow);
+      Account& account = *(by_flow[group.flow] = &open(group.flow));
       account.is_rewritten |= !std::ranges::all_of(track.aliases_of(group.flow), &Alias::is_kept_alike);
       const bool is_lone = twins.back().at() - twins.front().at() <= copy_spacing;
       if (is_lone && !seen.empty()) {
@@ -288,6 +307,9 @@ void Ledger::enter_records() {
       const Remark* remark = block.remarks.on(group, sent);
       enter(account, packet, std::nullopt,
             stretch_.shedding.keeps(group, sent) && (remark == nullptr || remark->hop_limit == 0));
+    };
+    for_each_group(block.groups_with(thinned_bits_), [&](const Group& group) {
+      if (lists(group) && !enter_plain(group, by_flow)) enter_any(group);
     });
   }
   if (strangers.empty()) return;
@@ -392,7 +414,7 @@ void Ledger::close() {
   put_in_order(missing_repeats_);
   overdue_ = between(missing_, INT64_MIN, missing_until_ - 1).size();
   for (const Loose& packet : missing()) ++by_name_.at(packet.account->name)->trail.missing;
-  for (Account& account : accounts_) std::ranges::sort(account.trail.matched);
+  for (Account& account : accounts_) put_in_order(account.trail.matched);
   // Under other keys every packet is a stranger.
   std::erase_if(strangers_, [&](const Loose& stranger) {
     return !window_.run_alike(
@@ -416,17 +438,27 @@ void Ledger::close() {
 }
 
 void Ledger::mark_elsewhere(Trails::Key key) {
-  const Trails trails(*this, key);
-  boost::unordered_flat_map<uint64_t, std::vector<Loose*>> kin;
+  struct Kin {
+    std::vector<Loose*> strangers;
+    size_t matched_since = 0;    // Since the first of them.
+    bool matched_after = false;  // The last.
+  };
+  boost::unordered_flat_map<uint64_t, Kin> kin;
   for (Loose& stranger : strangers_) {
-    if (stranger.hidden_by == nullptr) kin[key(*stranger.account)].push_back(&stranger);
+    if (stranger.hidden_by == nullptr) kin[key(*stranger.account)].strangers.push_back(&stranger);
   }
-  for (const auto& [name, strangers] : kin) {
-    const Trail& trail = trails.at(name);
-    if (strangers.size() <= more_than_strays || trail.matched_after(strangers.back()->at) ||
-        trail.matched_within(strangers.front()->at, INT64_MAX) * stragglers_one_in > strangers.size())
-      continue;
-    for (Loose* stranger : strangers) stranger->is_elsewhere = true;
+  erase_if(kin, [](const auto& some) { return some.second.strangers.size() <= more_than_strays; });
+  if (kin.empty()) return;
+  for (const Account& account : accounts_) {
+    const auto found = kin.find(key(account));
+    if (found == kin.end()) continue;
+    Kin& some = found->second;
+    some.matched_since += account.trail.matched_within(some.strangers.front()->at, INT64_MAX);
+    some.matched_after |= account.trail.matched_after(some.strangers.back()->at);
+  }
+  for (const auto& [name, some] : kin) {
+    if (some.matched_after || some.matched_since * stragglers_one_in > some.strangers.size()) continue;
+    for (Loose* stranger : some.strangers) stranger->is_elsewhere = true;
   }
 }
 
@@ -464,7 +496,7 @@ Trails::Trails(const Ledger& ledger, Key key) : key_(key) {
     trail.missing += account.trail.missing;
     trail.nodes |= account.trail.nodes;
   }
-  for (auto& [name, trail] : trails_) std::ranges::sort(trail.matched);
+  for (auto& [name, trail] : trails_) put_in_order(trail.matched);
 }
 
 bool shows_tcp_edited(const Ledger& ledger) {

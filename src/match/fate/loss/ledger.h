@@ -148,6 +148,9 @@ class Ledger {
   void enter(Account& account, Loose packet, std::optional<Time> arrived, bool counts_if_missing);
   void enter_rewritten(Account& account, Loose packet, std::optional<Time> arrived);
   [[nodiscard]] bool may_be_a_twins(Time sent, Time sent_again, Time arrived) const;
+  void enter_match(Account& account, Time sent, Node node, Time arrived);
+  /// For one packet that both stages saw once, a usual time apart. False if it is anything else.
+  bool enter_plain(const Group& group, std::span<Account*> by_flow);
   void enter_records();
   /// Marks the strangers whose senders are not among the window's missing packets.
   void find_other_partners(StrangersByCore& partners) const;
