@@ -1,10 +1,13 @@
 #include "match/fate/follow.h"
 
+#include <ranges>
+
 #include "match/fate/fragment_counts.h"
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
 #include "match/fate/loss/ledger.h"
 #include "match/fate/thinned_by_id.h"
+#include "match/fate/twins/bystanders.h"
 #include "match/fate/twins/twins.h"
 
 namespace sojourn::match {
@@ -17,7 +20,7 @@ class Follower {
   Followed run(std::span<const Block> blocks) {
     // Over the whole window, since shedding one twin leaves the other looking alone.
     followed_.shedding = Shedding(track_, {window_.from, window_.to}, window_.slots);
-    // Where the near stage was blind, no packet is plain: each one's delay is compared with its neighbours'.
+    // Where the near stage was blind, no packet is plain until its delay has been compared with its neighbours'.
     const bool blind = !window_.blindness_to_twins(window_.from).empty();
     Fragments fragments(window_);
     const bool none_plain = blind || fragments.may_be_torn();
@@ -29,11 +32,13 @@ class Follower {
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
     const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_arrive_twice();
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
-    if (followed_.onward.has_lone_ones(window_, others_) || !copied.empty() || may_have_thinned_a_run(blocks))
-      pick_out_plain_packets(blocks, {0, INT64_MIN});
+    const bool has_odd_copies =
+        followed_.onward.has_lone_ones(window_, others_) || !copied.empty() || may_have_thinned_a_run(blocks);
+    if (has_odd_copies) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
-    followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
+    if ((blind || leaks) && !has_odd_copies && !fragments.may_be_torn()) pick_out_bystanders(blocks);
+    followed_.packets.reserve(followed_.packets.size() + others_.size() + others_.size() / 2);
     for (const Group* group : others_) follow(inbound(group));
     if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
@@ -236,12 +241,51 @@ class Follower {
     return found ? std::optional(usual.range) : std::nullopt;
   }
 
-  void pick_out_plain_packets(std::span<const Block> blocks, DelayRange delays) {
+  PlainRules plain_rules(std::span<const Block> blocks, DelayRange delays) {
     const auto copies = std::ranges::any_of(blocks, &Block::has_copies) ? near_copies() : ExtraFrames();
+    return {delays, patience_.closed_before(), copies, followed_.shedding, origins_.slots()};
+  }
+
+  void pick_out_plain_packets(std::span<const Block> blocks, DelayRange delays) {
     others_.clear();
     others_.reserve(records_in(blocks) / 16 + 8);
-    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding, origins_.slots()},
-                         others_);
+    followed_.plain.pick(window_, plain_rules(blocks, delays), others_);
+  }
+
+  /// Where none is plain yet, makes plain those that the other rules would only find delivered.
+  void pick_out_bystanders(std::span<const Block> blocks) {
+    const PlainRules rules = plain_rules(blocks, {-window_.slack - 1, patience_.longest_timely_delay()});
+    const Slot first_arrivals = window_.witness_slots().begin;
+    Bystanders bystanders(window_, survey_);
+    std::vector<std::vector<PairedPacket>> by_probe;
+    for (const Group* group : others_) {
+      const auto near = group->within(window_.from, rules.alone_in);
+      const auto far = group->within(window_.to, window_.slots);
+      if (near.size() != 1 || far.size() != 1 || near[0].flooded || far[0].flooded || !same_bytes(near[0], far[0]) ||
+          far[0].slot < first_arrivals || far[0].at() - near[0].at() > rules.delays.most ||
+          (track_.may_have_remarks() && remark_on(blocks, *group, near[0]) != nullptr) ||
+          !bystanders.include(*group, near[0], far[0]))
+        continue;
+      if (by_probe.empty() || by_probe.back().back().sent->node != near[0].node) by_probe.emplace_back();
+      by_probe.back().push_back({group, near.data(), far.data()});
+    }
+    std::vector<PairedPacket> refused;
+    followed_.plain.pick(window_, rules, by_probe, refused);
+    // All three lists are in the same order.
+    const auto offered = std::views::join(by_probe);
+    auto next_offered = offered.begin();
+    auto next_refused = refused.begin();
+    const auto takes = [](auto& next, auto end, const Group* group) {
+      if (next == end || next->group != group) return false;
+      ++next;
+      return true;
+    };
+    size_t kept = 0;
+    for (const Group* group : others_) {
+      if (!takes(next_offered, offered.end(), group) || takes(next_refused, refused.end(), group))
+        others_[kept++] = group;
+    }
+    others_.resize(kept);
   }
 
   /// For one packet that arrived, perhaps seen by several probes of a stage. False if it is anything else.

@@ -30,6 +30,16 @@ TEST(Wildcards, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
   }
 }
 
+TEST(Wildcards, ABriefSpellChangesNoRowOfThePacketsBesideIt) {
+  Lab lab;
+  lab.add_background();
+  const Sum calm = lab.sum();
+  lab.blind("ah", 3004ms, 3006ms);
+  const Sum beside = lab.sum();
+  EXPECT_EQ(beside.counts, calm.counts);
+  EXPECT_EQ(beside.delays_us, calm.delays_us);
+}
+
 TEST(Wildcards, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
   Lab lab;
   lab.add_background();
