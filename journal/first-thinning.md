@@ -24,7 +24,7 @@ Seconds that are shed before the first step still wait for 15 s of calm.
 
 ## The stream before the backlog
 
-Pages of the stream run on threads of their own, which shared the cores evenly with backlogs and repairs ([K78](K78.md), [K79](K79.md)).
+Pages of the stream run on threads of their own, which shared the cores evenly with backlogs and repairs ([K78](bugs/K78.md), [K79](bugs/K79.md)).
 Both now give way while pages are slow and no core is spare. Neither stops, since anyone may read all of history through the stream.
 
 In `--mode overload --seeds 1..30`, groups over 5 s fell from 349 to 260, and no seed is late, before or after. That includes the changes to [dials](redialling.md) and [reviews](bounded-reviews.md).

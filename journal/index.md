@@ -1,729 +1,161 @@
-# Index of bugs
+# Design decisions
 
-K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's entry names its test, and any narrower case that is left.
+Each entry gives a problem, the options that were tried with their figures, and the choice. A later entry may replace an earlier one.
+Single bugs have [their own index](bugs/index.md).
 
-## Designs that ended whole classes
+## Start here
 
-- [Reigns, sent marks and floors](reigns.md)
+- [The job, the target and the baseline](00-the-job.md)
+- [Aligned slots, and logic that is handed its world](slots-and-interfaces.md)
+- [Closing the wrong answers: before and after](closing-wrong-answers.md)
+- [Fresh mixes after the speed work](fresh-mixes.md)
+- [Yardsticks for the collectors, and where their time goes](yardsticks.md)
+- [Figures from before 0.4.0](earlier-figures.md)
+
+## Capture and sampling
+
+- [The packet path](packet-hash.md)
 - [Selecting and digesting packets by their core](hashing-the-core.md)
 - [What selecting by the core cost on real traffic](selecting-by-the-id.md)
-- [Traces and cover](cover.md), and [its tail](cover-tail.md)
+- [Automatic rates](automatic-rates.md)
+- [Capture by XDP](xdp-capture.md)
+- [Several interfaces as one tap](several-interfaces.md)
+- [Which interface counters mean a blind tap](interface-drops.md)
+- [Frames that a tap cannot read](unreadable-frames.md)
+- [Sealing a capture whose clock and writer cannot be trusted](sealing-live-streams.md)
+- [What a probe says beyond its samples](evidence.md)
+- [What probes gained in memory and CPU after 0.6.0](probe-growth.md)
+- [Capture, clocks, packaging and IPFIX against what is documented](outside-facts-capture.md)
+
+## From probe to collector
+
+- [Record encoding](record-encoding.md)
+- [The report link: telling a dead collector from a long way](report-link.md)
+- [The budget: fixed shares, and what pacing costs](catch-up-budget.md)
+- [Holding reports back](back-pressure.md)
+- [The spool keeps what is owed, not what was lost](spool-ledger.md)
+- [Probes made slow collectors slower](redialling.md)
+- [The bench read reports at 1.34% of a link](report-peak.md)
+
+## Matching
+
+- [The join, and the matcher's speed](join.md)
+- [One ledger for missing packets](ledger.md)
+- [Rules that leave plain records alone](cheaper-rules.md)
+- [Which rules for twins and loss are needed](fewer-rules.md)
+- [When to finalize](when-to-finalize.md)
+- [The matcher counts what readers had to infer](counts-for-readers.md)
+- [Causes that were not there, and traffic that was left out unnamed](invented-causes.md)
+- [A path's classes](classes-of-a-path.md)
+- [`analyze` reads its captures once](analyze-in-one-pass.md)
+- [Captures in the wrong order, swapped or adrift](capture-sets.md)
+
+## Loss, middleboxes and leaky taps
+
+- [Loss or rewriting](loss-or-rewriting.md)
+- [Alibis: loss beside a middlebox](alibis.md)
+- [Traces and cover](cover.md)
+- [The tail of the cover rules](cover-tail.md)
+- [Whose tunnel is it?](whose-tunnel.md)
+- [A subnet that has moved, and a router that is pinged](hosts-elsewhere.md)
+- [The last listed mixes with twins, strays and moved subnets](untrue-reasons.md)
+- [Blaming a tap, and trusting one](caught-taps.md)
 - [Telling every lane that a tap lacks packets](notices.md)
+- [A blink, or one direction that stops](one-direction-stops.md)
+
+## Identical packets
+
+- [Identical packets](identical-packets.md)
+- [Counting copies by what left](copies.md)
+- [One assignment problem, and copies of every kind](one-assignment.md)
+- [Twins that a tap missed, and arrivals that fit by chance](missed-twins.md)
 - [A doubtful copy is outside `sent`](repeats.md)
 - [The last wrong counts of twins, and two hiding places in the checker](twins-tail.md)
-- [The matcher counts what readers had to infer](counts-for-readers.md)
-- [A source that was stated as surer than it is](doubtful-sources.md)
-- [Causes that were not there, and traffic that was left out unnamed](invented-causes.md)
-- [Each second records whether its packets got through](second-states.md)
-- [A maintenance window takes a path whole, not at all, or in doubt](windows-in-doubt.md)
-- [A path through a third site is no one carrier's](third-sites.md)
-- [Whose tunnel is it?](whose-tunnel.md)
-- [A source that its site contradicts](wrong-sources.md)
-- [The last listed mixes with twins, strays and moved subnets](untrue-reasons.md)
-- [A blink, or one direction that stops](one-direction-stops.md)
-- [What they gained and cost together](closing-wrong-answers.md)
 
-## Designs for growth
+## Hubs, NAT and multicast
 
 - [Legs: `wan` says whether, and the journey says where](legs.md)
-- [Multicast: one report, many receivers](multicast.md)
+- [Legs at the cost of plain packets](legs-cost.md)
+- [A path through a third site is no one carrier's](third-sites.md)
 - [Pairing packets across a NAT](pairing-across-nat.md)
-- [Automatic rates](automatic-rates.md)
-- [A path's classes](classes-of-a-path.md)
-- [Several interfaces as one tap](several-interfaces.md)
-- [Capture by XDP](xdp-capture.md)
+- [Multicast: one report, many receivers](multicast.md)
+
+## Clocks
+
+- [Bounding clock offsets](clock-bounds.md)
+- [Clocks that slew](slews.md)
+- [A source that was stated as surer than it is](doubtful-sources.md)
+- [A source that its site contradicts](wrong-sources.md)
+- [One collector's wrong clock](one-wrong-clock.md)
+- [What the clocks cost](cheaper-clocks.md)
+
+## The cluster: faults and recovery
+
+- [Lanes to shards](lanes-to-shards.md)
+- [Taking over from a collector](failover.md)
+- [Going on after results are lost](recovery.md)
+- [Reigns, sent marks and floors](reigns.md)
+- [Closing the time around a replay](replays.md)
+- [An etcd member with an empty disk](etcd-empty-disk.md)
 - [Zones](zones.md)
 - [Zones on real processes, and one quorum](zones-on-processes.md)
 - [Showing a spent margin](margin.md)
 - [Levels: upgrades with no stop](levels.md)
-- [Yardsticks for the collectors, and where their time goes](yardsticks.md)
+- [The first seconds after a blackout](after-a-blackout.md)
+- [Keeping 10 s between far collectors, and after a power loss](links-between-collectors.md)
+- [Outside facts: etcd, files, TLS and Asio](outside-facts-storage.md)
+
+## The cluster: load and cost
+
+- [What runs on the collector's loop](collector-threads.md)
 - [One scheduler, and thinning in overload](one-scheduler.md)
-- [One memory budget](memory-budget.md)
-- [Disks that fill while sites catch up](filling-disks.md)
+- [Overload must not feed itself](overload.md)
 - [The first thinning is sized by the lag](first-thinning.md)
-- [Probes made slow collectors slower](redialling.md)
-- [Reviews are read by key, and expire](bounded-reviews.md)
+- [What a stall costs](stalls.md)
 - [Scouts that are late](late-scouts.md)
-- [Rules that leave plain records alone](cheaper-rules.md)
-- [What the clocks cost](cheaper-clocks.md)
-- [Legs at the cost of plain packets](legs-cost.md)
+- [Reviews are read by key, and expire](bounded-reviews.md)
 - [Judging only the lanes that have traffic](active-lanes.md)
 - [Fewer, fuller blocks](fuller-blocks.md)
 - [Input in groups](input-in-groups.md)
+- [Growing to 1,000 probes](growth.md)
+- [One memory budget](memory-budget.md)
+- [What a collector keeps in memory](collector-memory.md)
+- [Memory while sites catch up](catch-up-memory.md)
+- [The allocator](allocator.md)
+- [Keeping huge pages whole](whole-huge-pages.md)
+- [Disks that fill while sites catch up](filling-disks.md)
+
+## Storage and queries
+
+- [Where saved input lives](slice-storage.md)
+- [How a row is stored](result-rows.md)
+- [An archive cut by height, not by time](archive-by-height.md)
 - [Long sums: pools by height, shortcuts by time](long-sums.md)
 - [Flows' minutes in half the bytes](dense-minutes.md)
 - [Long queries that use every core and never stop](long-queries.md)
-- [What probes gained in memory and CPU after 0.6.0](probe-growth.md)
-- [The bench read reports at 1.34% of a link](report-peak.md)
+- [The matrix and the worst flows, on a live cluster](live-reads.md)
+- [What a reader may be shown](final-for-every-reader.md)
+- [The stream of final rows](final-stream.md)
 
-## Open
+## Reports and what operators see
 
-The tests are in `tests/known`.
+- [Right rows, wrong verdicts](figures.md)
+- [Each second records whether its packets got through](second-states.md)
+- [A maintenance window takes a path whole, not at all, or in doubt](windows-in-doubt.md)
+- [Finding incidents](incidents.md)
+- [Proving a report after the network file has changed](former-files.md)
+- [Counting each packet once in Prometheus](metrics-once.md)
+- [IPFIX's transport](ipfix-transport.md)
+- [A console that says only what is true](truthful-console.md)
+- [Large files, careless readers and unwelcome probes](guards.md)
 
-| Bug | What | Test |
-|---|---|---|
-| [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
-| [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
-| [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
-| [judge-8](judge-8.md) | one unmirrored packet in a short run keeps a renumbered session's tap blind | `test_judge_8_a_stray_plain_packet_does_not_blind_a_renumbered_session` |
-| [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
-| [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
-| [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
-| [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
-| [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
-| [K26](K26.md) | Too many true copies stay among `repeats` | Mix 279 in `scenarios/failing-mixes.txt` |
-| [K30](K30.md) | real loss is hidden as unknown | `k30-*.toml` |
-| [K62](K62.md) | A flow whose first 72 bytes never change is sampled wholly or not at all | `test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any` |
-| [K75](K75.md) | 10 s, case `blackout` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K76](K76.md) | 10 s, case `overload` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K77](K77.md) | 10 s, case `ten-sites`, the brief's own 30 s outage | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K78](K78.md) | 10 s, case `second-fault` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K79](K79.md) | 10 s, case `no-etcd` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [automatic-rates](automatic-rates.md), [pairing-across-nat](pairing-across-nat.md) | False matches can pass 1 in 10^12 | None: by arithmetic |
-| [long-sums](long-sums.md) | An edit of the network file can stop a report from verifying | None |
-| [legs](legs.md) | Some seeds with a hub fall short, or meet a limit | `test_seeds.py` |
-| [active-lanes](active-lanes.md) | A hub's late records of a second that neither end saw give no rows | None |
-| [cheaper-clocks](cheaper-clocks.md) | A step that is taken back, or a slight slew, can escape a bound | None |
-| [fresh-mixes](fresh-mixes.md) | 35 of 880 fresh mixes have a wrong row | None yet |
+## Testing
 
-## Fixed
-
-| Bug | What |
-|---|---|
-| [added-collector](added-collector.md) | a probe that was cut off while a collector was added in a site had its loss unknown |
-| [clock-contradicted](wrong-sources.md) | At 16 sites a lying clock broke bounds, and gave untrue reasons |
-| [opening-gap](opening-gap.md) | blind rows before a probe's first frame |
-| [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
-| [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
-| [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
-| [again-4](again-4.md) | no witness was awaited if the probes' streams had ended when the copy was made |
-| [again-5](again-5.md) | batches that 7510b10 spooled under a probe's own file were doubted |
-| [again-6](again-6.md) | One-way local traffic to the same port hid a cut-off subnet's loss |
-| [again-7](again-7.md) | with most probes down, a cold start held the others' rows for over 10 s |
-| [alert-leads](alert-leads.md) | Five smaller faults of the alerts |
-| [alerts-1](alerts-1.md) | A dead probe cleared a true loss alert, and raised a false one |
-| [alerts-2](alerts-2.md) | over 50 sites, alerts ignored an `[[sla]]` that names only `dst_site` |
-| [alerts-3](alerts-3.md) | A blip of a tap silenced `SojournPathUnknown` |
-| [alerts-4](alerts-4.md) | A distrusted source that was then lost was believed again |
-| [alerts-5](alerts-5.md) | Unknown packets cleared `SojournPathLoss` while the loss went on |
-| [alerts-6](alerts-6.md) | A source that jumped behind one loose reading was not distrusted |
-| [alerts-7](alerts-7.md) | A new, good clock source was distrusted for a minute |
-| [alerts-8](alerts-8.md) | The status said that a clock stepped where only queues moved |
-| [answer-leads](answer-leads.md) | Three smaller faults of answers |
-| [aside-without-room](aside-without-room.md) | a file that was set aside came back minutes after the disk had room again |
-| [audit-1](audit-1.md) | a collector that had been cut off outvoted two lost disks |
-| [audit-2](audit-2.md) | Collectors never reached an etcd member whose name's first address drops packets |
-| [audit-3](audit-3.md) | the second `recover` changed final rows inside the hole that the first had named |
-| [audit-4](audit-4.md) | An old cluster that ran again took the backup folder from its successor |
-| [audit-5](audit-5.md) | With five etcd members, two that started late and together hung |
-| [audit-6](audit-6.md) | A rebuild of etcd hung if one of two founders stopped just after the roll call |
-| [audit-7](audit-7.md) | Three of five empty etcd members could fail to found a cluster |
-| [audit-8](audit-8.md) | probes on new folders vouched that a restore had lost nothing |
-| [audit-9](audit-9.md) | time after all streams had ended and were retired still turned final as no traffic |
-| [auditor-1](auditor-1.md) | A 2 s blip hid a tunnel's 10-minute outage from the incidents and the console |
-| [auditor-2](auditor-2.md) | A 3 s outage on another carrier hid a tap that was dead for 10 minutes |
-| [auditor-3](auditor-3.md) | `outage_minutes` counted time in which the far probe was off, or nothing was sent |
-| [auditor-4](auditor-4.md) | a minute's blindness in two hours gave a thin sampled path 88.7% coverage |
-| [auditor-5](auditor-5.md) | One path's long trouble took in brief ones at two other sites |
-| [auditor-6](auditor-6.md) | another carrier's maintenance window made a carrier's total `inconclusive` |
-| [auditor-7](auditor-7.md) | The loss alert held `egress` and `ingress` to 1%, whatever the threshold |
-| [auditor-8](auditor-8.md) | A dead tunnel, or a site's dead inside, raised no alert if its senders backed off |
-| [auditor-9](auditor-9.md) | an outage that outlasted its maintenance window counted as available |
-| [auditor-10](auditor-10.md) | the console ranked flows by samples lost |
-| [auditor-11](auditor-11.md) | 10% loss for 10 minutes after a failover was no incident |
-| [auditor-12](auditor-12.md) | a watch's line was `final`, and its seconds then changed |
-| [clients-1](clients-1.md) | A gap in one of two mirror sessions read as loss |
-| [clients-2](clients-2.md) | A mirror's own dropped fragments read as loss |
-| [clients-3](clients-3.md) | `order=loss` ranked by lost samples |
-| [clients-4](clients-4.md) | a carrier's total counted unseen packets again for each watch |
-| [clients-5](clients-5.md) | `verify` called a sound chain broken |
-| [clients-6](clients-6.md) | the stream passed over expired rows without a word |
-| [clients-7](clients-7.md) | `--follow` stayed on a collector that was cut off |
-| [clients-8](clients-8.md) | Packets to the probe's own host vouched for a dead mirror |
-| [clients-9](clients-9.md) | a probe never reached a collector whose name's first address drops packets |
-| [clients-10](clients-10.md) | Someone else's mirror across the WAN gave false loss and hid real loss |
-| [clients-11](clients-11.md) | Two collectors' disks failed, nothing turned final, and no alert fired |
-| [clients-12](clients-12.md) | A probe with no place on the axis kept one minute of unsaved batches, not ten |
-| [clients-13](clients-13.md) | a read of the clock file that hung was shown nowhere, and no later source was read |
-| [clients-14](clients-14.md) | A large pcapng file was thrown away, as the probe said hello too late |
-| [clients-15](clients-15.md) | Gaps in a numbered GRE mirror were ignored if its lanes were one-way |
-| [clients-16](clients-16.md) | on a 10 Mb/s link, the backlog of a 30 s cut took over 3 minutes |
-| [console-1](console-1.md) | Separate bursts became one long, mild incident |
-| [console-2](console-2.md) | A green figure where the loss was not known |
-| [console-3](console-3.md) | a held link changed |
-| [console-4](console-4.md) | untrue reasons |
-| [console-5](console-5.md) | at 7 days or more, a path's headlines vanished or named the wrong stage |
-| [console-6](console-6.md) | tracks that do not exist |
-| [console-7](console-7.md) | an incident's "Flows hit" lost the carrier and the site |
-| [console-8](console-8.md) | Hold dropped the newest incidents |
-| [console-9](console-9.md) | a one-path report quoted another path's figure |
-| [console-10](console-10.md) | smaller faults |
-| [core-1](core-1.md) | A read error that passed in seconds deleted stored minutes |
-| [core-2](core-2.md) | An outage of etcd made the collectors expire young results |
-| [core-3](core-3.md) | the stream passed over expired rows without a word |
-| [core-4](core-4.md) | one hung disk made healthy collectors answer without their rows |
-| [core-5](core-5.md) | A probe that sheds sampling needed 97 s for the backlog of a 30 s outage |
-| [core-6](core-6.md) | A disk that was put back forked the chains, and packets counted twice |
-| [core-7](core-7.md) | One failed sync of a page lost rows that the log still had |
-| [core-8](core-8.md) | With default retention, results filled a small disk |
-| [core-9](core-9.md) | a long outage of one probe, or of etcd, hung the cluster for good |
-| [core-10](core-10.md) | A passing read error destroyed stored seconds if part of their file still read |
-| [counter-order](counter-order.md) | the metrics counted 7 s of a suspected outage of 13 |
-| [desk-1](desk-1.md) | A carrier's `outage_minutes` took in a whole maintenance window if another path blipped within it |
-| [desk-2](desk-2.md) | Mild loss on a busy path hid a thin path's outage |
-| [desk-3](desk-3.md) | Across a renaming, answers under the old name, and the stream under either, silently lacked the other name's time |
-| [desk-4](desk-4.md) | The metric of unavailable time counted seconds twice |
-| [desk-5](desk-5.md) | Upgrading probes one by one gave false loss beside a mirror between sites |
-| [desk-6](desk-6.md) | A collector that led a path for a moment kept that moment's percentiles |
-| [desk-7](desk-7.md) | An `end_to_end` report listed a carrier's window as left out, and counted it |
-| [desk-8](desk-8.md) | After a written-off backup turned up, `verify` called a sound chain broken |
-| [desk-9](desk-9.md) | When a lost disk turned up, seconds that it never had were no longer named |
-| [desk-10](desk-10.md) | A follower skipped rows after its machine lost power |
-| [desk-11](desk-11.md) | One packet on another carrier took an earlier outage out of a carrier's report, which turned `met` |
-| [desk-12](desk-12.md) | Removing a site dropped its watch's line from past reports |
-| [desk-13](desk-13.md) | `SojournWatchLoss` fired for 2% loss under a limit of 5% |
-| [desk-14](desk-14.md) | Traffic that went round a carrier in its window counted as unseen |
-| [desk-15](desk-15.md) | A mirror to a site that gets nothing else read as 100% loss |
-| [doctor-clock](doctor-clock.md) | `doctor` gave no fix for a clock that it could not read |
-| [doubled-tap-and-repeated-acks](doubled-tap-and-repeated-acks.md) | A twin was folded into its sibling's copy, and timed from it |
-| [doubled-tap-counts-twice](doubled-tap-counts-twice.md) | A tap whose copies trail by up to 3 ms counted a heartbeat twice |
-| [empty-export](empty-export.md) | `export` of sums over a replay wrote no row, and said nothing |
-| [empty-keys](empty-keys.md) | An empty `keys.txt` let replaced keys in |
-| [evidence-any-site](evidence-any-site.md) | the evidence route took a site that never existed |
-| [evidence-overwritten](evidence-overwritten.md) | A failed `verify --save-evidence` destroyed the earlier evidence |
-| [far-carriers-watch](far-carriers-watch.md) | A watch on a shared path had no line if only the far carrier had thresholds for it |
-| [field-1](field-1.md) | A tap that sees only connections' first packets read as an outage |
-| [field-2](field-2.md) | A file stamped by two clocks read as 100% loss |
-| [field-3](field-3.md) | `analyze A B` left out QUIC hosts |
-| [field-4](field-4.md) | Coarse stamps in a pcap file put variation far outside its bound |
-| [field-6](field-6.md) | A few frames with wrong stamps were timed, a second outside the bound |
-| [filtered-mirror](filtered-mirror.md) | A port filter that kept only the first fragments of a mirror's wrapping gave false loss |
-| [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
-| [founders-list](founders-list.md) | a late founder of etcd whose list of members had changed never got in |
-| [fresh1-1](fresh1-1.md) | A few local datagrams to the same port hid a thin flow's real loss |
-| [fresh4-1](fresh4-1.md) | one frame that the probe's host sends into its VXLAN mirror makes a later stop of the mirror false loss |
-| [fresh4-2](fresh4-2.md) | TCP through a balancer was false loss where the taps see one direction |
-| [fresh4-4](fresh4-4.md) | a burst of unrelated VPN traffic turned a tap's leak into false loss |
-| [fresh4-5](fresh4-5.md) | in `analyze a.pcap b.pcap`, one connection's queue turned other flows round |
-| [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late |
-| [fresh4-8](fresh4-8.md) | a UDP tunnel whose first byte looks like RTP's gave false loss |
-| [fresh5-2](fresh5-2.md) | after a restore onto other names, one surviving old collector keeps every probe from the new cluster |
-| [fresh6-1](fresh6-1.md) | one packet a minute on another carrier let that carrier's window erase an outage |
-| [fresh6-2](fresh6-2.md) | a path that was moved off a carrier for its window lost an outage on the other |
-| [fresh6-3](fresh6-3.md) | after one stray packet on another carrier, the delay alert died with its collector |
-| [fresh6-4](fresh6-4.md) | the delay alert of a path with under 100 samples died with its collector |
-| [fresh7-1](fresh7-1.md) | probes that had met a disk of a former cluster, or were cut off, gave false loss in a cluster founded anew |
-| [fresh7-3](fresh7-3.md) | probes gave up today's network file for the older one of a cluster that was founded anew |
-| [fresh8-1](fresh8-1.md) | A subnet's outage behind a second edge probe was listed twice |
-| [fresh8-2](fresh8-2.md) | With three edge probes, a carrier's outage raised a second alert |
-| [fresh8-3](fresh8-3.md) | A dead edge probe kept a finished incident of `wan` ongoing |
-| [fresh8-4](fresh8-4.md) | Two strays in an outage gave it to the other carrier's window |
-| [fresh8-5](fresh8-5.md) | an outage that lone tries followed had no outage minutes |
-| [fresh8-6](fresh8-6.md) | In a window of over an hour, strays still erased the other carrier's loss |
-| [fresh9-1](fresh9-1.md) | On a bursty lane, a stray a second hid most of a dead server's loss |
-| [fresh9-2](fresh9-2.md) | A tap's only ERSPAN session was remembered as beside a plain port |
-| [fresh9-4](fresh9-4.md) | A translated RTP stream read as lost once its receiver sent RTCP |
-| [fresh11-1](fresh11-1.md) | a former cluster's hole ended too early, and final rows changed |
-| [fresh11-2](fresh11-2.md) | a late `recover` applied the file that its machine was installed with |
-| [fresh11-3](fresh11-3.md) | after a restore, a lane with no probe heard read as no traffic |
-| [fresh11-5](fresh11-5.md) | a former cluster's results were never named for a lane whose probes all had new folders |
-| [fresh12-1](fresh12-1.md) | a dead edge probe turned a breach `inconclusive`, and a final total then changed |
-| [fresh12-2](fresh12-2.md) | one small flow that failed over gave an outage to the other carrier |
-| [fresh12-3](fresh12-3.md) | two outages of 20 s became one of 620 s, on a thin path with slight loss |
-| [fresh12-4](fresh12-4.md) | 1.2% loss of other traffic hid a tunnel's outage from the incidents |
-| [fresh13-1](fresh13-1.md) | beside a short snap length, a stream with a fixed header read as lost |
-| [fresh13-2](fresh13-2.md) | with a short loss wait, a short snap length gave false loss on a quiet lane |
-| [fresh13-3](fresh13-3.md) | a short snap length made a leaky tap's misses read as loss |
-| [fresh13-4](fresh13-4.md) | one-way ESP that a gateway opens before the edge read as an outage |
-| [fresh13-5](fresh13-5.md) | a missed watch made a leaky tap's misses read as loss |
-| [fresh14-2](fresh14-2.md) | a change that was applied in a new cluster's first minute was dated back over the spools |
-| [fresh14-3](fresh14-3.md) | one probe on a new folder made a late `recover` apply a stale file |
-| [fresh15-4](fresh15-4.md) | a quiet edge's loss was listed twice when another edge lost packets elsewhere |
-| [full-at-start](full-at-start.md) | a lone collector that started on a full disk lacked some final rows until its next start |
-| [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
-| [history-1](history-1.md) | a path with both ends late passed for no traffic |
-| [history-2](history-2.md) | recent seconds were left out around a collector's fault |
-| [history-3](history-3.md) | a late or blind hand-off was called a tunnel |
-| [history-4](history-4.md) | time with both sites' probes off passed for no traffic |
-| [history-5](history-5.md) | a machine whose disk is put back has an etcd member that panics at every start |
-| [history-6](history-6.md) | Metrics counted packets twice when a collector briefly lost etcd |
-| [history-7](history-7.md) | the end of a stream closed time that the next run had spooled |
-| [hung-reliever](hung-reliever.md) | nobody stepped in for a collector that hung after taking a late shard |
-| [incidents-in-flux](incidents-in-flux.md) | Incidents were called over while their rows were still late |
-| [judge-1](judge-1.md) | two strays gave Blue's outage to Red's window, once senders had backed off |
-| [judge-2](judge-2.md) | after a failover, a Blue that was up for under a fifth of the time stayed Red's |
-| [judge-3](judge-3.md) | a dead edge probe kept an incident of `wan` ongoing, where the far site had no hand-off |
-| [judge-4](judge-4.md) | One firewall reset in 2 s hid 70% of the other direction's real loss |
-| [judge-5](judge-5.md) | a sampled path that was dead for 30 minutes was an incident of about one |
-| [judge-6](judge-6.md) | one outage of a polled path was 24 incidents |
-| [judge-7](judge-7.md) | one lossy subnet behind a second edge probe was up to four incidents |
-| [keeper-1](keeper-1.md) | after a restore, the spool of a site that the backup lacks was thrown away, unnamed |
-| [keeper-2](keeper-2.md) | the upgrade steps left etcd members that never took a new authority |
-| [keeper-3](keeper-3.md) | after machines were replaced, the runbook's steps for a lost etcd hung, or left no spare member |
-| [keeper-4](keeper-4.md) | a drill on a replaced collector's machine took the real probes' reports |
-| [keeper-5](keeper-5.md) | after a restore, spooled time was judged under the backup's carriers |
-| [keeper-6](keeper-6.md) | after a restore, probes ignored the cluster if a change had been made and taken back since the backup |
-| [keeper-7](keeper-7.md) | `export` left out a late probe's paths, said nothing and exited 0 |
-| [keeper-8](keeper-8.md) | a subnet that moved during the upgrade was false loss in the old probes' spools |
-| [lagging-wan](lagging-wan.md) | a provisional sum gave a false unseen share |
-| [lanes-1](lanes-1.md) | A tap that lacked some flows for a while was not caught, if anything the other way never arrived |
-| [lanes-2](lanes-2.md) | A mirror that overlapped a plain port was left out whole, and its other flows were lost |
-| [lanes-3](lanes-3.md) | Local clients of the same servers hid half of a black hole |
-| [lanes-4](lanes-4.md) | One DNS answer to port 37008 blinded a probe on a gateway for good |
-| [lanes-5](lanes-5.md) | An ERSPAN session that stopped beside a plain port was false loss |
-| [lanes-6](lanes-6.md) | At a tap whose copies trail, an outage counted its packets and losses twice |
-| [lanes-7](lanes-7.md) | Trailing taps at both ends of one-way traffic gave double counts, false loss and wrong delays |
-| [lanes-8](lanes-8.md) | A trailing tap that lacks one copy in twenty gave false loss |
-| [lanes-9](lanes-9.md) | At a trailing tap, a retransmission was timed from the lost original |
-| [lanes-10](lanes-10.md) | One-way flows through a full proxy, or a NAT to a high port, were 100% lost |
-| [lanes-11](lanes-11.md) | Heartbeats on routes of unequal length were taken for a routing loop, and lost |
-| [lanes-12](lanes-12.md) | Somebody's ERSPAN within a site turned an outage there into deliveries |
-| [lanes-13](lanes-13.md) | An `ingress` outage of one-way ESP was unknown after its first seconds |
-| [lanes-15](lanes-15.md) | A bursty tap that was briefly blind gave false loss if its outbound traffic went to a third site |
-| [lanes-16](lanes-16.md) | A true `--clock-error-us` turned one-way traffic round, and its loss vanished |
-| [lanes-17](lanes-17.md) | A probe that restarted while its mirror was down reported 100% loss |
-| [lanes-18](lanes-18.md) | A mirror in VXLAN or plain GRE that stopped read as loss |
-| [lanes-19](lanes-19.md) | Gaps in a feeding ERSPAN's numbers read as loss if its addresses lay in two sites |
-| [lanes-20](lanes-20.md) | With packet trains, a mirror that only passed the tap was taken for its feed |
-| [lanes-21](lanes-21.md) | A few video calls hid 40% of a cut-off subnet's loss |
-| [late-apply](late-apply.md) | a longer loss wait that reached etcd long after its order held up its first seconds |
-| [late-copy-counted](late-copy-counted.md) | Late copies counted as sent in ingress |
-| [late-copy-timed](late-copy-timed.md) | A late copy was timed in place of its packet |
-| [late-order](late-order.md) | a probe whose sealing trails its frames took up a new network file late |
-| [ledger4-1](ledger4-1.md) | a probe deleted its unplaced spool when its clock source locked before its uplink returned |
-| [ledger4-2](ledger4-2.md) | a stream with no frame declared a gap over its own unplaced spool |
-| [ledger4-3](ledger4-3.md) | a probe that restarted out of its name server's reach made all loss unknown |
-| [ledger4-5](ledger4-5.md) | such a probe also read no frame for 30 s |
-| [ledger-1](ledger-1.md) | over 64 restarts of a probe that was out of reach left rows waiting |
-| [ledger-2](ledger-2.md) | probes that spooled out of reach after their streams had ended passed for no traffic |
-| [ledger-3](ledger-3.md) | time in which two streams had ended and were retired turned final as no traffic |
-| [ledger-4](ledger-4.md) | two probes that missed an `apply` gave final false loss |
-| [ledger-5](ledger-5.md) | a prefix that was added while the sender was cut off gave short rows with no reason |
-| [ledger-6](ledger-6.md) | A late sender's seconds were neither shown nor named if the far site had a blind `ingress` row |
-| [ledger-7](ledger-7.md) | Taps that sampled differently gave a false `unseen` share |
-| [ledger-8](ledger-8.md) | a second replay under a live probe's name cost that probe its spool |
-| [ledger-9](ledger-9.md) | a replacement that was restarted before it reached a collector passed for a replay |
-| [ledger-10](ledger-10.md) | a collector that thawed made an ended stream close its next run's spool |
-| [lost-ping](lost-ping.md) | a lost echo reply was unknown |
-| [lucky-start](lucky-start.md) | A healthy thin path had suspect time if its first seconds had samples by luck |
-| [marked-slot](marked-slot.md) | after a restore, a second could wait on for one lost slot |
-| [merged-incidents](merged-incidents.md) | One path's loss took in another site's |
-| [office-1](office-1.md) | 64 applies after a site was removed, its past breach turned `met` |
-| [office-2](office-2.md) | `report --start T` dropped the paths of a site whose probe was dead |
-| [office-3](office-3.md) | with a large network file, `apply` erased versions that rows still waited under |
-| [office-4](office-4.md) | A thin sampled path's p99 variation was 0 and `met`, where the truth was 30 ms |
-| [office-5](office-5.md) | An `end_to_end` report counted a window as a breach, if the window named the far site |
-| [office-6](office-6.md) | Taking a host off a watch rewrote past reports |
-| [office-7](office-7.md) | With two taps on one carrier, an outage of 100 s was printed as two, and 200 s |
-| [office-8](office-8.md) | Scattered loss on a thin sampled path was reported as outages, and availability was `breached` |
-| [office-9](office-9.md) | A blip on a path from Blue to Red raised the critical loss alert, on Blue |
-| [office-10](office-10.md) | An outage on a path from Blue to Red was put on Blue alone |
-| [office-11](office-11.md) | after a restore, all time since an old pause of the probes was named as lost |
-| [office-12](office-12.md) | A carrier's window counted as a breach on paths from a site with only an edge probe |
-| [office-13](office-13.md) | One packet on another carrier made a watch's line forget its path's blind time |
-| [office-14](office-14.md) | A follower on a slow link that fell a page behind never got another row |
-| [office-15](office-15.md) | After a site changed carrier, the old carrier's past breach on the way into it turned `met` |
-| [office-16](office-16.md) | Once flow minutes had expired, a carrier's report dropped a breached watch, and was `met` |
-| [office-17](office-17.md) | `verify` proved a sum whose period ran past what was final |
-| [old-loss](old-loss.md) | reports that an earlier restore had lost made sound disks seem old |
-| [older-directory](older-directory.md) | after a restart, a collector that was cut off took a probe back to an older network file |
-| [one-to-one-nat](one-to-one-nat.md) | a 1:1 NAT between edge and hand-off read as loss |
-| [open-seconds](open-seconds.md) | Two answers about seconds that were not final said too much |
-| [operator-1](operator-1.md) | Two empty collectors founded a rival cluster |
-| [operator-2](operator-2.md) | A disk from before a restore brought back its network file |
-| [operator-3](operator-3.md) | A site that was added after the backup vanished unnamed |
-| [operator-4](operator-4.md) | A disk that turned up was partly deleted before it was copied |
-| [operator-5](operator-5.md) | A late backup deleted rows that it already held |
-| [operator-6](operator-6.md) | A second restore from one backup reused heights |
-| [operator-7](operator-7.md) | `up` failed after it was interrupted while it rebuilt etcd |
-| [operator-8](operator-8.md) | One flipped bit in the manifest made a backup useless |
-| [operator-9](operator-9.md) | collectors on bare mount points acknowledged batches |
-| [operator-10](operator-10.md) | a retirement outlived the probe's return |
-| [operator-11](operator-11.md) | The old machine of a moved collector knocked the real one out |
-| [operator-12](operator-12.md) | A first backup or a restore that had failed could not be repeated |
-| [operator-13](operator-13.md) | a restore turned spooled time into false loss |
-| [operator-14](operator-14.md) | `up` never started again after `remove-collector` |
-| [operator-15](operator-15.md) | probes never learned a collector's new address |
-| [operator-16](operator-16.md) | An etcd member from before a rebuild is let in, with other contents than the rest |
-| [order-waits](order-waits.md) | an order never ended with one disk full and one collector down |
-| [outage-order](outage-order.md) | A report's count of outages depended on the order of its taps |
-| [own-file](own-file.md) | probes with only their own, outdated file vouched for each other |
-| [own-file-seeds](own-file-seeds.md) | a few seeds disagreed on where a probe's own file is outdated |
-| [paper-1](paper-1.md) | One packet on another carrier let that carrier's window erase a real outage |
-| [paper-2](paper-2.md) | A final `breached` turned `inconclusive` when one packet arrived on another carrier half an hour later |
-| [paper-3](paper-3.md) | Adding a host to a watch turned its real breach `inconclusive` |
-| [paper-4](paper-4.md) | After a collector started, the recount raised the loss alert on a path within its limit |
-| [paper-5](paper-5.md) | A blip raised the loss alert if one packet of the second before came by another carrier |
-| [paper-7](paper-7.md) | A busy spell let a thin, jittery path's variation read as 0 and `met` |
-| [paper-8](paper-8.md) | Outages that each lost 50 samples of 50 were taken for chance |
-| [paper-9](paper-9.md) | Three alerts still died with the collector that counted them |
-| [paused-start](paused-start.md) | a probe with no source that was held up at its start put packets in the wrong second |
-| [probes-1](probes-1.md) | no restart applied a changed clock |
-| [probes-2](probes-2.md) | A mirror that flapped gave false loss |
-| [probes-3](probes-3.md) | Two unreadable spool files blocked the backlog for ever |
-| [probes-4](probes-4.md) | A second of read errors turned spooled batches into `spool_lost` |
-| [probes-5](probes-5.md) | a replay under a live probe's name threw away its backlogs |
-| [probes-6](probes-6.md) | A small step of a stream's clock put delays outside their bound |
-| [probes-7](probes-7.md) | a second copy of a probe voided the first one's gaps |
-| [probes-8](probes-8.md) | A tap with one leg down read as 100% loss after a restart, or when the leg vanished |
-| [probes-9](probes-9.md) | probes never learned a collector's new address |
-| [probes-11](probes-11.md) | An unreadable newest spool file stopped the probe from starting |
-| [probes-12](probes-12.md) | A flipped bit in a gzip capture was reported as healthy capture |
-| [probes-13](probes-13.md) | A source 37 s off gave 100% loss beside another source |
-| [probes-14](probes-14.md) | One far-future stamp in a file failed the replay |
-| [probes-15](probes-15.md) | Equal short snap lengths could hide all loss |
-| [probes-16](probes-16.md) | `/healthz` was 200 while the spool's disk hung |
-| [probes-17](probes-17.md) | A clock that leapt ahead made the cap delete reports a minute old |
-| [probes-18](probes-18.md) | a resumed replay lost the rest of its file |
-| [readers-1](readers-1.md) | IPFIX over TCP skipped pages when its receiver restarted |
-| [readers-2](readers-2.md) | a maintenance window counted as downtime |
-| [readers-3](readers-3.md) | a path cut while its sending probe was off was `met` |
-| [readers-4](readers-4.md) | `verify --evidence` passed a sum whose period was edited |
-| [readers-5](readers-5.md) | a carrier's window missed paths that leave on it |
-| [readers-6](readers-6.md) | a renamed site's report took other sites' outages |
-| [readers-7](readers-7.md) | one old window widened the recent ones |
-| [readers-8](readers-8.md) | `--limit` with a cursor file never moved on |
-| [readers-9](readers-9.md) | a carrier's report left out a path that is wholly in a tunnel |
-| [readers-10](readers-10.md) | An incident that began late in a period was missing from its list |
-| [recheck-1](recheck-1.md) | `verify` failed true sums in evidence that 0.5.0 saved |
-| [record5-1](record5-1.md) | while an edge probe was late, a line of `wan` was final and `met`, and then changed |
-| [record5-2](record5-2.md) | as a site's backlog arrived, seconds in which the far site was off read as no traffic |
-| [record5-3](record5-3.md) | with a site's edge probe retired, an outage of its uplink read as no traffic |
-| [record-1](record-1.md) | with four or more collectors, `apply` erased a version that rows waited under |
-| [record-2](record-2.md) | A stray packet or a failover made a carrier's window count as a breach |
-| [record-3](record-3.md) | The recount held a backup carrier's loss and delay against the main one |
-| [record-4](record-4.md) | After a path had moved, its outages were counted on the carrier that it left |
-| [record-5](record-5.md) | a reader of minutes closed the time that restarted streams were spooling |
-| [record-6](record-6.md) | A scrape closed the minute between two replays |
-| [record-7](record-7.md) | seconds in which both ends were over their budget passed for no traffic |
-| [record-8](record-8.md) | a start that got no frame was taken for a replay, and closed time to the end of the hour |
-| [record-9](record-9.md) | A probe that learnt of a new rate late changed it in mid-second |
-| [record-10](record-10.md) | A declared clock that was a few seconds off began with a final second of 100% false loss |
-| [rematch-1](rematch-1.md) | Real loss read as duplicates where the way back is quicker than the way there |
-| [rematch-2](rematch-2.md) | One bare ping shut the mirror that fed a tap, for good |
-| [rematch-3](rematch-3.md) | Taps disagreed on whether to open a mirror between sites |
-| [rematch-5](rematch-5.md) | A last tap that lacks a fifth of the short flows gave false loss at 1 in 16 |
-| [repeated-incidents](repeated-incidents.md) | Carrier-wide loss on thin paths was listed as several incidents |
-| [report-dates](report-dates.md) | The console's report for a month in local time began 23 hours early |
-| [report-leads](report-leads.md) | Four smaller faults of reports and alerts |
-| [reread-1](reread-1.md) | With scrapes a minute apart, any dead probe kept every loss alert from firing |
-| [reread-2](reread-2.md) | one restored disk made `recover` write off what the other disks held |
-| [reread-3](reread-3.md) | Reports asked for path by path lacked their incidents |
-| [reread-4](reread-4.md) | the last minute of a replay of fresh files stayed provisional |
-| [reread-5](reread-5.md) | `verify` rejected true sums over a written-off hole |
-| [reread-6](reread-6.md) | as cut-off probes returned, a busy second had no row and was not named |
-| [restart-blame](restart-blame.md) | a handoff probe's restart hid the next second's loss as `tap_missed_packets` |
-| [restored-age](restored-age.md) | roll-ups expired soon after a restore |
-| [restorer-1](restorer-1.md) | `recover` wrote off a new cluster's own waiting seconds |
-| [restorer-2](restorer-2.md) | after a late `recover`, probes never took the new cluster's file |
-| [restorer-3](restorer-3.md) | a lane with no probe heard at the first `recover` was judged again |
-| [restorer-4](restorer-4.md) | a follower of a lost cluster skipped the new one's first rows untold |
-| [restorer-5](restorer-5.md) | `apply` of the unchanged file before `recover` hid all spooled loss |
-| [restorer-6](restorer-6.md) | after a late `recover`, running probes learned no collector's address |
-| [restorer-7](restorer-7.md) | after a restore, the named hole got new final rows |
-| [restorer-8](restorer-8.md) | `recover` straight after a new founding did not wait for the probes |
-| [restorer-9](restorer-9.md) | `recover` with a stale file turned the spools into false loss |
-| [retry-1](retry-1.md) | True frames between two stray stamps passed for strays |
-| [retry-2](retry-2.md) | In `analyze a b`, one unanswered datagram made a host's answered traffic lost |
-| [retry-3](retry-3.md) | A tunnel's middle piece that came 5 ms after its last was loss |
-| [retry-4](retry-4.md) | `verify` rejected true sums over a period in which a site was renamed |
-| [retry-5](retry-5.md) | One carrier's maintenance window erased another's unseen share |
-| [retry-6](retry-6.md) | A path's outage was missing from `outage_minutes` if a busier path failed later |
-| [retry-7](retry-7.md) | In `analyze a b`, a firewall that raised the TTL turned one-way traffic round |
-| [retry-8](retry-8.md) | Taking a site out of the file and of a watch dropped the watch's past line |
-| [retry-9](retry-9.md) | Stray stamps gave false loss under a loss wait of 1 s or less |
-| [retry-10](retry-10.md) | Loss that made a tap's only flow time out was unknown |
-| [retry-11](retry-11.md) | Packets that pass the first tap twice, between one and two trips apart, were false loss |
-| [retry-12](retry-12.md) | A shared path cleared a carrier by the other carrier's looser threshold |
-| [retry-13](retry-13.md) | Pieces of a public tunnel that took another hand-off were loss |
-| [retry-14](retry-14.md) | A site that took over a former name got the renamed site's lines and incidents |
-| [retry-15](retry-15.md) | A carrier's own report named another carrier |
-| [retry-16](retry-16.md) | Stray stamps in a live stream were timed |
-| [retry-17](retry-17.md) | WAN loss was lost again in `ingress` if a tunnel's pieces came last first |
-| [row-availability](row-availability.md) | A row's availability counted chance runs of sampled loss as outages |
-| [row-variation](row-variation.md) | A row's variation on a thin sampled path was far below the truth, and outside its range |
-| [rows-1](rows-1.md) | A second sighting over 1 ms later gave false loss, double counts and wrong delays |
-| [rows-2](rows-2.md) | A routing loop past the first tap read as loss, once for each lap |
-| [rows-3](rows-3.md) | internet traffic at a site hid a WAN outage, and named a NAT |
-| [rows-4](rows-4.md) | one VPN user made a cut-off subnet unknown |
-| [rows-5](rows-5.md) | Fragments inside a fragmented tunnel: WAN loss was reported as delivered, and then as lost in `ingress` |
-| [rows-6](rows-6.md) | Torn datagrams were delivered in `wan` above 256 orphans a second |
-| [rows-7](rows-7.md) | A firewall's resets got a healthy tap blamed, and hid other loss |
-| [rows-8](rows-8.md) | A heartbeat in a priority class was unknown, or timed against the wrong beat |
-| [rows-9](rows-9.md) | a public NAT or IPsec on some of a host's flows read as loss |
-| [rows-10](rows-10.md) | A tunnel or load balancer hid all of a carrier's loss, and a healthy tap was blamed |
-| [rows-11](rows-11.md) | loss from congestion by downloads was hidden |
-| [rows-12](rows-12.md) | rewriting of some packets within flows read as loss |
-| [second-1](second-1.md) | Beyond 100 episodes, one packet on another carrier took outages from the carrier |
-| [second-2](second-2.md) | One packet a second the other way brought back K35's false loss |
-| [second-3](second-3.md) | a rebuild of etcd hung if a founder was killed just before it saved its token |
-| [second-4](second-4.md) | the seconds around a written-off hole never rolled up or expired |
-| [second-5](second-5.md) | probes on new folders with slow clocks vouched that a restore had lost nothing |
-| [second-6](second-6.md) | 3% loss on a busy path hid a thin path's outage of 3 minutes |
-| [second-7](second-7.md) | after a rollback that a probe witnessed late, a follower skipped new rows |
-| [second-8](second-8.md) | `verify` called a sound chain broken if the export ended before the `recover` |
-| [second-9](second-9.md) | a late founder threw its seat away if the others had been restarted |
-| [second-10](second-10.md) | Once minutes had expired, one stray packet took an outage from its carrier again |
-| [second-11](second-11.md) | after a rollback, a backup or a restored disk kept the losing chain unnoticed |
-| [second-12](second-12.md) | Any loss on a busy path hid a thin path's suspected outage |
-| [second-13](second-13.md) | a replacement probe with a fast clock passed for a replay |
-| [second-14](second-14.md) | after a drill, a rebuild of etcd shut the real cluster out of its backup folder |
-| [seed-42](seed-42.md) | Reports took 1.00% of a link just after a cut |
-| [seed-32001498](seed-32001498.md) | a second kept waiting for an acknowledged batch |
-| [seed-61000365](seed-61000365.md) | a blind row was missing between two runs |
-| [seed-61015296](seed-61015296.md) | A restarted probe with no clock source gave one false loss |
-| [seed-62006270](seed-62006270.md) | full disks passed for the end of all input |
-| [seed-74001385](seed-74001385.md) | a probe on a thin link sent nothing while a collector that it had left held a report |
-| [seed-82023190](seed-82023190.md) | a collector that had lost its ledger waited for no witness |
-| [seed-83202435](seed-83202435.md) | `recover` beside a probe that had just started gave blind rows to time before the probes began |
-| [seed-83291627](seed-83291627.md) | `recover` wrote off a new cluster's first seconds, though no disk was lost |
-| [settings-1](settings-1.md) | a renamed site's rows vanished 64 versions later |
-| [settings-2](settings-2.md) | a longer loss wait stranded seconds |
-| [settings-3](settings-3.md) | no restart applied a changed clock |
-| [settings-4](settings-4.md) | an outage had no rows if a site was renamed while a probe was cut off |
-| [settings-5](settings-5.md) | faulty renewal files shut everyone out of etcd |
-| [settings-6](settings-6.md) | sums that span a site's first or last second stayed provisional |
-| [settings-7](settings-7.md) | The documented way to shut out a removed probe's key did nothing |
-| [settings-8](settings-8.md) | the expiry warning clears while the expiring certificate is still in use |
-| [settings-9](settings-9.md) | a removed probe was retired while it sent its backlog |
-| [settings-10](settings-10.md) | on a thin link a new network file came minutes late |
-| [short-flows](short-flows.md) | Short one-way flows behind a source NAT gave false loss |
-| [slow-folder](slow-folder.md) | a probe's folder that was made under a slow clock may vouch for time before it existed |
-| [sparse-ticks](sparse-ticks.md) | A coarse clock went unnoticed in a sparse capture, and delays left their bound |
-| [stale-draft](stale-draft.md) | after all streams ended, a second's rows could stay provisional for good |
-| [stamp-of-zero](stamp-of-zero.md) | `analyze` refused a file with one stamp of 0 if its clock was declared |
-| [standby-role](standby-role.md) | a stream's role as a standby did not follow the network file |
-| [stayed-open](stayed-open.md) | `analyze` gave up with "stayed open" after a clock jumped seconds ahead for a moment |
-| [steady-loss](steady-loss.md) | Steady loss of 0.3 to 0.5% made thousands of incidents, and hid true ones |
-| [step-and-back](step-and-back.md) | A free clock that steps and soon steps back put delays outside their bound |
-| [stepped-sides](stepped-sides.md) | With no network file, a clock that steps can put hosts on the wrong side |
-| [steward-1](steward-1.md) | after a restore with etcd surviving, seconds that had been waiting read as no traffic |
-| [steward-3](steward-3.md) | `verify` called a sound chain broken where seconds had expired amid the rows |
-| [steward-4](steward-4.md) | a network file was refused for the dots in a comment |
-| [steward-5](steward-5.md) | after every disk and etcd were lost with no backup, earlier time read as no traffic |
-| [steward-6](steward-6.md) | running probes ignored the `apply`s of a cluster that was founded anew |
-| [storage-1](storage-1.md) | a longer loss wait stranded seconds whose input was deleted |
-| [storage-2](storage-2.md) | One unreadable sector in a staged log kept a collector from starting |
-| [storage-3](storage-3.md) | one backlog took the room that the other needed |
-| [storage-4](storage-4.md) | a passing read error disowned input for good |
-| [storage-5](storage-5.md) | A disk that was full for seconds expired young results, and the expiry spread |
-| [storage-6](storage-6.md) | renaming a site while a probe was away stranded seconds |
-| [storage-7](storage-7.md) | With short flows, results outgrew the cap until the disk was full |
-| [stream-place](stream-place.md) | a collector's stream stayed on blocks that the cluster had disowned |
-| [tag-left-in-cooked-frame](tag-left-in-cooked-frame.md) | A VLAN tag left in a cooked frame read as 100% loss |
-| [tally-1](tally-1.md) | after a site lost its edge probe, `end_to_end` passed a cut-off path for no traffic |
-| [tally-2](tally-2.md) | a collector that had been down undid a later `retire` |
-| [tally-3](tally-3.md) | a removed probe lost its backlog if one collector could not hear it |
-| [tally-4](tally-4.md) | one read that hung held a backlog without end, though two other copies were sound |
-| [tally-5](tally-5.md) | `/flows` passed a cut-off sender's traffic off as none |
-| [tally-6](tally-6.md) | probes that followed a withdrawn version gave final false loss |
-| [tally-7](tally-7.md) | with one link down, two of four collectors moved shards back and forth without end |
-| [tally-8](tally-8.md) | captures from before an `apply` were sampled under the new file, and gave final false loss |
-| [tally-9](tally-9.md) | a firewall's idle timeout stopped the whole cluster |
-| [taps-1](taps-1.md) | Behind a source NAT, streams that are seldom answered were lost |
-| [taps-2](taps-2.md) | At a tap inside a VXLAN fabric, an outage of one-way traffic was unknown |
-| [taps-3](taps-3.md) | In an outage, senders' quick retries were taken for a tap's copies |
-| [taps-4](taps-4.md) | When a plain port stopped beside a mirror of the same point, the tap needed a restart |
-| [taps-5](taps-5.md) | Beside a passing mirror, a flow that a firewall always drops was delivered |
-| [taps-6](taps-6.md) | A brief mirror of a few flows that passed the tap hid all later loss |
-| [taps-7](taps-7.md) | A tunnel on a conferencing port gave false loss for one-way flows |
-| [taps-8](taps-8.md) | With coarse stamps, a firewall that raises the TTL turned the traffic round |
-| [thin-1](thin-1.md) | while one collector was frozen, thin sites fell behind without limit |
-| [thin-2](thin-2.md) | 1 to 3% loss on a thin, long uplink held rows for 20 to 80 s |
-| [thin-3](thin-3.md) | a probe's warnings took its reports to twice the 1% |
-| [thin-4](thin-4.md) | An outage in both directions was 72% unknown if its servers had local clients |
-| [thin-5](thin-5.md) | A local TCP upload hid a blocked port's loss, as `packets_rewritten` |
-| [thin-6](thin-6.md) | after `apply` lowered `link_mbps`, the next file came at the old rate |
-| [thin-7](thin-7.md) | after `apply` lowered `link_mbps`, a thin site fell behind without limit |
-| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute |
-| [timed-pairs](timed-pairs.md) | Senders that send every packet twice on a timer were counted once |
-| [tools-1](tools-1.md) | A backup that reaches only a stale collector takes the folder back to an older network file |
-| [tools-2](tools-2.md) | `backup --reread` destroys 255 good blocks for one flipped bit |
-| [tools-3](tools-3.md) | A probe that got a new authority before the collectors exited, and spooled nothing |
-| [tools-4](tools-4.md) | `up` on a restored folder ignored the file that it was given |
-| [tools-5](tools-5.md) | `plan` passed a thin link on which the probe shed at half the planned load |
-| [tools-6](tools-6.md) | One late backup marks all the older seconds in the folder as expired, though it holds them |
-| [tools-7](tools-7.md) | A drill's copy is accepted into the real backup folder, and no real backup works again |
-| [tools-8](tools-8.md) | After a restore, rows vanished unnamed if `recover` heard only a probe that had been away |
-| [tools-9](tools-9.md) | An empty `keys.txt` let a replaced key in again |
-| [tools-10](tools-10.md) | The runbook's `restore` fails on a machine that has just had the package installed |
-| [tools-11](tools-11.md) | `recover` did not see that it followed a restore |
-| [tools-12](tools-12.md) | One unreadable sector that holds a whole small file stops the restore of everything |
-| [tools-13](tools-13.md) | `doctor` passes a bundle that every collector refuses |
-| [tools-14](tools-14.md) | A lost disk cannot be brought back into a cluster that was restored at other addresses |
-| [tools-15](tools-15.md) | After a restore with one damaged roll-up, no backup ever finishes again |
-| [tools-16](tools-16.md) | One flipped bit in a backup's record of expiry cost a shard's roll-ups |
-| [torn-incidents](torn-incidents.md) | Heavy loss on one thin path was listed in pieces, and an outage from too late |
-| [trailing-copies](trailing-copies.md) | Late copies with an unchanged hop limit, on thin lanes or beside another fault |
-| [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
-| [two-carrier-beats](two-carrier-beats.md) | A heartbeat that is sent over two carriers counted twice in ingress, or was lost |
-| [unheard-sites](unheard-sites.md) | a collector with an outdated network file did not name the sites that it lacked |
-| [unplaced-owed](unplaced-owed.md) | `recover` closed time that restarted probes had spooled |
-| [unread-end](unread-end.md) | a passing read fault at a probe's start could cost its newest spool file |
-| [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
-| [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
-| [unsaved-owed](unsaved-owed.md) | `recover` gave up batches that a probe held while its spool's disk failed |
-| [unseen-in-a-hole](unseen-in-a-hole.md) | A replica that lacked a block said that traffic passed no hand-off |
-| [up-late-witness](up-late-witness.md) | `up` on a folder that was put back did not run `recover` if the probes came after it was ready |
-| [verify-withheld](verify-withheld.md) | `verify` proves a false sum where the cluster withholds the period's provisional rows |
-| [watch-minute](watch-minute.md) | Once seconds had expired, a host that left a watch took its last minute's loss along |
-| [window-ways](window-ways.md) | A carrier's window still erased other carriers' loss, and missed some of its own |
-| [wires-1](wires-1.md) | A mirror that stopped read as loss if the probe's LAN had hellos or ARP |
-| [wires-2](wires-2.md) | `apply` made a probe forget that a mirror's session was silent |
-| [wires-3](wires-3.md) | IPsec that carries whole subnets was 100% lost in `ingress` |
-| [wires-4](wires-4.md) | A NAT of the source at the receiving site made one-way flows 100% lost |
-| [wires-5](wires-5.md) | Behind a remote mirror, a public NAT read as 100% loss |
-| [wires-6](wires-6.md) | A WAN's numbered GRE passed for a mirror, and its loss was hidden |
-| [wires-7](wires-7.md) | A GRE keepalive's answer was timed from its ride inside the keepalive |
-| [wires-8](wires-8.md) | Flows that failed over into a tunnel got a healthy tap blamed, and hid other loss |
-| [wires-9](wires-9.md) | A tunnel that carries internet traffic between sites was 100% lost in `ingress` |
-| [wires-10](wires-10.md) | A steady tunnel between public addresses on an unlisted UDP port was 100% loss |
-| [wires-11](wires-11.md) | A routing loop across the WAN that outlasts the loss wait counted each packet 20 to 30 times |
-| [wires-12](wires-12.md) | Somebody's ERSPAN through a router blinded a probe on that router for good |
-| [wires-13](wires-13.md) | Somebody's ERSPAN within a site hid real loss at a plain tap |
-| [K1](K1.md) | Reports with no place on the axis were lost when their placing failed to save |
-| [K2](K2.md) | a lone collector kept waiting for a batch that it had acknowledged |
-| [K3](K3.md) | a retired probe was not heard for 7 s after the collectors were back |
-| [K5](K5.md) | `recover` adopted a block that only one disk held |
-| [K6](K6.md) | `recover` could pick the loser of two blocks |
-| [K7](K7.md) | A confirmed order was forgotten if etcd and all power went just after it |
-| [K8](K8.md) | `recover` closed more seconds than it had to |
-| [K10](K10.md) | bytes whose sync failed in a killed process passed for durable |
-| [K11](K11.md) | clocks that were ahead from the start closed time that was yet to come |
-| [K14](K14.md) | late input was dropped after 64 versions of the network file |
-| [K20](K20.md) | false loss for a quiet host behind a public NAT, whose server is public too |
-| [K22](K22.md) | A packet that takes 1.978 s beside its lost twin is reported lost |
-| [K23](K23.md) | False duplicates among twins behind IPsec, after silent taps |
-| [K27](K27.md) | Two carriers with a second fault in a tap or clock give a few wrong mixes |
-| [K28](K28.md) | A healthy tap was named after a change of the network file |
-| [K32](K32.md) | An idle stream whose writer first stalls as a packet passes gives false loss |
-| [K35](K35.md) | A bursty tap could be blind for about a second unnoticed, which read as loss |
-| [K36](K36.md) | A thin unknown tunnel among much off-lane UDP was missed, so the tap vouched for frames that it could not read |
-| [K38](K38.md) | `analyze` with no network file left out a flow that was wholly lost, and guessed the direction of one-way traffic |
-| [K39](K39.md) | A few mixes have a delay outside its bound, or flag good clocks as degraded |
-| [K40](K40.md) | In a file or stream, a free clock that steps where few packets are sampled gives wrong seconds or counts |
-| [K42](K42.md) | Slews still break bounds slightly |
-| [K43](K43.md) | A probe with no source that hears only a wrong collector clock follows it and can show false loss |
-| [K46](K46.md) | A leap-smearing source is not detected |
-| [K47](K47.md) | A bound was broken at a probe with no clock source, among identical packets |
-| [K48](K48.md) | an outage that loses no sample could be `met` |
-| [K50](K50.md) | Loss that is spread over a site's thin paths was no incident |
-| [K53](K53.md) | a provisional second that was named in `unavailable` could take a loss back |
-| [K54](K54.md) | The stream did not say what older `wan` rows lack |
-| [K56](K56.md) | Alerts missed what a collector counted between its last scrape and a crash |
-| [K57](K57.md) | with over three collectors, the status could call a replay finished too early |
-| [K63](K63.md) | a backlog that filled two thirds of a disk stalled live seconds |
-| [K65](K65.md) | a probe that was long out of reach passed for a replay |
-| [K66](K66.md) | Behind readers who never read, a large ranking or a new stream of flows could time out |
-| [K67](K67.md) | A request to etcd has 1 s in all, so a large network file needs a link of over 11 Mb/s |
-| [K70](K70.md) | etcd does not read `keys.txt`, so a replaced collector or etcd key still opens etcd, where heads can be rewritten |
-| [K72](K72.md) | Empty etcd members' roll call is not authenticated |
-| [K74](K74.md) | "Only an administrator can give orders" and "no payload leaves a probe" have no test |
-| [K85](K85.md) | README's "Lost means lost" and "Every delay has an error bound" are unqualified, against groups B and C. One-way traffic with no source has no bound at all |
-| [K86](K86.md) | The test of mixes ran only 20 on two cores |
-| [K87](K87.md) | The mixes left out what is known to give wrong rows |
-| [K88](K88.md) | The checker's excuses carried part of the gain |
-| [K89](K89.md) | Excuses wider than their second truths |
-| [K90](K90.md) | The simulation's check of reasons had no unit test |
-| [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |
-| [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 |
-| [K93](K93.md) | `served_late` let an outage's second trail by 1 s, and an `unavailable` with only a shard's number excused every path |
-| [K94](K94.md) | the simulation lacked the events behind most finds |
-| [K97](K97.md) | Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures |
-| [chance-gap](chance-gap.md) | a healthy sampled path's chance gap is suspect time |
-| [false-unseen](false-unseen.md) | one unknown packet beside a hand-off's restart is called unseen |
-| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss |
-| [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing |
-| [fresh9-3](fresh9-3.md) | a proxied one-way flow on a quiet sampled lane has false loss |
-| [fresh11-4](fresh11-4.md) | `apply` of today's file before `recover` hid all spooled loss |
-| [fresh14-1](fresh14-1.md) | new folders that are first heard after `recover` give a former cluster's seconds new rows |
-| [fresh14-4](fresh14-4.md) | a former cluster's hole is too short, or missing, on a lane whose probes all have new folders |
-| [fresh15-1](fresh15-1.md) | a carrier's total was final and `met` while a tunnel's edge probe was late |
-| [fresh15-2](fresh15-2.md) | after a failover, a Blue that is up for 5 s of each minute stays Red's |
-| [fresh15-3](fresh15-3.md) | one outage of 30 minutes was up to 17 incidents, and 0.17 outage minutes |
-| [lane-failover](lane-failover.md) | a whole lane that fails over into a public tunnel or NAT has false loss |
-| [provisional-copies](provisional-copies.md) | provisional rows count a trailing tap's copies while the other probes are late |
-| [record6-1](record6-1.md) | a dead sampled path with slow retries had 1 outage minute of 180 |
-| [record6-2](record6-2.md) | a rolled-up minute whose deliveries all took a window's carrier was judged wrongly |
-| [reference-reason](reference-reason.md) | a real loss at the reference load reads as `inconclusive` |
-| [seed-88100113](seed-88100113.md) | after a restore, a backlog hid the lost reports behind it |
-| [stale-founding](stale-founding.md) | a cluster that is founded anew on an older network file drops a newer site's spool |
-| [steward-2](steward-2.md) | after a restore, probes that had missed a subnet's move gave false loss |
-| [watch-coverage](watch-coverage.md) | a thin watch's coverage is too low where its path has hardly any samples |
-| [K17](K17.md) | False loss when a tap leaks and only another lane shows it |
-| [K18](K18.md) | False loss from a leaky tap on thin traffic |
-| [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane |
-| [K21](K21.md) | false loss when one host moves and no answer is sampled |
-| [K25](K25.md) | A copy that trails by many seconds counts twice in ingress |
-| [K34](K34.md) | In a file or stream, merged frames within 1,500 bytes, and UDP merged at the first tap, can read as loss |
-| [K41](K41.md) | False loss beside a step, where a doubling tap steps back or a tap leaks |
-| [K44](K44.md) | `analyze` places a site with one-way traffic by a guess of 20 ms, which may fall on its slower carrier |
-| [K45](K45.md) | `analyze` keeps the wrong stamps of an encrypted capture that is under a second off, with a warning |
-| [K61](K61.md) | A hub's hand-off warns that a subnet has moved for traffic that only passes through |
-| [K100](K100.md) | A subnet moves, or a router takes a ping, and no answer gets back: false loss |
-| [stream-passes-hole](stream-passes-hole.md) | a follower that was up to date was not told of a hole |
-| [ipfix-counts](ipfix-counts.md) | an ordinary receiver got the wrong number of packets |
-| [ipfix-transport](ipfix-transport.md) | IPFIX's transport |
-| [two-of-five](two-of-five.md) | Two collectors lost for good |
-| [seed-97002091](seed-97002091.md) | drops were blamed for packets that other settings had hidden |
-| [review-after-restart](review-after-restart.md) | lossy seconds waited 5 minutes after the collectors had restarted |
-| [green-while-silent](green-while-silent.md) | a silent probe's path read 0%, and three more untruths of the console |
-
-## No fix is possible
-
-| Bug | What | Why |
-|---|---|---|
-| K31 | Drops that a capture's writer does not record read as loss: `tcpdump`, `dumpcap -b`, files through `editcap` or `mergecap`, streams that report only on exit | Drops that nobody records give the captures of K98. |
-| K33 | False loss from scattered drops on a NIC in another namespace, or beneath an unbound tunnel | Drops that nobody records give the captures of K98. |
-| K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K102 | A probe is further from the axis than it states, and a packet takes nearly the loss wait: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K103 | A free clock moves just as the delay moves the other way, or two sites slew as one (180 of 400 such mixes): wrong bounds or seconds, and after a step false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K104 | A twin, copy or late heartbeat lands just when a lost packet was due, or every beat of a lone heartbeat outlasts the loss wait: loss is hidden | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K105 | Most of a tap's traffic is equal runs of identical packets, or two carriers' probes also see each other's frames: several packets count as one and duplicates | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| [lanes-14](lanes-14.md) | On a lane of one-packet flows, a few strays the other way hide real loss | Two truths give the same input. Its entry names the test. |
-| [rematch-4](rematch-4.md) | A flow that sends every packet twice, and loses one of each two, shows duplicates | Two truths give the same input. Its entry names the test. |
-| [strays-seed](strays-seed.md) | two strays among short flows hide a loss, so `sojourn scenarios` exits 1 | Its entry gives the reason. |
-| [K4](K4.md) | etcd was lost along with every copy of the newest blocks | Two truths give the same input. Its entry names the test. |
-| [K12](K12.md) | A stream's frames arrive and are thrown away | Two truths give the same input. Its entry names the test. |
-| [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | Two truths give the same input. Its entry names the test. |
-| [K24](K24.md) | A first tap misses a twin and nothing else | Two truths give the same input. Its entry names the test. |
-| [K37](K37.md) | One standby with no steady frames makes all loss into its site unknown | Two truths give the same input. Its entry names the test. |
-| [K81](K81.md) | 10 s, streams | Two truths give the same input. Its entry names the test. |
-| [K84](K84.md) | A small probe's record takes far over 10 bytes to send | Two truths give the same input. Its entry names the test. |
-| [K101](K101.md) | A source or declared clock is wrong by less than the path's delay, a declared minimum delay is false, or the kernel stamps over 20 µs late | Two truths give the same input. Its entry names the test. |
-| [K106](K106.md) | A one-way tap that misses 20 ms reads as an outage | Two truths give the same input. Its entry names the test. |
-| [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | Two truths give the same input. Its entry names the test. |
-| [K29](K29.md) | An untrue `tap_silent` behind IPsec, in 485 rows | Two truths give the same input. Its entry names the test. |
-
-## No promise is broken
-
-| Bug | What | Why |
-|---|---|---|
-| K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
-| K55 | Roll-ups of 0.3.0 over a rate change have an unreliable mean and may have null loss | Those releases did not store the weights, and the rows say so. |
-| K59 | The console finds no burst under 0.3% of its row, as at a day a point | The limits are as documented. |
-| K64 | If live traffic alone exceeds capacity, the backlog grows until an operator acts | No cluster is promised to carry more than its capacity. |
-| K68 | Rows wait 6 hours for a dead probe unless it is retired, and late input beside forgotten gaps waits as long | Rows wait for a dead probe by design, until it is retired. |
-| K69 | Collectors cannot be upgraded one at a time from 0.4.0: one upgraded alone never becomes ready | The changelog gives the upgrade step. |
-| K73 | Members trust each other, so one lying collector or etcd member can alter all results | The trust between members is as documented. |
-| K95 | Never run: the units under systemd; a hardware NIC, its stamps or PTP; a VLAN or bond driver; 1,500-byte packets between machines; a really destroyed machine or 250 sites on this release; a day of the full load; 6 hours of spool at full rate; backup over a long link | It lists what was never run, and no fault. |
-| K96 | Incidents are scored on drawn rows by the rules' author, and were not viewed at 250 sites or over days | It lists what was never run, and no fault. |
-| [crowded-rehearsal](crowded-rehearsal.md) | two cases of `rehearse` had rows over a minute late, which looked like a regression | Its entry gives the reason. |
-| [drill-rows](drill-rows.md) | a drill that measured and wrote to the real backup folder keeps it | Its entry gives the reason. |
-| [early-backup](early-backup.md) | `backup` succeeds while collectors still wait for their witnesses | Its entry gives the reason. |
-| [fresh8-7](fresh8-7.md) | a carrier that died in its window is `inconclusive` while traffic stays on another | Its entry gives the reason. |
-| [paper-6](paper-6.md) | A sampled watch whose delay drifts by more than its limit on variation is not `met` | Its entry gives the reason. |
-| [reader-leads](reader-leads.md) | Leads about answers that break no promise | Its entry gives the reason. |
-| [stalled-slow-reader](stalled-slow-reader.md) | a test of the listener failed by chance | Its entry gives the reason. |
-| [K9](K9.md) | one folder is put back from under two seconds before its crash | Its entry gives the reason. |
-| [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Its entry gives the reason. |
-| [K51](K51.md) | Two causes on one carrier and site at once are one incident | Its entry gives the reason. |
-| [K52](K52.md) | A month's incidents or watch line cannot be had at the reference load | Its entry gives the reason. |
-| [K58](K58.md) | Rankings by delay see a lossy path's spike up to 3 s late | Its entry gives the reason. |
-| [K60](K60.md) | a follower may repeat a page, and evidence does not show that no row was left out | See its entry. |
-| [K71](K71.md) | A removed probe keeps the hash secret, from which every epoch's keys derive, so it can still tell which packets are sampled | Its entry gives the reason. |
+- [An emulator whose truth is a function of the seed](emulator.md)
+- [The seeded simulation](simulation.md)
+- [Judging from outside, with a second generator](second-generator.md)
+- [How much of the gain is the checker's](checker-changes.md)
+- [Faults on separate machines](separate-machines.md)
+- [Faults that other tools' operators reported](operators-faults.md)
+- [Using it from the interface alone](using-it-blind.md)
+- [Where the documents promised less than the brief, or disagreed](documents.md)

@@ -1,6 +1,6 @@
 # One memory budget
 
-**Problem.** Caps of 96, 128 and 256 MiB had no sum, joins had none, and faults at the reference load took up to 1,121 MiB ([K82](K82.md)).
+**Problem.** Caps of 96, 128 and 256 MiB had no sum, joins had none, and faults at the reference load took up to 1,121 MiB ([K82](bugs/K82.md)).
 
 | Option | Verdict |
 |---|---|

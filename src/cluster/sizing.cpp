@@ -20,7 +20,7 @@ constexpr double hour_bytes_a_direction = 18e3;
 constexpr double hour_bytes_a_pool = 1600;
 /// The default cap's share of the disk.
 constexpr double usable_share = 0.8;
-// Between two collectors, each way and each second (journal/K83.md).
+// Between two collectors, each way and each second (journal/bugs/K83.md).
 constexpr double upkeep_bytes_a_probe = 1400;
 constexpr double most_etcd_bytes = 55e3;
 

@@ -1,6 +1,6 @@
 // A file does not say which of its frames receive offload made of several, and a small one looks like any packet. But
 // Linux does not finish a merged frame's checksum: it leaves the sum of the pseudo-header there. Nothing that crossed a
-// wire has that, so this finds the merges among all arrivals, sampled or not (journal/K34.md).
+// wire has that, so this finds the merges among all arrivals, sampled or not (journal/bugs/K34.md).
 #pragma once
 
 #include <array>

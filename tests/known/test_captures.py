@@ -1,4 +1,4 @@
-"""Open bugs that `analyze` shows on captures with a known truth. journal/index.md explains the numbers."""
+"""Open bugs that `analyze` shows on captures with a known truth. journal/bugs/index.md explains the numbers."""
 
 from dataclasses import replace
 

@@ -1,4 +1,4 @@
-"""Open bugs that take a running cluster. journal/index.md explains the numbers."""
+"""Open bugs that take a running cluster. journal/bugs/index.md explains the numbers."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""Open bugs beside middleboxes and tunnels. Each has a file in journal/."""
+"""Open bugs beside middleboxes and tunnels. Each has a file in journal/bugs/."""
 
 from players import analyze
 from taps import S, T0, World

@@ -1,4 +1,4 @@
-"""Open bugs in what reports cost. journal/index.md explains the numbers."""
+"""Open bugs in what reports cost. journal/bugs/index.md explains the numbers."""
 
 import re
 import subprocess

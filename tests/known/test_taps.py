@@ -1,4 +1,4 @@
-"""Open cases of false and hidden loss that captures with a known truth show. journal/index.md explains the names."""
+"""Open cases of false and hidden loss that captures with a known truth show. journal/bugs explains the names."""
 
 import signal
 import time

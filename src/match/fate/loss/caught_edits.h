@@ -1,5 +1,5 @@
 // A gateway that edits some packets of a flow leaves strangers in flows that cross, as a leaky tap does. But a packet
-// also goes missing for each of them (journal/rows-12.md).
+// also goes missing for each of them (journal/bugs/rows-12.md).
 #pragma once
 
 #include "match/fate/loss/ledger.h"
