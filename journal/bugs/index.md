@@ -30,7 +30,7 @@ The tests are in `tests/known`.
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
 | [automatic-rates](../automatic-rates.md), [pairing-across-nat](../pairing-across-nat.md) | False matches can pass 1 in 10^12 | None: by arithmetic |
-| [long-sums](../long-sums.md) | An edit of the network file can stop a report from verifying | None |
+| [former-files](../former-files.md) | A change to a watch's flows can stop a fresh report from verifying later | None |
 | [legs](../legs.md) | Some seeds with a hub fall short, or meet a limit | `test_seeds.py` |
 | [active-lanes](../active-lanes.md) | A hub's late records of a second that neither end saw give no rows | None |
 | [cheaper-clocks](../cheaper-clocks.md) | A step that is taken back, or a slight slew, can escape a bound | None |
