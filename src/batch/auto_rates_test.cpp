@@ -66,14 +66,19 @@ class AutoRatesTest : public testing::Test {
         rest = rest.subspan(count);
       }
       most_held = std::max(most_held, held.size());
-      slicer.fill(batch, held, offered);
+      slicer.fill(batch, held, offered, loss_wait);
       bytes += or_throw(wire_.encode(batch)).size();
       slices.clear();
       header = batch.header;
       std::set<uint32_t> kept;
       for (const EncodedSlice& encoded : batch.slices) {
         or_throw(decode_slice(encoded.bytes.view(), slices[encoded.peer]));
-        for (const Record& record : slices[encoded.peer].records) kept.insert(record.offset_us);
+        for (const FlowRun& run : slices[encoded.peer].runs) {
+          for (const Record& record : std::span(slices[encoded.peer].records).subspan(run.first, run.count)) {
+            if ((record.digest ^ samples.at(record.offset_us).digest) >> (64 - run.digest_bits) == 0)
+              kept.insert(record.offset_us);
+          }
+        }
       }
       EXPECT_TRUE(batch.header.unhealthy.empty());
       EXPECT_TRUE(std::ranges::all_of(samples, [&](const packet::Sample& one) {
@@ -91,6 +96,7 @@ class AutoRatesTest : public testing::Test {
 
   Slicer slicer;
   size_t offered = budget_when_behind(budget);
+  Nanos loss_wait = 2s;
   size_t most_held = 0;
   std::vector<Source> sources;
   std::map<Peer, Slice> slices;  ///< Of the last slot.
@@ -115,6 +121,20 @@ class AutoRatesTest : public testing::Test {
   TorrentGate gate_;
   WireEncoder wire_;
 };
+
+TEST_F(AutoRatesTest, AThinnedFlowHasAsManyBitsToTellItsPacketsApart) {
+  sources = {{5000, 40'000}, {5001, 5000}, {watched_flow, 20'000}};
+  add_slow_flows(0, 300, 1);
+  for (const auto& [wait, least] : {std::pair(2s, least_digest_bits), {10s, least_digest_bits + 8}}) {
+    loss_wait = wait;
+    run(8);
+    EXPECT_GE(bits_of(sources[0]), 3);
+    for (const FlowRun& run : slices.at(1).runs) {
+      const int zeros = run.flow.src_port < 300 ? 0 : bits_of({run.flow.src_port});
+      EXPECT_GE(run.digest_bits, std::min<int>(least + std::bit_width(run.count) - 1 + zeros, 64));
+    }
+  }
+}
 
 TEST_F(AutoRatesTest, KeepsEveryPacketWhileTheyFit) {
   sources = {{1, 3000}};

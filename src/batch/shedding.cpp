@@ -30,11 +30,15 @@ constexpr size_t flood_bits = 64;
 constexpr size_t run_bits = 12;
 constexpr size_t record_bits = 67;
 
+bool goes_by_id(const Slice& slice, const FlowRun& run, const Record& record) {
+  return std::ranges::binary_search(slice.shared_cores, packet::core_of(record.digest)) &&
+         has_id_outside_core(run.flow);
+}
+
 /// The most shed bits that the record survives.
 int endurance(const Slice& slice, const FlowRun& run, const Record& record) {
-  const bool goes_by_id =
-      std::ranges::binary_search(slice.shared_cores, packet::core_of(record.digest)) && has_id_outside_core(run.flow);
-  return std::min(goes_by_id ? zeros_by_id(record.digest) : std::countl_zero(record.digest), most_shed_bits);
+  const int zeros = goes_by_id(slice, run, record) ? zeros_by_id(record.digest) : std::countl_zero(record.digest);
+  return std::min(zeros, most_shed_bits);
 }
 /// It names only a core, so it stays if that does not decide.
 int endurance(const Slice& slice, const Incomplete& record) {
@@ -135,6 +139,19 @@ void remove_shed_evidence(Slice& slice) {
 }
 
 }  // namespace
+
+int shed_zeros(const Slice& slice, const FlowRun& run) {
+  const int usual = run.is_watched ? std::min(slice.watch_shed_bits, slice.shed_bits) : slice.shed_bits;
+  const ThinnedFlows& list = slice.thinned[run.is_watched ? 1 : 0];
+  if (list.flows.empty()) return usual;
+  // The list alone may claim too much, since flows can share a tag.
+  std::optional<uint64_t> digests;
+  for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
+    if (!goes_by_id(slice, run, record)) digests = digests.value_or(0) | record.digest;
+  }
+  const int zeros = digests ? std::countl_zero(*digests) : 0;
+  return zeros <= usual ? usual : std::clamp<int>(list.shed_bits_of(run.flow), usual, zeros);
+}
 
 void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits) {
   slice.shed_bits = shed_bits;

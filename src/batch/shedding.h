@@ -28,6 +28,9 @@ struct Draft {
   }
 };
 
+/// How many leading zeros the run's digests owe to thinning. Those bits tell none of its packets apart.
+[[nodiscard]] int shed_zeros(const Slice& slice, const FlowRun& run);
+
 /// Sets the slice's shed bits, and removes the records and evidence that fail them. Runs stay, even if empty.
 void shed_to(Slice& slice, uint8_t shed_bits, uint8_t watch_shed_bits);
 

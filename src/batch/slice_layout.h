@@ -17,6 +17,7 @@ inline constexpr uint16_t large_datagram_bit = 1 << 15;
 /// These share numbers with the spill bytes, and with a run's rate.
 inline constexpr unsigned thinned_flows_bit = 4;
 inline constexpr unsigned shared_cores_bit = 8;
+inline constexpr unsigned own_zeros_bit = 16;
 inline constexpr unsigned watched_bit = 32;
 /// In a list of thinned flows.
 inline constexpr unsigned widest_tag = 32;

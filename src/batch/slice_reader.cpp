@@ -111,7 +111,7 @@ class SliceReader::Pass {
     view.shed_bits = shape_.number(most_shed_bits);
     view.watch_shed_bits = shape_.number(most_shed_bits);
     zero_bits_ = static_cast<int>(shape_.number(view.shed_bits));
-    const uint32_t spill_code = shape_.number(most_spill_bytes | thinned_flows_bit | shared_cores_bit);
+    const uint32_t spill_code = shape_.number(most_spill_bytes | thinned_flows_bit | shared_cores_bit | own_zeros_bit);
     spill_bytes_ = static_cast<int>(spill_code & most_spill_bytes);
     const uint16_t sizes = shape_.number(UINT16_MAX);
     view.largest_segment = sizes & ~large_datagram_bit;
@@ -127,6 +127,7 @@ class SliceReader::Pass {
       if (!std::ranges::is_sorted(view.shared_cores)) return std::nullopt;
     }
     if (run_of_.size() > most_records || !read_runs() || !find_checks()) return std::nullopt;
+    if ((spill_code & own_zeros_bit) != 0) read_own_zeros();
     view.stretches = memory_.stretches_;
     view.run_of = run_of_ = run_of_.first(count_);
     view.marked = read_marks(version);
@@ -140,6 +141,9 @@ class SliceReader::Pass {
     spread_marks(zeros, offsets_us.data());
     const uint64_t latest_us = read_words(digests.data(), offsets_us.data());
     if (latest_us > UINT32_MAX) return std::nullopt;
+    if (!own_zeros_.empty()) {
+      for (uint32_t record = 0; record < count_; ++record) digests[record] >>= own_zeros_[run_of_[record]];
+    }
     if (spill_bytes_ > 0 || has_narrow_digests_) finish_digests(digests);
     view.latest_offset_us = latest_us;
     view.digests = digests;
@@ -169,7 +173,8 @@ class SliceReader::Pass {
       if (!read_counts(stretch.runs)) return false;
       stretch.records.end = count_;
       if (narrow_bits != 0) std::ranges::fill(digest_bits_.subspan(run, length), narrow_bits);
-      has_narrow_digests_ |= narrow_bits != 0;
+      stretch.is_narrow = narrow_bits != 0;
+      has_narrow_digests_ |= stretch.is_narrow;
       for (const uint8_t* key = stretch.keys; stretch.family == 1 && key != keys.data(); key += key_bytes[1]) {
         if (holds_short_addresses(key)) return false;
       }
@@ -202,6 +207,16 @@ class SliceReader::Pass {
     shape_.skip(position - shape_.position());
     count_ = first;
     return first <= room;
+  }
+
+  void read_own_zeros() {
+    own_zeros_ = room_for(memory_.own_zeros_, digest_bits_.size());
+    for (const LikeRuns& stretch : memory_.stretches_) {
+      for (uint32_t run = stretch.runs.begin; run < stretch.runs.end; ++run) {
+        own_zeros_[run] = shape_.number(most_shed_bits - zero_bits_);
+        if (!stretch.is_narrow) digest_bits_[run] = std::min(digest_bits_[run] + own_zeros_[run], 64);
+      }
+    }
   }
 
   /// False unless the columns are just as long as the runs need.
@@ -312,10 +327,11 @@ class SliceReader::Pass {
     const uint8_t* spill = columns_.data() + count_ * sizeof(uint64_t);
     for (size_t first = 0, end = 0; first < count_; first = end) {
       while (end < count_ && run_of_[end] == run_of_[first]) ++end;
+      const int zero_bits = zero_bits_ + (own_zeros_.empty() ? 0 : own_zeros_[run_of_[first]]);
       for (uint64_t& digest : digests.subspan(first, end - first)) {
         uint64_t spilt = 0;
         for (int byte = 0; byte < spill_bytes_; ++byte) spilt |= uint64_t{*spill++} << (56 - 8 * byte);
-        digest |= spilt >> (63 - time_bits_for(end - first)) >> 1 >> zero_bits_;
+        digest |= spilt >> (63 - time_bits_for(end - first)) >> 1 >> zero_bits;
         digest &= ~low_bits(64 - digest_bits_[run_of_[first]]);
       }
     }
@@ -327,6 +343,7 @@ class SliceReader::Pass {
   ByteView columns_;
   std::array<ByteView, family_count> keys_;
   std::span<uint8_t> digest_bits_;
+  std::span<uint8_t> own_zeros_;
   std::span<uint32_t> run_of_;  // As many as the columns could hold, until the runs are read.
   uint32_t count_ = 0;
   int zero_bits_ = 0;

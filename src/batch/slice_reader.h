@@ -31,6 +31,7 @@ struct LikeRuns {
   uint8_t family = 0;
   uint8_t one_in_log2 = 0;
   bool is_watched = false;
+  bool is_narrow = false;  ///< Their digests have fewer bits than would fit.
 
   [[nodiscard]] EncodedFlow flow(uint32_t run) const { return {keys + (run - runs.begin) * key_bytes[family], family}; }
   [[nodiscard]] uint16_t check(uint32_t record) const {
@@ -95,6 +96,7 @@ class SliceReader {
   Bytes shape_;
   std::vector<LikeRuns> stretches_;
   std::vector<uint8_t> digest_bits_;
+  std::vector<uint8_t> own_zeros_;
   std::vector<uint32_t> run_of_;
   std::vector<uint32_t> zeros_;
   std::vector<uint64_t> digests_;

@@ -27,6 +27,7 @@ class SliceWriter {
     for (const Record& record : slice.records) all_digests |= record.digest;
     zero_bits_ = std::min<int>(slice.shed_bits, std::countl_zero(all_digests));
     runs_.reserve(slice.runs.size());
+    bool all_fit = true;
     for (size_t index = 0; index < slice.runs.size(); ++index) {
       const FlowRun& run = slice.runs[index];
       if (run.count == 0) continue;
@@ -34,9 +35,9 @@ class SliceWriter {
       runs_.push_back({&run, numbers.empty() ? family_runs_[family] : numbers[index], static_cast<uint8_t>(family)});
       ++family_runs_[family];
       checks_ += run.has_checks ? run.count : 0;
-      while (run.digest_bits > digest_capacity(run.count, zero_bits_, spill_bytes_) && spill_bytes_ < most_spill_bytes)
-        ++spill_bytes_;
+      all_fit &= excess_bits(run) == 0;
     }
+    if (!all_fit) make_room_for_digests();
   }
 
   [[gnu::flatten]] Bytes write() {
@@ -64,7 +65,27 @@ class SliceWriter {
     const FlowRun* run;
     uint32_t number;
     uint8_t family;
+    uint8_t own_zeros = 0;  // Left out of its digests, after the slice's.
   };
+
+  [[nodiscard]] int excess_bits(const FlowRun& run) const {
+    return std::max(run.digest_bits - digest_capacity(run.count, zero_bits_, spill_bytes_), 0);
+  }
+
+  /// A spill byte costs every record, so a run first leaves out the zeros that thinning gave its own digests.
+  void make_room_for_digests() {
+    for (const Run& entry : runs_) {
+      if (excess_bits(*entry.run) == 0) continue;
+      uint64_t all_digests = 0;
+      for (const Record& record : records_of(*entry.run)) all_digests |= record.digest;
+      const int spare = std::min(std::countl_zero(all_digests), most_shed_bits) - zero_bits_;
+      while (excess_bits(*entry.run) > spare && spill_bytes_ < most_spill_bytes) ++spill_bytes_;
+    }
+    for (Run& entry : runs_) {
+      entry.own_zeros = excess_bits(*entry.run);
+      has_own_zeros_ |= entry.own_zeros > 0;
+    }
+  }
 
   [[nodiscard]] std::span<const Record> records_of(const FlowRun& run) const {
     return std::span(slice_.records).subspan(run.first, run.count);
@@ -87,7 +108,7 @@ class SliceWriter {
     out.code(zero_bits_);
     const bool lists_flows = slice_.thinned != decltype(slice_.thinned)();
     out.code(spill_bytes_ | (lists_flows ? thinned_flows_bit : 0) |
-             (slice_.shared_cores.empty() ? 0 : shared_cores_bit));
+             (slice_.shared_cores.empty() ? 0 : shared_cores_bit) | (has_own_zeros_ ? own_zeros_bit : 0));
     out.code(slice_.largest_segment | (slice_.has_large_datagram ? large_datagram_bit : 0));
     if (lists_flows) {
       for (const ThinnedFlows& thinned : slice_.thinned) write_thinned(out, thinned);
@@ -97,7 +118,7 @@ class SliceWriter {
 
     const auto run_style = [&](const Run& entry) {
       const FlowRun& run = *entry.run;
-      const bool full = run.digest_bits == digest_capacity(run.count, zero_bits_, spill_bytes_);
+      const bool full = run.digest_bits == digest_capacity(run.count, zero_bits_ + entry.own_zeros, spill_bytes_);
       return std::tuple(entry.family, run.has_checks, run.one_in_log2 | (run.is_watched ? watched_bit : 0),
                         full ? 0 : run.digest_bits);
     };
@@ -108,6 +129,7 @@ class SliceWriter {
       out.code(digest_bits);
       for (const Run& entry : runs) out.code(entry.run->count - 1);
     });
+    for (const Run& entry : std::span(runs_).first(has_own_zeros_ ? runs_.size() : 0)) out.code(entry.own_zeros);
     const auto record_style = [](const Record& record) {
       return std::array<int, 5>{record.copies << 1 | (record.watch_only ? 1 : 0), record.hop_limit, record.fall.hops,
                                 record.fall.copies, record.later_fragments << 1 | (record.is_late_repeat ? 1 : 0)};
@@ -127,13 +149,13 @@ class SliceWriter {
   /// Writes the columns, and adds the high bits of each time to the shape.
   [[nodiscard]] ByteView write_records(BitWriter shape, uint8_t* words) const {
     // Locals, because the compiler must assume that storing a byte can change anything else.
-    const int zero_bits = zero_bits_;
     const int spill_bytes = spill_bytes_;
     uint8_t* spill = words + slice_.records.size() * sizeof(uint64_t);
     uint8_t* checks = spill + slice_.records.size() * spill_bytes;
     for (const Run& entry : runs_) {
       const FlowRun& run = *entry.run;
       const bool has_checks = run.has_checks;
+      const int zero_bits = zero_bits_ + entry.own_zeros;
       const int time_bits = time_bits_for(run.count);
       const uint64_t carried = ~low_bits(64 - run.digest_bits);
       uint32_t previous_us = 0;
@@ -165,6 +187,7 @@ class SliceWriter {
   size_t checks_ = 0;
   int zero_bits_ = 0;
   int spill_bytes_ = 0;
+  bool has_own_zeros_ = false;
 };
 
 }  // namespace

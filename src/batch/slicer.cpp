@@ -285,10 +285,7 @@ struct Slicer::State {
     size_t bits = 0;
     for (Draft& draft : drafts) {
       Slice& slice = draft.slice;
-      const bool spares_watches =
-          slice.watch_shed_bits < slice.shed_bits && std::ranges::any_of(slice.runs, &FlowRun::is_watched);
-      const int zero_bits = spares_watches ? slice.watch_shed_bits : slice.shed_bits;
-      for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, zero_bits, spill_bytes);
+      for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, shed_zeros(slice, run), spill_bytes);
       batch.header.records += slice.records.size();
       batch.header.doubled_records +=
           std::ranges::count_if(slice.records, [](const Record& record) { return record.copies > 0; });
