@@ -1,3 +1,7 @@
+// A path passes a third site that no `via` lists if a probe there has seen it three times, at most 2 minutes apart. The
+// source's probes remember that for 3 minutes after the last packet. One that is out of reach, or reads a file, may not
+// hear in time. Its seconds with a loss or a delay wait for the other sites' backlogs, and then name every third site
+// that has reported the path since. Its other seconds may name none, but a sum names all that any of its seconds does.
 #include "match/carriers.h"
 
 #include <algorithm>

@@ -1,3 +1,11 @@
+// Samples that were selected together may share their fate, so the 95% intervals take 1 + companions / sent samples for
+// one. That is wider than needed where loss does not come in bursts.
+//
+// A roll-up of 0.3.0 may mix rates if the network file of its time allowed a finer one, or is no longer kept. It is
+// then read again from its minutes or seconds, up to 60 hours and 60 minutes for one answer. Any other has
+// `overweight`, and its ranges must hold for any weights. Its share lost is null, with `loss_known` false, if the
+// weights could change it by over a tenth. A report leaves its mean out if over 1% of the weight is in doubt. CSV and
+// IPFIX leave its estimates out, and IPFIX also the sampling probability and the delay's mean and sum.
 #include "results/estimates.h"
 
 #include <algorithm>

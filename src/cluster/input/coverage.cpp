@@ -1,3 +1,15 @@
+// A gap counts once two intact replicas, or all replicas, have been heard since it was declared, and none has a batch
+// there. A replica is intact if it has lost nothing that it saved. The same test holds for these:
+// - The end of a file closes the time until it was declared, or the rest of its hour once all input has ended. It
+//   lapses when the probe's next run is heard.
+// - The end of a live stream closes the time in which its probe is still heard. It closes later time only if every
+//   probe has stopped within `ending_together`, and then only what the last seconds read. Later seconds stay open until
+//   the probes return or are retired, or the longest wait is over.
+// - A retirement ends when the probe is heard, with or without etcd.
+//
+// A gap speaks only for the data folder that declared it. Those of the run that was heard last count, with its folder's
+// earlier runs. While a second copy with another folder is heard too, only what both declared counts. If two runs offer
+// the same slot, the batch that was saved first stands.
 #include "cluster/input/coverage.h"
 
 #include <algorithm>

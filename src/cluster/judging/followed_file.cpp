@@ -1,3 +1,6 @@
+// `apply` puts a version in force 3 s ahead. One that raises the loss wait follows later by that much and 10 s more,
+// since its first seconds read further back than input was kept. Seconds that turn final before a slow etcd has taken
+// it keep the old version. A batch whose digests are those of no kept version vouches for nothing.
 #include "cluster/judging/followed_file.h"
 
 #include <ranges>

@@ -1,3 +1,6 @@
+// A probe gets its floor once (docs/cluster.md#floors). Until it has one, answers name its lanes' time before the reign
+// as lost, and their input is kept. With no block left, all earlier time is lost. A capture that is replayed into lost
+// time gets rows, except below a sent mark, and that time stays named.
 #include "cluster/recovery/floors.h"
 
 #include "cluster/charter/counters.h"

@@ -1,3 +1,10 @@
+// When it rebuilds etcd, `recover` begins a reign in these cases. Otherwise nothing is lost.
+// - No disk has gone further than a restored one, or no disk holds some head.
+// - A probe has a higher milestone than the collectors know, or has had reports acknowledged that no disk holds.
+// - Two of a shard's disks are gone, and some probe is not heard or has a new folder.
+//
+// Nobody then knows how far the cluster had counted, so heights and versions are taken from the time, and all
+// retirements end.
 #include "cluster/recovery/recovery.h"
 
 #include <spdlog/spdlog.h>

@@ -1,3 +1,6 @@
+// A replica counts a generation on its disk and in etcd, so an empty disk or a restored backup shows at the start. It
+// is intact again once it has caught up with both other replicas, and has raised the charter's version so that no swap
+// for a block that it lost can still land.
 #include "cluster/repair/disk_trust.h"
 
 #include <algorithm>

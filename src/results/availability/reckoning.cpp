@@ -1,3 +1,15 @@
+// The rules that the manual only outlines:
+// - An outage's unavailable time leaves out unknown seconds, and silences of over `longest_silence`.
+// - Suspect time is the other down seconds, the silence after any down second until a packet gets through, and the
+//   silence just before three packets go missing.
+// - In `egress` and `ingress` a tunnel can hide packets from the next tap. A second in which only unsampled packets
+//   vanished is therefore unknown there, unless it lies between an outage's lost samples.
+// - Traffic has left a circuit if its hand-off falls silent on a path, while a flow that it carried within the loss
+//   wait goes on by another carrier. A silence that chance explains does not count. Nor does that of a standby, which
+//   is a circuit that had no traffic for `longest_silence`, or since the row began, until it took over a flow.
+// - Other traffic does not show that a watch is back, if the watch tries again within `longest_silence`. Unless the
+//   watch keeps every packet, a second must lose three of its samples to prove anything. Before a watch was in the
+//   network file, it has its path's availability.
 #include "results/availability/reckoning.h"
 
 #include <algorithm>
