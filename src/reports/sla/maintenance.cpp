@@ -1,3 +1,11 @@
+// What Red's window takes of a path goes by the line's deliveries in the window's whole hours, and one more on each
+// side:
+// - It is left out if it left by Red, goes to a site that has only Red, or all those deliveries came by Red. In
+//   `end_to_end` it is also left out if either end is a site with edges and Red.
+// - It counts if it had deliveries, and none crossed Red.
+// - Any other is in doubt. The low end of its loss then takes the window's deliveries, and the high end its losses.
+//
+// If a path is down as a window ends, the time until its next delivery is suspect.
 #include "reports/sla/maintenance.h"
 
 #include <algorithm>
