@@ -1,4 +1,5 @@
 // Packets with identical bytes.
+#include "batch/shedding.h"
 #include "match/fate/twins/delays_test.h"
 
 namespace sojourn::match::lab {
@@ -273,6 +274,23 @@ TEST(Identical, AStepOfWholeBeatsIsNotTakenForLoss) {
   for (int n = 0; n < 116; ++n) lab.cross(2s + n * 10ms, n < 62 ? 8500us : 38500us, {1});
   for (int n = 116; n < 450; ++n) lab.see("ah", 2s + n * 10ms, {1});
   EXPECT_LE(lab.sum(Segment::wan, 1000, 3, 4).counts.delivered, 16);
+}
+
+TEST(Identical, ATwinThatOnlyTheFarProbeKeptIsNoSignThatTheNetworkCopies) {
+  Lab lab;
+  lab.add_background();
+  const auto with_zeros = [](int zeros) {
+    Bytes bytes;
+    while (std::countl_zero(bytes.digest()) != zeros) ++bytes.id;
+    return bytes;
+  };
+  for (const Nanos sent : {3100ms, 3400ms}) lab.cross(sent, 20ms, with_zeros(0));
+  for (const Nanos sent : {3600ms, 3800ms}) lab.cross(sent, 20ms, with_zeros(1));
+  lab.tamper("ah", [](batch::Batch& batch) {
+    if (batch.header.slot == first_slot_of(start + 3) + 1)
+      edit_slices(batch, [](batch::Slice& slice) { batch::shed_to(slice, 1, 1); });
+  });
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 2}));
 }
 
 }  // namespace

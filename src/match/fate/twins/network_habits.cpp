@@ -80,8 +80,9 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
     const bool is_folded = packets > 1 && !doubles_other_lanes(window, seen[0].node) &&
                            seen[0].node == seen.back().node && packets_among(window, seen) > packets;
     const Time gap = std::max<Time>(gap_of_a_surplus(seen, packets, at_once), is_folded ? 1 : 0);
-    // So has a packet whose twin was held up since before the window.
-    if (gap > std::max(longest, usual_longest_echo) && window.require_deep(track, from) &&
+    // So has a packet whose twin left while its flow was thinned more, or was held up since before the window.
+    if (gap <= longest || !Shedding(track, {from}, window.slots).keeps(group, sent[0])) return;
+    if (gap > usual_longest_echo && window.require_deep(track, from) &&
         group.within(from, window.deep_slots()).size() > sent.size())
       return;
     longest = std::max(longest, gap);
@@ -99,7 +100,8 @@ std::optional<DelayRange> overdue_delays(const Window& window, Stage from, Stage
     const Sighting* arrival = lone_sighting(group.within(to, window.slots), spread);
     if (arrival == nullptr || !seen_in.contains(arrival->slot)) return;
     const Sighting* sent = lone_sighting(group.within(from, window.slots), spread);
-    if (sent != nullptr && same_bytes(*sent, *arrival) && arrival->at() - sent->at() > possible.most)
+    if (sent != nullptr && same_bytes(*sent, *arrival) && arrival->at() - sent->at() > possible.most &&
+        Shedding(*window.route.track, {from, to}, window.slots).keeps(group, *sent))
       overdue.include(arrival->at() - sent->at());
   });
   if (overdue.packets == 0) return std::nullopt;
