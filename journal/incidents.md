@@ -40,3 +40,24 @@ within 2 s but for the end of a clock's step, which has no clear one. It also li
 
 A trace is larger than the rest of a path's hour. Readers that do not need a trace step over it. Larger roll-ups also exposed a
 fault in expiry: minutes over their share could not go while their seconds, under theirs, stayed, and the cap was overrun.
+
+## Two cases that no rule separates
+
+Rows, and a report's figures, are right in both.
+
+**Chance bursts during a long loss** look like the parts of it that stood out on thin paths. `build/tests/reports_test --gtest_filter='IncidentErrors.*'`
+gives one of 12 sites 10% loss for ten minutes, and adds unrelated bursts of 3 s on paths between the others. In 200 trials, this share of them joins the long incident:
+
+| Paths with the long loss | 1 burst | 3 bursts | 6 bursts |
+|---|---|---|---|
+| 2 | 17% | 19% | 19% |
+| 6 | 0 | 0 | 60% |
+| All 22 | 0 | 0 | 0 |
+
+**A thin path that turns busy and loses packets** may have lost as much all along. These are the surges listed out of 100, each of ten minutes at 200 samples a second:
+
+| Samples before it | The loss is new | It was steady at 5, 7, 10 or 20% |
+|---|---|---|
+| 30 | All from 5%, and none up to 3%. At 5%, 69 are listed in several pieces. | 84, 71, 58, 11 |
+| 150 | All from 5%, and none up to 3% | 26, 8, 4, 0 |
+| 900 | All from 2% | 0 |

@@ -1,3 +1,9 @@
+// A row's `time_error_ms` depends on how its capture was placed:
+// - By a guess at the WAN's delay: the loss wait, for each guess between it and a sure clock. That assumes that the
+//   fastest packets arrived within the loss wait.
+// - By its own stamps: 2 s. That assumes that it truly started or stopped within a second of the other capture.
+// - If its stamps break by over 0.4 s where no shared packet shows the step, the largest break and 0.4 s come on top.
+//   That assumes that its clock stepped once at most.
 #include "analyze/time_errors.h"
 
 #include <algorithm>

@@ -1,6 +1,14 @@
 // A carrier that fails at one site troubles every path to and from it. The strongest episode therefore gathers those
 // of the same time, segment and carriers that share one of its sites, and gives the incident its times, since a busy
 // path shows them best.
+//
+// The path that lost the most, or has the most samples, gives an incident its times, unless another was down for
+// longer. Paths with no site in common make one incident if they join three pairs of sites or more, and are alike in
+// times and loss. Loss takes in no outage that it could not explain.
+//
+// Another segment explains loss in `end_to_end` if its trouble covers most of that time and is heavy enough, or lost
+// about half as many of the path's packets, beyond what other edge probes lost there. Packets lost in `wan` do not
+// count so if the edge sent enough through a tunnel to make up half of its loss.
 #include <algorithm>
 #include <cmath>
 #include <deque>
