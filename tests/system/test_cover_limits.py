@@ -200,9 +200,10 @@ def test_a_steady_tunnel_with_under_a_quarter_of_what_is_missing_and_its_loss_gi
     assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 2000
 
 
-def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_captures(tmp_path):
+@pytest.mark.parametrize("taken", [37, 1000], ids=["as-the-capture-begins", "later"])
+def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_captures(tmp_path, taken):
     """The lane loses a tenth of its packets in both truths."""
-    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n == 1000)
+    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n == taken)
     for world in worlds:
         for n in range(200):
             world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)

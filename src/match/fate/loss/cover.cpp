@@ -41,8 +41,9 @@ class Volume {
   }
 
   Time blur = 0;
-  Series unsampled;      ///< Frames that show when it came, though they are in no sum.
-  bool is_near = false;  ///< Its times are those of the near stage, so it is due as its packets leave.
+  Series unsampled;         ///< Frames that show when it came, though they are in no sum.
+  bool is_near = false;     ///< Its times are those of the near stage, so it is due as its packets leave.
+  bool is_outside = false;  ///< Only its numbers say that it is the lane's tunnel.
   std::optional<boost::unordered_flat_set<const Trail*>> flows;  ///< The only ones that it could hold.
 
  private:
@@ -62,6 +63,7 @@ class Weighing {
  public:
   Weighing(const Window& window, const Ledger& ledger, std::span<Suspect> suspects, Kind kind, const Volume& cover)
       : window_(window), ledger_(ledger), suspects_(suspects), kind_(kind), cover_(cover) {
+    for (const Suspect& one : suspects_) missing_.add(one.at, ledger_.weight_of(one));
     find_high_spell();
     find_taken_flows();
     give_alibis();
@@ -154,21 +156,28 @@ class Weighing {
   [[nodiscard]] std::vector<Suspect*> held_apart() const {
     std::vector<Suspect*> held;
     if (kind_ != Kind::lane_tunnel || cover_.blur == 0) return held;
-    Volume missing;
-    for (const Suspect& one : suspects_) missing.add(one.at, ledger_.weight_of(one));
     for (Suspect& one : suspects_) {
       const Time from = one.at - one_second / 2;
       const double frames = cover_.within(from + delay_, from + delay_ + one_second);
-      if (!one.in_outage && is_open(one) && most_lost_for_each_ * frames >= missing.within(from, from + one_second))
+      if (!one.in_outage && is_open(one) && most_lost_for_each_ * frames >= missing_.within(from, from + one_second))
         held.push_back(&one);
     }
     return held;
   }
 
+  /// An outside tunnel passed for the lane's because packets are missing for its frames. But those with an alibi are
+  /// not in it, so if the rest are far too few, it is as likely a third site's.
+  [[nodiscard]] bool is_the_lanes_own(Sum open) const {
+    if (kind_ != Kind::lane_tunnel && kind_ != Kind::likely_tunnel) return false;
+    for (const Loose& one : ledger_.missing_repeats()) open.add(ledger_.weight_of(one));
+    return !cover_.is_outside ||
+           cover_.total() <= like_numbers * ledger_.frames_for_each() * (open.packets + ledger_.weight_of({}));
+  }
+
   /// Most sites have a VPN or other lanes' tunnels, and any lane has strays. So those count only if ordinary loss would
   /// not do, which takes less if they are new and about as many as the missing packets.
   [[nodiscard]] bool is_shown_by(Sum open, double expected) const {
-    if (kind_ == Kind::lane_tunnel || kind_ == Kind::likely_tunnel || ledger_.matched() == 0) return true;
+    if (ledger_.matched() == 0 || is_the_lanes_own(open)) return true;
     const bool are_alike = open.packets <= 2 * cover_.total() && cover_.total() <= like_numbers * open.packets;
     if (are_alike && kind_ == Kind::strangers && open.count >= long_run) return true;
     if (kind_ >= Kind::new_tunnel) open.count -= open_in_bursts();
@@ -268,6 +277,18 @@ class Weighing {
            crosses_beside_cover(flow, sent);
   }
 
+  /// Whether nothing crossed in the clear for a long while, and the lane's tunnel brought about all that was missing.
+  /// It then had every flow, however busy it was with only some of them before or after.
+  [[nodiscard]] bool has_whole_lane(Time sent) const {
+    if (kind_ != Kind::lane_tunnel) return false;
+    const std::vector<Time>& matches = ledger_.all_matches();
+    const auto next = std::ranges::upper_bound(matches, sent);
+    const Time from = next != matches.begin() ? next[-1] : suspects_.front().at;
+    const Time to = next != matches.end() ? *next : suspects_.back().at;
+    return to - from >= 2 * slot_time && between(suspects_, from, to).size() >= long_run &&
+           cover_.within(from + delay_, to + delay_) >= 2 * missing_.within(from, to) / 3;
+  }
+
   /// For a flow that stops or starts: whether the cover is seen not to differ by the `gone` packets a second.
   [[nodiscard]] bool stays_level(const Trail& flow, Time sent, double gone) const {
     const auto [before, after] = flow.matches_around(sent);
@@ -331,7 +352,8 @@ class Weighing {
       const Time room = cover_.blur + copy_spacing;
       const bool resumes = one.in_outage && !one.outnumbers_cover && flow.matched_after(one.at) &&
                            cover_.within(one.at + delay_ - room, one.at + delay_ + room) == 0;
-      if (spares(flow) || resumes || (crosses(flow, one.at) && (!is_gone || stays_level(flow, one.at, packets))))
+      if (spares(flow) || resumes ||
+          (crosses(flow, one.at) && !has_whole_lane(one.at) && (!is_gone || stays_level(flow, one.at, packets))))
         one.alibi = Alibi::flow;
       stopped_ += one.alibi == Alibi::flow && !one.in_outage && !one.is_unlisted && has_stopped(one) ? 1 : 0;
     }
@@ -340,8 +362,6 @@ class Weighing {
   /// An outage may run on from a spell in a tunnel, or into one. So it ends where the cover is ample.
   void find_outages() const {
     mark_outages(ledger_, suspects_, [&](Time from, Time to) { return outage_in(from, to); });
-    Volume missing;
-    for (const Suspect& one : suspects_) missing.add(one.at, ledger_.weight_of(one));
     for (Suspect& one : suspects_) {
       if (!one.in_outage) continue;
       // The lane's own tunnel may be the slower way, and so meet an outage at another time.
@@ -353,15 +373,15 @@ class Weighing {
       const Time room = cover_.blur + copy_spacing + window_.slack;
       const bool has_its_frame =
           !is_sampled_ && like_numbers * cover_.within(one.at + delay_ - room, one.at + delay_ + room) >
-                              missing.within(one.at - room, one.at + room);
-      const bool is_ample = lost_for_each * frames >= missing.most_in_a_second_beside(one.at);
+                              missing_.within(one.at - room, one.at + room);
+      const bool is_ample = lost_for_each * frames >= missing_.most_in_a_second_beside(one.at);
       if (kind_ == Kind::lane_tunnel ? has_its_frame || is_ample : has_its_frame && kind_ == Kind::new_tunnel) {
         one.in_outage = one.outnumbers_cover = false;
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
       // A second of thin cover would pass for ample beside a brief outage.
       if (!one.outnumbers_cover || ledger_.gap_around(one.at) < one_second) continue;
-      const double packets = missing.most_in_a_second_beside(one.at);
+      const double packets = missing_.most_in_a_second_beside(one.at);
       if (packets >= long_run && 2 * cover_.most_in_a_second_beside(one.at + delay_) >= packets)
         one.in_outage = one.outnumbers_cover = false;
     }
@@ -401,6 +421,7 @@ class Weighing {
   const std::span<Suspect> suspects_;
   const Kind kind_;
   const Volume& cover_;
+  Volume missing_;
   boost::unordered_flat_set<const Trail*> taken_;  // They lost a run of packets while cover came.
   // Flows that an outage stopped. Ordinary loss may take the last packets of each, which then have no alibi.
   size_t flow_ends_ = 0;
@@ -559,10 +580,13 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     }
     for (Packet* packet : covered) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
   };
-  for (const Series& own : outside.own)
-    weigh(Kind::lane_tunnel, [&](const Ledger&) { return Volume(own, window.slots); });
-  if (outside.likely.peak() > 0)
-    weigh(Kind::likely_tunnel, [&](const Ledger&) { return Volume(outside.likely, window.slots); });
+  const auto weigh_as_own = [&](Kind kind, const Series& frames) {
+    Volume cover(frames, window.slots);
+    cover.is_outside = true;
+    weigh(kind, [&](const Ledger&) { return cover; });
+  };
+  for (const Series& own : outside.own) weigh_as_own(Kind::lane_tunnel, own);
+  if (outside.likely.peak() > 0) weigh_as_own(Kind::likely_tunnel, outside.likely);
   if (outside.leaving.peak() > 0) {
     weigh(Kind::new_tunnel, [&](const Ledger&) {
       Volume cover(outside.leaving, window.slots);

@@ -29,10 +29,11 @@ Series room_for_frames(const Ledger& ledger) {
   return room;
 }
 
-/// Gives each frame the earliest packet that left `way` before it and is missing. Returns how many get none.
-int64_t unexplained_frames(const Ledger& ledger, const Series& frames, Series room, DelayRange way) {
+/// Gives each frame the earliest packet that left `way` before it and is missing. Returns how many get none, beyond
+/// the usual share. Frames whose packets may have left unseen count neither way.
+double unexplained_frames(const Ledger& ledger, const Series& frames, Series room, DelayRange way) {
   const SlotRange slots = ledger.slots();
-  int64_t unexplained = 0;
+  double unexplained = 0;
   for (Slot slot = slots.begin; slot < slots.end; ++slot) {
     const Time first = time_of(slot) - way.most;
     const Time last = time_of(slot + 1) - way.least;
@@ -43,7 +44,7 @@ int64_t unexplained_frames(const Ledger& ledger, const Series& frames, Series ro
       left -= taken;
     }
     if (first >= time_of(slots.begin) && last < time_of(slots.end) && !ledger.was_blind(first, last))
-      unexplained += left;
+      unexplained += static_cast<double>(left) - static_cast<double>(frames[slot]) / unexplained_one_in;
   }
   return unexplained;
 }
@@ -51,10 +52,9 @@ int64_t unexplained_frames(const Ledger& ledger, const Series& frames, Series ro
 /// Whether some delay leaves nearly no frame unexplained. A tunnel may be the faster way, or up to a second slower.
 bool fits(const Window& window, const Ledger& ledger, const Series& frames, const Series& room) {
   const double unsampled = ledger.lists_all() ? 0 : 2 * ledger.weight_of({});
-  const double spare = unsampled + static_cast<double>(frames.sum(ledger.slots())) / unexplained_one_in;
   for (Time delay = 0; delay < ledger.median_delay() + one_second; delay += spread / 2) {
     const DelayRange way{delay - window.slack - batch::witness_step_us, delay + spread + window.slack};
-    if (static_cast<double>(unexplained_frames(ledger, frames, room, way)) <= spare) return true;
+    if (unexplained_frames(ledger, frames, room, way) <= unsampled) return true;
   }
   return false;
 }
