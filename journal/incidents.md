@@ -41,6 +41,8 @@ within 2 s but for the end of a clock's step, which has no clear one. It also li
 A trace is larger than the rest of a path's hour. Readers that do not need a trace step over it. Larger roll-ups also exposed a
 fault in expiry: minutes over their share could not go while their seconds, under theirs, stayed, and the cap was overrun.
 
+What a roll-up keeps for incidents takes about 0.9 kB for each path, probe and hour of `wan` and `end_to_end`.
+
 ## Two cases that no rule separates
 
 Rows, and a report's figures, are right in both.

@@ -1,3 +1,9 @@
+// A trace keeps the port that a middlebox is likeliest to spare. For `outside` that is the port of the end in a site,
+// or else the lower one. For `leaving` it is the source's, and for `local` and `transit` the destination's.
+//
+// An extra trace of a datagram makes it unknown, and its service's other missing ones too, unless their flow crossed on
+// both sides of them with no such trace between. Either of a SYN's two extra traces makes it unknown, unless the near
+// stage has the same trace.
 #include "batch/traces.h"
 
 #include <algorithm>

@@ -1,3 +1,9 @@
+// Where the usual fields would leave nothing to tell a flow's packets apart, the core takes more:
+// - A SYN with no IP ID, as in IPv6 or with an ID of 0, adds its timestamps.
+// - TCP with no timestamps, no IP ID, and no data but one repeated byte adds its sequence and acknowledgement numbers.
+// - UDP with no data but one repeated byte adds its IP ID.
+// - Any packet with under 40 bytes to hash, for a short snap length, adds all that the digest has but addresses and
+//   ports.
 #include "packet/core.h"
 
 #include <bit>

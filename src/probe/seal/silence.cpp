@@ -1,3 +1,5 @@
+// Random traffic leaves a hole that passes for a blink about once in 10^11 frames. Nothing tells that from a tap that
+// did blink, so such time is unknown.
 #include "probe/seal/silence.h"
 
 #include <algorithm>
