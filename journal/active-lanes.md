@@ -54,7 +54,10 @@ On paper, a lane first slept through any late probe. But then a dead edge probe 
 Hubs were at first skimmed only in the shards where they had lanes of their own. A temporary check in the matcher looked for rows in seconds that `match/quiet.h` calls quiet.
 It found none in over 220,000 such verdicts of the simulation. But made-up input did: with a blind source and a last leg that drops everything, only the hub has slices, and its leg has 100 losses a second.
 Hubs are now skimmed for their spokes' lanes. Waiting for them too would make that verdict the same whenever they report, but a dead probe at a hub would then wake every lane.
-Giving such seconds no rows at all would do so too, and would hide a true loss in `analyze`. Neither was built.
+Giving such seconds no rows at all would do so too, and would hide a true loss in `analyze`. The two were later combined.
+A site that is blind gains a second only once its lanes' hubs have reported, and a dead probe at a hub wakes only such a site's lanes. If the source could see and neither end saw anything, the path has no rows, in `analyze` too.
+That hides no loss, since a step without `wan` counts one only beside a blind end. A silent standby does not count as blind, or one at each spoke would wake every lane.
+With clocks that may be over 270 ms apart, the hub's sighting can precede the window's last departure. The legs are then followed as before, so the hub's timing still matters if the source's tap misses everything unawares.
 
 ## Left
 

@@ -21,7 +21,7 @@ Each mix is in `tests/system/mended_mixes`, and is wrong without its fix.
 ## Still wrong
 
 These are in `tests/known/mixes`. No test builds a second truth for any of them, so none counts as a limit.
-"Needs" comes from dropping each rule in turn, which was not done for the last two. The causes are guesses from the rows and the code.
+"Needs" comes from dropping each rule in turn, which was not done for 201000190. The causes are guesses from the rows and the code.
 
 | Mix | Wrong | Needs | Guess |
 |---|---|---|---|
@@ -29,10 +29,7 @@ These are in `tests/known/mixes`. No test builds a second truth for any of them,
 | 203000158, watched share 0.9 | One false loss | Only the public tunnel, which lasts 0.68 s | It may have brought one frame, which `is_lone` discounts: the same limit. |
 | 201000117 | One false loss | Both tunnels: one in the WAN, and one in egress until 1.83 s | The flow crosses after the egress tunnel ends, while the other keeps the cover high, and so has an alibi. |
 | 201000359 | False loss, 6 rows | The steady tunnel, and the public NAT that ends at 4.78 s | Traced packets count as crossing beside the tunnel, and give their flows an alibi once those are back in it. |
-| 202000043 | Transit is short by 8 or more in one second | The hub, its outage from 4.64 s, and a subnet that moves there at 5.05 s | `Residents` dates a move from the last crossing, so packets that the hub dropped before it are in no transit. |
-| 202000122 | Transit is short by 1 in one second | The hub, the move, and the blind and slewing destination | `Residents` takes a packet that the hub dropped for a resident's, 2 s before the move. |
-| 202000097 | One lost packet of a leg is delivered, 58 ms too slowly | | A twin left while the source was blind, and went direct as the hub's turn ended. |
 | 201000190 | One delay is 19 ms over the true maximum | | The leaky first tap missed the twin that arrived. It may be the limit "A first tap misses a twin". |
 
 Forty more mixes (`mix.py m 40 --first 205000000 --routes 1 --detours 0.5`) score the same before and after the three fixes.
-Two are wrong, and were not traced: short counts in 205000020, which is in `tests/known/mixes` too, and untrue reasons in 205000035.
+Two are wrong, and were not traced: short counts in 205000020, [since fixed](legs.md#a-fourth-pass) with the other mixes of hubs, and untrue reasons in 205000035.

@@ -98,6 +98,33 @@ Those seven have only an untrue reason. Both sets were tuned to in the end, and 
 | Twins within twice the path's delay were one burst, so a resent packet hid its loss from the legs: 24 of 2,578 on healthy taps, and 10 of 94 paths short | Each sighting goes to the departure whose usual time it keeps, if `wan` agrees: 0 hidden. Segments that waited for the next second fell from 201 to 46. |
 | A NAT on the last leg was paired only with a departure | The hub's sighting is paired with the arrival. Of 10 simulated seeds that fell short by it, 2 still do. |
 
+## A fourth pass
+
+Each mix is in `tests/system/mended_mixes`.
+
+| Mix | What went wrong | Remedy |
+|---|---|---|
+| 211000204 | A leaky tap at a hub gave false loss on the first leg. The steps read only sure notices in headers, and no reviews. | They heed what `wan` does |
+| 202000122, 205000020 | A move took in the 400 ms before the last crossing, to allow for a slower carrier | Crossings are compared at the source's own probe, which needs no margin |
+| 202000043 | An outage of the hub before a move passed for the move | While others' packets stop too, the first answer dates it. At first the packet that was answered counted as a transit. |
+| 202000097, 211000102 | A twin of a blind source stood in for a lost packet | An odd arrival beside direct ones is unknown, as is a frame too many |
+| 211000351 | Runs of a blind source were duplicates. Asking whether the tap doubles failed, since the runs make it seem to. | They are repeats |
+| 211000269 | The last leg cut and tore a datagram that the source had not seen | The arrival's pieces are checked |
+| 211000357 | A routed mirror's copy of a coming was a going: false loss on the next leg | Such taps are learnt from packets with copies on both sides |
+| 211000000, 211000177 | Beside a blind spell, a packet that ended in the hub was taken to leave it | Its carrier, or its last hop, says that it came |
+| 211000139 | A resident's answers that arrived twice had a leg | Twins are asked about residence too |
+| 212000036 | A datagram that reached a resident torn was delivered | It is unknown |
+| 212000313 | A twin that went direct stood in for one that the last leg lost | Beside direct packets, the hub must have had every twin |
+
+| Mixes with a hub and a wrong row, one run each | Before | After |
+|---|---|---|
+| 182 among 400 from 211000000, tuned to | 13 | 5 |
+| 169 among 400 from 212000000 | 11 | 8, and 6 with the last two remedies |
+
+Eight of those eleven have only an untrue reason. The other three are in `tests/known/mixes`: swapped copies beside a blind far tap in `wan` (211000306),
+an outage before a move with too few other packets to show it (212000246), and a move to a hub whose taps see each other's frames (212000388). These causes are guesses from the rules and rows.
+So is that of 7720238, whose wrong row is on a path with no hub: an edge that drops frames misses a twin, and its clock slews too fast for the delay to look odd.
+
 ## Circuits
 
 Dropping the slices of a hand-off that the file says a path cannot use would make a misspelt circuit read as total loss. So a verdict does without such a probe only while it holds no slice of the lane from it.

@@ -29,12 +29,8 @@ NodeSet reached_from(const Route& route, NodeSet exits) {
   return reached;
 }
 
-/// An idle circuit's tap may well be silent, or have no link.
 bool would_have_seen(const Tap& tap, SlotRange slots) {
-  const auto hides_packets = [](const batch::Unhealthy& span) {
-    return span.reason != Reason::tap_silent && span.reason != Reason::link_down;
-  };
-  const auto sees = [&](const Held& held) { return std::ranges::none_of(held.header->unhealthy, hides_packets); };
+  const auto sees = [](const Held& held) { return may_be_merely_idle(*held.header); };
   return std::ranges::count_if(tap.holdings->batches(slots), sees) == slots.end - slots.begin;
 }
 
@@ -135,6 +131,12 @@ RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second,
   NodeSet idle = standbys.among(usable.arrivals(), to == route.arrival_stage());
   if (from != departure) idle |= standbys.among(usable.departures(), false);
   return {without(usable, idle), standbys.awaited()};
+}
+
+bool may_be_merely_idle(const batch::Header& header) {
+  return std::ranges::all_of(header.unhealthy, [](const batch::Unhealthy& span) {
+    return span.reason == Reason::tap_silent || span.reason == Reason::link_down;
+  });
 }
 
 NodeSet reach_of(const Route& route, Node from) {

@@ -20,6 +20,9 @@ struct RouteInUse {
 /// unless the segment counts what leaves by it: they would see nothing either if the circuit lost it all.
 [[nodiscard]] RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second, Slot horizon);
 
+/// Whether it has no trouble but those of an idle circuit's tap, which may well be silent or have no link.
+[[nodiscard]] bool may_be_merely_idle(const batch::Header& header);
+
 /// The probes that can see a packet after `from` has.
 [[nodiscard]] NodeSet reach_of(const Route& route, Node from);
 

@@ -7,6 +7,7 @@
 #include "match/circuits.h"
 #include "match/lane_input.h"
 #include "match/legs/legs.h"
+#include "match/quiet.h"
 #include "match/rows/unsampled.h"
 
 namespace sojourn::match {
@@ -25,6 +26,13 @@ bool have_reported(const config::Network& network, const SiteInput& low, const S
   const SlotRange slots{full_window(second, in_micros(network.loss_wait), slack).begin,
                         std::max(first_look.end, closing)};
   return low.holds(slots) && high.holds(slots);
+}
+
+/// Otherwise the lane's hubs may have seen packets that neither end did.
+bool ends_would_see(const config::Network& network, std::span<SiteInput* const> ends, Second second) {
+  const auto sees = [&](const Holdings& probe) { return would_see_departures(network, probe, second); };
+  return std::ranges::all_of(ends, [](const SiteInput* end) { return end->site->via.empty(); }) ||
+         std::ranges::all_of(ends, [&](const SiteInput* end) { return std::ranges::all_of(end->holdings, sees); });
 }
 
 bool has_other_settings(const batch::Header& header) {
@@ -189,7 +197,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     return !site->superseded.empty() || site->has_absent_probe(second);
   };
   const bool is_idle = !has_traffic(lane) && std::ranges::none_of(sites, is_troubled) && run_one_file(sites, second) &&
-                       have_reported(network, *sites[0], *sites[1], second);
+                       have_reported(network, *sites[0], *sites[1], second) && ends_would_see(network, sites, second);
   for (int direction = 0; direction < 2; ++direction) {
     Verdict& verdict = judgement.verdicts[direction];
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,

@@ -1,5 +1,6 @@
 #include "match/quiet.h"
 
+#include "match/circuits.h"
 #include "match/input/window.h"
 
 namespace sojourn::match {
@@ -22,6 +23,20 @@ bool is_plain(const batch::Header& header) {
   };
   return std::ranges::none_of(header.unhealthy, concerns_every_lane) &&
          error_allowed(header.clock.axis_error, header.clock.axis_assumed) <= most_plain_axis_error;
+}
+
+bool would_see_departures(const config::Network& network, const batch::Header& header) {
+  const config::Probe* probe = header.unhealthy.empty() ? nullptr : network.probe(header.probe);
+  if (probe == nullptr || probe->position != config::Position::handoff) return true;
+  const auto is_a_partner = [&](config::ProbeId other) { return config::are_partners(*probe, *network.probe(other)); };
+  return !probe->circuit.empty() && std::ranges::any_of(network.site(probe->site)->probes, is_a_partner) &&
+         may_be_merely_idle(header);
+}
+
+bool would_see_departures(const config::Network& network, const Holdings& probe, Second second) {
+  const SlotRange slots{full_window(second, in_micros(network.loss_wait), 0).begin, first_horizon(second)};
+  const auto sees = [&](const Held& held) { return would_see_departures(network, *held.header); };
+  return std::ranges::count_if(probe.batches(slots), sees) == slots.end - slots.begin;
 }
 
 }  // namespace sojourn::match

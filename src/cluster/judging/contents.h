@@ -21,7 +21,8 @@ struct Contents {
     uint32_t position = 0;
     SlotRange slots;
     uint64_t fingerprint = 0;
-    bool are_plain = false;  ///< As match/quiet.h has it, and they follow the network file of their time.
+    bool are_plain = false;             ///< As match/quiet.h has it, and they follow the network file of their time.
+    bool would_see_departures = false;  ///< Likewise.
   };
 
   void note(const Atlas& atlas, config::SiteId site, uint32_t position, const store::Part& part);

@@ -26,7 +26,16 @@ QuietSites::QuietSites(const Atlas& atlas, Shard shard, const Survey& survey)
       gaining_(layout_.size()),
       awake_(ends_.size()) {
   for (SitePlace place = 0; place < sites_.size(); ++place) {
-    for (const SitePlace hub : layout_[place].vias) sites_[hub].spokes.push_back(place);
+    boost::dynamic_bitset<> hubs(sites_.size());
+    for (const uint32_t index : layout_[place].lanes) {
+      for (const SitePlace end : ends_[index]) {
+        for (const SitePlace hub : layout_[end].vias) hubs[hub] |= std::ranges::count(ends_[index], hub) == 0;
+      }
+    }
+    for_each_place(hubs, [&](SitePlace hub) {
+      sites_[place].hubs.push_back(hub);
+      sites_[hub].spokes.push_back(place);
+    });
   }
 }
 
@@ -88,7 +97,23 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   if (moment_.now - *site.stranded_since >= patience()) site.odd |= unseen;
   if (unseen.empty()) site.stranded_since.reset();
   site.late = survey_.has_stopped(place, moment_.now - patience()) ? late_seconds(place, unfinished) : RangeSet();
+  if (!site.hubs.empty()) {
+    for (const auto& [probe, usable] : outline.input->probes) {
+      for (const batch::Gap& gap : usable.gaps) site.blind |= atlas_.readers(gap.slots, Reach::quiet) & site.open;
+    }
+    site.blind &= unfinished;
+    site.odd |= held_up_by_hubs(site);
+  }
   review_reading(place);
+}
+
+RangeSet QuietSites::held_up_by_hubs(const Site& site) const {
+  RangeSet seconds;
+  for (const SitePlace hub : site.hubs) {
+    if (!site.blind.empty() && survey_.has_stopped(hub, moment_.now - patience()))
+      seconds |= late_seconds(hub, site.blind - survey_.at(hub).outline->unlisted);
+  }
+  return seconds;
 }
 
 void QuietSites::review_reading(SitePlace place) {
@@ -156,6 +181,7 @@ void QuietSites::note(std::span<const Contents::Batches> all) {
     site.read[batches.position].add(batches.slots);
     if (layout_[place].lanes.empty()) continue;
     if (!batches.are_plain) site.troubled |= atlas_.readers(batches.slots, Reach::quiet);
+    if (!batches.would_see_departures && !site.hubs.empty()) site.blind |= atlas_.readers(batches.slots, Reach::quiet);
     // When the settings change, all sites follow at the same second.
     const bool was_like_most = site.fingerprint && site.fingerprint == commonest_fingerprint();
     if (const auto before = std::exchange(site.fingerprint, batches.fingerprint); before != batches.fingerprint) {
@@ -200,7 +226,7 @@ void QuietSites::note_lane(size_t lane_index, bool is_awake) {
   for (const SitePlace place : ends_[lane_index]) {
     is_awake ? ++sites_[place].lanes_awake : --sites_[place].lanes_awake;
     mark(place);
-    for (const SitePlace hub : layout_[place].vias) mark(hub);
+    for (const SitePlace hub : sites_[place].hubs) mark(hub);
   }
 }
 
@@ -249,7 +275,9 @@ std::vector<Skim> QuietSites::skims(SlotRange slots) const {
 
 RangeSet QuietSites::gainable(SitePlace place) const {
   RangeSet seconds = sites_[place].quiet;
-  for (const SitePlace hub : layout_[place].vias) {
+  for (const SitePlace hub : sites_[place].hubs) {
+    const Outline& outline = *survey_.at(hub).outline;
+    if (!sites_[place].blind.empty()) seconds -= sites_[place].blind - outline.reported - outline.unlisted;
     if (!seconds.empty() && !sites_[hub].unread.empty()) seconds -= atlas_.readers(sites_[hub].unread, Reach::quiet);
   }
   return seconds;

@@ -3,7 +3,7 @@
 // Such a lane is asleep: it has no state, and is never judged. Each site's batches are skimmed instead. Where they show
 // nothing out of the ordinary (match/quiet.h), the site gains that second, and it is final between any two that have.
 // The agenda wakes a lane that has a slice, or an open second that is odd at one of its ends. A hub's slices
-// count too, as far as its batches have come. To wait for them would let one dead probe hold up every idle lane.
+// count too. A site waits for them only while it is blind itself, or one dead probe would hold up every idle lane.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
@@ -25,12 +25,14 @@ class QuietSites {
     RangeSet calm;      ///< Seconds that it can gain, unless its unread batches say otherwise.
     RangeSet quiet;     ///< Seconds that it can gain, unless its hubs' unread batches say otherwise.
     RangeSet troubled;  ///< Seconds that read a batch which is not plain, or has another fingerprint.
+    RangeSet blind;     ///< Seconds in which its packets may have reached a hub unseen.
     boost::container::small_vector<RangeSet, 1> read;  ///< By probe. With the slots that need no reading.
     std::optional<uint64_t> fingerprint;               ///< As last read.
     Second near_end = earliest_slot;                   ///< Of the seconds that have a batch in reach.
     Nanos near_end_at{};
     std::optional<Nanos> stranded_since;
-    std::vector<SitePlace> spokes;  ///< The sites that list it in `via`.
+    std::vector<SitePlace> hubs;    ///< Those that either end of any of its lanes lists in `via`.
+    std::vector<SitePlace> spokes;  ///< The sites that have it among those.
     size_t lanes_awake = 0;
     bool has_news = false;  ///< Since the last for_each_odd_lane().
   };
@@ -82,6 +84,8 @@ class QuietSites {
   void review_site(SitePlace place, bool sweeping);
   /// The part of that which depends on what has been read.
   void review_reading(SitePlace place);
+  /// The seconds in which the site was blind, and that wait for a hub's probe which has stopped.
+  [[nodiscard]] RangeSet held_up_by_hubs(const Site& site) const;
   [[nodiscard]] Nanos patience() const;
   /// The seconds that it has yet to gain.
   [[nodiscard]] RangeSet unfinished_at(SitePlace place) const;

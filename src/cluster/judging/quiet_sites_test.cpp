@@ -129,30 +129,45 @@ void report_edited(Rig& rig, const Edit& edit) {
 }
 
 /// Of three sites, the hub has no lane of its own in the path's shard.
-TEST(AQuietLane, WakesForTrafficThatOnlyItsHubSaw) {
+std::vector<results::Row> transits_that_only_the_hub_saw(bool source_is_blind, Nanos hub_is_late_by) {
   Rig rig(1, 3, 3);
   std::string text = network_text(3);
   text.insert(text.find("prefixes"), "via = [\"s2\"]\n");
   text.replace(text.rfind("edge"), 4, "handoff");
-  ASSERT_TRUE(rig.order(order::Apply{"hub.toml", text}));
+  EXPECT_TRUE(rig.order(order::Apply{"hub.toml", text}));
   rig.sends = [](int src, int dst, Slot) { return src == 0 && dst == 1; };
   batch::Slice passing;
   or_throw(batch::decode_slice(rig.batch_of("s0-h", 0).slices.at(0).bytes.view(), passing));
   rig.sends = [](int, int, Slot) { return false; };
   const Second burst = rig.now() + 15;
   report_edited(rig, [&](batch::Batch& batch) {
+    if (source_is_blind && batch.header.probe == config::id_of("s0-h") && batch.header.slot == first_slot_of(burst))
+      batch.header.unhealthy.push_back({0, 250'000, Reason::capture_drops});
     if (batch.header.site != config::id_of("s2") || batch.header.slot != first_slot_of(burst)) return;
     for (batch::Record& record : passing.records)
       record.hop_limit = batch.header.probe == config::id_of("s2-e") ? 60 : 59;
     batch.slices.push_back({packet::peer_between(config::id_of("s0"), config::id_of("s1")), batch::Direction::through,
                             batch::encode_slice(passing)});
   });
-  rig.world.run_for(25s);
-  const std::vector<results::Row> rows =
-      rig.ask("c1", {.start = burst, .end = burst + 1, .segment = results::Segment::transit}).rows;
-  ASSERT_EQ(rows.size(), 1);
-  EXPECT_EQ(std::tuple(rows[0].state, rows[0].delivered), std::tuple(results::State::final, 3U));
+  rig.world.run_for(14s);
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site == 2;
+  rig.world.run_for(hub_is_late_by);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(11s);
   EXPECT_GE(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 2);
+  return rig.ask("c1", {.start = burst, .end = burst + 1, .segment = results::Segment::transit}).rows;
+}
+
+TEST(AQuietLane, WakesForTrafficThatOnlyItsHubSawHoweverLateThatReports) {
+  for (const Nanos lateness : {0s, 4s, 20s}) {
+    const std::vector<results::Row> rows = transits_that_only_the_hub_saw(true, lateness);
+    ASSERT_EQ(rows.size(), 1) << lateness / 1s;
+    EXPECT_EQ(std::tuple(rows[0].state, rows[0].delivered), std::tuple(results::State::final, 3U));
+  }
+}
+
+TEST(AQuietLane, HasNoRowsWhileItsSourceSeesNothingLeaveWheneverItsHubReports) {
+  for (const Nanos lateness : {0s, 20s}) EXPECT_EQ(transits_that_only_the_hub_saw(false, lateness).size(), 0);
 }
 
 /// Lone slots of traffic on random paths, half of which lose everything, so that only one end has a slice.

@@ -130,6 +130,7 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
         other.later_fragments = std::max(other.later_fragments, remark->later_fragments);
     }
   }
+  if (!is_multicast(route_, burst.group->flow)) routed_mirrors_.drop_copies(route_, burst.on_the_way);
   return burst;
 }
 
@@ -273,19 +274,44 @@ bool Itinerary::is_unusual(const Visit& from, const Visit& to) {
   return to.at() - from.at() < least - margin || to.at() - from.at() > most + margin;
 }
 
-bool Itinerary::lives_there(FlowId flow, const Visit& visit, Role role) {
+bool Itinerary::may_come_direct(const Visit& arrival) {
+  if (!direct_arrivals_) {
+    std::vector<Time>& times = direct_arrivals_.emplace();
+    for (const Block& block : route_.track->blocks(route_.arrival_stage(), slots_)) {
+      for_each_group(block.groups, [&](const Group& group) {
+        const Sighting& seen = group.within(route_.arrival_stage(), slots_).front();
+        if (!block.holds(seen) || !shedding_.keeps(group, seen)) return;
+        const Group* passing = route_.through->groups().find(group.key);
+        if (passing == nullptr || passing->within(passing_stage, slots_).empty()) times.push_back(seen.at());
+      });
+    }
+    std::ranges::sort(times);
+  }
+  const auto next = std::ranges::lower_bound(*direct_arrivals_, arrival.at() - usual_longest_delay);
+  return next != direct_arrivals_->end() && *next <= arrival.at() + usual_longest_delay;
+}
+
+const Residents& Itinerary::residents(Role role) {
   std::optional<Residents>& residents = residents_[static_cast<size_t>(role)];
   if (!residents)
     residents.emplace(role == Role::comes ? route_ : route_.reversed(), way_window_.second, slots_, blindness());
+  return *residents;
+}
+
+bool Itinerary::was_to_cross(FlowId flow, const Journey& journey) {
+  return residents(Role::comes).was_to_cross(route_.track->flow(flow).dst, *journey.front().seen, *journey.back().seen);
+}
+
+bool Itinerary::lives_there(FlowId flow, const Visit& visit, Role role) {
   const FlowKey& key = route_.track->flow(flow);
-  return residents->has(role == Role::comes ? key.dst : key.src, *visit.seen,
-                        (leaky() & route_.taps[visit.node()].site) != 0 ? more_than_a_leak : 1);
+  return residents(role).has(role == Role::comes ? key.dst : key.src, *visit.seen,
+                             (leaky() & route_.taps[visit.node()].site) != 0 ? more_than_a_leak : 1);
 }
 
 Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
   Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
-  if (burst.sent.empty() && !burst.has_twins && began_at_a_hub(burst.group->flow, journey)) return {};
+  if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
   customs_.learn(route_, burst.group->flow, journey);
   note_gaps(journey);
   return journey;
@@ -320,12 +346,13 @@ bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {
 }
 
 /// For a packet that the source did not see: whether a hub did not see it come either, though both have sound taps.
-bool Itinerary::began_at_a_hub(FlowId flow, const Journey& journey) {
+bool Itinerary::began_at_a_hub(const Burst& burst, const Journey& journey) {
   if (journey.empty() || !route_.on_the_way.contains(journey.front().node())) return false;
+  const FlowId flow = burst.group->flow;
   const Visit& first = journey.front();
   const bool crosses = journey.size() > 1 && route_.taps[first.node()].site.contains(journey[1].node());
   if (!crosses && lives_there(flow, first, Role::goes)) return true;
-  if (!would_see_it_leave(*first.seen, usual_longest_delay + slack_)) return false;
+  if (burst.has_twins || !would_see_it_leave(*first.seen, usual_longest_delay + slack_)) return false;
   source_leaks_ |= crosses;
   return !source_leaks_ && customs_.role_of(flow, first) != Role::comes;
 }

@@ -10,6 +10,7 @@
 #include "match/legs/plain_journey.h"
 #include "match/legs/renamed.h"
 #include "match/legs/residents.h"
+#include "match/legs/routed_mirrors.h"
 #include "match/legs/timetable.h"
 
 namespace sojourn::match {
@@ -33,8 +34,12 @@ class Itinerary {
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
   /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.
   [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
+  /// As Residents::was_to_cross(), for a journey that ends at a hub.
+  [[nodiscard]] bool was_to_cross(FlowId flow, const Journey& journey);
   /// Whether its delay lies well outside those of the other packets between the two probes, or there are too few.
   [[nodiscard]] bool is_unusual(const Visit& from, const Visit& to);
+  /// Whether some packet that no site on the way saw arrived about then.
+  [[nodiscard]] bool may_come_direct(const Visit& arrival);
   /// One of these probes should have seen a packet between the two visits.
   void note_gap(const Visit& near, const Visit& far, NodeSet missed_by);
   /// Whether a site on the way saw the first fragment of a datagram, and not all the others.
@@ -65,13 +70,14 @@ class Itinerary {
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
   [[nodiscard]] Feeders find_feeders();
+  [[nodiscard]] const Residents& residents(Role role);
   void survey();
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
   void learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
-  [[nodiscard]] bool began_at_a_hub(FlowId flow, const Journey& journey);
+  [[nodiscard]] bool began_at_a_hub(const Burst& burst, const Journey& journey);
   void note_gaps(const Journey& journey);
   void split(const Burst& all, const std::function<void(Burst&)>& visit);
 
@@ -85,6 +91,7 @@ class Itinerary {
   Customs customs_;
   PlainJourneys plain_{route_, slots_, customs_};
   Timetable timetable_;
+  RoutedMirrors routed_mirrors_;
   bool has_fragments_ = false;  // On the way.
   bool source_leaks_ = false;   // A packet that it did not see came to a hub, and went on.
   std::optional<std::array<Spells, 2>> ends_blind_;
@@ -92,6 +99,7 @@ class Itinerary {
   std::vector<PlainPacket> witnesses_;
   std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
   std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.
+  std::optional<std::vector<Time>> direct_arrivals_;           // In order, once asked for.
   std::deque<Group> stand_ins_;
   std::optional<RenamedOnTheWay> renamed_;  // Once there is a sign of any.
   std::optional<Fragments> fragments_;

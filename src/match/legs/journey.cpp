@@ -183,8 +183,21 @@ class Tracer {
     return journey_.empty() || may_go_direct(route_, journey_.back().node(), coming.node());
   }
 
+  /// Whether it left its source by a carrier that does not lead to the only hub's other side.
+  [[nodiscard]] bool likely_ends_at(const Visit& visit) const {
+    const NodeSet mates = customs_.mates_of(visit.node());
+    return mates != 0 && fit_after_last(visit) > 0 && (route_.on_the_way & ~route_.taps[visit.node()].site) == 0 &&
+           best_affinity(route_, journey_.back().nodes, mates) < 0;
+  }
+
   /// The site saw it only once: it ended there, or a tap missed it.
   [[nodiscard]] Visit with_role(Visit visit, const Visit* next) const {
+    visit.role = Role::comes;
+    // No router passes this on, though the packets that come with one hop more leave looking the same.
+    const NodeSet site = route_.taps[visit.node()].site;
+    if (visit.hop_limit == 1 && next == nullptr && customs_.mates_of(visit.node()).contains(visit.node()) &&
+        (customs_.leaky() & site) == 0)
+      return visit;
     std::optional<Role> role = customs_.role_of(flow_, visit);
     // Two carriers may meet between the sites, so other names alone do not show that a packet came some other way.
     if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
@@ -199,10 +212,10 @@ class Tracer {
     }
     // For this to be its going, it must have come unseen since it was last seen.
     const Time since = journey_.empty() ? 0 : journey_.back().at() - slack_;
-    const NodeSet site = route_.taps[visit.node()].site;
     const bool may_be_missed = next != nullptr || customs_.blind().find(since, visit.at() + slack_, site) != nullptr ||
                                ((customs_.leaky() & site) != 0 && customs_.usual_role_of(visit) == Role::goes);
     visit.is_guess = !role && may_be_missed;
+    if (visit.is_guess && next == nullptr && likely_ends_at(visit)) return visit;
     if (visit.is_guess) role = customs_.usual_role_of(visit);
     visit.has_either_role = visit.is_guess && !role && (next != nullptr || fit_after_last(visit) <= 0);
     visit.role = role.value_or(Role::comes);

@@ -6,6 +6,7 @@
 #include "match/legs/counts.h"
 #include "match/legs/steps.h"
 #include "match/matcher.h"
+#include "match/quiet.h"
 #include "match/rows/shortfall.h"
 
 namespace sojourn::match {
@@ -19,6 +20,23 @@ Route as_one_step(const Route& route) {
   step.stages[route.departure_stage()] = route.departures() | route.on_the_way;
   step.stages[route.arrival_stage()] = route.on_the_way | route.arrivals();
   return step;
+}
+
+bool source_would_see(const Route& route, Second second) {
+  bool all = true;
+  for_each_node(route.departures() & ~route.unusable, [&](Node node) {
+    all = all && would_see_departures(*route.network, *route.taps[node].holdings, second);
+  });
+  return all;
+}
+
+/// Whether neither end saw anything of the path, though the source would have. What a hub sees then has come from some
+/// other site, and the verdict must not depend on whether the hub has reported it yet (match/quiet.h).
+bool is_idle(const Route& route, Second second) {
+  const Route step = as_one_step(route);
+  const Window window(step, route.departure_stage(), route.arrival_stage(), second, first_horizon(second));
+  // With looser clocks, a packet may seem to reach the hub in this second and to leave after the window.
+  return !has_traffic(window) && window.slack <= slot_time + copy_spacing && source_would_see(route, second);
 }
 
 class LegJudge {
@@ -107,6 +125,9 @@ class LegJudge {
     const RouteInUse in_use =
         route_in_use(whole_route_, whole_route_.departure_stage(), whole_route_.arrival_stage(), second_, horizon);
     route_ = in_use.route;
+    // The source's only circuit may look idle because its tap is dead.
+    if (route_.on_the_way == 0 && !source_would_see(whole_route_, second_))
+      route_.on_the_way = whole_route_.on_the_way & ~whole_route_.unusable;
     step_ = as_one_step(route_);
     Window& window = window_.emplace(step_, route_.departure_stage(), route_.arrival_stage(), second_, horizon);
     window.require(window.from);
@@ -226,12 +247,14 @@ std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, No
                                            Progress& progress, WitnessMemo& witnesses, FlowIndex& flows,
                                            std::vector<std::pair<config::ProbeId, Slot>> wan_awaits,
                                            SlotRange& review_seconds) {
-  if (route.on_the_way != 0) {
+  if (route.on_the_way != 0 && !is_idle(route, second)) {
     return LegJudge(route, second, absent, provisional, progress, witnesses, review_seconds)
         .run(flows, std::move(wan_awaits));
   }
   // The one leg is all of `wan`.
-  SegmentJudgement leg = judge_segment(route, Segment::leg, second, absent, provisional, progress, witnesses, flows);
+  Progress afresh;  // A path with hubs may yet turn out not to be idle.
+  SegmentJudgement leg = judge_segment(route, Segment::leg, second, absent, provisional,
+                                       route.on_the_way != 0 ? afresh : progress, witnesses, flows);
   SegmentJudgement transit{.verdict = {.segment = Segment::transit, .settled = leg.verdict.settled}};
   return {std::move(leg), std::move(transit)};
 }

@@ -305,19 +305,77 @@ TEST(Legs, ABlindTapAtTheHubMovesNoLossToAnotherStep) {
   }
 }
 
+/// All that the probes report of the packets.
+std::vector<std::tuple<config::ProbeId, Slot, std::string>> reports_of(const Lab& lab) {
+  std::vector<std::tuple<config::ProbeId, Slot, std::string>> reports;
+  for (const batch::Batch& batch : lab.batches()) {
+    for (const batch::EncodedSlice& slice : batch.slices) {
+      const auto bytes = slice.bytes.view();
+      reports.emplace_back(batch.header.probe, batch.header.slot, std::string(bytes.begin(), bytes.end()));
+    }
+  }
+  return reports;
+}
+
+void put_out(Lab& lab, std::initializer_list<std::string> probes) {
+  for (const std::string& probe : probes) {
+    lab.blind(probe, -10s, 10s);
+    lab.tamper(probe, [](batch::Batch& batch) { batch.slices.clear(); });
+  }
+}
+
 TEST(Legs, ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing) {
   // The hub sends what comes by one carrier on by the other. Only its Red tap can see, and the next hub's Blue one.
   const Way coming{{"ah-red", 0ms}, {"hh-red", 10ms}, {"hh-blue", 1ms}, {"kh-blue", 9ms}, {"kh-red", 1ms}};
   const Way going{{"ah-blue", 0ms}, {"hh-blue", 9ms}, {"hh-red", 1ms}, {"kh-red", 9ms}, {"kh-blue", 1ms}};
+  std::vector<Lab> truths;
   for (const auto& [way, hop_limit] : {std::pair<Way, uint8_t>(coming, 63), {going, 64}}) {
-    Lab lab = lab_of({coming, going, {{"bh-red", 0ms}}});
+    Lab& lab = truths.emplace_back(lab_of({coming, going, {{"bh-red", 0ms}}}));
     send(lab, way, 500ms, {.hop_limit = hop_limit});
-    for (const std::string probe : {"ah-red", "ah-blue", "hh-blue", "kh-red", "bh-red"}) {
-      lab.blind(probe, -10s, 10s);
-      lab.tamper(probe, [](batch::Batch& batch) { batch.slices.clear(); });
-    }
+    put_out(lab, {"ah-red", "ah-blue", "hh-blue", "kh-red", "bh-red"});
     for (const Segment segment : {Segment::leg, Segment::transit})
       EXPECT_EQ(rows_of(lab.matcher(), segment)["hh-red"].counts, (Counts{.repeats = 1}));
+  }
+  EXPECT_EQ(reports_of(truths[0]), reports_of(truths[1]));
+}
+
+TEST(Legs, TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsInNoTransit) {
+  std::vector<Lab> truths;
+  for (const uint64_t first_after_the_move : {50, 51}) {
+    Lab& lab = truths.emplace_back(lab_of({by_hub}));
+    for (uint64_t id = 0; id < 100; ++id) {
+      const bool has_moved = id >= first_after_the_move;
+      const bool is_dropped = !has_moved && (id == 47 || id == 50);
+      send(lab, by_hub, id * 40ms, {.id = id}, has_moved || is_dropped ? 2 : 4);
+      if (has_moved && id % 2 == 1)
+        send(lab, {{"hh-red", 11ms}, {"ah-red", 10ms}}, id * 40ms, {.id = id, .backwards = true});
+    }
+    // The later crossings show that the first of the two was dropped.
+    EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").counts.sent(), 50);
+  }
+  EXPECT_EQ(reports_of(truths[0]), reports_of(truths[1]));
+}
+
+TEST(Legs, TwoTruthsWhatOnlyTheHubSeesIsInNoRowUnlessTheSourceIsBlind) {
+  // The source's tap misses a packet unawares and the last leg loses it, or another site uses the source's address.
+  Lab missed = lab_of({by_hub});
+  send(missed, by_hub, 500ms, {}, 3);
+  missed.tamper("ah-red", [](batch::Batch& batch) { batch.slices.clear(); });
+  Lab stray = lab_of({by_hub});
+  stray.see("hh-red", 510ms, {});
+  stray.see("hh-blue", 510200us, {.hop_limit = 63});
+  EXPECT_EQ(reports_of(missed), reports_of(stray));
+  for (const Segment segment : {Segment::leg, Segment::transit})
+    EXPECT_TRUE(rows_of(missed.matcher(), segment).empty());
+}
+
+TEST(Legs, APathWhoseSourceIsBlindWaitsForItsHubThoughNeitherEndSeesAnything) {
+  for (const Reason reason : {Reason::capture_drops, Reason::tap_silent}) {
+    Lab lab = lab_of({by_hub}, {"circuit"});
+    lab.blind("ah-red", 0s, 1s, reason);
+    EXPECT_EQ(
+        without(lab, "hh-red", false).judge(Lab::lane(), start).settled & segment_bit(Lab::direction(), Segment::leg),
+        0);
   }
 }
 
@@ -345,6 +403,7 @@ TEST(Legs, ALegBetweenHealthyTapsHasItsLossWhileAnEndIsBlind) {
 TEST(Legs, ADeadProbeAtTheHubHoldsUpOnlyLegsAndTransits) {
   Lab lab = lab_of({by_hub});
   send_lossy(lab, by_hub);
+  send(lab, {{"bh-blue", 0ms}, {"hh-blue", 15ms}, {"hh-red", 200us}, {"ah-red", 10ms}}, 1s, {.backwards = true});
   const Judgement judgement = without(lab, "hh-blue", false).judge(Lab::lane(), start + 1);
   EXPECT_EQ(judgement.settled, main_segments);
   const SegmentVerdict& transit = judgement.verdicts.at(Lab::direction()).segments.back();

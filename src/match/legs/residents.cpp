@@ -6,6 +6,8 @@
 namespace sojourn::match {
 namespace {
 
+constexpr int fewest_in_an_outage = 3;
+
 /// Of a /24 or a /64.
 Address first_in_subnet(Address host) {
   std::fill(host.end() - (is_ipv4(host) ? 1 : 8), host.end(), 0);
@@ -15,8 +17,23 @@ Address first_in_subnet(Address host) {
 }  // namespace
 
 Residents::Residents(const Route& route, Second second, SlotRange slots, const Spells& blind) : taps_(route.taps) {
-  read(route, true, second, slots, blind);
+  // The answers come first, since they show who is a bystander.
   read(route.reversed(), false, second, slots, blind);
+  read(route, true, second, slots, blind);
+  for (auto& [subnet, trails] : subnets_) {
+    for (Trail& trail : trails) std::ranges::sort(trail.one_sided, {}, &Sighting::at);
+  }
+}
+
+void Residents::note_crossing(const Address& host, std::span<const Sighting> sightings) {
+  NodeSet noted = 0;
+  for (const Sighting& seen : sightings) {
+    if (noted.contains(seen.node)) continue;  // A tap's copy may trail by long.
+    noted |= only(seen.node);
+    auto& [first, last] = crossings_.try_emplace({host, +seen.node}, seen.at(), seen.at()).first->second;
+    first = std::min(first, seen.at());
+    last = std::max(last, seen.at());
+  }
 }
 
 void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind) {
@@ -36,12 +53,19 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       const Address& host = is_to_hosts ? flow.dst : flow.src;
       const size_t way = is_to_hosts ? 0 : 1;
       const std::array trails{&hosts_[host][way], &subnets_[first_in_subnet(host)][way]};
+      const bool is_bystander = is_to_hosts && subnets_[first_in_subnet(host)][1].one_sided.empty();
       if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) ||
           std::ranges::any_of(all.subspan(1), [&](const Sighting& one) { return side_of(one) != side_of(seen); })) {
         for (Trail* trail : trails) {
           trail->first_crossing = std::min(trail->first_crossing, seen.at());
           trail->last_crossing = std::max(trail->last_crossing, seen.at());
         }
+        if (is_bystander) bystanders_[seen.at()] = true;
+        // Taps that see each other's frames make one side look like two.
+        const auto is_routed = [&](const Sighting& one) { return hop_limit_of(one) != hop_limit_of(seen); };
+        if (!is_to_hosts || !(passed(route.arrival_stage()) || std::ranges::any_of(all, is_routed))) return;
+        note_crossing(host, all);
+        if (at_ends != nullptr) note_crossing(host, at_ends->within(route.departure_stage(), slots));
         return;
       }
       // An answer that never arrived may have come from a blind far site, and been lost inside the hub.
@@ -53,6 +77,7 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       if (from >= time_of(slots.begin) && to < time_of(slots.end) &&
           blind.find(from, to, taps_[seen.node].site) == nullptr) {
         for (Trail* trail : trails) trail->one_sided.push_back(&seen);
+        if (is_bystander) bystanders_.try_emplace(seen.at(), false);
       }
     });
   }
@@ -65,6 +90,33 @@ bool Residents::has(const Address& host, const Sighting& seen, ptrdiff_t fewest)
   return show_a_move(found->second, seen, fewest) ||
          ((seen.at() > subnet[0].last_crossing || seen.at() < subnet[0].first_crossing) &&
           show_a_move(subnet, seen, fewest));
+}
+
+bool Residents::was_to_cross(const Address& host, const Sighting& first, const Sighting& seen) const {
+  const auto crossed = crossings_.find({host, +first.node});
+  if (crossed != crossings_.end()) {
+    // A very slow packet may cross long after the move, but its source saw it in its turn.
+    const auto [earliest, latest] = crossed->second;
+    if (first.at() > earliest && first.at() < latest && (&first != &seen || latest - first.at() < usual_longest_delay))
+      return true;
+  }
+  // While the hub passes nothing on, the crossings cannot date a move. Only the answers can.
+  const auto subnet = subnets_.find(first_in_subnet(host));
+  if (subnet == subnets_.end() || !is_in_an_outage(seen)) return false;
+  const auto& [to, from] = subnet->second;
+  if (from.one_sided.empty()) return false;
+  if (seen.at() > from.one_sided.back()->at()) return seen.at() < to.last_crossing;
+  // The first answer is to the last packet before it.
+  const auto next = std::ranges::upper_bound(to.one_sided, seen.at(), {}, &Sighting::at);
+  return next != to.one_sided.end() && (*next)->at() < from.one_sided.front()->at();
+}
+
+bool Residents::is_in_an_outage(const Sighting& seen) const {
+  auto next = bystanders_.lower_bound(seen.at());
+  for (int stopped = 0; stopped < fewest_in_an_outage; ++stopped, ++next) {
+    if (next == bystanders_.end() || next->second) return false;
+  }
+  return true;
 }
 
 bool Residents::show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const {

@@ -18,6 +18,9 @@ class Residents {
 
   /// Whether the host lived at the sighting's site then, by at least so many packets each way.
   [[nodiscard]] bool has(const Address& host, const Sighting& seen, ptrdiff_t fewest) const;
+  /// Whether a packet to the host was still meant to cross the hub, or again, whatever move lies near. `first` is its
+  /// first sighting anywhere, and `seen` the hub's.
+  [[nodiscard]] bool was_to_cross(const Address& host, const Sighting& first, const Sighting& seen) const;
 
  private:
   /// One direction's packets, by when a hub saw them.
@@ -29,11 +32,17 @@ class Residents {
   using Trails = std::array<Trail, 2>;  // To some hosts, and from them.
 
   [[nodiscard]] bool show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const;
+  [[nodiscard]] bool is_in_an_outage(const Sighting& seen) const;
+  void note_crossing(const Address& host, std::span<const Sighting> sightings);
   void read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind);
 
   std::span<const Tap> taps_;
   std::map<Address, Trails> hosts_;
   std::map<Address, Trails> subnets_;  // Sampling may leave each host of one that has moved with too few packets.
+  /// When a probe saw the first and the last of the packets that crossed to a host.
+  std::map<std::pair<Address, Node>, std::pair<Time, Time>> crossings_;
+  /// Whether each packet crossed, of those to the subnets that never answer from a hub.
+  std::map<Time, bool> bystanders_;
 };
 
 }  // namespace sojourn::match

@@ -1,5 +1,7 @@
 #include "match/legs/step_book.h"
 
+#include "match/notices/heed.h"
+
 namespace sojourn::match {
 
 void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered) {
@@ -129,6 +131,12 @@ void StepBook::decide(const Missing& missing) {
   } else {
     decide_without_wan(packet, missing, next, {since, until});
   }
+  if (packet.fate == Fate::lost && (next & route_.on_the_way) != 0) {
+    if (const NodeSet leaky = next & route_.on_the_way & suspected()) {
+      packet.lost_fragments = 0;
+      packet.give_up(Reason::inconclusive, leaky);
+    }
+  }
   if (packet.fate != Fate::lost) packet.later_fragments = 0;
 }
 
@@ -154,6 +162,14 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
   } else {
     packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
   }
+}
+
+/// The probes that seem to miss many packets. It waits for the reviews of those that were out of touch.
+NodeSet StepBook::suspected() {
+  if (suspected_) return *suspected_;
+  NodeSet nodes = 0;
+  for (const Blindness& leak : noticed_leaks(window_, window_.to)) nodes |= leak.nodes;
+  return suspected_.emplace(nodes);
 }
 
 /// The probes that other lanes have caught missing packets (docs/leaky-taps.md).

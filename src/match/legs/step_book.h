@@ -47,6 +47,7 @@ class StepBook {
   void decide(const Missing& missing);
   void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait);
   NodeSet noticed();
+  [[nodiscard]] NodeSet suspected();
 
   const Route& route_;
   Window& window_;
@@ -54,6 +55,7 @@ class StepBook {
   Steps& steps_;
   Patience patience_{window_};
   std::vector<Missing> missing_;
+  std::optional<NodeSet> suspected_;
   std::optional<NodeSet> noticed_;
 };
 

@@ -231,7 +231,8 @@ class StepFollower {
     const Visit& last = journey.back();
     return route_.on_the_way.contains(last.node()) &&
            (journey.size() < 2 || !route_.taps[last.node()].site.contains(journey[journey.size() - 2].node())) &&
-           itinerary_.lives_there(burst.group->flow, last, Role::comes);
+           itinerary_.lives_there(burst.group->flow, last, Role::comes) &&
+           !itinerary_.was_to_cross(burst.group->flow, journey);
   }
 
   /// For a missing packet of a group, last seen coming to a hub. That may be the hub's own copy, while this path's went
@@ -266,10 +267,12 @@ class StepFollower {
     Journey journey = itinerary_.trace(burst, &sender.sent, std::move(on_the_way), arrival);
     // Its host has moved to the hub where it was last seen, so it has no transit there.
     if (ruling.fate == Fate::unknown &&
-        ((ruling.reason == Reason::address_moved && journey.back().role == Role::comes) ||
+        ((ruling.reason == Reason::address_moved && journey.back().role == Role::comes &&
+          !itinerary_.was_to_cross(burst.group->flow, journey)) ||
          ends_at_a_hub(burst, journey))) {
+      const bool is_torn = route_.on_the_way.contains(journey.back().node()) && itinerary_.is_torn(journey.back());
       journey.pop_back();
-      return book_.add_steps(burst, journey, &got_across);
+      return book_.add_steps(burst, journey, is_torn ? &ruling : &got_across);
     }
     if (arrival == nullptr && follow_past_a_receiver(burst, journey, ruling)) return;
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
@@ -286,6 +289,20 @@ class StepFollower {
     }
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
     book_.add_steps(burst, journey, &ruling);
+    doubt_the_arrival(journey);
+  }
+
+  /// For a journey that has just been booked. The last leg may have lost the packet, while a twin left unseen and went
+  /// direct.
+  void doubt_the_arrival(const Journey& journey) {
+    if (journey.size() < 2 || !route_.arrivals().contains(journey.back().node())) return;
+    const Visit& from = journey[journey.size() - 2];
+    if (!route_.on_the_way.contains(from.node()) || !book_.is_own(from)) return;
+    Packet& packet = book_.packets_of(from).back();
+    const Blindness* blind = packet.arrival != nullptr ? hiding_a_twin(from, journey.back()) : nullptr;
+    if (blind == nullptr || !itinerary_.may_come_direct(journey.back())) return;
+    packet = {.sent = packet.sent, .group = packet.group};
+    packet.give_up(blind->reason, blind->nodes);
   }
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
@@ -349,21 +366,32 @@ class StepFollower {
     packet.is_repeat = ruling.is_repeat;
   }
 
+  /// The last leg may itself have cut the datagram into fragments.
+  bool arrives_torn(const Burst& burst, const Visit& arrival) {
+    const uint8_t came = book_.later_fragments(arrival);
+    const uint8_t passed = burst.on_the_way.front().later_fragments;
+    if (passed > 0 && came <= passed) return came < passed;
+    if (!fragments_) fragments_.emplace(window_);
+    return fragments_->is_torn(route_.arrival_stage(), *arrival.group, *arrival.seen);
+  }
+
   /// The source's taps did not see it, or took it for a copy.
   void follow_stranger(const Burst& burst) {
     if (burst.on_the_way.empty()) return;
     std::optional<Visit> arrival;
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
-    const bool is_torn = arrival && book_.later_fragments(*arrival) < burst.on_the_way.front().later_fragments;
+    const bool is_torn = arrival && arrives_torn(burst, *arrival);
     const Journey journey =
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
     if (ends_at_a_hub(burst, journey)) return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
     const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
                                !(is_single(arrival->nodes) && makes_copies(arrival->node()));
+    // With no departure to count them by, one tap's copies may be identical packets that were sent back to back.
+    const bool may_be_a_run = journey.front().extra_copies > 0 && is_single(journey.front().nodes);
     // It may be a slow packet, or a late copy of one that has been counted.
     if (burst.has_twins || (arrives_twice && !passes_once(burst, journey)) || has_an_unseen_copy(burst) ||
-        has_twins_on_the_way(burst, journey)) {
+        has_twins_on_the_way(burst, journey) || may_be_a_run) {
       for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
     } else if (arrives_twice) {
       // Only its last leg is in doubt.
@@ -377,6 +405,7 @@ class StepFollower {
       follow_datagram(burst, journey, unsure);
     } else {
       book_.add_steps(burst, journey, nullptr);
+      doubt_the_arrival(journey);
     }
   }
 
@@ -428,9 +457,20 @@ class StepFollower {
       const bool passes_on = std::ranges::any_of(sides, [&](const Journey& other) {
         return other.front().role == Role::goes && site.contains(other.front().node());
       });
+      // Or while it never had them all.
+      const auto has_each = [&](const Journey& other) {
+        return site.contains(other.front().node()) && frames_in(other) >= frames_in(burst.sent);
+      };
+      const bool may_be_bypassed = !burst.arrived.empty() && std::ranges::none_of(sides, has_each) &&
+                                   itinerary_.may_come_direct(burst.arrived.front());
+      // A frame too many may be a twin that left while the source was blind, and was lost.
+      const bool knows_all =
+          sure == std::ssize(senders) &&
+          (frames_in(side) <= frames_in(burst.sent) ||
+           itinerary_.ends_blind()[0].find(side.front().at() - usual_longest_delay, side.back().at()) == nullptr);
       add_frames(burst, side, packets,
                  all_arrived && !has_an_unseen_copy(burst) &&
-                     ((is_one_row && sees_all && passes_on) || sure == std::ssize(senders)));
+                     ((is_one_row && sees_all && passes_on && !may_be_bypassed) || knows_all));
     }
   }
 
@@ -486,6 +526,7 @@ class StepFollower {
   Window& window_;
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
+  std::optional<Fragments> fragments_;  // Of the path's ends.
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
 };
