@@ -53,8 +53,20 @@ The newer build also has all other work since 0835622b, so **the gain is not the
 
 Calm matching is thus 10 µs a record. At 30 sites, scouting took a third of judging and pairing across NAT a quarter, which overlap.
 
+## One backlog job beside a late shard
+
+We tried this at `--sites 60 --fraction 0.02 --duration 30`, on 14 cores of a busy machine, with all 12 collectors stopped for 5 s. It showed no gain, and was not kept.
+
+| Build | p99 to final, s |
+|---|---|
+| Unchanged | 15.4 |
+| With that job, and [repeated answers](cost-of-faults.md#a-blackout) | 15.8 |
+| And with more backlog runs | 13.9; with logging added, 11.7 and 6.2 |
+
+The last two runs differ only in their logging and in the machine's other load, so the spread hides any gain.
+In the slower one, old seconds counted as unscouted again after all had been read, and reviews stayed open for 8 s. Why they did is not known.
+
 ## Not built
 
-- One backlog job beside a late shard, while most threads are idle.
 - Keeping the short wait for a probe that was always live, once its second is over 13 s old.
 - Not scouting a second again when it is judged for its reviews.
