@@ -112,6 +112,9 @@ Single bugs have [their own index](bugs/index.md).
 - [Overload must not feed itself](overload.md)
 - [The first thinning is sized by the lag](first-thinning.md)
 - [What a stall costs](stalls.md)
+- [Where a record's time goes in 0.7.0](roofline-0.7.md)
+- [What a fault costs in judging](cost-of-faults.md)
+- [The listings of open pages](listings-of-open-pages.md)
 - [Scouts that are late](late-scouts.md)
 - [Reviews are read by key, and expire](bounded-reviews.md)
 - [Judging only the lanes that have traffic](active-lanes.md)
