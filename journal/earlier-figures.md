@@ -230,3 +230,93 @@ unlike causes. [The checker changed too](checker-changes.md). On 0.4.0, 2 of 2,9
 | One flow's day, by second, with a warm cache | 620 ms | 0.2.0 | Busy | 1 s |
 
 The goal of 25 M records/s from 1,250 sites was not tried.
+
+## 0.5.0 and 0.6.0
+
+### The reference load on 0.5.0 and 0.6.0
+
+`sojourn bench --duration 100 --flow-seconds 1 --seed 83` on the idle machine, three runs of each release in turn. Generators make only the
+packets that sampling keeps. Roll-ups begin after 95 s, and the goal for cores is set over 200 s, so these runs flatter CPU and stored bytes.
+
+| Measure | 0.6.0, at f4fdee43 | 0.5.0 | Goal |
+|---|---|---|---|
+| Wrong answers | **One untrue reason**, in one of the three runs: [reference-reason](bugs/reference-reason.md) | None | None |
+| Packets decided | 99.9994% | The same | 99.9% |
+| Time to final, p99 | 2.37 s | 2.36 s | No worse |
+| Time to final, max | 2.87 to 2.94 s | 2.86 to 2.93 s | 10 s |
+| Median with nothing unmatched and good clocks | 0.61 s | 0.59 s | No worse: **missed** by 0.02 s |
+| Collectors' cores, steady | 6.27 to 6.51 | 5.02 to 5.29 | 1.3: **missed** |
+| etcd's cores, steady | 0.67 to 0.74 | 0.62 to 0.64 | 0.3: **missed** |
+| All probes' cores, steady | 6.19 to 6.39 | 5.65 to 6.10 | |
+| Largest collector | 781 to 800 MiB | 750 to 786 MiB | 1 GiB |
+| Wire bytes a record, with TLS, TCP and IP | 9.79 | 9.67 | 10. A small probe's [witnesses](../docs/formats/batch.md#evidence) take it to about 190: a [known issue](../README.md#known-issues). |
+| Stored bytes a record, for one copy | 3.37 to 3.42 | 3.32 to 3.38 | 2: **missed** |
+| Reports in a link's busiest 100 ms: at least; as the relay read them | 0.88 to 0.89%; 1.03 to 1.05% | 0.89%; 1.02 to 1.17% | Under 1%. The relay's stalls bunch bytes; `one-site`, below, meters a real link. |
+| Reading the matrix, p99, mostly from its cache | 8 to 13 ms | 6 to 10 ms | |
+| Reading the minute's worst 100 flows, slowest | 0.50 to 0.55 s | 0.48 to 0.52 s | 200 ms: **missed** |
+| Reading a site's last 5 s, p99 | 96 to 98 ms | 68 to 83 ms | |
+
+The fixes cost the collectors about **23% more CPU** in those runs, and the probes 3%, by the medians.
+
+The same comparison at 0cd6e41f ran on a host that kept the machine's cores waiting, above all in the first run of each release. There the collectors took **29% more**, and the probes 7%.
+One of 0.6.0's three runs again had one untrue reason. The longest times to final were **11.5**, 3.5 and 2.9 s, against 7.3, 3.0 and 2.9 s for 0.5.0.
+
+This is `sojourn bench --duration 30 --flow-seconds 1 --seed 8801` on the idle machine, three runs of each in turn. None had a wrong answer. The goal of 2.5 times fewer cores is **missed**.
+
+| Measure | 9fad07a0 | 0.6.0 |
+|---|---|---|
+| Time to final: median; p99 | **0.75 to 0.80 s**; 2.35 to 2.36 s | 0.60 to 0.62 s; 2.34 to 2.35 s |
+| Collectors' cores, steady | **5.49 to 5.99** | 5.48 to 5.80 |
+| etcd's cores, steady | 0.41 to 0.44 | 0.63 to 0.67 |
+| All probes' cores, steady | **6.18 to 6.44** | 5.69 to 5.92 |
+| Largest collector; largest probe, MiB | 757 to 779; **64 to 65** | 733 to 748; 48 to 49 |
+| Stored bytes a record | **3.57 to 3.60** | 2.96 to 3.02 |
+| Reports in a link's busiest 100 ms: at least; as the relay read them | 0.88%; 1.02 to 1.06% | 0.88%; 1.01 to 1.19% |
+
+These probes read streams. One on a hardware NIC [waits for the driver's drop count](../docs/capture-health.md), which adds 1 s by design. That was not timed.
+
+### Faults on 0.5.0 and 0.6.0
+
+On one machine, at 277cb644: `CORES=N DISK=8g bench/machines/rehearse OUT CASE`, one run each, with two of the 32 cores doing other work. No row differed from the truth.
+The rig's generators and readers need about 15 cores of their own, or [their lateness counts as the cluster's](bugs/crowded-rehearsal.md).
+
+| Case | Cores a collector | Live seconds' time to final, max | Also | Most memory, MiB |
+|---|---|---|---|---|
+| `second-fault` | 4 | 3.3 s | The returning collector's stream of all sites took **19 s** to catch up | **1,086** |
+| `ten-sites` | 4 | 4.6 s | Live again in **6.3 s**, backlog in **65 s** | 963 |
+| `ten-sites` | 5 | 7.9 s | Live again in **6.6 s**, backlog in 58 s. A few rows were **late** at single collectors. | **1,025** |
+| `blackout` | 5 | 8.6 s | Live again in **8.9 s**, backlog in 58 s. Many rows were **late** at single collectors. | **1,036** |
+
+A collector's peak memory [does not grow](bugs/K82.md) with an outage of 30 s or 5 minutes, at 12 sites.
+
+The rest are cases of [`bench/machines/play.py`](../docs/promises.md#on-separate-machines) at 90a884b, a build of 0.5.0, one run each, on separate machines with 8 GiB disks.
+Collectors are in one centre, or in three that are 70 ms apart. Sites are up to 300 ms away, and the far ones lose 0.1% of what they send.
+Times are at whichever collector had the rows first: the worst for the 30 s after a fault, or the whole run where there is none. They leave out an outage's
+own seconds, which are the backlog. The machines' traffic passes a tunnel that takes some of their cores, and their speed varies.
+
+**No row differed from the truth, and no reader saw a final row change.** The goals are a max of 10 s, a p99 of 5 s with one collector lost,
+live again in 5 s, a backlog final in 60 s, and at most 1,024 MiB a collector. Misses are in bold.
+
+| Case | Centres | Time to final: p99, max | Also | Most memory, MiB |
+|---|---|---|---|---|
+| `calm` | 3 | 3.2, 4.6 s | | 845 |
+| `kill`: a collector and its etcd member | 3 | 3.4, 4.6 s | | **1,051** |
+| `freeze-and-cut`: one collector frozen, then another cut off from its peers | 3 | 4.7, 6.6 s | The worst reader waited 8.8 s | **1,362** |
+| `disks`: one emptied, one slow | 3 | 3.9, 5.5 s | | **1,188** |
+| `replace`: a power loss, and back at once with an empty disk | 3 | 4.0, 6.3 s | | **1,146** |
+| `second-fault`, during a catch-up | 3 | 4.4, 5.4 s | The returning collector's stream of all sites took about **24 s** to catch up | **1,737** |
+| `blackout`: all three lose power | 3 | 5.0, **17.4 s** | Live again in **10.3 s**, backlog in 39 s | **1,281** |
+| `no-etcd`, for 25 s | 3 | 3.2, 3.9 s | Live again in 4.3 s, backlog in 37 s. Some of the backlog's rows reached one collector **over 1 s** after another. | **1,232** |
+| `dead-probe` | 1 | 2.8, 3.4 s | Its rows were final 5.9 s after `retire` | 877 |
+| `one-site`, 300 ms away, cut off for 30 s, then a collector killed | 1 | 3.0, 4.4 s | Live again in 5.0 s, backlog in 37 s. Reports took at most 0.89% of its link in any 100 ms. | **1,059** |
+| `ten-sites`, cut off for 30 s | 1 | 4.0, 6.4 s | Live again in 4.3 s, backlog in 36 s | **1,059** |
+| `ten-sites` | 3 | 6.0, 9.6 s | Live again in **5.6 s**, backlog in 47 s | **1,263** |
+| `steady`: `ten-sites` without its fault | 3 | 3.2, 5.6 s | Catching up took **1.39 times** this memory, against a goal of 1.25 | 908 |
+| `every-disk`, emptied in turn | 3 | 3.8, 5.2 s | | **1,275** |
+| `stolen-cpu`: two collectors lose a third of their CPU | 3 | 4.8, 7.3 s | | **1,398** |
+| `overload`: one core a collector for a minute | 1 | At least **57, 60 s** after it | All was final about **100 s** after it | **1,414** |
+
+**The promise of 10 s is broken** for 17 groups of rows just after the restart in `blackout`, after `overload`, and at single collectors in `second-fault` and `no-etcd`.
+
+`ten-sites` also filled those disks in 3 of 10 runs of other builds, with seconds of up to **38 s**. 0.6.0 [frees input sooner](bugs/K63.md), and has not been run on separate machines.
+The journal has [every run](separate-machines.md#after-040-rows-stay-right-and-catching-up-is-slower) and [the causes](links-between-collectors.md).

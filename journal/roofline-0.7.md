@@ -1,7 +1,7 @@
 # Where a record's time goes in 0.7.0
 
 **Problem.** A record cost about 1,400 ns at the reference load. The floor is about 60: 19 for TLS, 5 for TCP, 8 for disks, 5 for hashes, 9 to decode, 9 to join, and 6 to tally and encode.
-The goal was 2.5 times fewer cores, and it is **missed**. At 5.5 to 6.0 cores, a record still costs 1,400 to 1,500 ns. Fixes and features first [added over a third](yardsticks.md#the-cost-before-any-speed-work), and the speed work won about that back.
+The goal was 2.5 times fewer cores, and it is **missed**. Over 200 s, collectors take 5.9 to 6.2 cores against 0.6.0's 6.0 to 6.4, or about 1,500 ns a record. Fixes and features first [added over a third](yardsticks.md#the-cost-before-any-speed-work), and the speed work won about that back.
 
 ## Profile
 
@@ -51,7 +51,7 @@ These are the entries' own figures. Their loads differ, so they do not add up.
 | Whole huge pages | 3 to 5% of a collector's CPU, for more memory | [whole-huge-pages](whole-huge-pages.md) |
 | Cheaper decoding | 3,794 to 3,736 M instructions | The same |
 | Reviews read by key | Not measured at size | [bounded-reviews](bounded-reviews.md) |
-| Sort one instant (54c58f08); plain packets in ledgers (940f5cfd) and beside a blind spell (82849fb1) | No figure in their commits | |
+| In a blind spell: sort only ties; enter plain packets in ledgers at once; keep those beside it plain | 656 to 158; 8,965 to 2,788; 4,128 to 2,423 M instructions | [cost-of-faults](cost-of-faults.md) |
 | Shortcuts for long sums | A day's worst flows by loss, 496 to 11 ms | [long-sums](long-sums.md) |
 | Weeks; then counts for rows not shown | A year's report, 4.55 to 1.12 and 0.86 CPU s | [long-queries](long-queries.md) |
 | Dense minutes | 159 to 84 MB a minute, for twice the CPU to write | [dense-minutes](dense-minutes.md) |
