@@ -25,11 +25,20 @@ These are in `tests/known/mixes`. No test builds a second truth for any of them,
 
 | Mix | Wrong | Needs | Guess |
 |---|---|---|---|
-| 201000019 | False loss, 6 rows | Only the public tunnel, which takes a tenth of the hosts from the start | Too few packets beside 10% loss. It may be the first limit in `docs/limits.md`. |
-| 203000158, watched share 0.9 | One false loss | Only the public tunnel, which lasts 0.68 s | It may have brought one frame, which `is_lone` discounts: the same limit. |
-| 201000117 | One false loss | Both tunnels: one in the WAN, and one in egress until 1.83 s | The flow crosses after the egress tunnel ends, while the other keeps the cover high, and so has an alibi. |
-| 201000359 | False loss, 6 rows | The steady tunnel, and the public NAT that ends at 4.78 s | Traced packets count as crossing beside the tunnel, and give their flows an alibi once those are back in it. |
 | 201000190 | One delay is 19 ms over the true maximum | | The leaky first tap missed the twin that arrived. It may be the limit "A first tap misses a twin". |
 
 Forty more mixes (`mix.py m 40 --first 205000000 --routes 1 --detours 0.5`) score the same before and after the three fixes.
 Two are wrong, and were not traced: short counts in 205000020, [since fixed](legs.md#a-fourth-pass) with the other mixes of hubs, and untrue reasons in 205000035.
+
+## Mixes with detours
+
+75c27b8c fixed 201000117 and 359, where a match gave an alibi though the tunnel then had the whole lane, and three mixes in which a third site's tunnel passed for the lane's own.
+201000019 and 203000158 each brought one frame, which is the first limit in `docs/limits.md`. Its test has no case with a watch.
+
+Of 1,200 further mixes (`--detours 1`; 700 from 211000000 and 500 from 212000000), 46 had a wrong row before that commit and 35 after. These are not traced, and have no test yet:
+
+- False loss: 211000050, 148, 181, 593, 660 and 669; 212000135, 315, 360, 416 and 471.
+- Double counts: 211000578, and 212000339, which has false loss too.
+- A delay outside its bound: 212000083.
+
+In `simulate --mode routes`, seeds 7007 and 7025 have a final transit row that omits one loss. Seed 7019 newly leaves one packet undecided.
