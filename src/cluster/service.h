@@ -6,7 +6,7 @@
 
 #include "base/etcd_member.h"
 #include "batch/link/report_sink.h"
-#include "cluster/charter/former_files.h"
+#include "cluster/former_files.h"
 #include "cluster/schedule/load.h"
 #include "results/query.h"
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/level.h"
-#include "cluster/charter/former_files.h"
 #include "cluster/charter/reign.h"
+#include "cluster/former_files.h"
 #include "store/inventory.h"
 
 namespace sojourn::cluster {

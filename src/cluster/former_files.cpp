@@ -1,4 +1,4 @@
-#include "cluster/charter/former_files.h"
+#include "cluster/former_files.h"
 
 #include <zstd.h>
 
