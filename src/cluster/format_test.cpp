@@ -29,10 +29,10 @@ TEST(CollectorFormat, DISABLED_WriteFixture) {
   ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));
   ASSERT_EQ(rig.unacknowledged(), 0);
   rig.crash("c1", false);
-  fakes::save_fixture("collector-v5b", *rig.servers["c1"].disk);
+  fakes::save_fixture("collector-v6", *rig.servers["c1"].disk);
   fakes::FakeDisk registry;
   or_throw(save_whole(registry, "entries", pack(registry_format, rig.world.etcd().entries)));
-  fakes::save_fixture("etcd-v5b", registry);
+  fakes::save_fixture("etcd-v6", registry);
 }
 
 class ReleasedCollector : public testing::TestWithParam<std::string> {
@@ -77,12 +77,12 @@ class ReleasedCollector : public testing::TestWithParam<std::string> {
     EXPECT_EQ(rig.await_final("c1", begin, end, 20s), "");
     const Status status = rig.status("c1");
     EXPECT_THAT(status.problems, testing::IsEmpty());
-    EXPECT_EQ(status.probes.front().retired, GetParam() == "v5b");
+    EXPECT_EQ(status.probes.front().retired, GetParam() >= "v5b");
   }
 
   Rig rig{2, 1, 3};
 };
-INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5", "v5b"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5", "v5b", "v6"));
 
 TEST_P(ReleasedCollector, OpensBesideItsEtcd) {
   fakes::FakeDisk registry;

@@ -74,15 +74,42 @@ constexpr Format fixture_format{"the fixture", 1};
 class ArchiveFormat : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
                          testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2",
-                                         "tests/fixtures/archive-v3", "tests/fixtures/archive-v4"));
+                                         "tests/fixtures/archive-v3", "tests/fixtures/archive-v4",
+                                         "tests/fixtures/archive-v6"));
+
+const config::FlowFilter watched{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
+
+/// The rows of a report on paths and a watch, over a day and a week.
+std::string long_sums(const samples::Replica& replica) {
+  std::string text;
+  for (const Second length : {86'400, 604'800}) {
+    const results::Query paths{
+        .start = samples::midnight, .end = samples::midnight + length, .step = 0, .by_carrier = true};
+    results::Query watch = paths;
+    watch.kind = RowKind::flow;
+    watch.flows = {watched};
+    watch.pools = true;
+    for (const results::Query& query : {paths, watch}) {
+      const results::Answer answer = replica.read(query);
+      EXPECT_THAT(texts_of(answer.unavailable), testing::IsEmpty());
+      EXPECT_FALSE(answer.rows.empty());
+      for (const results::Row& row : answer.rows) append_line(text, row, results::TextFormat::jsonl);
+    }
+  }
+  return text;
+}
 
 TEST(ArchiveFixture, DISABLED_WriteFixture) {
   samples::Replica replica;
+  replica.archive->set_watches(
+      {{0, std::make_shared<const config::Network>(config::Network{.watches = {{"voice", watched}}})}});
   replica.retention = {.flow_seconds = 5h, .flow_minutes = 20h};
   std::mt19937_64 random(2);
   samples::ChainMaker maker(0);
   for (Second block = 0; block < 31; ++block) {
-    const Second time = samples::midnight + block / 2 * 700 + block % 2;
+    // Days and weeks are summed only once later ones have rows.
+    const Second day = block < 20 ? 0 : (block - 20) / 2 * 2;
+    const Second time = samples::midnight + day * 86'400 + block / 2 * 700 + block % 2;
     std::array verdicts{samples::random_verdict(random, time, "ops", "north", 5),
                         samples::plain_verdict(random, time, "north", "ops", 12)};
     if (auto& wan = verdicts.front().segments.at(1).entries; block % 3 == 0 && !wan.empty())
@@ -97,8 +124,9 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
   Files files;
   for (const FileInfo& file : or_throw(replica.disk->list("")))
     files[file.name] = or_throw(or_throw(replica.disk->open(file.name))->read(0, file.size));
-  std::ofstream("tests/fixtures/archive-v4.files", std::ios::binary) << text_of(pack(fixture_format, files));
-  std::ofstream("tests/fixtures/archive-v4.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v6.files", std::ios::binary) << text_of(pack(fixture_format, files));
+  std::ofstream("tests/fixtures/archive-v6.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v6.sums") << long_sums(replica);
 }
 
 void load(samples::Replica& replica, const std::string& fixture) {
@@ -106,6 +134,15 @@ void load(samples::Replica& replica, const std::string& fixture) {
     or_throw(or_throw(replica.disk->create(name))->append(bytes));
   }
   replica.reopen();
+}
+
+TEST(ArchiveFixture, GivesTheSameLongSums) {
+  samples::Replica replica;
+  load(replica, "tests/fixtures/archive-v6");
+  EXPECT_EQ(long_sums(replica), text_of(content_of("tests/fixtures/archive-v6.sums")));
+  EXPECT_FALSE(replica.archive->suspects_damage(0));
+  for (const std::string tier : {"pathdays", "pathweeks", "poolweeks", "episodeweeks"})
+    EXPECT_FALSE(or_throw(replica.disk->list("results/0/" + tier)).empty()) << tier;
 }
 
 /// Gives the rows of that step, as the API asks for them when the file has always said 1 in `one_in`.
