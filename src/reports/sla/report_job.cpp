@@ -223,8 +223,7 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   /// A watch's line takes its time from its path's rows. They were read earlier, and may have left out other seconds,
-  /// so
-  /// another carrier's watch can have crossed this one though its path had not.
+  /// so another carrier's watch can have crossed this one though its path had not.
   [[nodiscard]] bool watches_need_bare_paths() const {
     const std::string carrier = request_.query.focus.value_or("");
     if (carrier.empty()) return false;

@@ -201,6 +201,46 @@ TEST_F(StoredSums, OfANewWatchAreAddedToOldHoursAndOutliveTheFlowsOnEveryReplica
   EXPECT_TRUE(has_any(answer.unavailable, {results::Omission::Kind::expired}));
 }
 
+/// As after an upgrade: the hours have no pools, and their minutes are due to expire.
+class UnpooledMinutes : public StoredSums {
+ protected:
+  UnpooledMinutes() {
+    add_days();
+    replica_.retention.flow_seconds = 1h;
+    for (int hours = 0; hours < 3; ++hours) settle(replica_, 1h);
+    replica_.reopen();
+    replica_.retention.flow_minutes = -1s;
+    replica_.archive->set_watches(watching({{"voice", watched}}, {window_}));
+  }
+
+  const config::Maintenance window_{midnight + 600, midnight + 1800};
+};
+
+TEST_F(UnpooledMinutes, ExpireOnlyOnceTheyArePooled) {
+  settle(replica_);
+  ASSERT_TRUE(has_any(replica_.read(whole(RowKind::flow)).unavailable, {results::Omission::Kind::expired}));
+  for (Query query : {of_the_watch(), whole(RowKind::path)}) {
+    query.by_carrier = true;
+    query.exclusions = {{window_.start, window_.end}};
+    expect_same(query);
+  }
+}
+
+TEST_F(UnpooledMinutes, StillGiveWayToTheCap) {
+  const size_t before = files_named(replica_, "minutes");
+  replica_.retention.disk_cap_bytes = 1;
+  settle(replica_);
+  EXPECT_LT(files_named(replica_, "minutes"), before);
+}
+
+TEST_F(UnpooledMinutes, StillGiveWayOnAFullDisk) {
+  const size_t before = files_named(replica_, "minutes");
+  replica_.retention.disk_cap_bytes = UINT64_MAX;
+  replica_.disk->set_capacity(0);
+  std::ignore = replica_.archive->maintain({}, replica_.retention);
+  EXPECT_LT(files_named(replica_, "minutes"), before);
+}
+
 TEST_F(StoredSums, OfAReportAreTheSameBytesFromEveryTierEvenWhereAWindowCutsAnHour) {
   const config::Maintenance window{midnight + 7 * hour + 600, midnight + 24 * hour + 1800};
   add_days();

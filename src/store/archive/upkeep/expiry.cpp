@@ -83,7 +83,7 @@ std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier
 }  // namespace
 
 Result<bool> expire_some(Library& library, const config::Retention& retention, uint64_t cap, Second now,
-                         uint64_t stored_bytes) {
+                         uint64_t stored_bytes, const std::map<Shard, RangeSet>& unpooled) {
   const std::vector<HistoryPtr> histories = library.histories();
   const ByTier<Nanos> ages{retention.flow_seconds, retention.flow_minutes, retention.path_hours};
   ByTier<uint64_t> tier_bytes{};
@@ -99,6 +99,9 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
   // Minutes go only after their seconds, so those must give way for them too, if only one pack a call.
   bool minutes_are_held =
       exceeds_share(Tier::minutes) && candidates(histories, Tier::minutes, library.layout()).empty();
+  const auto is_unpooled = [&](const Candidate& one) {
+    return unpooled.contains(one.shard) && unpooled.at(one.shard).overlaps(one.heights.hull());
+  };
 
   std::map<Shard, ByTier<Expired>> expiring;
   for (const Tier tier : all_tiers) {
@@ -108,6 +111,7 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
       const bool makes_way = tier == Tier::seconds && std::exchange(minutes_are_held, false);
       const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
       if (!too_old && !too_much) break;
+      if (tier == Tier::minutes && !too_much && is_unpooled(candidate)) continue;
       Expired& expired = expiring[candidate.shard][index_of(tier)];
       expired.heights |= candidate.heights;
       expired.times |= times_in(library.reader(), candidate.holder);

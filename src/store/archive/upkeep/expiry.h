@@ -6,9 +6,9 @@
 
 namespace sojourn::store {
 
-/// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds. Returns whether what is left is
-/// still above the cap.
+/// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds. The minutes of the heights in
+/// `unpooled` go only for room, and not for their age. Returns whether what is left is still above the cap.
 [[nodiscard]] Result<bool> expire_some(Library& library, const config::Retention& retention, uint64_t cap, Second now,
-                                       uint64_t stored_bytes);
+                                       uint64_t stored_bytes, const std::map<Shard, RangeSet>& unpooled);
 
 }  // namespace sojourn::store

@@ -125,19 +125,33 @@ Result<LongSums::Job> LongSums::next_shortcut() {
   return Job();
 }
 
+std::vector<PackPtr> LongSums::unchecked_hours(const History& history) {
+  Notes& notes = notes_[history.shard];
+  if (pools_.empty() || notes.pooled_shelves.lock() == history.shelves) return {};
+  std::erase_if(notes.pooled, [](const auto& pack) { return pack.expired(); });
+  const RangeSet has_minutes = history.shelves->accounted(Tier::minutes);
+  std::vector<PackPtr> unchecked;
+  for (const auto& [first, pack] : history.shelves->packs[index_of(Tier::hours)]) {
+    if (!notes.pooled.contains(pack) && has_minutes.contains(pack->heights)) unchecked.push_back(pack);
+  }
+  if (unchecked.empty()) notes.pooled_shelves = history.shelves;
+  return unchecked;
+}
+
+std::map<Shard, RangeSet> LongSums::unpooled_heights() {
+  std::map<Shard, RangeSet> heights;
+  for (const HistoryPtr& history : library_.histories()) {
+    for (const PackPtr& pack : unchecked_hours(*history)) heights[history->shard].add(pack->heights);
+  }
+  return heights;
+}
+
 /// The oldest first, since their minutes are the next to expire.
 Result<LongSums::Job> LongSums::next_pooling() {
   std::vector<PackPtr> unchecked;
-  for (const HistoryPtr& history : pools_.empty() ? std::vector<HistoryPtr>() : library_.histories()) {
-    Notes& notes = notes_[history->shard];
-    if (notes.pooled_shelves.lock() == history->shelves || !is_whole(*history)) continue;
-    std::erase_if(notes.pooled, [](const auto& pack) { return pack.expired(); });
-    const RangeSet has_minutes = history->shelves->accounted(Tier::minutes);
-    const size_t before = unchecked.size();
-    for (const auto& [first, pack] : history->shelves->packs[index_of(Tier::hours)]) {
-      if (!notes.pooled.contains(pack) && has_minutes.contains(pack->heights)) unchecked.push_back(pack);
-    }
-    if (unchecked.size() == before) notes.pooled_shelves = history->shelves;
+  for (const HistoryPtr& history : library_.histories()) {
+    const std::vector<PackPtr> hours = unchecked_hours(*history);
+    if (!hours.empty() && is_whole(*history)) unchecked.insert(unchecked.end(), hours.begin(), hours.end());
   }
   std::ranges::stable_sort(unchecked, {}, &Pack::stamp);
   for (const PackPtr& pack : unchecked) {

@@ -1,4 +1,4 @@
-// Chooses and paces the work that nothing waits for: shortcuts, and the pools that older hours lack. It is the same
+// Chooses and paces the work that no reader waits for: shortcuts, and the pools that older hours lack. It is the same
 // work after an upgrade, after a new watch, on a new replica, and as each hour ends.
 #pragma once
 
@@ -19,6 +19,8 @@ class LongSums {
   [[nodiscard]] Result<> work(Second now, int64_t budget);
   /// Whether the last work() stopped only for its budget.
   [[nodiscard]] bool has_work_left() const { return has_work_left_; }
+  /// By shard, the heights whose hours may still need their minutes for a pool.
+  [[nodiscard]] std::map<Shard, RangeSet> unpooled_heights();
   /// For a shard whose files are taken away.
   void abandon(Shard shard);
 
@@ -41,6 +43,8 @@ class LongSums {
   Result<> drop_stale_shortcuts(const History& history, Notes& notes);
   Result<> look_at_shards(Second now);
   Result<Job> next_shortcut();
+  /// The packs of hours that may lack a pool which their minutes could give.
+  std::vector<PackPtr> unchecked_hours(const History& history);
   Result<Job> next_pooling();
   Result<> note_made(const Pack& pack);
 
