@@ -1,6 +1,7 @@
 #include "clock/excursions.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sojourn::clock {
 namespace {
@@ -12,6 +13,10 @@ constexpr double least_area = 20;
 constexpr size_t least_plateau = 3;
 constexpr size_t least_dip = 2;
 constexpr ptrdiff_t most_neighbours = 16;
+/// A hop has no other route, and its queues move its floor by less.
+constexpr Us least_dip_of_a_hop = 200;
+/// Packets that all keep from a lower floor by so many usual waits in all show that there was none.
+constexpr double refuting_area = 8;
 
 using Limits = std::span<const Limit>;
 
@@ -51,31 +56,65 @@ Limits clearest_run(Limits limits, double sign, size_t fewest) {
   return clearest;
 }
 
-std::optional<Excursion> excursion_of(Limits run, Limits all, const Leg& leg, double drift) {
+/// The limits just before a run, and those just after it.
+std::pair<Limits, Limits> neighbours_of(Limits run, Limits all) {
+  const Limits earlier = all.first(run.data() - all.data());
+  const Limits later = all.subspan(earlier.size() + run.size());
+  return {earlier.last(std::min(std::ssize(earlier), most_neighbours)),
+          later.first(std::min(std::ssize(later), most_neighbours))};
+}
+
+/// From the first limit that is nearer the fastest than the mean, to the last. A packet that met a queue cuts a dip in
+/// two, and clearest_run() then finds only a part, which does not stand out from the other.
+Limits deepest_dip(Limits all, Us fastest) {
+  Us excess = 0;
+  for (const Limit& limit : all) excess += limit.lead() - fastest;
+  const Us halfway = fastest + excess / static_cast<double>(all.size()) / 2;
+  Limits dip = all;
+  while (dip.front().lead() > halfway) dip = dip.subspan(1);
+  while (dip.back().lead() > halfway) dip = dip.first(dip.size() - 1);
+  // A few neighbours may all have met a queue.
+  const auto [before, after] = neighbours_of(dip, all);
+  const auto [fewer, more] = std::minmax({before.size(), after.size()});
+  return fewer >= least_plateau && more == most_neighbours ? dip : Limits();
+}
+
+/// Whether some of the run's packets are far faster than `floor`. The others' waits then do not matter.
+bool dips_plainly(Limits run, Us floor, Us waits, bool is_hop) {
+  const auto faster_by = [&](double usual_waits) -> size_t {
+    const Us clear = std::max(is_hop ? least_dip_of_a_hop : least_jump, usual_waits * waits);
+    return std::ranges::count_if(run, [&](const Limit& one) { return one.lead() <= floor - clear; });
+  };
+  return faster_by(standing_clear) >= least_dip || faster_by(standing_clear / 2) >= most_neighbours / 2;
+}
+
+std::optional<Excursion> excursion_of(Limits run, Limits all, const Leg& leg, double drift, bool is_rough) {
   if (run.empty()) return std::nullopt;
-  const Limits before = all.first(run.data() - all.data()).last(std::min(run.data() - all.data(), most_neighbours));
-  const Limits rest = all.subspan(run.data() + run.size() - all.data());
-  const Limits after = rest.first(std::min(std::ssize(rest), most_neighbours));
+  const auto [before, after] = neighbours_of(run, all);
   const Us rise = least_lead(run) - least_lead(before);
   const Us fall = least_lead(run) - least_lead(after);
   const Us depth = std::min(std::abs(rise), std::abs(fall));
   const Us larger = std::max(std::abs(rise), std::abs(fall));
   // Beside a single step, some packet's wait always makes a second edge.
   if (rise * fall <= 0 || depth < std::max(least_depth, larger / standing_clear)) return std::nullopt;
-  const Us waits = waits_of(before.size() > after.size() ? before : after);
+  Us waits = waits_of(before.size() > after.size() ? before : after);
+  // A rough dip's outermost packet may have waited so long that it lies among the neighbours, far under their floor.
+  if (is_rough && before.size() == after.size()) waits = std::min(waits, waits_of(before));
   const size_t slower = rise > 0 ? run.size() : std::min(before.size(), after.size());
   if (depth * static_cast<double>(slower) < least_area * waits) return std::nullopt;
 
   const Us Limit::*own = leg.own_clock();
   const Us drifted = drift * (after.back().*leg.other_clock() - before.front().*leg.other_clock());
   const Us size = larger + 2 * waits + drifted;
+  const bool is_level =
+      run.size() >= least_dip && depth >= std::max(least_jump, standing_clear * std::max(waits, waits_of(run)));
   return Excursion{.when = {before.back().*own - size, after.front().*own + size},
                    .surely = {run.front().*own, run.back().*own},
                    .depth = depth,
                    .size = size,
                    .forward = (rise > 0) != leg.outward,
-                   .is_plain = run.size() >= least_dip &&
-                               depth >= std::max(least_jump, standing_clear * std::max(waits, waits_of(run)))};
+                   .is_plain = is_level || (is_rough && dips_plainly(run, least_lead(run) + depth, waits, leg.is_hop)),
+                   .is_rough = is_rough};
 }
 
 }  // namespace
@@ -86,8 +125,10 @@ std::vector<Excursion> find_excursions(const Leg& leg, double drift) {
   if (leads.width() < least_depth) return {};
   const std::vector<Limit> limits = leg.in_order();
   std::vector<Excursion> found;
-  for (const Limits run : {clearest_run(limits, 1, least_plateau), clearest_run(limits, -1, 1)}) {
-    if (const auto excursion = excursion_of(run, limits, leg, drift)) found.push_back(*excursion);
+  for (const auto& [run, is_rough] :
+       {std::pair(clearest_run(limits, 1, least_plateau), false), std::pair(clearest_run(limits, -1, 1), false),
+        std::pair(deepest_dip(limits, leads.low), true)}) {
+    if (const auto excursion = excursion_of(run, limits, leg, drift, is_rough)) found.push_back(*excursion);
   }
   return found;
 }
@@ -104,12 +145,22 @@ Testimony testimony_on(const Excursion& excursion, const Leg& leg) {
   }
   if (outside.empty() || within.empty()) return Testimony::none;
   const auto nearest = outside.begin() + std::min(std::ssize(outside), most_neighbours);
-  std::ranges::partial_sort(outside, nearest, {},
-                            [&](const Limit& limit) { return std::abs(limit.*own - excursion.surely.middle()); });
+  const auto distance = [&](const Limit& limit) { return std::abs(limit.*own - excursion.surely.middle()); };
+  std::ranges::partial_sort(outside, nearest, {}, distance);
   const Us usual = least_lead({outside.begin(), nearest});
   const double sign = excursion.forward != leg.outward ? 1 : -1;
   const auto shows_it = [&](const Limit& limit) { return sign * (limit.lead() - usual) > excursion.depth / 2; };
   if (3 * std::ranges::count_if(within, shows_it) >= std::ssize(within)) return Testimony::confirms;
+  if (excursion.depth >= least_jump) {
+    const Us waits = waits_of({outside.begin(), nearest});
+    // A lone packet's excursion may fill little of the time between its neighbours.
+    if (excursion.surely.width() <= 0 && excursion.depth / 2 > standing_clear * waits &&
+        shows_it(std::ranges::min(within, {}, distance)))
+      return Testimony::confirms;
+    // Queues can hide that packets seem faster, though not that they seem slower.
+    const Us above = least_lead(within) - (usual - excursion.depth);
+    if (sign < 0 && above * static_cast<double>(within.size()) < refuting_area * waits) return Testimony::none;
+  }
   // Beside its step back the clock reads the same twice, so a packet or two from there may have passed outside it.
   const auto is_inside = [&](const Limit& limit) {
     return excursion.forward ? limit.*own < asked.high - excursion.size : limit.*own > asked.low + excursion.size;

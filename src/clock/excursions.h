@@ -16,9 +16,10 @@ struct Excursion {
   Us size = 0;  ///< It was no larger than this.
   bool forward = false;
   bool is_plain = false;  ///< No queue would look like it, so it counts unless other traffic refutes it.
+  bool is_rough = false;  ///< Its packets are at no one level, and a slew may look the same.
 };
 
-/// Those that would explain the leg's clearest dip and plateau, if they stand out from its usual variation.
+/// Those that would explain the leg's clearest dips and plateau, if they stand out from its usual variation.
 [[nodiscard]] std::vector<Excursion> find_excursions(const Leg& leg, double drift);
 
 enum class Testimony : uint8_t { none, confirms, refutes };

@@ -40,5 +40,101 @@ TEST(Excursions, ABriefDetourIsNoneIfThePacketsComingBackAreLevel) {
   }
 }
 
+TEST(Excursions, ADipCountsThoughSomeOfItsPacketsMetAQueue) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Lab lab(seed);
+    lab.add({.step_at = 3e5, .step = 8000, .step_for = 3e5});
+    lab.add({.site = 1, .source = config::ClockSource::chrony});
+    lab.link({0, 1, 80'000, 100, 1200});
+    lab.link({1, 0, 100, 2, 1200});
+    lab.run();
+    const Lab::Score score = lab.score(0, 1);
+    EXPECT_EQ(score.outside_bound, 0) << seed;
+    EXPECT_TRUE(score.variation_holds) << seed;
+  }
+}
+
+// The limits that docs/clocks.md lists. In each, a clock that moves and a steady one give the same stamps, and the
+// bound is right for the steady one.
+
+/// `there` leads from a tap that has a source, and sees only within `sees`, to `free`.
+void run_with(Lab& lab, Span sees, const Lab::Tap& free, const Lab::Link& there, const Lab::Link& back) {
+  lab.add({.source = config::ClockSource::chrony, .axis_error = 0, .sees = sees});
+  lab.add(free);
+  lab.link(there);
+  lab.link(back);
+  lab.run();
+}
+
+/// In how many seeds the two have the same stamps, and the clock that moved puts a delay outside its bound.
+int count_second_truths(int seeds, const auto& moving, const auto& steady) {
+  int found = 0;
+  for (int seed = 0; seed < seeds; ++seed) {
+    Lab moved(seed);
+    Lab waited(seed);
+    moving(moved);
+    steady(waited);
+    if (moved.stamps() != waited.stamps()) continue;
+    EXPECT_EQ(waited.score(0, 1).outside_bound, 0) << seed;
+    found += moved.score(0, 1).outside_bound > 0 ? 1 : 0;
+  }
+  return found;
+}
+
+constexpr Span always{-unbounded, unbounded};
+
+TEST(SecondTruths, AStepAndBackAroundASlowPacketOrTwoIsAQueue) {
+  const auto with = [](double step, double wait) {
+    return [=](Lab& lab) {
+      run_with(lab, always, {.step_at = 4e5, .step = step, .step_for = 1e5},
+               {.to = 1,
+                .delay = 50,
+                .per_second = 10,
+                .mean_queue = 5,
+                .later_by = wait,
+                .changes_at = 4e5,
+                .changed_for = 1e5},
+               {1, 0, 50, 10, 5});
+    };
+  };
+  EXPECT_GT(count_second_truths(40, with(2000, 0), with(0, 2000)), 0);
+}
+
+TEST(SecondTruths, AStepAndBackWithinTheJitterIsAQueueThatChangesSides) {
+  const auto with = [](double step, double wait) {
+    return [=](Lab& lab) {
+      run_with(lab, always, {.site = 1, .step_at = 4e5, .step = step, .step_for = 2e5},
+               {.to = 1, .delay = 20, .per_second = 50, .later_by = wait, .changes_at = 4e5, .changed_for = 2e5},
+               {.from = 1,
+                .delay = 40'000,
+                .per_second = 50,
+                .later_by = -wait,
+                .changes_at = 4e5,
+                .changed_for = 2e5,
+                .keeps_arrivals = true});
+    };
+  };
+  EXPECT_GT(count_second_truths(40, with(250, 0), with(0, 250)), 0);
+}
+
+TEST(SecondTruths, ASmallSlewAsAHopsTrafficEndsIsAQueue) {
+  constexpr double end = 5e5;
+  constexpr double caught = 1800;
+  const auto with = [](double slewed, double wait) {
+    return [=](Lab& lab) {
+      run_with(lab, {-unbounded, end}, {.step_at = end - caught + 50, .slew = slewed / caught, .slew_for = caught},
+               {.to = 1,
+                .delay = 50,
+                .per_second = 500,
+                .queued_share = 0,
+                .later_by = wait,
+                .changes_at = end - caught,
+                .changes_over = caught},
+               {1, 0, 50, 100, 10});
+    };
+  };
+  EXPECT_GT(count_second_truths(40, with(150, 0), with(0, 150)), 0);
+}
+
 }  // namespace
 }  // namespace sojourn::clock

@@ -89,6 +89,14 @@ bool have_one_order(std::span<const Limit> limits) {
   return std::ranges::adjacent_find(limits, is_out_of_order) == limits.end();
 }
 
+/// Whether a hop that runs the other way than `leg` shows its excursion, and no usual queue would.
+bool some_hop_confirms(const Excursion& excursion, const Leg& leg, std::span<const std::pair<size_t, Leg>> legs) {
+  return excursion.depth >= least_jump && std::ranges::any_of(legs, [&](const auto& other) {
+           return other.second.is_hop && other.second.outward != leg.outward &&
+                  testimony_on(excursion, other.second) == Testimony::confirms;
+         });
+}
+
 }  // namespace
 
 /// The pairs of free clocks in which a search from one end found nothing. The other end sees the mirror image.
@@ -371,7 +379,7 @@ bool Graph::is_the_wans(const Excursion& excursion, std::span<const std::pair<si
 }
 
 void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
-  std::vector<std::tuple<Node, size_t, Excursion>> found;
+  std::vector<std::tuple<Node, size_t, Excursion, bool>> found;
   boost::container::small_vector<const Limit*, 32> level;  // Lists in which one end has found no run.
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
@@ -391,17 +399,21 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
             return may_speak && &other != &leg && testimony_on(excursion, other.second) == word;
           });
         };
-        if (!is_said(Testimony::refutes) && (excursion.is_plain || is_said(Testimony::confirms)) &&
+        if (is_said(Testimony::refutes)) continue;
+        const bool is_shown = excursion.is_plain || is_said(Testimony::confirms);
+        if ((is_shown || some_hop_confirms(excursion, leg.second, legs)) &&
             (leg.second.is_hop || !is_the_wans(excursion, legs)))
-          found.emplace_back(node, leg.first, excursion);
+          found.emplace_back(node, leg.first, excursion, is_shown && !excursion.is_rough);
       }
     }
   }
-  for (const auto& [node, other, excursion] : found) {
+  for (const auto& [node, other, excursion, is_sure] : found) {
     const Span when = excursion.when;
     const Span used = span_at_site(span_in_use, node, traffic, limits);
     if (when.low <= used.high && when.high >= used.low)
       allow_for({.size = excursion.size, .blur = excursion.size}, node, other);
+    // It may be a slew, whose search needs these limits.
+    if (!is_sure) continue;
     for (auto& [pair, held] : limits) {
       if (pair.first != node && pair.second != node) continue;
       Us Limit::*const clock = pair.first == node ? &Limit::sent : &Limit::received;

@@ -42,6 +42,7 @@ class Lab {
     double changes_at = 5e5;
     double changes_over = 1e-3;  ///< It is added evenly over this time.
     double changed_for = INFINITY;
+    bool keeps_arrivals = false;  ///< The change moves departures instead.
   };
 
   struct Score {
@@ -223,10 +224,11 @@ class Lab {
     double time = 250'000.0 * static_cast<double>(slots_.begin - first_slot_of(second)) - 5e5;
     while ((time += exponential(1e6 / link.per_second)) < end) {
       const double changed = time - link.changes_at < link.changed_for ? time - link.changes_at : 0;
-      const double delay = link.delay + link.later_by * std::clamp(changed / link.changes_over, 0.0, 1.0) +
-                           (uniform(0, 1) < link.queued_share ? exponential(link.mean_queue) : 0);
-      const auto sent = see(link.from, time);
-      const auto received = see(link.to, time + delay);
+      const double added = link.later_by * std::clamp(changed / link.changes_over, 0.0, 1.0);
+      const double left = link.keeps_arrivals ? time - added : time;
+      const double delay = link.delay + added + (uniform(0, 1) < link.queued_share ? exponential(link.mean_queue) : 0);
+      const auto sent = see(link.from, left);
+      const auto received = see(link.to, left + delay);
       if (!sent || !received) continue;
       const Crossing crossing{link.from, link.to, sent->stamp, received->stamp};
       if (link.as_hop_samples) {

@@ -182,8 +182,8 @@ Lab::Score out_and_back_beside_a_thin_hop(int seed) {
 TEST(FreeSite, ALongPathsBoundHeedsPacketsBetweenTheEndsOfTheSecond) {
   int escapes = 0;
   for (int seed = 0; seed < 200; ++seed) escapes += out_and_back_beside_a_thin_hop(seed).outside_bound > 0 ? 1 : 0;
-  // So few packets' queues can hide so small a step. By the two ends alone, 22 escape.
-  EXPECT_LE(escapes, 1);
+  // By the two ends alone, 22 escape.
+  EXPECT_EQ(escapes, 0);
 }
 
 TEST(AnchoredSites, HopsOf90PassAndHopsOf100DoNot) {

@@ -227,5 +227,28 @@ TEST(Translation, AVerdictDoesNotDependOnWhatWasJudgedBefore) {
   }
 }
 
+/// A limit that docs/nat.md lists. The second truth has one chance in 2^32, so the first is taken.
+TEST(Translation, ALossAndAnOrphanWhoseCoresCollideAreOneRenumberedPacket) {
+  std::map<uint32_t, uint64_t> ids;
+  Bytes orphan;
+  while (ids.try_emplace(packet::core_of(orphan.digest()), orphan.id).second) ++orphan.id;
+  const Bytes sent{.id = ids.at(packet::core_of(orphan.digest()))};
+  const Bytes renumbered{.id = sent.id,
+                         .numbers = static_cast<uint16_t>(packet::portable_part_of(sent.digest() ^ orphan.digest()))};
+  const auto slices = [&](const Bytes& arrival) {
+    Lab lab;
+    lab.see("ah", 3100ms, sent);
+    lab.see("bh", 3105ms, arrival);
+    EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 1}));
+    std::vector<sojourn::Bytes> all;
+    for (const batch::Batch& batch : lab.batches()) {
+      for (const batch::EncodedSlice& slice : batch.slices)
+        all.emplace_back(slice.bytes.view().begin(), slice.bytes.view().end());
+    }
+    return all;
+  };
+  EXPECT_EQ(slices(renumbered), slices(orphan));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
