@@ -73,3 +73,17 @@ In 24,000 lanes, two pairs each, a slew of a twelfth caught up to 12 ms of a hop
 | Keep it where its bin has one that is 20 µs faster (kept) | 1,020 | 0.14 ms |
 
 The rest moved by about 0.2 ms or less, as a LAN's queue does. Doubting those would cost thin hops their bounds whenever an end packet waited.
+
+## A step and back that queues blur
+
+Of the lab's 200,000 pairs, 63 had a delay outside its bound, 50 of them where a clock stepped and came back. Their stamps showed three causes that could be fixed.
+A packet that met a queue cut a dip in two. Only a hop to another probe bore a run out. Or a leg with much jitter refuted what it could not have shown.
+
+| Rule | Pairs outside the delay's bound | Outside the variation's | Of 40,000 with steady clocks, 5% wider |
+|---|---|---|---|
+| Before | 63 | 264 | |
+| Grow the clearest dip over its neighbours | 55 | 242 | 349, from dips with only a few neighbours |
+| Take the dip around the fastest packet, and drop its limits | 56, two of them new | 199 | 25. Some slews lost their bounds. |
+| Such a dip only widens the bound, and the nearest packet may bear out a lone one (kept) | 53 | 182 | 25 |
+
+The rules were tuned on these same pairs. Those of the rest that we looked at move by a few times the jitter or less, or catch only a few packets. The `SecondTruths` tests build a steady clock with the same stamps for such cases.
