@@ -1,5 +1,26 @@
 #!/usr/bin/env python3
-"""Judges a record made by record.py against the promises, using nothing but what readers were told."""
+"""Judges a record made by record.py against the promises, using nothing but what readers were told.
+
+It shares no code with the product or the emulator. Each answer is held against all that any collector had answered
+before that request was made, so readers that race prove nothing against each other. A group is the rows of one second,
+direction and segment. These are the violations:
+
+    final_changed, final_turned_provisional   A final group was later read otherwise, on any collector
+    final_vanished, loss_vanished             An answer left a group out, and its `omissions` did not say so
+    loss_taken_back                           A row's loss fell, in provisional rows too
+    half_final, row_repeated                  A group had rows in both states, or one row twice
+    step_final_too_soon                       A leg or transit was final before the other of the two, or before `wan`
+    stream_repeated, stream_skipped           A stream did not give each final group once
+    minute_differs, classes_differ            A minute is not the sum of its seconds, or a path that of its classes
+    flow_sparser_than_path                    A flow's `one_in` is above its path's, which is then no even sample
+    status_too_early                          After the traffic, a row before `oldest_unfinished` was provisional
+    late, never_final                         A second outside an outage was not final within 10 s
+    backlog_late                              An outage's second was not final within 60 s of the outage's end
+    served_late                               One collector gave a second later than it owed it
+
+record.defects_of has the rules that one row can break alone. An omission that gives only a shard's number excuses that
+shard's paths. One that says the collector is cut off or starting excuses any, and the log counts those that name none.
+"""
 
 import argparse
 import ctypes
@@ -26,6 +47,7 @@ FIRST = "the first"
 KINDS_FOR_ALL_PATHS = ("cut_off", "starting")
 KINDS_FOR_NAMED_PATHS = ("provisional", "unreachable", "lacking", "lost")
 SHARDS = 48
+STEPS = ("leg", "transit")
 
 
 @cache
@@ -85,6 +107,8 @@ class Answer:
 
     @cached_property
     def kind(self) -> str:
+        if "by" in self.query:
+            return "class"
         return "minute" if "step" in self.query else "flow" if self.route == "flows" else "path"
 
     @cached_property
@@ -112,6 +136,7 @@ class Life:
 
     final: Json | None = None
     final_at: float = math.inf
+    had_packets: bool = False
     lost_at: dict[tuple[str, int], float] = field(default_factory=dict)
 
 
@@ -129,6 +154,7 @@ def trace_lives(answers: list[Answer]) -> dict[Group, Life]:
     for answer in sorted(answers, key=lambda answer: answer.answered):
         for group, summary in answer.groups.items():
             life = lives[group]
+            life.had_packets |= any(summary["counts"])
             if summary["final"] and life.final is None:
                 life.final, life.final_at = summary, answer.answered
             for loss in summary["lost"].items():
@@ -183,6 +209,12 @@ def split_streams(answers: list[Answer]) -> list[list[Answer]]:
     return list(streams.values())
 
 
+def was_placeholder(group: Group, lives: dict[Group, Life]) -> bool:
+    """An empty transit row names a late hub. If nothing passed that hub, the legs turn final with no transit."""
+    legs = lives.get(group._replace(segment="leg"))
+    return group.segment == "transit" and not lives[group].had_packets and bool(legs and legs.final)
+
+
 def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Iterator[Violation]:
     """It must give each final group once, unless every page from well after it was final names it as unavailable."""
     api = pages[0].api
@@ -193,7 +225,7 @@ def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Ite
     site = pages[0].query.get("src_site")
     for group in filter(pages[0].covers, [g for g in lives if site in (None, g.src_site) and g not in given]):
         life = lives[group]
-        if life.final is None and group.time < end:
+        if life.final is None and group.time < end and not was_placeholder(group, lives):
             yield "never_final", f"{api} {group}"
         later = takewhile(lambda page: life.final_at + PROMISED_S < page.asked, reversed(pages))
         if not all(page.names(group, final=True) for page in later):
@@ -216,6 +248,29 @@ def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[V
                     yield "minute_differs", f"{answer.api} {minute}: {life.final['counts']}, but its seconds {counts}"
 
 
+def judge_steps(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[Violation]:
+    """Legs and transits turn final together, and no sooner than `wan`."""
+    for answer in answers:
+        for group, summary in answer.groups.items():
+            if group.segment in ("wan", *STEPS) and not summary["final"]:
+                steps = (lives.get(group._replace(segment=step)) for step in STEPS)
+                if any(step and step.final_at < answer.asked for step in steps):
+                    yield "step_final_too_soon", f"{answer.api} {group} was still provisional"
+
+
+def judge_parts(lives: dict[Group, Life]) -> Iterator[Violation]:
+    """Holds final classes and flows against their path's rows."""
+    finals = {group: life.final for group, life in lives.items() if life.final}
+    for group, parts in finals.items():
+        if (path := finals.get(group._replace(kind="path"))) is None:
+            continue
+        if group.kind == "class" and parts["counts"] != path["counts"]:
+            yield "classes_differ", f"{group}: {parts['counts']}, but the path {path['counts']}"
+        for probe, one_in in parts["sparsest"].items() if group.kind == "flow" else ():
+            if one_in > path["sparsest"].get(probe, one_in):
+                yield "flow_sparser_than_path", f"{group} from {probe}: 1 in {one_in}, but the path {path['sparsest']}"
+
+
 def judge_statuses(answers: list[Answer], statuses: Sequence[Json], end: int) -> Iterator[Violation]:
     """Once the traffic is over, a status vouches for the seconds before `oldest_unfinished`."""
     claims = [(e["answered"], min(end, e["status"]["oldest_unfinished"] or end)) for e in statuses if e["asked"] >= end]
@@ -229,7 +284,7 @@ def judge_statuses(answers: list[Answer], statuses: Sequence[Json], end: int) ->
 def judge(answers: list[Answer], start: int, end: int, statuses: Sequence[Json] = ()) -> dict[str, list[str]]:
     lives = trace_lives(answers)
     violations = [*judge_answers(answers, lives, start), *judge_minutes(answers, lives)]
-    violations += judge_statuses(answers, statuses, end)
+    violations += [*judge_statuses(answers, statuses, end), *judge_steps(answers, lives), *judge_parts(lives)]
     for pages in split_streams(answers):
         violations += judge_stream(pages, lives, end)
     if not any(life.final for life in lives.values()):
@@ -249,7 +304,9 @@ def percentiles(samples: list[float]) -> str:
 
 
 def is_apart(group: Group, options: argparse.Namespace) -> bool:
-    return group.src_site in options.apart or group.dst_site in options.apart
+    """Only legs and transits may wait for a hub's probes."""
+    sites = options.apart + (options.spoke if group.segment in STEPS else [])
+    return group.src_site in sites or group.dst_site in sites
 
 
 def time_streams(answers: list[Answer], options: argparse.Namespace) -> dict[str, dict[Group, float]]:
@@ -318,6 +375,13 @@ def describe_overdue(answers: list[Answer]) -> str:
     return f"overdue rows named {len(named)} as late, most often {named.most_common(5)}"
 
 
+def describe_finals(answers: list[Answer]) -> str:
+    """Shows which kinds of row the run really tried."""
+    finals = {group for answer in answers for group, summary in answer.groups.items() if summary["final"]}
+    counts = Counter(group.segment if group.kind == "path" else group.kind for group in finals)
+    return f"final groups read: {', '.join(f'{count} {name}' for name, count in sorted(counts.items()))}"
+
+
 def find_late(first: dict[Group, float], options: argparse.Namespace) -> Iterator[Violation]:
     for group, wait in first.items():
         second = group.time - options.start
@@ -358,6 +422,7 @@ def main() -> None:
     parser.add_argument("--start", type=int, required=True, help="the Unix second at which the traffic started")
     parser.add_argument("--duration", type=int, required=True, help="seconds of traffic")
     parser.add_argument("--apart", action="append", default=[], help="time this site's paths apart (repeat for each)")
+    parser.add_argument("--spoke", action="append", default=[], help="a site whose `via` lists one of those")
     parser.add_argument("--outage", type=int, nargs=2, help="seconds of traffic that may be late: those apart, or all")
     parser.add_argument("--fault-at", type=float, action="append", default=[], help="a second of traffic (repeatable)")
     parser.add_argument("--settle", type=int, default=15, help="seconds for which the readers went on afterwards")
@@ -374,8 +439,7 @@ def main() -> None:
         f"{sum('error' in entry for entry in entries)} requests failed"
     )
     statuses = [entry for entry in entries if "status" in entry]
-    minutes = {g for answer in answers for g, told in answer.groups.items() if g.kind == "minute" and told["final"]}
-    print(f"{len(statuses)} statuses; {len(minutes)} final minutes; {describe_overdue(answers)}")
+    print(f"{len(statuses)} statuses; {describe_overdue(answers)}", describe_finals(answers), sep="\n")
     waits = time_streams(answers, options)
     print(*describe_time_to_final(waits, options), sep="\n")
     violations = judge(answers, options.start, options.start + options.duration, statuses)

@@ -31,6 +31,14 @@ def usage(pid_file: Path) -> dict[str, float] | None:
     return {"cpu_s": cpu_s(whole), "main_cpu_s": cpu_s(main_thread), "bytes": int(whole[21]) * PAGE_BYTES}
 
 
+def read_cores() -> dict[str, int]:
+    """Ticks of the cores that this process may use, whoever keeps them busy."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    ticks = [list(map(int, fields[1:9])) for fields in lines if fields[0] in own]
+    return {"all": sum(map(sum, ticks)), "idle": sum(core[3] + core[4] for core in ticks)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interface", required=True, help="count the bytes that it sends")
@@ -40,7 +48,7 @@ def main() -> None:
     counters = Path("/sys/class/net", options.interface, "statistics")
     while (before := time.time()) < options.until:
         sent = int((counters / "tx_bytes").read_text())
-        sample = {"before": before, "after": time.time(), "sent_bytes": sent}
+        sample = {"cores": read_cores(), "before": before, "after": time.time(), "sent_bytes": sent}
         print(json.dumps(sample | {file.stem: usage(file) for file in options.pid_files}), flush=True)
         time.sleep(PERIOD_S)
 

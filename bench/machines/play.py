@@ -31,6 +31,7 @@ USUAL_MIB = 1024  # The budget of a collector that is given none.
 RECORDED_COLLECTORS = 3
 UNREPORTED_S = 1  # What a killed probe has captured but not yet delivered.
 SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
+PROBE_SIGNALS = SIGNALS | {"kill_probe": signal.SIGKILL}
 MEAN_STOLEN_S, MEAN_LEFT_S = 0.25, 0.5
 Process = subprocess.Popen[bytes]
 
@@ -49,7 +50,8 @@ class Machine:
             folder.mkdir(parents=True, exist_ok=True)
         self.network = self.out / "network.toml"
         self.network.write_bytes(subprocess.check_output([options.sojourn, "emulate", "network", *self.load]))
-        self.sites = [site["name"] for site in tomllib.loads(self.network.read_text())["site"]]
+        self.hubs_of = {site["name"]: site.get("via", []) for site in tomllib.loads(self.network.read_text())["site"]}
+        self.sites = list(self.hubs_of)
         stack.callback(shutil.rmtree, self.data)
 
     def spawn(self, name: str, command: list[Any]) -> Process:
@@ -91,7 +93,8 @@ class Machine:
             collectors = set(self.rig.collectors.values())
             if self.options.host in near | collectors:
                 self.stack.callback(heal)
-                drop_from(collectors - near if self.options.host in near else near)
+                ports = [ETCD_PORT, ETCD_PORT + 1] + ([] if fault.on in self.rig.etcd_members() else [REPORT_PORT])
+                drop_from(collectors - near if self.options.host in near else near, ports)
 
     def report_usage(self, *what: str) -> None:
         calm_until = min((fault.at for fault in self.case.faults), default=self.case.duration)
@@ -110,14 +113,17 @@ class Collector(Machine):
         if not own or own[-1] == "start":
             self.start()
 
+    def start_etcd(self, name: str) -> Process:
+        own = [f"--name={name}", f"--data-dir={self.data / 'etcd'}", f"--secrets={self.rig.secrets}"]
+        return self.spawn("etcd", [self.binary, "etcd", *own, *self.rig.etcd_options("--member")])
+
     def start(self) -> None:
         sojourn, rig = self.binary, self.rig
         here: str = self.options.host
         members = sorted(rig.etcd_members().items(), key=lambda member: member[1] != here)
         secret = f"--secrets={rig.secrets}"
         if members[0][1] == here:
-            own = [f"--name={members[0][0]}", f"--data-dir={self.data / 'etcd'}", secret]
-            self.processes.append(self.spawn("etcd", [sojourn, "etcd", *own, *rig.etcd_options("--member")]))
+            self.processes.append(self.start_etcd(members[0][0]))
         command = [sojourn, "collector", f"--name={self.name}", f"--config={self.network}", secret]
         command += [f"--data-dir={self.data / 'collector'}", f"--listen=0.0.0.0:{REPORT_PORT}"]
         command += [f"--api=0.0.0.0:{API_PORT}", f"--api-token-file={rig.secrets / 'token'}"]
@@ -128,7 +134,7 @@ class Collector(Machine):
     def impose(self, fault: Fault) -> None:
         super().impose(fault)
         if self.rig.etcd_members().get(fault.on) == self.options.host:
-            os.killpg(self.processes[0].pid, SIGNALS[fault.do])
+            self.impose_on_etcd(fault)
         if fault.on != self.name:
             return
         if fault.do == "start" and not self.processes:
@@ -155,6 +161,16 @@ class Collector(Machine):
         elif fault.do == "relieve":
             self.relieved.set()
             self.confine(os.sched_getaffinity(0))
+
+    def impose_on_etcd(self, fault: Fault) -> None:
+        if fault.do in SIGNALS:
+            os.killpg(self.processes[0].pid, SIGNALS[fault.do])
+        elif fault.do == "kill":
+            kill(self.processes[0])
+        elif fault.do == "empty":
+            shutil.rmtree(self.data / "etcd")
+        elif fault.do == "start":
+            self.processes[0] = self.start_etcd(fault.on)
 
     def send(self, number: signal.Signals) -> None:
         for process in self.processes:
@@ -197,9 +213,9 @@ class Sites(Machine):
 
     def impose(self, fault: Fault) -> None:
         super().impose(fault)
-        for log in self.out.glob("feed-*.log") if fault.do == "kill_probe" else ():
+        for log in self.out.glob("feed-*.log") if fault.do in PROBE_SIGNALS else ():
             if found := re.search(rf"^{fault.on} has pid (\d+)$", log.read_text(), re.MULTILINE):
-                os.kill(int(found[1]), signal.SIGKILL)
+                os.kill(int(found[1]), PROBE_SIGNALS[fault.do])
 
     def finish(self) -> None:
         await_all(self.feeds, self.end - 2)
@@ -223,6 +239,7 @@ class Readers(Machine):
         self.check = self.spawn("truth", [self.options.sojourn, *check, *self.rig.api_options(sys.maxsize)])
         command = [sys.executable, HERE / "record.py", start, f"--duration={self.case.duration}", record]
         command += [f"--settle={SETTLE_S}", *(f"--site={site}" for site in self.sites)]
+        command += ["--every-row"] if self.options.every_row else []
         self.record = self.spawn("record", [*command, *self.rig.api_options(RECORDED_COLLECTORS)])
 
     def impose(self, fault: Fault) -> None:
@@ -247,7 +264,9 @@ class Readers(Machine):
                 command += ["--absent", self.rig.api_of(name), *map(str, absence)]
         for feeder in self.rig.feeders if case.apart else ():
             if feeder.group == case.apart:
-                command += [f"--apart={site}" for number, site in enumerate(self.sites) if feeder.feeds(number)]
+                apart = {site for number, site in enumerate(self.sites) if feeder.feeds(number)}
+                command += [f"--apart={site}" for site in apart]
+                command += [f"--spoke={site}" for site, hubs in self.hubs_of.items() if apart.intersection(hubs)]
         has_failed = self.spawn("history", command).wait() != 0
         await_all([self.check], self.end)
         if has_failed:
@@ -268,11 +287,11 @@ def kill(process: Process) -> None:
         process.wait()
 
 
-def drop_from(hosts: set[str]) -> None:
+def drop_from(hosts: set[str], ports: list[int]) -> None:
     """Each side drops what arrives, so that neither sender's kernel learns of the cut."""
     addresses = ", ".join(map(socket.gethostbyname, hosts))
-    ports = f"{{ {REPORT_PORT}, {ETCD_PORT}, {ETCD_PORT + 1} }}"
-    rules = "".join(f"ip saddr {{ {addresses} }} tcp {end} {ports} drop;" for end in ("sport", "dport"))
+    numbers = ", ".join(map(str, ports))
+    rules = "".join(f"ip saddr {{ {addresses} }} tcp {end} {{ {numbers} }} drop;" for end in ("sport", "dport"))
     table = f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
     subprocess.run(["nft", table], check=True)
 
@@ -317,6 +336,7 @@ def main() -> None:
     case.add_argument("--start", type=int, required=True, help=f"a Unix second, at least {LEAD_S} s ahead")
     case.add_argument("--linger", type=int, default=90, help="seconds after the traffic, for checking the rows")
     case.add_argument("--check", default="--flow-seconds=2", help="options of `sojourn emulate check`")
+    case.add_argument("--every-row", action="store_true", help="record all segments and classes, for a light load")
     case.add_argument("--most-mib", type=int, default=USUAL_MIB, help="the memory that a collector may take")
     case.add_argument("--kill-for-loss", action="store_true", help="nobody will cut the power, so kill instead")
     case.add_argument("--data", type=Path, required=True, help="a folder for the processes' data, removed at the end")

@@ -28,7 +28,7 @@ LIVE_WINDOW_S = 6
 DEGRADED_ABOVE_US = 200
 MINUTE_S = 60
 EVERY_SITE = "all sites"
-COUNTS = ("sent", "delivered", "lost", "unknown", "duplicates")
+COUNTS = ("sent", "delivered", "lost", "unknown", "duplicates", "repeats", "reordered")  # 0.6.0 lacks the last two.
 
 
 def defects_of(row: Json) -> list[str]:
@@ -41,21 +41,33 @@ def defects_of(row: Json) -> list[str]:
         "unknown_without_cause": row["unknown"] and not row["unknown_because"],
         "wrong_degraded_flag": delay
         and delay["degraded"] != (delay["error_bound"] is None or delay["error_bound"] > DEGRADED_ABOVE_US),
+        "more_reordered_than_delivered": row.get("reordered", 0) > row["delivered"],
     }
     return [rule for rule, is_broken in broken.items() if is_broken]
+
+
+def kind_of(row: Json) -> str:
+    return "flow" if row["flow"] else "class" if "dscp" in row else "minute" if row["seconds"] == MINUTE_S else "path"
+
+
+def key_of(row: Json) -> str:
+    """What tells a row from the others of its group."""
+    if row["flow"]:
+        return f"{row['from']} {sorted(row['flow'].items())}"
+    return f"{row['from']} dscp {row['dscp']}" if "dscp" in row else str(row["from"])
 
 
 def summarise(rows: list[Json]) -> Json:
     """One entry for each set of rows that must turn final together."""
     groups: dict[str, list[Json]] = {}
     for row in rows:
-        kind = "flow" if row["flow"] else "minute" if row["seconds"] == MINUTE_S else "path"
+        kind = kind_of(row)
         groups.setdefault(f"{row['time']} {row['src_site']} {row['dst_site']} {row['segment']} {kind}", []).append(row)
     return {name: summarise_group(members) for name, members in groups.items()}
 
 
 def summarise_group(rows: list[Json]) -> Json:
-    keys = [row["from"] if row["flow"] is None else f"{row['from']} {sorted(row['flow'].items())}" for row in rows]
+    keys = list(map(key_of, rows))
     defects = {defect for row in rows for defect in defects_of(row)}
     if len(set(keys)) < len(keys):
         defects.add("row_repeated")
@@ -66,7 +78,8 @@ def summarise_group(rows: list[Json]) -> Json:
         "final": rows[0]["state"] == "final",
         "digest": hashlib.sha256(text.encode()).hexdigest()[:16],
         "rows": len(rows),
-        "counts": [sum(row[name] for row in rows) for name in COUNTS],
+        "counts": [sum(row.get(name, 0) for row in rows) for name in COUNTS],
+        "sparsest": dict(sorted((row["from"], row["one_in"]) for row in rows)),
         "lost": {key: row["lost"] for key, row in zip(keys, rows, strict=True) if row["lost"]},
         "waiting_for": sorted({probe for row in rows for probe in row["waiting_for"]}),
         "defects": sorted(defects),
@@ -134,9 +147,14 @@ class Reader:
             time.sleep(max(0.0, now + 1 - time.time()))
 
 
+def segments(options: argparse.Namespace) -> Json:
+    """The part of a query that chooses the segments to read."""
+    return {} if options.every_row else {"segment": "wan"}
+
+
 def follow(reader: Reader, site: str) -> None:
     """Another process digests the pages. That takes longer than serving them, and would count as the collector's."""
-    query = {"segment": "wan", "start": reader.options.start, "wait": 1}
+    query = segments(reader.options) | {"start": reader.options.start, "wait": 1}
     if site != EVERY_SITE:
         query["src_site"] = site
     gc.disable()  # Pages have many objects and no cycles.
@@ -152,7 +170,7 @@ def follow(reader: Reader, site: str) -> None:
 
 
 def watch_live(reader: Reader, site: str) -> None:
-    query = {"src_site": site, "segment": "wan"}
+    query = segments(reader.options) | {"src_site": site}
     reader.each_second(lambda now: reader.ask("paths", query | {"start": now - LIVE_WINDOW_S, "end": now + 1}))
 
 
@@ -163,12 +181,15 @@ def revisit(reader: Reader, site: str) -> None:
     def ask(now: int) -> None:
         second = reader.chance.randint(options.start, max(options.start, now - 2))
         source = reader.chance.choice(options.site)
-        reader.ask("paths", {"src_site": source, "segment": "wan", "start": second, "end": second + 3})
+        reader.ask("paths", segments(options) | {"src_site": source, "start": second, "end": second + 3})
         reader.ask("paths", {"dst_site": site, "start": second, "end": second + 1})
+        if options.every_row:
+            reader.ask("paths", {"src_site": site, "by": "dscp", "start": second, "end": second + 1})
         # Few enough different seconds that each is read several times.
         second -= (second - options.start) % 10
         other = options.site[: options.closely][options.site.index(site) - 1]
-        reader.ask("flows", {"src_site": site, "dst_site": other, "segment": "wan", "start": second, "end": second + 1})
+        direction = segments(options) | {"src_site": site, "dst_site": other}
+        reader.ask("flows", direction | {"start": second, "end": second + 1})
 
     reader.each_second(ask)
 
@@ -180,7 +201,7 @@ def watch_status(reader: Reader, _site: str) -> None:
 def whole_minutes(options: argparse.Namespace, site: str) -> Json:
     """A query for the site's rows in every minute that has traffic."""
     start, end = options.start, options.start + options.duration
-    return {"src_site": site, "segment": "wan", "start": start - start % MINUTE_S, "end": end + -end % MINUTE_S}
+    return segments(options) | {"src_site": site, "start": start - start % MINUTE_S, "end": end + -end % MINUTE_S}
 
 
 def watch_minutes(reader: Reader, site: str) -> None:
@@ -206,6 +227,7 @@ def main() -> None:
     parser.add_argument("--api", action="append", required=True, help="a collector's URL (repeat for each)")
     parser.add_argument("--site", action="append", required=True, help="a site of the network (repeat for each)")
     parser.add_argument("--closely", type=int, default=5, help="how many of the sites get readers of their own")
+    parser.add_argument("--every-row", action="store_true", help="read all segments and classes, not mainly `wan`")
     parser.add_argument("--token-file", type=Path, required=True)
     parser.add_argument("--authority", required=True, help="the certificate that signs the API's")
     parser.add_argument("--start", type=int, required=True, help="the Unix second at which the traffic starts")

@@ -50,8 +50,9 @@ class Rig:
         return {f"e{number}": host for number, host in enumerate(list(self.collectors.values())[:3], 1)}
 
     def hosts_of(self, name: str) -> list[str]:
-        """A collector's host, or those of a group of sites."""
-        return [self.collectors[name]] if name in self.collectors else [f.host for f in self.feeders if f.group == name]
+        """The host of a collector or an etcd member, or those of a group of sites."""
+        servers = self.collectors | self.etcd_members()
+        return [servers[name]] if name in servers else [f.host for f in self.feeders if f.group == name]
 
     def collector_options(self) -> list[str]:
         return [f"--collector={name}={host}:{REPORT_PORT}" for name, host in self.collectors.items()]

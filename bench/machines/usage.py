@@ -26,6 +26,16 @@ def describe_link(samples: list[Sample], options: argparse.Namespace) -> Iterato
         yield f"{OVER}budget: the limit is {options.most_mbps} Mb/s"
 
 
+def describe_machine(samples: list[Sample], options: argparse.Namespace) -> str:
+    """Near 100%, a late second may be the machine's doing. It excuses nothing."""
+    shares = []
+    for begin in range(options.start, options.start + options.duration, STEADY_S):
+        ticks = [sample["cores"] for sample in samples if begin <= sample["before"] < begin + STEADY_S]
+        total = ticks[-1]["all"] - ticks[0]["all"] if ticks else 0
+        shares.append(f"{100 - 100 * (ticks[-1]['idle'] - ticks[0]['idle']) / total:.0f}" if total > 0 else "-")
+    return f"the machine was busy, in % of each {STEADY_S} s: {' '.join(shares)}"
+
+
 def cores_between(samples: list[Sample], process: str, counter: str, begin: float, end: float) -> float:
     uses = [sample[process][counter] for sample in samples if begin <= sample["before"] < end and sample[process]]
     return float(sum(max(0.0, b - a) for a, b in pairwise(uses)) / (end - begin))
@@ -61,7 +71,7 @@ def main() -> None:
     lines = [line for line in options.samples.open() if line.count('"before"') == 1 and line.endswith("}\n")]
     samples = list(map(json.loads, lines))
     report = list((describe_link if options.link else describe_process)(samples, options))
-    print(*report, sep="\n")
+    print(*report, describe_machine(samples, options), sep="\n")
     if any(line.startswith(OVER) for line in report):
         raise SystemExit(1)
 

@@ -21,7 +21,7 @@ ANY = object()
 
 def row(**changes):
     fields = {"time": 5, "src_site": "a", "dst_site": "b", "segment": "wan", "from": "a1", "flow": None}
-    fields |= {"seconds": 1, "duplicates": 0}
+    fields |= {"seconds": 1, "duplicates": 0, "repeats": 0, "reordered": 0, "one_in": 4}
     fields |= {"state": "final", "delivered": 8, "lost": 2, "unknown": 0, "pending": 0, "sent": 10, "delay_us": None}
     return fields | {"unknown_because": [], "waiting_for": []} | changes
 
@@ -34,7 +34,7 @@ def answer(at, *rows, route="paths", omissions=(), api="c1", **query):
 
 
 def broken_times(answers, apis=("c1",), **changes):
-    options = Namespace(**{"start": 0, "duration": 90, "settle": 15, "apart": [], "absent": []} | changes)
+    options = Namespace(**{"start": 0, "duration": 90, "settle": 15, "apart": [], "spoke": [], "absent": []} | changes)
     return [rule for rule, _ in history.judge_times(history.time_streams(answers, options), set(apis), options)]
 
 
@@ -46,6 +46,10 @@ def omitted(kind, *lanes, times=None, **more):
 EARLY = row(state="provisional")
 LATER = row(time=6)
 SOUTH = row(src_site="south", dst_site="ops")  # A cluster has it in shard 7.
+LEG = row(segment="leg")
+EMPTY_TRANSIT = row(segment="transit", state="provisional", sent=0, delivered=0, lost=0)
+GROUP_FLOW = row(flow={"dst": "239.1.0.1"})
+CLASSES = [row(dscp=0, sent=4, delivered=4, lost=0), row(dscp=46, sent=6, delivered=4)]
 MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=60)
 
 
@@ -91,9 +95,26 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
         ("stream_skipped", [answer(1, row()), answer(20, LATER, route="stream")]),
         ("never_final", [answer(1, EARLY), answer(2, LATER, route="stream")]),
         ("never_final", []),
+        (None, [answer(1, EMPTY_TRANSIT), answer(2, LEG, route="stream")]),
+        ("never_final", [answer(1, EMPTY_TRANSIT), answer(2, row(), route="stream")]),
+        ("never_final", [answer(1, EMPTY_TRANSIT | {"sent": 1, "pending": 1}), answer(2, LEG, route="stream")]),
         (None, [MINUTE, answer(2, row(), LATER)]),
         ("minute_differs", [MINUTE, answer(2, row())]),
         ("minute_differs", [MINUTE, answer(2, row(), LATER, EARLY | {"time": 7})]),
+        ("minute_differs", [MINUTE, answer(2, row(repeats=1), LATER)]),
+        ("more_reordered_than_delivered", [answer(1, row(reordered=9))]),
+        ("final_changed", [answer(1, LEG), answer(2, LEG | {"carrier": "Blue"})]),
+        ("final_vanished", [answer(1, row(), LEG), answer(2, row())]),
+        ("stream_skipped", [answer(1, row(), LEG), answer(20, row(), route="stream")]),
+        (None, [answer(1, row()), answer(2, row(), EARLY | {"segment": "leg"})]),
+        ("step_final_too_soon", [answer(1, LEG), answer(2, LEG, EARLY)]),
+        ("step_final_too_soon", [answer(1, LEG), answer(2, LEG, EARLY | {"segment": "transit"})]),
+        (None, [answer(1, row()), answer(2, *CLASSES, by="dscp")]),
+        ("classes_differ", [answer(1, row()), answer(2, CLASSES[1], by="dscp")]),
+        ("final_vanished", [answer(1, *CLASSES, by="dscp"), answer(2, by="dscp")]),
+        (None, [answer(1, row()), answer(2, GROUP_FLOW | {"one_in": 1}, route="flows")]),
+        ("flow_sparser_than_path", [answer(1, row()), answer(2, GROUP_FLOW | {"one_in": 8}, route="flows")]),
+        ("final_changed", [answer(at, GROUP_FLOW | {"one_in": at}, route="flows") for at in (1, 2)]),
     ],
 )
 def test_the_judge_names_what_was_planted(broken, answers):
@@ -116,6 +137,12 @@ def test_a_status_vouches_for_earlier_seconds_once_the_traffic_is_over(asked, un
 def test_only_an_outage_excuses_a_late_second(outage, apart, late):
     answers = [answer(16, row(), route="stream"), answer(16, LATER, route="stream")]
     assert broken_times(answers, outage=outage, apart=apart) == ["late"] * late
+
+
+@pytest.mark.parametrize("segment, late", [("leg", False), ("transit", False), ("wan", True), ("end_to_end", True)])
+def test_an_outage_of_a_hub_excuses_only_legs_and_transits(segment, late):
+    answers = [answer(16, row(segment=segment), route="stream")]
+    assert broken_times(answers, outage=[5, 6], apart=["hub"], spoke=["a"]) == ["late"] * late
 
 
 @pytest.mark.parametrize("read_at, broken", [(65, []), (66, ["backlog_late"])])
@@ -169,7 +196,8 @@ def test_a_case_tells_when_each_collector_is_absent():
 )
 def test_memory_and_the_link_have_limits(tmp_path, subject, mib, sent_bytes, broken):
     use = {"cpu_s": 0, "main_cpu_s": 0, "bytes": mib << 20}
-    samples = [{"before": at, "after": at, "sent_bytes": at * 10 * sent_bytes, "collector": use} for at in (0, 0.1)]
+    rest = {"collector": use, "cores": {"all": 0, "idle": 0}}
+    samples = [{"before": at, "after": at, "sent_bytes": at * 10 * sent_bytes} | rest for at in (0, 0.1)]
     (tmp_path / "samples").write_text("".join(json.dumps(sample) + "\n" for sample in samples))
     command = [sys.executable, MACHINES / "usage.py", tmp_path / "samples", "--start=0", "--duration=1"]
     done = subprocess.run([*command, "--calm-until=1", subject], capture_output=True, text=True)
