@@ -1,5 +1,5 @@
 // The parts of a scenario that give routes more than two sites, or sites more than their usual taps: hubs, standby
-// circuits and multicast (docs/emulator.md).
+// circuits and multicast (docs/scenarios.md).
 #pragma once
 
 #include "emulator/emulation.h"

@@ -1,4 +1,4 @@
-// A scenario file as values (docs/emulator.md). Each member is the key of the same name.
+// A scenario file as values (docs/scenarios.md). Each member is the key of the same name.
 #pragma once
 
 #include <boost/describe/enum.hpp>

@@ -1,4 +1,4 @@
-// Compares final rows with the truth (docs/emulator.md). It shares no logic with the matcher.
+// Compares final rows with the truth (docs/checker.md). It shares no logic with the matcher.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
