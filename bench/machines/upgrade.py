@@ -80,6 +80,21 @@ def same_rows(collector: Json, before: dict[str, Json], view: View) -> Iterator[
     yield f"no field of theirs has changed {dict(changed) or ''}", not changed
 
 
+def kept_rows(trial: Trial, before: dict[str, Json], view: View) -> Iterator[tuple[str, bool]]:
+    """A release may settle path rows that the earlier one left waiting, but may add no flow to one that was final."""
+    after = dict(final_rows(trial.collectors[0], view))
+    added = {key: row for key, row in after.items() if key not in before}
+    paths_added_to = {json.dumps([*json.loads(key)[:-1], None]) for key in added}
+    yield f"{len(added)} newly final rows are all of paths that were waiting", paths_added_to <= added.keys()
+    for collector in trial.collectors:
+        yield from same_rows(collector, before | added, view)
+
+
+def verdict(binary: str, *arguments: str) -> tuple[int, bytes, bytes]:
+    done = subprocess.run([binary, "verify", *arguments], capture_output=True)
+    return done.returncode, done.stdout, done.stderr
+
+
 def succeeds(trial: Trial, *arguments: str) -> bool:
     return trial.start(*arguments, stdout=subprocess.DEVNULL).wait() == 0
 
@@ -90,17 +105,23 @@ def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str
     view = View(0, int(time.time()), (1, 60, 3600))
     time.sleep(SETTLED_WITHIN_S)
     before = dict(final_rows(trial.collectors[0], view))
-    rows, evidence, backup = (str(trial.folder / name) for name in ("rows.jsonl", "evidence", "backup"))
+    names = ("rows.jsonl", "seconds.jsonl", "evidence", "backup")
+    rows, seconds, evidence, backup = (str(trial.folder / name) for name in names)
     cluster = f"--dir={trial.folder}"
-    Path(rows).write_text("".join(json.dumps(row) + "\n" for row in before.values() if not row["flow"]))
+    paths = [row for row in before.values() if not row["flow"]]
+    Path(rows).write_text("".join(json.dumps(row) + "\n" for row in paths))
+    Path(seconds).write_text("".join(json.dumps(row) + "\n" for row in paths if row["seconds"] == 1))
     yield "the old release saves evidence", succeeds(trial, "verify", rows, cluster, f"--save-evidence={evidence}")
 
     trial.take_down()
     trial.sojourn = options.new
     trial.bring_up()
-    for collector in trial.collectors:
-        yield from same_rows(collector, before, view)
-    yield "old rows verify against old evidence", succeeds(trial, "verify", rows, f"--evidence={evidence}")
+    time.sleep(SETTLED_WITHIN_S)
+    yield from kept_rows(trial, before, view)
+    yield "old seconds verify against old evidence", succeeds(trial, "verify", seconds, f"--evidence={evidence}")
+    # The old release warns that its file alone cannot prove some of the roll-ups.
+    verdicts = {verdict(binary, rows, f"--evidence={evidence}") for binary in (options.old, options.new)}
+    yield "old evidence proves the same roll-ups to both releases", len(verdicts) == 1
     yield "old rows verify against the cluster", succeeds(trial, "verify", rows, cluster)
     yield "new probes carry on from old spools", trial.play_live(MIXED_S)
     trial.sojourn = options.old
