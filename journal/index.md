@@ -101,6 +101,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Zones on real processes, and one quorum](zones-on-processes.md)
 - [Showing a spent margin](margin.md)
 - [Levels: upgrades with no stop](levels.md)
+- [Upgrading a real 0.6.0 cluster](upgrade-from-0.6.md)
 - [The first seconds after a blackout](after-a-blackout.md)
 - [Keeping 10 s between far collectors, and after a power loss](links-between-collectors.md)
 - [Outside facts: etcd, files, TLS and Asio](outside-facts-storage.md)

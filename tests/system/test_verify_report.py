@@ -55,7 +55,8 @@ def test_a_report_verifies_with_its_watches_and_an_edited_one_does_not(start_clu
 
     version = json.loads(as_json)["network_version"]
     as_of_old = json.dumps({name: value for name, value in json.loads(as_json).items() if name != "network_version"})
-    assert verify(as_of_old, *live).stdout == said.stdout
+    refused = verify(as_of_old, *live)
+    assert refused.returncode == 1 and "0.6.0 or earlier cannot be proved" in refused.stderr, refused
     for settings in SETTINGS.replace("= 5", "= 50").replace("00:10Z", "00:12Z").replace("7002", "7001"), "":
         apply(cluster, network_of(cases, settings))
         assert json.loads(report("--format", "json", *options))["lines"] != json.loads(as_json)["lines"]

@@ -113,6 +113,8 @@ Result<Claims> Claims::read(std::string_view text) {
   Claims claims;
   SOJOURN_TRY(text.starts_with(csv_start) ? claims.read_csv(text) : claims.read_json(text));
   if (claims.lines_.empty()) return fail("the report has no lines");
+  if (claims.network_version_.empty())
+    return fail("the report has no network_version; one from 0.6.0 or earlier cannot be proved, so make it again");
   return claims;
 }
 
@@ -123,7 +125,7 @@ size_t Claims::provisional_lines() const {
 std::vector<Claims::Parameters> Claims::possible_requests() const {
   std::vector<Parameters> requests(1);
   for (const char* name : {"start", "end", "segment"}) requests.front()[name] = field_of(lines_.front(), name);
-  if (!network_version_.empty()) requests.front()["network_version"] = network_version_;
+  requests.front()["network_version"] = network_version_;
   if (is_a_total(lines_.back())) requests.front()["carrier"] = field_of(lines_.back(), "carrier");
   for (const char* name : {"src_site", "dst_site", "from"}) {
     const std::string value = field_of(lines_.front(), name);

@@ -31,7 +31,7 @@ class Claims {
   Result<> read_json(std::string_view text);
 
   bool is_csv_ = false;
-  std::string network_version_;      ///< Empty in a report of 0.6.0 or earlier.
+  std::string network_version_;
   std::vector<json::object> lines_;  ///< Never empty. Each has the report's period and segment.
 };
 
