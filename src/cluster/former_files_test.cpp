@@ -1,3 +1,5 @@
+#include "cluster/former_files.h"
+
 #include <gmock/gmock.h>
 
 #include <random>
