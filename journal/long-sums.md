@@ -73,3 +73,13 @@ and moves come from the days' timelines. A bad clock's count of samples, which w
 
 A window that ends at half past made a report change when its minutes expired, so it could not be proved later. Path minutes for 185 days would be about 0.9 TB.
 Hours keep the minutes of just the hours that are cut.
+
+## Expiry waits for pools
+
+After an upgrade or a restore, minutes can be past their retention before their hours have pools. They now expire by age only once they are pooled.
+
+A model that read that change found one more way to lose them. They gave way as soon as the disk was full, even if another program's file filled it for a second.
+That exception is now only for a cap that the network file sets. The default cap falls by itself after 2 to 4 hours of shortage, which ends the wait.
+
+Above the cap, minutes still go unpooled, since the cap is the operator's limit and pooling a month can take days. Nothing false follows: the hours record that they lack the pool,
+an answer names that time as expired and gives no short sum, and the watch's line is `inconclusive`. The `UnpooledMinutes` tests hold the first two.

@@ -161,10 +161,11 @@ Result<bool> Archive::State::expire(const config::Retention& retention, uint64_t
   const uint64_t cap = retention.disk_cap_bytes
                            ? *retention.disk_cap_bytes
                            : default_cap.follow(stored + passing_bytes + library.disk().free_bytes(), stored, clock);
-  // Pools cannot be written to a full disk, so there the two would wait for each other.
-  const bool is_nearly_full = library.disk().free_bytes() <= stored / 100;
+  // Pools cannot be written to a full disk, so there the two would wait for each other. The default cap ends such a
+  // wait by falling, once the shortage has lasted.
+  const bool is_stuck = retention.disk_cap_bytes && library.disk().free_bytes() <= stored / 100;
   return expire_some(library, retention, cap, clock, stored,
-                     is_nearly_full ? std::map<Shard, RangeSet>() : long_sums.unpooled_heights());
+                     is_stuck ? std::map<Shard, RangeSet>() : long_sums.unpooled_heights());
 }
 
 Result<> Archive::State::repair() {

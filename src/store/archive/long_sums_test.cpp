@@ -233,6 +233,30 @@ TEST_F(UnpooledMinutes, StillGiveWayToTheCap) {
   EXPECT_LT(files_named(replica_, "minutes"), before);
 }
 
+TEST_F(UnpooledMinutes, ThatGaveWayLeaveNoShortSumAndAreNamed) {
+  replica_.retention.flow_minutes = 720h;
+  replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() / 10 * 8;
+  replica_.maintain();
+  replica_.retention = {.flow_seconds = 1h, .flow_minutes = -1s};
+  settle(replica_);
+  std::set<bool> outcomes;
+  for (Query query = of_the_watch(); query.start < midnight + 32 * hour; query.start += hour) {
+    const results::Answer answer = replica_.read(query);
+    const bool is_named = has_any(answer.unavailable, {results::Omission::Kind::expired});
+    EXPECT_EQ(answer.rows, is_named ? std::vector<results::Row>() : seconds_.read(query).rows);
+    outcomes.insert(is_named);
+  }
+  EXPECT_EQ(outcomes.size(), 2) << "the minutes that were left are still pooled";
+}
+
+TEST_F(UnpooledMinutes, OutlastOtherFilesThatFillTheDiskForAWhile) {
+  replica_.disk->set_capacity(0);
+  std::ignore = replica_.archive->maintain({}, replica_.retention);
+  replica_.disk->set_capacity(uint64_t{1} << 40);
+  settle(replica_);
+  expect_same(of_the_watch());
+}
+
 TEST_F(UnpooledMinutes, StillGiveWayOnAFullDisk) {
   const size_t before = files_named(replica_, "minutes");
   replica_.retention.disk_cap_bytes = UINT64_MAX;
