@@ -74,29 +74,38 @@ TEST(Routes, RecountTheRowsForFiveMinutesAfterACollectorHasGone) {
   EXPECT_FALSE(recounts_after(300s));
 }
 
+/// A host leaves the watch in the middle of the minute in which it loses packets.
+boost::json::value report_on_a_changed_watch(uint64_t lost, bool has_seconds) {
+  Rig rig;
+  for (const auto& [since, hosts] : {std::pair(0, "10.2.0.0/24"), {270, "10.2.0.1/32"}}) {
+    std::string text = test_network()->text;
+    text.replace(
+        text.find("watch = ["), std::string::npos,
+        fmt::format("watch = [{{name = 'w', src = '{}'}}]\nsla = [{{watch = 'w', max_loss_percent = 1}}]", hosts));
+    rig.service.versions.push_back({since, or_throw(config::parse_network(text, "test"))});
+  }
+  rig.service.answer_to = [&](const results::Query& query) {
+    results::Answer answer;
+    if (!has_seconds && (query.start % 60 != 0 || query.end % 60 != 0)) {
+      answer.expired.seconds = SlotRange{0, 300};
+      return answer;
+    }
+    const bool has_the_host = query.flows.empty() || query.flows.front().matches({.src = *parse_address("10.2.0.9")});
+    results::Row& row = answer.rows.emplace_back(path_row(query.start));
+    row.delivered = 10 * (query.end - query.start);
+    row.lost = has_the_host && query.end > 240 ? lost : 0;
+    return answer;
+  };
+  return boost::json::parse(*rig.get("/api/v1/report?start=0&end=300&src_site=north").body);
+}
+
+TEST(Routes, ReportAChangedWatchAlikeBeforeAndAfterItsSecondsExpire) {
+  EXPECT_EQ(report_on_a_changed_watch(100, true), report_on_a_changed_watch(100, false));
+}
+
 TEST(Routes, ReportNoWatchAsMetIfAHostThatLeftItLostPacketsInAMinuteWhoseSecondsAreGone) {
   for (const uint64_t lost : {0, 100}) {
-    Rig rig;
-    for (const auto& [since, hosts] : {std::pair(0, "10.2.0.0/24"), {270, "10.2.0.1/32"}}) {
-      std::string text = test_network()->text;
-      text.replace(
-          text.find("watch = ["), std::string::npos,
-          fmt::format("watch = [{{name = 'w', src = '{}'}}]\nsla = [{{watch = 'w', max_loss_percent = 1}}]", hosts));
-      rig.service.versions.push_back({since, or_throw(config::parse_network(text, "test"))});
-    }
-    rig.service.answer_to = [&](const results::Query& query) {
-      results::Answer answer;
-      if (query.start % 60 != 0 || query.end % 60 != 0) {
-        answer.expired.seconds = SlotRange{0, 300};
-        return answer;
-      }
-      const bool has_the_host = query.flows.empty() || query.flows.front().matches({.src = *parse_address("10.2.0.9")});
-      results::Row& row = answer.rows.emplace_back(path_row(query.start));
-      row.delivered = 10 * (query.end - query.start);
-      row.lost = has_the_host && query.end > 240 ? lost : 0;
-      return answer;
-    };
-    const auto report = boost::json::parse(*rig.get("/api/v1/report?start=0&end=300&src_site=north").body);
+    const auto report = report_on_a_changed_watch(lost, false);
     const boost::json::value& line = report.at("lines").as_array().back();
     EXPECT_EQ(line.at("watch"), "w");
     EXPECT_EQ(line.at("outcome"), lost > 0 ? "inconclusive" : "met");

@@ -9,6 +9,7 @@
 #include "cluster/charter/atlas.h"
 #include "cluster/charter/charter.h"
 #include "cluster/charter/charter_keys.h"
+#include "cluster/charter/counters.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {
@@ -44,6 +45,26 @@ TEST(LargeFiles, AreAppliedAgainAndAgainAndLeaveNothingBehindInEtcd) {
   rig.start("c1");
   rig.world.run_for(2s);
   EXPECT_TRUE(rig.servers["c1"].collector->network()->text == large_file(8)) << "from etcd alone";
+}
+
+TEST(AWatchWithThresholds, ChangesItsFlowsOnAWholeMinute) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  const auto apply = [&](int port, std::string_view rest) {
+    rig.world.run_for(4s);
+    const std::string watch = fmt::format("[[watch]]\nname = 'w'\ndst_port = {}\n{}", port, rest);
+    EXPECT_TRUE(rig.order(order::Apply{"network.toml", network_text(2) + watch}));
+    return rig.servers["c1"].collector->network_files().history.back().since;
+  };
+  const std::string_view sla = "[[sla]]\nwatch = 'w'\nmax_loss_percent = 1\n";
+  for (const auto& [port, rest] : {std::pair(1, std::string_view()), {2, ""}, {2, sla}}) {
+    const Second since = apply(port, rest);
+    EXPECT_LE(since, rig.now() + revision_lead_seconds);
+  }
+  const Second since = apply(3, sla);
+  EXPECT_EQ(since % 60, 0);
+  ASSERT_GT(since, rig.now() + 10);
+  EXPECT_EQ(apply(3, std::string(sla) + "# More"), since) << "a later edit does not bring it forward";
 }
 
 class LargeFilesWhileAway : public testing::TestWithParam<bool> {};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/admin/fleet.h"
 #include "cluster/charter/counters.h"
@@ -35,6 +36,23 @@ Result<> check_kept(const Charter& charter, Second kept_before, Slot first_neede
   return fail(
       "no more versions can be kept, and rows still wait under the oldest; bring back or retire the probes that "
       "`sojourn status` names");
+}
+
+/// Whether a watch that has thresholds gets other flows.
+bool redefines_a_judged_watch(const config::Network& before, const config::Network& after) {
+  const auto definition = [](const config::Network& network, const std::string& name) {
+    std::set<std::pair<config::FlowFilter, std::optional<uint8_t>>> filters;
+    for (const config::Watch& watch : network.watches) {
+      if (watch.name == name) filters.emplace(watch.flows, watch.dscp);
+    }
+    return filters;
+  };
+  std::set<std::string> judged;
+  for (const config::Sla& sla : after.slas) judged.insert(sla.watch);
+  return std::ranges::any_of(judged, [&](const std::string& name) {
+    const auto former = definition(before, name);
+    return !former.empty() && former != definition(after, name);
+  });
 }
 
 Outcome with_layout_flaws(std::string message, const Charter& charter) {
@@ -142,8 +160,10 @@ Second Steward::first_second_of_revision(const config::Network& network) const {
   // Its first second must read no further back than input has been kept.
   const Slot growth = atlas.era_at(now).reach(0, Reach::widest).begin - match::reach(network, 0, 24h).begin;
   const Second delay = growth > 0 ? second_of(growth) + slow_etcd_seconds : 0;
-  if (!seen.empty() && seen.hull().end < now - replay_age_seconds) return std::max(last, seen.hull().end + delay);
-  return now + revision_lead_seconds + delay;
+  const bool only_replays = !seen.empty() && seen.hull().end < now - replay_age_seconds;
+  const Second soonest = only_replays ? std::max(last, seen.hull().end + delay) : now + revision_lead_seconds + delay;
+  // Reports read a watch by the minute, and one that had two definitions would be unknown.
+  return redefines_a_judged_watch(*atlas.era_at(soonest - 1).network, network) ? (soonest + 59) / 60 * 60 : soonest;
 }
 
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {

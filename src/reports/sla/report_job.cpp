@@ -189,10 +189,15 @@ class Job : public std::enable_shared_from_this<Job> {
     look_around(std::move(dark));
   }
 
-  void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
+  /// A report on whole minutes must stay the same when the seconds expire, or it could not be proved after that.
+  [[nodiscard]] Second finest_unit() const {
+    return request_.query.start % 60 == 0 && request_.query.end % 60 == 0 ? 60 : 1;
+  }
+
+  void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit, size_t part = 0) {
     if (watch == input_.watches.end()) return watches_need_bare_paths() ? read_all_carriers() : end_branch();
     const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
-    if (part == parts.size()) return ask_for_watch(std::next(watch));
+    if (part == parts.size()) return ask_for_watch(std::next(watch), finest_unit());
     const double each = watches_share / static_cast<double>(input_.watches.size());
     const double before = 1 - each * static_cast<double>(std::distance(watch, input_.watches.end()));
     step_ = errand_.part(before, before + each);
@@ -219,7 +224,7 @@ class Job : public std::enable_shared_from_this<Job> {
     if (lacks_ways_)
       input_.paths.unavailable.push_back({"the carriers that some dead paths crossed: the time around was out of reach",
                                           results::Omission::Kind::unattributed});
-    ask_for_watch(input_.watches.begin());
+    ask_for_watch(input_.watches.begin(), finest_unit());
   }
 
   /// A watch's line takes its time from its path's rows. They were read earlier, and may have left out other seconds,
