@@ -34,9 +34,9 @@ def usage(pid_file: Path) -> dict[str, float] | None:
 def read_cores() -> dict[str, int]:
     """Ticks of the cores that this process may use, whoever keeps them busy."""
     own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     ticks = [list(map(int, fields[1:9])) for fields in lines if fields[0] in own]
-    return {"all": sum(map(sum, ticks)), "idle": sum(core[3] + core[4] for core in ticks)}
+    return {"all": sum(sum(core) for core in ticks), "idle": sum(core[3] + core[4] for core in ticks)}
 
 
 def main() -> None:
