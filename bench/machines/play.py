@@ -50,7 +50,8 @@ class Machine:
             folder.mkdir(parents=True, exist_ok=True)
         self.network = self.out / "network.toml"
         self.network.write_bytes(subprocess.check_output([options.sojourn, "emulate", "network", *self.load]))
-        self.hubs_of = {site["name"]: site.get("via", []) for site in tomllib.loads(self.network.read_text())["site"]}
+        self.site_tables = tomllib.loads(self.network.read_text())["site"]
+        self.hubs_of = {site["name"]: site.get("via", []) for site in self.site_tables}
         self.sites = list(self.hubs_of)
         stack.callback(shutil.rmtree, self.data)
 
@@ -171,6 +172,10 @@ class Collector(Machine):
             shutil.rmtree(self.data / "etcd")
         elif fault.do == "start":
             self.processes[0] = self.start_etcd(fault.on)
+        elif fault.do == "restart":
+            self.processes[0].terminate()
+            self.processes[0].wait()
+            self.processes[0] = self.start_etcd(fault.on)
 
     def send(self, number: signal.Signals) -> None:
         for process in self.processes:
@@ -194,7 +199,7 @@ class Collector(Machine):
         for process in self.processes:
             if process.poll() is not None:
                 print(f"{process.args!r} ended by itself, with status {process.returncode}")
-                self.has_failed |= bool(self.case.upgraded)
+                self.has_failed = True
 
 
 class Sites(Machine):
@@ -224,8 +229,9 @@ class Sites(Machine):
         with (self.out / "probes.log").open("w") as joined:
             for log in sorted(self.data.glob("*/*.log")):
                 joined.writelines(f"{log.stem} {line}" for line in log.open())
-        if sum(map(self.feeder().feeds, range(len(self.sites)))) == 1:
-            self.report_usage("--link")
+        fed = [site for number, site in enumerate(self.site_tables) if self.feeder().feeds(number)]
+        if len(fed) == 1:
+            self.report_usage("--link", f"--most-mbps={fed[0]['link_mbps'] / 100}")
 
 
 class Readers(Machine):
