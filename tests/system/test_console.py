@@ -53,6 +53,13 @@ def get(api, route):
         return json.load(reply)
 
 
+def lost_by_carrier_a(api, path):
+    """Samples, in the last minute's final seconds that lost a tenth or more."""
+    ends, now = f"src_site={path['src_site']}&dst_site={path['dst_site']}", int(time.time())
+    rows = get(api, f"paths?{ends}&segment=wan&state=final&start={now - 60}&end={now}")["rows"]
+    return sum(row["lost"] for row in rows if row["carrier"] == "carrier-a" and 10 * row["lost"] >= row["sent"])
+
+
 def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path, page):
     with demo(tmp_path / "demo") as (collector, *_):
         page.driver.get(collector["api"])
@@ -62,8 +69,11 @@ def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path,
         page.keep_picture("overview")
 
         page.click("#worst tbody tr a")
-        # The edges sample more than the hand-offs, so a burst can stand out end to end a redraw earlier.
-        page.text(".finding", "carrier-a lost ")
+        # The edges sample more than the hand-offs, so a burst can stand out end to end before it does at a carrier.
+        assert page.text(".finding").startswith(("carrier-a lost ", "End to end lost "))
+        wait_for(lambda: lost_by_carrier_a(collector["api"], page.settings()) >= 10, 30)
+        page.driver.refresh()
+        assert page.text(".finding").startswith("carrier-a lost ")
         page.text(".entry.alarm")
         page.until(".uplot canvas", lambda canvas: canvas.is_displayed())
         page.keep_picture("path")
