@@ -53,12 +53,17 @@ def is_translated(row):
     return (row["src_site"], row["dst_site"], row["segment"]) == ("south", "ops", "egress")
 
 
+def is_thinned(row):
+    """On a segment that loses nothing. Elsewhere one more loss may be true, as the truth knows no thinned sample."""
+    return row["flow"] and row["flow"]["dst_port"] == 5600 and row["one_in"] > 1 and row["segment"] == "egress"
+
+
 KINDS = {
     "leg": lambda row: row["segment"] == "leg" and row["from"].startswith("south") and not row["flow"],
     "transit": lambda row: row["segment"] == "transit" and row["lost"] and not row["flow"],
     "multicast": lambda row: row["flow"] and row["flow"]["dst_port"] == 5500 and row["one_in"] == 1,
     "nat": lambda row: is_translated(row) and row["flow"] and row["one_in"] == 1,
-    "thinned": lambda row: row["flow"] and row["flow"]["dst_port"] == 5600 and row["one_in"] > 1,
+    "thinned": is_thinned,
 }
 CHANGES = {
     one_more_lost: {"false_loss"},
