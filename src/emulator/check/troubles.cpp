@@ -94,6 +94,10 @@ std::vector<Troubles::Spell> Troubles::spells_of(const Tap& tap) const {
     if (rule.declared) spells.push_back({Kind::drops, rule});
     if (rule.disguise != Disguise::none) spells.push_back({Kind::disguise, rule});
     if (rule.missed_share > 0) spells.push_back({rule.is_total() ? Kind::silence : Kind::misses, rule});
+    // Nothing in a capture tells a tap that never recovers from a probe that was stopped.
+    if (rule.is_total() && rule.lldp_gap_s == 0 && rule.disguise == Disguise::none && rule.every_s == 0 &&
+        rule.until_s >= in_seconds(emulation_.capture_end()))
+      spells.push_back({Kind::idleness, rule});
     if (rule.offload) spells.push_back({Kind::offload, rule});
   }
   if (tap.framing.snap_length < FramingRule().snap_length) spells.push_back({Kind::cut_short, {}});

@@ -34,6 +34,22 @@ TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
   EXPECT_TRUE(may_be_inconclusive(leak, true));
 }
 
+TEST(Troubles, ASilentTapIsNotCapturingOnlyIfNoFrameEverFollows) {
+  const auto may_be_stopped = [](const std::string& keys) {
+    const std::string rules = "seconds = 30\ntap = [{ probe = 'ops-h1', " + keys + " }]";
+    const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(rules, "rules")), 1));
+    results::Row row;
+    row.time = emulation->start() + 15;
+    return Troubles(*emulation, emulation->routes().front(), {})
+        .bear_out({Reason::not_capturing, "ops-h1"}, row, {results::Segment::wan, 1, 2}, {});
+  };
+  EXPECT_TRUE(may_be_stopped("from_s = 10, missed_share = 1"));
+  EXPECT_FALSE(may_be_stopped("from_s = 25, missed_share = 1"));
+  EXPECT_FALSE(may_be_stopped("from_s = 10, missed_share = 0.9"));
+  EXPECT_FALSE(may_be_stopped("from_s = 10, missed_share = 1, until_s = 29"));
+  EXPECT_FALSE(may_be_stopped("from_s = 10, missed_share = 1, lldp_gap_s = 1"));
+}
+
 TEST(Troubles, AReasonMayLieAsMuchFurtherOffAsTheProbesSaidThatTheirClocksMayBe) {
   const std::string drops =
       R"(tap = [{ probe = "ops-h1", from_s = 26, until_s = 27, missed_share = 1, declared = true }])";

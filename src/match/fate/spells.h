@@ -44,6 +44,12 @@ class Spells {
   [[nodiscard]] const Blindness* find(Time from, Time to, NodeSet nodes = ~NodeSet{0}) const {
     return find(from, to, [&](const Blindness& span) { return (span.nodes & nodes) != 0; });
   }
+  /// The probes of all that touch the stretch.
+  [[nodiscard]] NodeSet nodes(Time from, Time to) const {
+    NodeSet found = 0;
+    while (const Blindness* span = find(from, to, ~found)) found |= span->nodes;
+    return found;
+  }
 
  private:
   std::vector<Blindness> spans_;  // In runs that name the same probes, each in order of time.

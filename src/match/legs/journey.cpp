@@ -44,7 +44,8 @@ class Tracer {
       const Visit* best = nullptr;
       std::pair best_fit(journey_.empty() ? INT_MIN : fit_after_last(*next), false);
       for (const Visit& one : left_) {
-        const std::pair fit(affinity(route_, one.node(), next->node()), was_routed(one));
+        std::pair fit(affinity(route_, one.node(), next->node()), was_routed(one));
+        if (fit.first < 0 && !fit.second && passes_half_seen(one, next)) fit.first = 0;
         // A wrong clock must not hide a site without which the packet could not have come.
         bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
         if (fit.first == best_fit.first && fit.second) {
@@ -125,7 +126,8 @@ class Tracer {
     if (going.empty() && !std::ranges::all_of(alike, is_a_copy)) going = take_bridged(coming, alike, next != nullptr);
     for (const Visit& copy : alike) coming.add_copy(copy);
     if (!going.empty() && is_multicast(route_, flow_)) keep_own_branch(going, next);
-    if (going.empty() && is_multicast(route_, flow_) && may_end_there(coming)) return;
+    if (going.empty() && is_multicast(route_, flow_) && !passes_half_seen(coming, next) && may_end_there(coming))
+      return;
     if (going.empty()) return journey_.push_back(with_role(coming, next));
     journey_.push_back(coming);
     Visit& leaving = journey_.emplace_back(going.front());
@@ -145,7 +147,8 @@ class Tracer {
     if (customs_.role_of(flow_, coming) == Role::goes && !may_bridge_back) return {};
     auto others = std::stable_partition(alike.begin(), alike.end(),
                                         [&](const Visit& one) { return one.node() == coming.node(); });
-    if (others == alike.end() && (goes_on || customs_.mates_of(coming.node()).contains(coming.node())))
+    const bool has_no_other_way = goes_on && (unsighted_at(coming) & ~coming.nodes) == 0;
+    if (others == alike.end() && (has_no_other_way || customs_.mates_of(coming.node()).contains(coming.node())))
       others = alike.begin();
     Journey going(others, alike.end());
     alike.erase(others, alike.end());
@@ -165,6 +168,22 @@ class Tracer {
     };
     const Visit best = std::ranges::max(going, {}, fit);
     going.assign(next == nullptr && fit(best) < 0 ? 0 : 1, best);
+  }
+
+  /// The taps of its site that were blind as it passed.
+  [[nodiscard]] NodeSet unsighted_at(const Visit& visit) const {
+    const Time reach = slack_ + copy_spacing;
+    return customs_.blind().nodes(visit.at() - reach, visit.at() + reach) & route_.taps[visit.node()].site;
+  }
+
+  /// Whether it changed carriers before the next visit, as it would by passing this site's blind side.
+  [[nodiscard]] bool passes_half_seen(const Visit& visit, const Visit* next) const {
+    const NodeSet blind = unsighted_at(visit);
+    if (blind == 0 || next == nullptr || fit_after_last(*next) >= 0) return false;
+    const auto fits = [&](NodeSet in, NodeSet out) {
+      return best_affinity(route_, journey_.back().nodes, in) >= 0 && best_affinity(route_, out, next->nodes) >= 0;
+    };
+    return fits(blind, visit.nodes) || fits(visit.nodes, blind);
   }
 
   /// Whether it is the site's own copy of a group that reaches the path's destination directly.
@@ -188,6 +207,13 @@ class Tracer {
     const NodeSet mates = customs_.mates_of(visit.node());
     return mates != 0 && fit_after_last(visit) > 0 && (route_.on_the_way & ~route_.taps[visit.node()].site) == 0 &&
            best_affinity(route_, journey_.back().nodes, mates) < 0;
+  }
+
+  /// Whether the carrier by which it last left leads to a blind tap of this site, and not to the one that saw it.
+  [[nodiscard]] bool came_by_a_blind_tap(const Visit& visit) const {
+    return fit_after_last(visit) < 0 && journey_.back().role == Role::goes &&
+           best_affinity(route_, journey_.back().nodes, unsighted_at(visit)) >
+               best_affinity(route_, journey_.back().nodes, visit.nodes);
   }
 
   /// The site saw it only once: it ended there, or a tap missed it.
@@ -216,7 +242,7 @@ class Tracer {
                                ((customs_.leaky() & site) != 0 && customs_.usual_role_of(visit) == Role::goes);
     visit.is_guess = !role && may_be_missed;
     if (visit.is_guess && next == nullptr && likely_ends_at(visit)) return visit;
-    if (visit.is_guess) role = customs_.usual_role_of(visit);
+    if (visit.is_guess) role = came_by_a_blind_tap(visit) ? Role::goes : customs_.usual_role_of(visit);
     visit.has_either_role = visit.is_guess && !role && (next != nullptr || fit_after_last(visit) <= 0);
     visit.role = role.value_or(Role::comes);
     return visit;
@@ -258,23 +284,6 @@ bool passes_abreast(const Route& route, const Journey& on_the_way) {
          });
 }
 
-int affinity(const Route& route, Node from, Node to) {
-  if (!route.taps[from].partners.contains(to)) return -2;
-  const config::Probe& near = *route.taps[from].probe;
-  const config::Probe& far = *route.taps[to].probe;
-  if (!near.circuit.empty() && !far.circuit.empty()) return 2;
-  if (near.carrier.empty() || far.carrier.empty()) return 0;
-  return near.carrier == far.carrier ? 1 : -1;
-}
-
-int best_affinity(const Route& route, NodeSet from, NodeSet to) {
-  int best = INT_MIN;
-  for_each_node(from, [&](Node near) {
-    for_each_node(to, [&](Node far) { best = std::max(best, affinity(route, near, far)); });
-  });
-  return best;
-}
-
 bool may_go_direct(const Route& route, Node from, Node hub) {
   return best_affinity(route, only(from), route.arrivals()) >= affinity(route, from, hub);
 }
@@ -299,7 +308,10 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];
     const Visit& next = journey[index + 1];
-    if (visit.role == next.role || visit.is_guess || next.is_guess) continue;
+    if (visit.is_guess || next.is_guess) continue;
+    // The site passed it on unseen, so the group's missing packets were not its own copies either.
+    if (visit.role == Role::comes && next.role == Role::comes && is_multicast(route, flow)) learn_role(flow, visit);
+    if (visit.role == next.role) continue;
     const bool is_transit = route.taps[visit.node()].site.contains(next.node());
     if (is_transit != (visit.role == Role::comes)) continue;
     Time& latest =

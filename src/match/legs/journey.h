@@ -9,6 +9,7 @@
 
 #include "match/fate/packet.h"
 #include "match/fate/spells.h"
+#include "match/input/affinity.h"
 #include "match/legs/feeders.h"
 
 namespace sojourn::match {
@@ -52,12 +53,6 @@ void sort_by_hops(Journey& on_the_way);
 
 /// Whether two of a site's probes saw it on the same side of the router, as they do copies over two carriers.
 [[nodiscard]] bool passes_abreast(const Route& route, const Journey& on_the_way);
-
-/// How well the network file fits a packet that leaves by one probe and next comes to the other: below 0 badly, and
-/// above 0 well.
-[[nodiscard]] int affinity(const Route& route, Node from, Node to);
-/// The best of those between two sets, such as taps that see each other's frames.
-[[nodiscard]] int best_affinity(const Route& route, NodeSet from, NodeSet to);
 
 /// Whether the destination fits a packet that leaves by `from` as well as a hub's probe does.
 [[nodiscard]] bool may_go_direct(const Route& route, Node from, Node hub);

@@ -2,6 +2,7 @@
 
 #include "config/routes.h"
 #include "match/fate/spells.h"
+#include "match/input/affinity.h"
 
 namespace sojourn::match {
 namespace {
@@ -32,6 +33,80 @@ Seers seers_of(const Window& window, const Group& group) {
   }
   return seers;
 }
+
+/// Whether the file lets the route's destination pass the group on to some other receiver.
+bool may_pass_on(const Route& route, FlowId flow) {
+  const config::SiteId source = route.taps[first_of(route.departures())].probe->site;
+  const config::SiteId hub = route.taps[first_of(route.arrivals())].probe->site;
+  const auto lies_beyond = [&](config::SiteId receiver) {
+    return receiver != source &&
+           std::ranges::count(config::sites_on_the_way(*route.network, config::Lane::between(source, receiver)), hub) >
+               0;
+  };
+  const auto has_it = [&](const Prefix& groups) { return groups.contains(route.track->flow(flow).dst); };
+  return std::ranges::any_of(route.network->multicast, [&](const config::Multicast& table) {
+    return std::ranges::any_of(table.groups, has_it) && std::ranges::any_of(table.receivers, lies_beyond);
+  });
+}
+
+/// A blind hand-off by which a packet may have come, so that those that saw it were its way out.
+struct OtherWayIn {
+  const Blindness* blind = nullptr;
+  bool fits_better = false;
+};
+
+/// Once a hand-off has been blind for a whole window, no packet shows both sides of the hub. Only the carrier by which
+/// the source sent a group then says which side is left.
+class SourceCarriers {
+ public:
+  SourceCarriers(Window& window, const Spells& blind) : window_(window), route_(window.route), blind_(blind) {}
+
+  OtherWayIn other_way_in(const Group& group, NodeSet seers) {
+    const Time at = group.within(handoffs, window_.slots).front().at();
+    const Time since = at - window_.slack - copy_spacing;
+    const NodeSet blind = blind_.nodes(since, at + window_.slack) & ~seers;
+    if (blind == 0 || route_.departures() == 0 || !passes_on(group.flow)) return {};
+    const NodeSet senders = senders_of(group);
+    const int fit = best_affinity(route_, senders, seers);
+    NodeSet rivals = 0;
+    for_each_node(blind,
+                  [&](Node node) { rivals |= best_affinity(route_, senders, only(node)) >= fit ? only(node) : 0; });
+    if (rivals == 0) return {};
+    // Another hub may have moved it to the carrier on which it was seen.
+    return {
+        blind_.find(since, at + window_.slack, rivals),
+        best_affinity(route_, senders | route_.on_the_way, seers) < 0 && best_affinity(route_, senders, rivals) > fit};
+  }
+
+ private:
+  bool passes_on(FlowId flow) {
+    const auto [known, is_new] = passes_on_.try_emplace(flow);
+    if (is_new) known->second = may_pass_on(route_, flow);
+    return known->second;
+  }
+
+  /// The source's probes that saw it leave, or else its flow, or else all.
+  NodeSet senders_of(const Group& group) {
+    const Stage source = route_.departure_stage();
+    if (!by_flow_) {
+      by_flow_.emplace();
+      window_.require(source);
+      for (const Block& block : route_.track->blocks(source, window_.slots)) {
+        for (const Group* sent : block.groups) (*by_flow_)[sent->flow] |= only(block.node);
+      }
+    }
+    NodeSet senders = 0;
+    for (const Sighting& seen : group.within(source, window_.slots)) senders |= only(seen.node);
+    if (senders == 0) senders = (*by_flow_)[group.flow];
+    return senders != 0 ? senders : route_.departures();
+  }
+
+  Window& window_;
+  const Route& route_;
+  const Spells& blind_;
+  std::map<FlowId, bool> passes_on_;
+  std::optional<std::map<FlowId, NodeSet>> by_flow_;
+};
 
 }  // namespace
 
@@ -97,12 +172,12 @@ void OnwardCopies::find_halves(const Window& window) {
   }
 }
 
-bool OnwardCopies::has_lone_ones(const Window& window, std::span<const Group* const> unusual) {
+bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> unusual) {
   if (!ends_at_a_hub(window)) return false;
   find_halves(window);
   if (is_single(window.route.stages[handoffs])) return !halves_.empty();
-  if (window.blindness(handoffs, window.slots).empty() &&
-      std::ranges::none_of(unusual, [&](const Group* group) { return is_multicast(window, *group); }))
+  const Spells blind(window.blindness(handoffs, window.slots));
+  if (blind.empty() && std::ranges::none_of(unusual, [&](const Group* group) { return is_multicast(window, *group); }))
     return false;
   std::map<std::pair<FlowId, int>, Ways> ways;  // By hop limit too.
   std::vector<std::pair<const Group*, Seers>> alone;
@@ -118,21 +193,35 @@ bool OnwardCopies::has_lone_ones(const Window& window, std::span<const Group* co
       }
     }
   }
+  SourceCarriers source(window, blind);
   for (const auto& [group, seers] : alone) {
     const Ways& usual = ways[{group->flow, seers.highest}];
-    if ((seers.all & usual.out & ~usual.in) != seers.all) continue;
-    for (const Sighting& seen : group->within(handoffs, window.slots)) lone_.insert(&seen);
+    if ((seers.all & usual.in) != 0) continue;
+    const bool usually_leaves = (seers.all & ~usual.out) == 0;
+    const OtherWayIn other = usually_leaves ? OtherWayIn() : source.other_way_in(*group, seers.all);
+    for (const Sighting& seen : group->within(handoffs, window.slots)) {
+      if (usually_leaves || other.fits_better) {
+        lone_.insert(&seen);
+      } else if (other.blind != nullptr) {
+        unsure_.emplace(&seen, *other.blind);
+      }
+    }
   }
-  return !lone_.empty() || !halves_.empty();
+  return !lone_.empty() || !halves_.empty() || !unsure_.empty();
 }
 
 void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
-  if (lone_.empty() && halves_.empty()) return;
+  if (lone_.empty() && halves_.empty() && unsure_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
   for (Packet& packet : packets) {
     if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival)))
       packet.arrival = nullptr;
-    if (packet.fate != Fate::delivered || !lone_.contains(packet.arrival)) continue;
+    if (const auto unsure = unsure_.find(packet.sent); unsure != unsure_.end() && packet.fate != Fate::pending) {
+      packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
+      packet.give_up(unsure->second.reason, unsure->second.nodes);
+    }
+    if (packet.fate != Fate::delivered || !(lone_.contains(packet.arrival) || unsure_.contains(packet.arrival)))
+      continue;
     packet.arrival = nullptr;
     packet.to = 0;
     packet.seen_later = true;

@@ -16,7 +16,7 @@ class OnwardCopies {
   /// The hand-offs by which the window shows this multicast flow to come. Nothing unless the destination is a hub.
   [[nodiscard]] std::optional<NodeSet> ways_in(const Window& window, FlowId flow);
   /// Whether the hand-off that brought some packet missed it, so that only its way out was seen.
-  [[nodiscard]] bool has_lone_ones(const Window& window, std::span<const Group* const> unusual);
+  [[nodiscard]] bool has_lone_ones(Window& window, std::span<const Group* const> unusual);
   /// Such a packet did not enter by that hand-off. It did arrive, but at a time that nothing shows.
   void discount_lone_ones(std::vector<Packet>& packets) const;
 
@@ -33,7 +33,8 @@ class OnwardCopies {
   std::optional<bool> ends_at_a_hub_;
   std::map<FlowId, Ways> ways_;
   std::set<const Sighting*> lone_;
-  std::set<const Sighting*> halves_;  // Goings whose comings were missed at the same probe.
+  std::set<const Sighting*> halves_;             // Goings whose comings were missed at the same probe.
+  std::map<const Sighting*, Blindness> unsure_;  // Comings, or goings whose comings that spell hid.
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 
