@@ -10,11 +10,12 @@ from urllib.parse import parse_qsl, urlsplit
 
 from harness import SOJOURN, sojourn
 
+# The truth does not know which packets a thinned flow kept. So that flow must lose none, or a planted loss may be true.
 SCENARIO = """
 seconds = 4
 one_in = "auto"
 sites = {count = 3, link_mbps = 100}
-traffic = {packets_per_second = 100, flows = 30, identical_share = 0}
+traffic = {packets_per_second = 100, flows = 30, identical_share = 0, loss_share = 0}
 via = [{src = "north", dst = "ops", hubs = ["south"]}]
 stream = [
     {src = "ops", dst = "@(north|south)", group = 1, dst_port = 5500, per_second = 50},
@@ -53,17 +54,12 @@ def is_translated(row):
     return (row["src_site"], row["dst_site"], row["segment"]) == ("south", "ops", "egress")
 
 
-def is_thinned(row):
-    """On a segment that loses nothing. Elsewhere one more loss may be true, as the truth knows no thinned sample."""
-    return row["flow"] and row["flow"]["dst_port"] == 5600 and row["one_in"] > 1 and row["segment"] == "egress"
-
-
 KINDS = {
     "leg": lambda row: row["segment"] == "leg" and row["from"].startswith("south") and not row["flow"],
     "transit": lambda row: row["segment"] == "transit" and row["lost"] and not row["flow"],
     "multicast": lambda row: row["flow"] and row["flow"]["dst_port"] == 5500 and row["one_in"] == 1,
     "nat": lambda row: is_translated(row) and row["flow"] and row["one_in"] == 1,
-    "thinned": is_thinned,
+    "thinned": lambda row: row["flow"] and row["flow"]["dst_port"] == 5600 and row["one_in"] > 1,
 }
 CHANGES = {
     one_more_lost: {"false_loss"},
