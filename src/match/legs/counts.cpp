@@ -3,6 +3,9 @@
 namespace sojourn::match {
 namespace {
 
+/// Packets that are crossing a site as the second begins are counted only as they go.
+constexpr uint64_t counted_for_one_in_transit = 32;
+
 bool shows_packets(const Block& block) {
   return block.evidence.traffic.value_or(batch::Traffic()).packets > 0 || !block.groups.empty() ||
          block.shed_bits > 0 || block.most_thinned > 0;
@@ -29,9 +32,9 @@ PassingCounts::PassingCounts(const Route& route, const Window& window, const Iti
   });
 }
 
-std::optional<batch::Traffic> PassingCounts::traffic_at(Node node) const {
-  return uncounted_.contains(node) || !itinerary_.customs().role_of(node) ? std::nullopt
-                                                                          : std::optional(traffic_[node]);
+std::optional<batch::Traffic> PassingCounts::traffic_at(Node node, Segment segment) const {
+  if (uncounted_.contains(node) || itinerary_.customs().role_of(node) != role_in(segment)) return std::nullopt;
+  return traffic_[node];
 }
 
 /// The probes that had packets in this role. Those that leave a site have passed one more router than those that come.
@@ -48,10 +51,28 @@ NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
   return nodes;
 }
 
+/// Whether the counts show packets that crossed the site otherwise than its samples did: some had passed the router at
+/// a probe where samples only come, or more went than came.
+bool PassingCounts::has_unsampled_ways(NodeSet site) const {
+  const Customs& customs = itinerary_.customs();
+  uint64_t came = 0;
+  uint64_t went = 0;
+  bool leaves_by_an_entrance = false;
+  for_each_node(site & carrying_, [&](Node node) {
+    const bool goes = customs.role_of(node) == Role::goes;
+    (goes ? went : came) += traffic_[node].packets;
+    if (hops_[node] == 0) return;  // They were not counted.
+    for_each_node(customs.before_the_router(node) & carrying_,
+                  [&](Node entrance) { leaves_by_an_entrance |= hops_[entrance] >= hops_[node]; });
+  });
+  return leaves_by_an_entrance || went > came + 1 + came / counted_for_one_in_transit;
+}
+
 NodeSet PassingCounts::entrances_in_use(Segment segment) const {
   NodeSet nodes = 0;
   for_each_node(carrying_, [&](Node node) {
-    nodes |= itinerary_.customs().role_of(node).value_or(role_in(segment)) == role_in(segment) ? only(node) : 0;
+    const bool fits = itinerary_.customs().role_of(node).value_or(role_in(segment)) == role_in(segment);
+    nodes |= fits || has_unsampled_ways(route_.taps[node].site) ? only(node) : 0;
   });
   if (segment == Segment::transit) return nodes;
   for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots))

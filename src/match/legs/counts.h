@@ -10,8 +10,8 @@ class PassingCounts {
  public:
   PassingCounts(const Route& route, const Window& window, const Itinerary& itinerary);
 
-  /// In the second. Unset if they were not counted, or the probe sees packets both come and go.
-  [[nodiscard]] std::optional<batch::Traffic> traffic_at(Node node) const;
+  /// In the second. Unset if they were not counted, or steps of the other segment begin at the probe.
+  [[nodiscard]] std::optional<batch::Traffic> traffic_at(Node node, Segment segment) const;
   /// Gives what `wan` found beyond its samples to the steps of `segment` that it is true of.
   [[nodiscard]] UnsampledByNode place(const WanOutcome& wan, Segment segment) const;
   /// Where the steps of `segment` began for any packets of the second.
@@ -19,6 +19,7 @@ class PassingCounts {
 
  private:
   [[nodiscard]] NodeSet entrances(Role role, uint64_t packets_sent) const;
+  [[nodiscard]] bool has_unsampled_ways(NodeSet site) const;
 
   const Route& route_;
   const Window& window_;

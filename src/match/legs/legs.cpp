@@ -215,7 +215,7 @@ class LegJudge {
           tally_entry(window, from, followed, timing, blind, flows, judgement.clock_blame));
       unsampled[from].add_to(entry, entries.contains(from));
       if (!route_.on_the_way.contains(from)) return;
-      entry.traffic = counts.traffic_at(from);
+      entry.traffic = counts.traffic_at(from, segment);
       own_up_to_shortfall(window, *route_.through, passing_stage, from, followed.shedding.base_bits, entry);
     });
     std::ranges::sort(judgement.verdict.entries, {}, &Entry::from);
