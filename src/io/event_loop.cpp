@@ -146,7 +146,7 @@ void EventLoop::schedule(Nanos delay, Task task) {
   // Long delays are time limits, which nearly always lapse unneeded. Those may as well share a wake-up.
   constexpr Nanos long_delay = 4s;
   constexpr Nanos grain = 100ms;
-  Nanos due = steady_now() + delay;
+  Nanos due = EventLoop::steady_now() + delay;
   if (delay >= long_delay) due += grain - due % grain;
   auto timer = std::make_unique<asio::steady_timer>(state_->context, asio::steady_timer::time_point(due));
   asio::steady_timer& waiting = *timer;

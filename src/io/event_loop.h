@@ -19,7 +19,7 @@ struct Manners {
   Nanos beat{};
 };
 
-class EventLoop final : public Loop {
+class EventLoop : public Loop {
  public:
   /// Each pool starts threads as it needs them.
   explicit EventLoop(unsigned threads_per_pool);

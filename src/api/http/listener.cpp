@@ -123,6 +123,11 @@ class Session : public std::enable_shared_from_this<Session> {
 
   [[nodiscard]] size_t unsent_bytes() const { return unsent_bytes_; }
   [[nodiscard]] Nanos since() const { return since_; }
+  /// A reader that has made room in its socket is waiting for the loop, which may have been busy for any time.
+  void note_if_reading() {
+    pollfd socket{.fd = tcp_.socket().native_handle(), .events = POLLOUT};
+    if (unsent_bytes_ > 0 && ::poll(&socket, 1, 0) > 0) since_ = listener_.loop.steady_now();
+  }
 
  private:
   /// Begins the next step.
@@ -297,6 +302,11 @@ void Listener::State::accept() {
 }
 
 void Listener::State::shed(const Session* spared) {
+  const Nanos now = loop.steady_now();
+  for (const auto& session : sessions) {
+    if (unsent_bytes <= limits.unsent_bytes) break;
+    if (now - session->since() >= limits.stall) session->note_if_reading();
+  }
   while (sessions.size() > limits.connections || unsent_bytes > limits.unsent_bytes) {
     const bool too_many = sessions.size() > limits.connections;
     Session* victim = nullptr;
@@ -307,7 +317,7 @@ void Listener::State::shed(const Session* spared) {
     // The newest answer may be over the limit by itself.
     const size_t newest = spared != nullptr ? spared->unsent_bytes() : 0;
     const bool is_urgent = too_many || (spared != nullptr && unsent_bytes - newest > limits.most_unsent_bytes);
-    if (victim == nullptr || (!is_urgent && loop.steady_now() - victim->since() < limits.stall)) {
+    if (victim == nullptr || (!is_urgent && now - victim->since() < limits.stall)) {
       if (!std::exchange(will_shed_, true)) {
         next_shedding_ = loop.after(100ms, [this] {
           will_shed_ = false;

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <future>
@@ -17,11 +18,14 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 constexpr size_t large_answer = 32 << 20;
+constexpr int receive_buffer_bytes = 128 << 10;
+constexpr size_t more_than_sockets_hold = 2 << 20;
 
 class RawReader {
  public:
   RawReader(uint16_t port, std::string_view request) : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
     const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    setsockopt(socket_, SOL_SOCKET, SO_RCVBUF, &receive_buffer_bytes, sizeof(int));
     EXPECT_EQ(connect(socket_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
     send(socket_, request.data(), request.size(), MSG_NOSIGNAL);
   }
@@ -32,19 +36,41 @@ class RawReader {
     char first = 0;
     recv(socket_, &first, 1, MSG_PEEK);
   }
-  /// Up to where the server closes the connection.
-  [[nodiscard]] std::string read_all(Nanos pause = 0ns) const {
+  /// Less if the server closes the connection.
+  [[nodiscard]] std::string read_up_to(size_t bytes) const {
     std::string text;
     std::array<char, 65'536> piece{};
-    for (ssize_t size = 0; (size = read(socket_, piece.data(), piece.size())) > 0;) {
+    for (ssize_t size = 0; (size = read(socket_, piece.data(), std::min(piece.size(), bytes - text.size()))) > 0;)
       text.append(piece.data(), size);
-      std::this_thread::sleep_for(pause);
-    }
     return text;
+  }
+  [[nodiscard]] std::string read_all() const { return read_up_to(SIZE_MAX); }
+  /// While the server does not write. The kernel may pause for a probe of the window, which takes 200 ms.
+  [[nodiscard]] size_t read_what_was_sent() const {
+    size_t bytes = 0;
+    std::array<char, 65'536> piece{};
+    pollfd readable{.fd = socket_, .events = POLLIN};
+    for (ssize_t size = 0; poll(&readable, 1, 500) > 0 && (size = read(socket_, piece.data(), piece.size())) > 0;)
+      bytes += size;
+    return bytes;
   }
 
  private:
   int socket_;
+};
+
+/// Once its clock is stopped, only the test moves it, so a busy machine makes no reader stall. Timers still run.
+class SteppedLoop : public io::EventLoop {
+ public:
+  using EventLoop::EventLoop;
+
+  void stop_clock() { stopped_at_ = EventLoop::steady_now(); }
+  void advance_clock(Nanos time) { *stopped_at_ += time; }
+
+  [[nodiscard]] Nanos steady_now() const override { return stopped_at_.value_or(EventLoop::steady_now()); }
+
+ private:
+  std::optional<Nanos> stopped_at_;
 };
 
 class ListenerTest : public testing::Test {
@@ -52,6 +78,7 @@ class ListenerTest : public testing::Test {
   void start(ListenerLimits limits = {}) {
     listener = or_throw(Listener::open(loop, {"127.0.0.1", 0}, {}, limits, [this](const Request& request, Reply reply) {
       if (request.path == "/never") return;
+      while_answering();
       if (request.path == "/slow") return loop.schedule(400ms, [this, reply] { note_and_answer(reply); });
       std::string echo = request.path == "/large" ? std::string(large_answer, 'x') : request.path;
       for (const auto& [name, value] : request.parameters) echo += fmt::format("[{}={}]", name, value);
@@ -64,6 +91,13 @@ class ListenerTest : public testing::Test {
     ++(reply.abandoned() ? abandoned : awaited);
     reply(make_response("text/plain", "late"));
   }
+  /// The listener looks for stalled readers every 100 ms, and timers run in order.
+  void on_loop_after_a_check(const std::function<void()>& work) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(work);
+    const std::future<void> done = task->get_future();
+    loop.post([this, task] { loop.schedule(110ms, [task] { (*task)(); }); });
+    done.wait();
+  }
   void TearDown() override {
     loop.post([this] { loop.stop(); });
     thread.join();
@@ -71,7 +105,8 @@ class ListenerTest : public testing::Test {
   [[nodiscard]] Client client() const { return or_throw(Client::open({fmt::format("http://127.0.0.1:{}", port)})); }
   [[nodiscard]] std::string exchange(std::string_view request) const { return RawReader(port, request).read_all(); }
 
-  io::EventLoop loop{1};
+  SteppedLoop loop{1};
+  std::function<void()> while_answering = [] {};
   std::unique_ptr<Listener> listener;
   uint16_t port = 0;
   std::thread thread;
@@ -137,16 +172,35 @@ TEST_F(ListenerTest, DropsTheReaderThatHasLeftAnAnswerUnreadLongest) {
 }
 
 TEST_F(ListenerTest, DropsReadersThatStallButNotAnEarlierOneThatIsSlow) {
+  loop.stop_clock();
   start({.unsent_bytes = 1, .stall = 2s});
   const RawReader slow(port, "GET /large HTTP/1.0\r\n\r\n");
   slow.await_answer();
-  // It reads while the next answer is made, which on a busy machine can take longer than a stall.
-  auto read_slowly = std::async(std::launch::async, [&] { return slow.read_all(6ms).size(); });
   const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
   stalled.await_answer();
-  std::this_thread::sleep_for(3s);
-  EXPECT_GT(read_slowly.get(), large_answer);
+  size_t taken = 0;
+  for (int step = 0; step < 4; ++step) {
+    taken += slow.read_up_to(more_than_sockets_hold).size();
+    on_loop_after_a_check([&] { loop.advance_clock(1500ms); });
+  }
   EXPECT_LT(stalled.read_all().size(), large_answer);
+  EXPECT_GT(taken + slow.read_all().size(), large_answer);
+}
+
+TEST_F(ListenerTest, DoesNotBlameAReaderForItsOwnStall) {
+  loop.stop_clock();
+  std::atomic<size_t> taken = 0;
+  start({.unsent_bytes = 1, .stall = 2s});
+  const RawReader reader(port, "GET /large HTTP/1.0\r\n\r\n");
+  reader.await_answer();
+  on_loop_after_a_check([&] {
+    while_answering = [&] {
+      taken = reader.read_what_was_sent();
+      loop.advance_clock(3s);
+    };
+  });
+  EXPECT_EQ(client().get("/dear").value(), "/dear");
+  EXPECT_GT(taken + reader.read_all().size(), large_answer);
 }
 
 TEST_F(ListenerTest, NamesAPortInUse) {
