@@ -87,3 +87,28 @@ A packet that met a queue cut a dip in two. Only a hop to another probe bore a r
 | Such a dip only widens the bound, and the nearest packet may bear out a lone one (kept) | 53 | 182 | 25 |
 
 The rules were tuned on these same pairs. Those of the rest that we looked at move by a few times the jitter or less, or catch only a few packets. The `SecondTruths` tests build a steady clock with the same stamps for such cases.
+
+## A second reading, on new lanes
+
+That sweep was not kept, so the model that reviewed the change wrote another, `random_lane_test.h`. Its steps last as little as 50 ms and its hops carry as few as 10 packets a second, so its counts do not compare with those above.
+It found no fault in the rules above, and three more causes. `solver_bench --benchmark_filter=escapes` runs it.
+
+| Rule, each on top of the last. Seeds from 0, 200,000 pairs. | Delay outside | Variation outside | Of 160,000 with a faulty clock, 5% wider |
+|---|---|---|---|
+| Before | 145 | 334 | |
+| A run that is plainly faster one way and slower the other is no change of carrier, so a hop with no packet in it does not clear it | 139 | 326 | 16 |
+| One packet of another leg that moved as far, in the run or next to it, confirms it | 122 | 308 | 191 |
+| A contradiction widens the bound by the limits' whole overlap. It had added half. | 109 | 308 | 1,409 |
+| That one packet outweighs level ones further from the run, but only widens the bound (kept) | 100 | 294 | 2,151 |
+
+No bound of the 40,000 pairs with steady clocks grew by 5%, and no pair newly escaped. On seeds from 1,000,000, which were first run afterwards, delays outside fell from 133 to 105, and variations from 305 to 288.
+Of the 363 mixes with a free clock among the 1,200 from 9310000, one changed: 41.7% of its figures are degraded, where 41.0% were.
+
+| The 105 that are left | Pairs | Furthest outside | A steady clock gives such stamps with |
+|---|---|---|---|
+| The clock moved by under 0.5 ms, or under four times the WAN's mean wait | 82 | 3.6 ms | Queues or routes that change both ways |
+| It stepped and came back around at most two packets of each leg | 14 | 17 ms | A queue, or a shorter route |
+| Only one direction of the WAN had packets in it, beside a source | 2 | 7.7 ms | Another carrier |
+| Near those: runs of slow packets with at most one fast one, a step of 0.53 ms, and a slew of 85 µs | 7 | 15 ms | |
+
+`SecondTruths` builds both truths for the first three classes, though not for each pair. The variations that escape were not sorted into classes.

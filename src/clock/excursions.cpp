@@ -117,6 +117,20 @@ std::optional<Excursion> excursion_of(Limits run, Limits all, const Leg& leg, do
                    .is_rough = is_rough};
 }
 
+/// The leg's nearest limits that the excursion cannot have moved.
+std::vector<Limit> limits_beside(const Excursion& excursion, const Leg& leg) {
+  const Us Limit::*own = leg.own_clock();
+  std::vector<Limit> outside;
+  std::ranges::copy_if(leg.limits, std::back_inserter(outside), [&](const Limit& limit) {
+    return limit.*own < excursion.when.low || limit.*own > excursion.when.high;
+  });
+  const auto nearest = outside.begin() + std::min(std::ssize(outside), most_neighbours);
+  const auto distance = [&](const Limit& limit) { return std::abs(limit.*own - excursion.surely.middle()); };
+  std::ranges::partial_sort(outside, nearest, {}, distance);
+  outside.erase(nearest, outside.end());
+  return outside;
+}
+
 }  // namespace
 
 std::vector<Excursion> find_excursions(const Leg& leg, double drift) {
@@ -135,24 +149,22 @@ std::vector<Excursion> find_excursions(const Leg& leg, double drift) {
 
 Testimony testimony_on(const Excursion& excursion, const Leg& leg) {
   const Us Limit::*own = leg.own_clock();
-  std::vector<Limit> outside;
   std::vector<Limit> within;
   // A run of one packet has no length, and those that come closest speak for it.
   const Span asked = excursion.surely.width() > 0 ? excursion.surely : excursion.when;
   for (const Limit& limit : leg.limits) {
-    if (limit.*own < excursion.when.low || limit.*own > excursion.when.high) outside.push_back(limit);
     if (limit.*own >= asked.low && limit.*own <= asked.high) within.push_back(limit);
   }
-  if (outside.empty() || within.empty()) return Testimony::none;
-  const auto nearest = outside.begin() + std::min(std::ssize(outside), most_neighbours);
+  if (within.empty()) return Testimony::none;
+  const std::vector<Limit> beside = limits_beside(excursion, leg);
+  if (beside.empty()) return Testimony::none;
   const auto distance = [&](const Limit& limit) { return std::abs(limit.*own - excursion.surely.middle()); };
-  std::ranges::partial_sort(outside, nearest, {}, distance);
-  const Us usual = least_lead({outside.begin(), nearest});
+  const Us usual = least_lead(beside);
   const double sign = excursion.forward != leg.outward ? 1 : -1;
   const auto shows_it = [&](const Limit& limit) { return sign * (limit.lead() - usual) > excursion.depth / 2; };
   if (3 * std::ranges::count_if(within, shows_it) >= std::ssize(within)) return Testimony::confirms;
   if (excursion.depth >= least_jump) {
-    const Us waits = waits_of({outside.begin(), nearest});
+    const Us waits = waits_of(beside);
     // A lone packet's excursion may fill little of the time between its neighbours.
     if (excursion.surely.width() <= 0 && excursion.depth / 2 > standing_clear * waits &&
         shows_it(std::ranges::min(within, {}, distance)))
@@ -167,6 +179,25 @@ Testimony testimony_on(const Excursion& excursion, const Leg& leg) {
   };
   return within.size() >= least_plateau || std::ranges::any_of(within, is_inside) ? Testimony::refutes
                                                                                   : Testimony::none;
+}
+
+bool is_echoed(const Excursion& excursion, const Leg& leg) {
+  if (excursion.depth < (leg.is_hop ? least_dip_of_a_hop : least_jump)) return false;
+  const std::vector<Limit> beside = limits_beside(excursion, leg);
+  if (beside.size() < least_plateau) return false;
+  const Us Limit::*own = leg.own_clock();
+  Span reach = excursion.when;
+  for (const Limit& limit : leg.limits) {
+    if (limit.*own < excursion.surely.low - excursion.size) reach.low = std::max(reach.low, limit.*own);
+    if (limit.*own > excursion.surely.high + excursion.size) reach.high = std::min(reach.high, limit.*own);
+  }
+  const Us usual = least_lead(beside);
+  const Us by_chance = least_area * waits_of(beside);
+  return std::ranges::any_of(leg.limits, [&](const Limit& limit) {
+    const Us shift = (limit.lead() - usual) * (excursion.forward != leg.outward ? 1 : -1);
+    return limit.*own >= reach.low && limit.*own <= reach.high && shift > by_chance &&
+           std::abs(shift - excursion.depth) < excursion.depth / standing_clear;
+  });
 }
 
 }  // namespace sojourn::clock

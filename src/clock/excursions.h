@@ -25,5 +25,8 @@ struct Excursion {
 enum class Testimony : uint8_t { none, confirms, refutes };
 /// Of another leg of the same clock.
 [[nodiscard]] Testimony testimony_on(const Excursion& excursion, const Leg& leg);
+/// Whether that leg has a packet, in the run or next to it, that moved by the run's depth. One is enough, since a queue
+/// would seldom match both the time and the size.
+[[nodiscard]] bool is_echoed(const Excursion& excursion, const Leg& leg);
 
 }  // namespace sojourn::clock

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "clock/lab_test.h"
+#include "clock/random_lane_test.h"
 
 namespace sojourn::clock {
 namespace {
@@ -54,6 +54,21 @@ TEST(Excursions, ADipCountsThoughSomeOfItsPacketsMetAQueue) {
   }
 }
 
+void expect_bounds_hold(std::initializer_list<int> seeds) {
+  for (const int seed : seeds) {
+    for (const Lab::Score& score : score_random_lane(seed)) {
+      EXPECT_GT(score.timed, 0) << seed;
+      EXPECT_EQ(score.outside_bound, 0) << seed;
+    }
+  }
+}
+
+TEST(Excursions, ABriefRunBothWaysCountsThoughTheHopToASourceHasNoPacketInIt) { expect_bounds_hold({19399, 6919}); }
+
+TEST(Excursions, OnePacketOfAnotherLegThatMovedAsFarBearsARunOut) { expect_bounds_hold({26459, 24024, 23434, 914}); }
+
+TEST(Excursions, OneThatShowsOnlyAsAContradictionWidensTheBoundByAllOfIt) { expect_bounds_hold({31899, 27089}); }
+
 // The limits that docs/clocks.md lists. In each, a clock that moves and a steady one give the same stamps, and the
 // bound is right for the steady one.
 
@@ -100,6 +115,32 @@ TEST(SecondTruths, AStepAndBackAroundASlowPacketOrTwoIsAQueue) {
   EXPECT_GT(count_second_truths(40, with(2000, 0), with(0, 2000)), 0);
 }
 
+TEST(SecondTruths, AStepAndBackAroundOneFastPacketIsAShorterRoute) {
+  const auto with = [](double step, double detour) {
+    return [=](Lab& lab) {
+      run_with(lab, always, {.site = 1, .step_at = 4.1e5, .step = step, .step_for = 1e5},
+               {.to = 1, .delay = 10'000, .per_second = 10, .later_by = detour, .changes_at = 4e5, .changed_for = 1e5},
+               {1, 0, 100, 10});
+    };
+  };
+  EXPECT_GT(count_second_truths(40, with(-3000, 0), with(0, -3000)), 0);
+}
+
+TEST(SecondTruths, ABriefStepAndBackThatOnlyOneDirectionOfTheWanShowsIsAnotherCarrier) {
+  const auto with = [](double step, double detour) {
+    return [=](Lab& lab) {
+      lab.add({.source = config::ClockSource::chrony, .axis_error = 0});
+      lab.add({.site = 1, .position = config::Position::edge, .step_at = 4.1e5, .step = step, .step_for = 6e4});
+      lab.add({.site = 1, .source = config::ClockSource::chrony});
+      lab.link(
+          {.to = 1, .delay = 10'000, .per_second = 200, .later_by = detour, .changes_at = 4e5, .changed_for = 6e4});
+      lab.both_ways({1, 2, 50, 10, 5});
+      lab.run();
+    };
+  };
+  for (const double size : {-5000, 5000}) EXPECT_GT(count_second_truths(40, with(size, 0), with(0, size)), 0) << size;
+}
+
 TEST(SecondTruths, AStepAndBackWithinTheJitterIsAQueueThatChangesSides) {
   const auto with = [](double step, double wait) {
     return [=](Lab& lab) {
@@ -115,6 +156,22 @@ TEST(SecondTruths, AStepAndBackWithinTheJitterIsAQueueThatChangesSides) {
     };
   };
   EXPECT_GT(count_second_truths(40, with(250, 0), with(0, 250)), 0);
+}
+
+TEST(SecondTruths, ALastingStepWithinTheJitterIsAChangeOfBothRoutes) {
+  const auto with = [](double step, double longer) {
+    return [=](Lab& lab) {
+      run_with(lab, always, {.site = 1, .step_at = 8e5, .step = step},
+               {.to = 1, .delay = 20, .per_second = 50, .later_by = longer, .changes_at = 8e5},
+               {.from = 1,
+                .delay = 40'000,
+                .per_second = 50,
+                .later_by = -longer,
+                .changes_at = 8e5,
+                .keeps_arrivals = true});
+    };
+  };
+  EXPECT_GT(count_second_truths(200, with(300, 0), with(0, 300)), 0);
 }
 
 TEST(SecondTruths, ASmallSlewAsAHopsTrafficEndsIsAQueue) {

@@ -366,16 +366,40 @@ void Graph::allow_for(const Slews& slews, Node node, size_t other) {
   }
 }
 
-bool Graph::is_the_wans(const Excursion& excursion, std::span<const std::pair<size_t, Leg>> legs) const {
+bool Graph::is_the_wans(const Excursion& excursion, bool is_two_way,
+                        std::span<const std::pair<size_t, Leg>> legs) const {
   bool is_cleared = false;
   for (const auto& [other, leg] : legs) {
     const bool keeps_time = other == true_time() || (timelines_[other].has_anchors() && !doubts_.anchors[other]);
     if (!leg.is_hop || !keeps_time || leg.limits.empty()) continue;
     const Testimony word = testimony_on(excursion, leg);
-    if (word == Testimony::confirms) return false;
-    is_cleared |= word == Testimony::refutes || excursion.surely.width() < briefest_lone_excursion;
+    if (word == Testimony::confirms || is_echoed(excursion, leg)) return false;
+    is_cleared |= word == Testimony::refutes || (!is_two_way && excursion.surely.width() < briefest_lone_excursion);
   }
   return is_cleared;
+}
+
+Graph::Belief Graph::belief_in(const Excursion& excursion, const std::pair<size_t, Leg>& leg,
+                               std::span<const std::pair<size_t, Leg>> legs) const {
+  const auto is_opposite = [&](const auto& other) { return other.second.outward != leg.second.outward; };
+  const auto confirms = [&](const auto& other) {
+    return other.first == leg.first && is_opposite(other) &&
+           testimony_on(excursion, other.second) == Testimony::confirms;
+  };
+  const auto refutes = [&](const auto& other) {
+    // A third free clock may be the same machine's, and have stepped too.
+    return (other.first == leg.first || other.first == true_time()) && &other != &leg &&
+           testimony_on(excursion, other.second) == Testimony::refutes;
+  };
+  if (std::ranges::none_of(legs, refutes)) {
+    const bool is_two_way = std::ranges::any_of(legs, confirms);
+    const bool is_shown = excursion.is_plain || is_two_way;
+    if ((is_shown || some_hop_confirms(excursion, leg.second, legs)) &&
+        (leg.second.is_hop || !is_the_wans(excursion, is_two_way && excursion.is_plain, legs)))
+      return is_shown && !excursion.is_rough ? Belief::sure : Belief::possible;
+  }
+  const auto echoes = [&](const auto& other) { return is_opposite(other) && is_echoed(excursion, other.second); };
+  return std::ranges::any_of(legs, echoes) ? Belief::possible : Belief::none;
 }
 
 void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
@@ -390,20 +414,8 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
       const std::vector<Excursion> excursions = find_excursions(leg.second, freedom_between(node, leg.first).drift);
       if (excursions.empty()) level.push_back(held.data());
       for (const Excursion& excursion : excursions) {
-        const auto is_said = [&](Testimony word) {
-          // A third free clock may be the same machine's, and have stepped too.
-          return std::ranges::any_of(legs, [&](const auto& other) {
-            const bool may_speak = word == Testimony::confirms
-                                       ? other.first == leg.first && other.second.outward != leg.second.outward
-                                       : other.first == leg.first || other.first == true_time();
-            return may_speak && &other != &leg && testimony_on(excursion, other.second) == word;
-          });
-        };
-        if (is_said(Testimony::refutes)) continue;
-        const bool is_shown = excursion.is_plain || is_said(Testimony::confirms);
-        if ((is_shown || some_hop_confirms(excursion, leg.second, legs)) &&
-            (leg.second.is_hop || !is_the_wans(excursion, legs)))
-          found.emplace_back(node, leg.first, excursion, is_shown && !excursion.is_rough);
+        const Belief belief = belief_in(excursion, leg, legs);
+        if (belief != Belief::none) found.emplace_back(node, leg.first, excursion, belief == Belief::sure);
       }
     }
   }

@@ -87,8 +87,15 @@ class Graph {
   [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits, QuietHops& quiet) const;
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
   /// A few packets in a row that take another carrier look like an excursion. But they also made a hop at this end, and
-  /// where that leads to a clock with a source, it would show a true one.
-  [[nodiscard]] bool is_the_wans(const Excursion& excursion, std::span<const std::pair<size_t, Leg>> legs) const;
+  /// where that leads to a clock with a source, it would show a true one. Only that hop's denial clears a run that
+  /// `is_two_way`: plainly faster one way, and slower the other.
+  [[nodiscard]] bool is_the_wans(const Excursion& excursion, bool is_two_way,
+                                 std::span<const std::pair<size_t, Leg>> legs) const;
+  /// A possible excursion widens the bound. A sure one also gives no limits.
+  enum class Belief : uint8_t { none, possible, sure };
+  /// `leg` is the one of `legs` in which it was found.
+  [[nodiscard]] Belief belief_in(const Excursion& excursion, const std::pair<size_t, Leg>& leg,
+                                 std::span<const std::pair<size_t, Leg>> legs) const;
   /// Comes first, so that the other searches meet a clock that made none.
   void clear_of_excursions(const Traffic& traffic, Limits& limits);
   void sift(Pair pair, std::vector<Limit>& limits) const;

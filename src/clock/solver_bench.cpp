@@ -1,7 +1,8 @@
 // What one second of one lane costs the solver: two sites of two edges and two hand-offs, with hop samples.
+// And how often a faulty clock escapes its bounds.
 #include <benchmark/benchmark.h>
 
-#include "clock/lab_test.h"
+#include "clock/random_lane_test.h"
 
 namespace sojourn::clock {
 namespace {
@@ -29,6 +30,17 @@ using config::ClockSource;
 BENCHMARK_CAPTURE(solve, all_anchored, ClockSource::declared, ClockSource::declared)->Arg(100)->Arg(5000);
 BENCHMARK_CAPTURE(solve, handoffs_anchored, ClockSource::none, ClockSource::declared)->Arg(100)->Arg(5000);
 BENCHMARK_CAPTURE(solve, none_anchored, ClockSource::none, ClockSource::none)->Arg(100)->Arg(5000);
+
+void escapes(benchmark::State& state) {
+  for (auto seed = static_cast<int>(state.range(0)); [[maybe_unused]] const auto iteration : state) {
+    for (const Lab::Score& score : score_random_lane(seed++)) {
+      state.counters["pairs"] += 1;
+      state.counters["delay_outside"] += score.outside_bound > 0 ? 1 : 0;
+      state.counters["variation_outside"] += score.variation_holds ? 0 : 1;
+    }
+  }
+}
+BENCHMARK(escapes)->Arg(1'000'000)->Iterations(40'000);
 
 }  // namespace
 }  // namespace sojourn::clock

@@ -128,8 +128,9 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
       (may_bend && (outgrows_hull(at_first, span.low, graph, node, vertex) ||
                     outgrows_hull(at_last, span.high, graph, node, vertex))))
     offset.include(offsets_within(span, tilt, graph, node, vertex));
-  // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
-  const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
+  // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it. The limits
+  // overlap by twice the contradiction, and it moved by all of that.
+  const Us bent = graph.may_slew_unseen(node) ? 2 * solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
           .error = offset.width() / 2 + graph.slew(node) + bent,
