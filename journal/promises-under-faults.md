@@ -1,0 +1,41 @@
+# The promises under faults, with hubs, multicast, NAT and automatic rates
+
+**Problem.** Real processes had been failed only under plain traffic. A model that wrote none of the product [listed the promises](../docs/promises.md), and ran
+`bench/machines/check-promises`: six collectors in three zones, and 48 probes at 12 sites with 200 Mb/s links. **This is a light load,** of about 0.3 cores a collector.
+It shared 32 cores with other work. No row depends on that, but times are only upper bounds, and say nothing of the reference load.
+
+## First run
+
+The product was at 949eaedc, the seed was 9102, and the machine was 60 to 99% busy. The truth judged 680,000 path rows and 10.2 million flow rows, and the history 120,000 answers.
+Nothing acknowledged was lost, no loss was false, and no final row changed. **Every case still failed,** since some paths were short of their goals.
+
+| Case | Wrong rows | History | Short, of 700 paths | Time to final: p99; longest | Busiest 100 ms, of 2 Mb/s |
+|---|---|---|---|---|---|
+| `zones-in-turn` | None | Clean | 9 | 2.7; 4.8 s | 1.28 |
+| `servers-in-turn` | None | Clean | 9 | 3.0; 4.7 s | 1.10 |
+| `probes-in-turn` | 101 `extra_row`, 38 `delay_outside_bound` | Clean | 10 | 3.3; 3.7 s away from the struck site | 1.61 |
+| `majority-lost` | None | 22 `late`, 1 `step_final_too_soon` | 3 | Live again in 7.6 s, backlog in 13.2 s | 1.63 |
+| `upgrade`, two real builds | None | Clean | 8 | 2.5; 3.6 s | 1.14 |
+| `etcd-in-turn` | None | Clean | 7 | 2.4; 3.3 s | 1.16 |
+
+All 11 claims of `upgrade.py levels` held.
+
+## Finds
+
+| Find | What is known | Test |
+|---|---|---|
+| Wrong rows beside a hub's dead hand-off | Known before, and fixed by c1e6081b | `hub-extra-row-beside-a-blind-handoff` |
+| A flow through a hub lacks its transit and second leg | Found by playing the same traffic through `scenarios` with seed 9101, with no fault | |
+| Under `auto`, thin paths leave 0.1 to 0.2% undecided | It needs no fault, hub or NAT. It vanishes without identical packets, and at 1 in 1. | `tests/known/mixes/auto-twins-*` |
+| Under `auto`, about 1 owed loss in 500 is unknown, which puts its path short | With no fault and a NAT, 3 of 37 small runs have one. The live runs also had some between sites with no NAT. | `tests/known/mixes/auto-hidden-*` |
+| Legs turned final 46 ms before their `wan` | In calm time, in 1 of that case's 6,775 seconds of legs. No row was wrong. The cause is not known. | None that fails reliably |
+| The first second after a blackout took up to 11.0 s | As [K75](bugs/K75.md). The machine was 80% busy, so the last second of that cannot be laid to the product. | K75's |
+
+## What was wrong with the checks
+
+- The budget was held to 20 Mb/s on every load, ten times too much here. It is now 1% of the site's link.
+- A server that ended by itself failed only an upgrade. It now fails any case.
+- `test_planted_rows.py` failed in about one run of four. It plants a loss in a thinned flow's row, and the truth does not know which packets thinning kept, so any true loss of that flow excused it.
+  The first guess, that `egress` loses nothing, was wrong. That flow now has no true loss. The gap in the checker remains, and the manual states it.
+- c8f01260 let the console's test wait 90 s for the carrier's headline, whatever it showed meanwhile. The first headline must now be true, and the carrier's at one look once its rows show the burst.
+- f40aec32 only renames a fault, and is as strict. d942af7f still demands just three causes, and waits out only one that is true.
