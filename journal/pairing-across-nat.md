@@ -33,7 +33,7 @@ So that bound was conditional. With about one orphan in each window, at the same
 **A NAT's bound now has no condition.** Pairs compare the digests' last bits too, less the flows' marks, which gives back what thinning and busy flows took.
 And lone pairs are refused where the window's own losses and orphans are too many. The bounds are derived, and too small to measure.
 
-**A renumbered packet's still has one.** Take a window with one segment that left and one that came, of one flow. It is a renumbered packet, or else a loss and an orphan whose cores agree, 1 time in 2^32.
+**A renumbered packet's still had one.** Take a window with one segment that left and one that came, of one flow. It is a renumbered packet, or else a loss and an orphan whose cores agree, 1 time in 2^32.
 The reports are the same, so a rule must pair both or neither, and neither gives up every thin flow. Only more bits can help. None of these was built:
 
 | Option | Why not |
@@ -41,6 +41,30 @@ The reports are the same, so a rule must pair both or neither, and neither gives
 | A core of 40 bits, which gives 9.1 × 10^-13 before thinning | A byte more for every record, also in networks with no such firewall |
 | Take those 8 bits from the 14 that hash TCP's numbers | IPv6 ACKs of one tick would pass for each other 1 time in 64, on every network |
 | Make those 14 bits a sum of the numbers, so that one flow's pairs all differ alike | It costs no byte, but a flow's only sample gains nothing |
+
+### Ending that condition
+
+No one change was enough, so three were made:
+
+| Change | What it gives | What it costs |
+|---|---|---|
+| A digest's last 18 bits no longer hash TCP's numbers | Every bit that a record carries beyond 46 survives, so thinning takes nothing | Packets with one core differ in 14 bits, not up to 32. A fast IPv6 flow's ACKs will need checks sooner. That was not measured. |
+| A direction with few records gets one or two more bytes for each | A lone packet has 48 bits | `records_bench`: 9.34 to 9.51 bytes sent for a record, and 18.03 to 18.20 stored |
+| A verdict ranks every chance by how well its delay fits, and takes only what its records pay for | The bound, whatever is lost or missed | Some slow packets are unknown |
+
+Counting chances without ranking them was argued. It would refuse every pair on a lane with one server and 0.4% loss.
+No format changed. The old guard stays, for bare segments whose core has 16 bits.
+
+These are the 103 mixes from 71000000 to 71000299 that renumber, each at its own rate and under `auto`. Each line adds to the one before.
+
+| | Runs with a wrong row | Runs short of a goal | Owed packets decided | All packets decided | Loss found, mean of runs |
+|---|---|---|---|---|---|
+| Before | 7 | 23 | 99.9786% | 97.692% | 86.27% |
+| The three changes | 6 | 28 | 99.9763% | 97.646% | 86.25% |
+| Pairs within one flow are also ranked apart | 6 | 27 | 99.9772% | 97.655% | 86.25% |
+| A small probe with budget to spare widens all its records | 6 | 23 | 99.9781% | 97.660% | 86.26% |
+
+All four found 99.954% of the 526,167 losses that were owed. The one run that we read of those that fell short had packets that took 2.3 s, whose delay fits no better than any loss.
 
 ## What failed
 

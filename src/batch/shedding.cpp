@@ -54,13 +54,13 @@ struct Load {
   [[nodiscard]] size_t cost() const { return cost_at[shed_bits]; }
 };
 
-void weigh(const Draft& draft, int spill_bytes, Load& base, Load& watch) {
+void weigh(const Draft& draft, Load& base, Load& watch) {
   const Slice& slice = draft.slice;
   base.shed_bits = slice.shed_bits;
   watch.shed_bits = slice.watch_shed_bits;
   for (size_t index = 0; index < slice.runs.size(); ++index) {
     const FlowRun& run = slice.runs[index];
-    const size_t record_cost = record_bits + 8 * spill_bytes + (run.has_checks ? 16 : 0);
+    const size_t record_cost = record_bits + 8 * draft.spill_bytes + (run.has_checks ? 16 : 0);
     const size_t run_cost = run_bits + draft.key_bits[index];
     int base_endurance = -1;
     int watch_endurance = -1;
@@ -167,7 +167,7 @@ void thin_slice(Slice& slice, Thinning thinning) {
   shed_to(slice, bits, std::min(bits, thinning.watch_halvings()));
 }
 
-bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {
+bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   size_t fixed_bits = 0;
   for (const Draft& draft : drafts) {
     const Evidence& evidence = draft.slice.evidence;
@@ -181,7 +181,7 @@ bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) 
       std::clamp(least_reduced_bits, part_of_room(part_when_shedding), part_of_room(part_when_very_thin));
   std::vector<Load> base(drafts.size());
   std::vector<Load> watch(drafts.size());
-  for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], spill_bytes, base[i], watch[i]);
+  for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], base[i], watch[i]);
 
   const size_t spare = budget - std::min(budget, total_cost(base));
   if (!lighten(watch, std::max(spare, budget / watch_share))) return false;

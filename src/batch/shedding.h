@@ -15,6 +15,7 @@ struct Draft {
   Slice slice;
   std::vector<uint32_t> numbers;
   std::vector<uint16_t> key_bits;  ///< What sending the run's key will take; 0 if the far end knows it.
+  int spill_bytes = 0;
 
   /// Keeps the memory.
   void start_over(Peer new_peer, Direction new_direction) {
@@ -39,6 +40,6 @@ void thin_slice(Slice& slice, Thinning thinning);
 
 /// Raises each slice's shed bits and removes the records that fail them, so that sending the slices takes no more than
 /// `budget_bytes`. Runs stay, even if empty. False, with nothing changed, if even most_shed_bits is not enough.
-[[nodiscard]] bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes);
+[[nodiscard]] bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes);
 
 }  // namespace sojourn::batch

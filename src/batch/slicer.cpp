@@ -6,6 +6,7 @@
 #include "batch/auto_rates.h"
 #include "batch/columns.h"
 #include "batch/copy_habit.h"
+#include "batch/digest_widths.h"
 #include "batch/flow_numbers.h"
 #include "batch/list_coder.h"
 #include "batch/reassembly.h"
@@ -34,8 +35,6 @@ constexpr size_t copied_for_each_single = 4;
 constexpr size_t orphan_bytes = 12;
 constexpr size_t tunnel_bytes = 9;
 constexpr size_t trace_length_bytes = 4;
-/// With a longer loss wait a record meets so many others that its digest needs another byte (docs/selection.md).
-constexpr Nanos longest_wait_for_one_word = 3s;
 
 std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const ClockEvidence& clock,
                                           size_t budget_bytes) {
@@ -279,13 +278,14 @@ struct Slicer::State {
   }
 
   /// Returns about how many bytes the slices take to send.
-  size_t encode(Batch& batch, int spill_bytes) {
+  size_t encode(Batch& batch) {
     batch.slices.clear();
     batch.header.records = batch.header.doubled_records = 0;
     size_t bits = 0;
     for (Draft& draft : drafts) {
       Slice& slice = draft.slice;
-      for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, shed_zeros(slice, run), spill_bytes);
+      for (FlowRun& run : slice.runs)
+        run.digest_bits = digest_capacity(run.count, shed_zeros(slice, run), draft.spill_bytes);
       batch.header.records += slice.records.size();
       batch.header.doubled_records +=
           std::ranges::count_if(slice.records, [](const Record& record) { return record.copies > 0; });
@@ -316,8 +316,9 @@ struct Slicer::State {
     }
   }
 
-  void shed(Batch& batch, int spill_bytes, size_t budget_bytes) {
-    const bool fits = shed_to_fit(drafts, spill_bytes, budget_bytes);
+  void shed(Batch& batch, Nanos loss_wait, size_t budget_bytes) {
+    widths.choose(drafts, loss_wait, 0);
+    const bool fits = shed_to_fit(drafts, budget_bytes);
     forget_unsent_keys(fits);
     if (!fits) {
       Header& header = batch.header;
@@ -327,12 +328,13 @@ struct Slicer::State {
       header.unhealthy.push_back(
           {0, static_cast<uint32_t>(std::chrono::ceil<Micros>(header.clock.length).count()), Reason::over_budget});
     }
-    encode(batch, spill_bytes);
+    encode(batch);
   }
 
   RepeatFinder repeats;
   CopyHabit copy_habit;
   FlowNumbers numbers;
+  DigestWidths widths;
   ListCoder lists;
   Reassembly reassembly;
   OutsideEnds outside_ends;
@@ -396,8 +398,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
     state.forget_unsent_keys(true);
   }
 
-  const int spill_bytes = loss_wait > longest_wait_for_one_word ? 1 : 0;
-  size_t slice_bytes = state.encode(batch, spill_bytes);
+  state.widths.choose(state.drafts, loss_wait, wire_budget_bytes);
+  size_t slice_bytes = state.encode(batch);
   if (is_auto) slice_bytes -= state.bytes_saved_on_lists(batch);
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
@@ -411,8 +413,9 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (overdrawn <= wire_budget_bytes || state.drafts.empty()) {
     state.overdrawn_bytes = std::min(overdrawn, wire_budget_bytes);
   } else {
-    state.shed(batch, spill_bytes, wire_budget_bytes - std::min(header_bytes, wire_budget_bytes));
+    state.shed(batch, loss_wait, wire_budget_bytes - std::min(header_bytes, wire_budget_bytes));
   }
+  state.widths.note(state.drafts);
 }
 
 }  // namespace sojourn::batch

@@ -10,6 +10,7 @@
 #include "batch/repeats.h"
 #include "batch/traces.h"
 #include "batch/wire.h"
+#include "packet/numbers.h"
 
 namespace sojourn::batch {
 namespace {
@@ -247,6 +248,23 @@ TEST_F(SlicerTest, DigestsGrowWithTheirFlowAndWithTheLossWait) {
   const Slice patient = fill(SIZE_MAX, 60s).at(1);
   EXPECT_EQ(std::pair(+patient.runs.at(0).digest_bits, +patient.runs.at(1).digest_bits), std::pair(54, 64));
   EXPECT_EQ(patient.records.back().digest, samples.back().digest);
+}
+
+TEST_F(SlicerTest, AQuietDirectionHasWiderDigestsIfAFirewallCouldRenumberIt) {
+  const auto bits_with = [&](int flows, uint8_t proto, size_t budget_bytes = SIZE_MAX) {
+    samples.clear();
+    for (int flow = 0; flow < flows; ++flow) {
+      add(flow * 1us, flow);
+      samples.back().flow.proto = proto;
+    }
+    return +fill(budget_bytes).at(1).runs.at(0).digest_bits;
+  };
+  EXPECT_EQ(bits_with(1, packet::protocol::udp), 46);
+  EXPECT_EQ(bits_with(1, packet::protocol::tcp), 62);
+  EXPECT_EQ(bits_with(100, packet::protocol::tcp, 3000), 54);
+  EXPECT_EQ(bits_with(3000, packet::protocol::tcp), 46);
+  EXPECT_EQ(bits_with(100, packet::protocol::tcp, 3000), 46);
+  EXPECT_EQ(bits_with(100, packet::protocol::tcp), 54);
 }
 
 TEST_F(SlicerTest, AScanOfAMillionFlowsCrossesTheWireWhole) {

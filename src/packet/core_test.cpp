@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "packet/renumbering.h"
 #include "packet/test_frames.h"
 
 namespace sojourn::packet::test {
@@ -133,13 +134,15 @@ TEST(Digest, PacketsWithOneCoreCollideNoMoreThanTheBoundSays) {
   EXPECT_EQ(pairs_with_one_portable_part(sampled(heartbeat, settings_at("b"), 1 << 14).samples), 0);
 }
 
-TEST(Digest, WithoutItsFlowMarkIsTheSameBehindANat) {
+TEST(Digest, WithoutItsFlowMarkIsTheSameBehindANatAndEndsAlikeWhenRenumbered) {
   const auto unmarked = [](const Bytes& ip) {
     const Sample sample = sampled([&](uint32_t) { return ip; }, settings_at("b"), 1).samples.at(0);
     return sample.digest ^ flow_mark(sample.flow);
   };
   const Bytes ip = ipv4(6, tcp(counting(50)));
   EXPECT_EQ(unmarked(ip), unmarked(behind_nat(ip)));
+  for (const Maker& make : segments())
+    EXPECT_EQ((unmarked(make(7)) ^ unmarked(with_numbers(behind_nat(make(7)), 99))) & ~numbered_bits, 0);
 }
 
 TEST(Trace, IsLeftByJustThePacketsThatALaneWouldKeep) {

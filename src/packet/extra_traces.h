@@ -6,6 +6,7 @@
 
 #include "packet/digest.h"
 #include "packet/outside.h"
+#include "packet/renumbering.h"
 
 namespace sojourn::packet {
 
@@ -15,10 +16,11 @@ namespace sojourn::packet {
 inline constexpr uint8_t syn_mark = 0xa5;
 constexpr bool has_syn_mark(uint64_t digest) { return static_cast<uint8_t>(core_of(digest)) == syn_mark; }
 
-/// The bits after its core do not depend on that, so they survive the loss of its timestamps.
+/// The portable bits after its core do not depend on that, so they survive the loss of its timestamps.
 constexpr uint64_t digest_of_syn(uint64_t core_hash, uint64_t numbers) {
   constexpr uint64_t odd = 0x9e3779b97f4a7c15;
-  return (core_hash >> (core_bits + 8) << 8 | syn_mark) << core_bits | (numbers ^ numbers >> 32) * odd >> core_bits;
+  return (core_hash >> (core_bits + 8) << 8 | syn_mark) << core_bits |
+         ((numbers ^ numbers >> 32) * odd >> core_bits & numbered_bits) | core_hash << portable_bits >> portable_bits;
 }
 
 /// The digests of a SYN's two traces, whose port is 0.

@@ -15,7 +15,7 @@ uint64_t digest_from(HashBlock core_hash, Trimmings trimmings) {
     return digest_of_syn(static_cast<uint64_t>(core_hash), trimmings.numbers);
   const uint64_t multiplier = static_cast<uint64_t>(core_hash >> 64) | 1;
   const uint32_t id = uint32_t{std::rotr(trimmings.id, portable_bits - core_bits)} << 16 | trimmings.id;
-  return static_cast<uint64_t>(core_hash) ^ (trimmings.numbers * multiplier >> core_bits) ^ id;
+  return static_cast<uint64_t>(core_hash) ^ (trimmings.numbers * multiplier >> core_bits & numbered_bits) ^ id;
 }
 
 /// Where a tunnel gives the flow, nothing else tells its hosts apart.

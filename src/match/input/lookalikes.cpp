@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "match/input/chance_pairs.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -39,6 +41,8 @@ bool all_keep_their_ports(Kin kin) {
            return std::ranges::count_if(kin, left_with_them) == 1;
          });
 }
+
+bool is_renumbered(const LookPair& pair) { return pair.left->portable != pair.came->portable; }
 
 /// For two packets that agree in their cores alone.
 bool may_be_one_renumbered(const Look& a, const Look& b) {
@@ -112,8 +116,13 @@ class Matchmaker {
       return !flow.shares_data && flow.lookalikes == 0;
     };
     rules_.shows_translation |= std::ranges::count_if(pairs_, is_telling) >= convincing_pairs;
-    if (std::ranges::any_of(pairs_, [&](const LookPair& pair) { return is_renumbered(pair); })) note_loose_ends();
-    is_crowded_ = has_too_many_chances();
+    const double most = most_chances_a_record * static_cast<double>(std::max(sorted_.size(), rules_.records));
+    const double lone_chances = chances_of_lone_pairs(most);
+    is_crowded_ = lone_chances > most;
+    if (std::ranges::any_of(pairs_, is_renumbered)) {
+      note_loose_ends();
+      drop_chance_pairs(is_crowded_ ? most : most - lone_chances);
+    }
     std::erase_if(pairs_, [&](const LookPair& pair) { return !holds(pair); });
     for (const Kin kin : undecided_) pair_by_partners(kin);
     return std::move(pairs_);
@@ -144,11 +153,12 @@ class Matchmaker {
     Time last_came = INT64_MIN;
   };
 
-  /// Whether the digests differ in any bit that both records carry, once their flows' marks are taken out.
-  [[nodiscard]] bool is_renumbered(const LookPair& pair) const {
+  /// Whether the digests agree in the last bits that both records carry, once their flows' marks are taken out.
+  [[nodiscard]] bool end_alike(const LookPair& pair) const {
     Sighting renamed = *pair.left->seen;
     renamed.tail ^= flows_[pair.left->flow].mark ^ flows_[pair.came->flow].mark;
-    return pair.left->portable != pair.came->portable || !same_bytes(renamed, *pair.came->seen);
+    renamed.tail ^= (renamed.tail ^ pair.came->seen->tail) & packet::numbered_bits;
+    return same_bytes(renamed, *pair.came->seen);
   }
 
   /// A counting sort. Kin keep the order of their first looks, so that all later steps find groups near each other in
@@ -181,6 +191,7 @@ class Matchmaker {
   void propose(Kin kin) {
     if (kin.size() == 1) {
       if (kin[0]->sides != Look::crossed && kin[0]->group->leading_zeros >= rules_.even_bits) loose_.push_back(kin[0]);
+      if (kin[0]->sides != Look::crossed && kin[0]->may_be_renumbered) left_over_.push_back(kin[0]);
       return;
     }
     note_shared_data(kin);
@@ -194,6 +205,27 @@ class Matchmaker {
       is_decided &= came != nullptr;
     }
     if (!is_decided && kin.size() > 2) undecided_.push_back(kin);
+    note_left_over(kin, keeps_ports);
+  }
+
+  void note_left_over(Kin kin, bool keeps_ports) {
+    const auto surplus =
+        std::ranges::count(kin, Look::left, &Look::sides) - std::ranges::count(kin, Look::came, &Look::sides);
+    if (surplus == 0) return;
+    std::ranges::copy_if(kin, std::back_inserter(left_over_), [&](const Look* look) {
+      return look->may_be_renumbered && look->sides == (surplus > 0 ? Look::left : Look::came) &&
+             mutual(*look, kin, keeps_ports) == nullptr;
+    });
+  }
+
+  void drop_chance_pairs(double most_chances) {
+    const ChancePairs chances(pairs_, left_over_, rules_.even_bits);
+    std::vector<LookPair> kept;
+    kept.reserve(pairs_.size());
+    for (size_t index = 0; index < pairs_.size(); ++index) {
+      if (!is_renumbered(pairs_[index]) || chances.allows(index, most_chances)) kept.push_back(pairs_[index]);
+    }
+    pairs_ = std::move(kept);
   }
 
   void note_shared_data(Kin kin) {
@@ -260,8 +292,8 @@ class Matchmaker {
     }
   }
 
-  /// A false pair takes a lost packet, and an arrival whose sender was missed. A core is too short to rule that out
-  /// where both are to be had, at each end that the pair shares.
+  /// A false pair takes a lost packet, and an arrival whose sender was missed. A bare segment's core may have just its
+  /// IP ID, which cannot rule that out where both are to be had, at each end that the pair shares.
   [[nodiscard]] bool may_be_chance(const LookPair& pair) const {
     const FlowKey& flow = *pair.left->key;
     const auto is_loose = [&](packet::Side side) {
@@ -273,12 +305,11 @@ class Matchmaker {
   }
 
   /// Each missing packet has one chance to pass for each later orphan with one of its ports. Thinning leaves digests
-  /// that begin alike, and multiplies that.
-  [[nodiscard]] bool has_too_many_chances() {
-    const double most = std::ldexp(most_chances_a_record * static_cast<double>(sorted_.size()), -rules_.even_bits);
+  /// that begin alike, and multiplies that. A count that is far below `most` is only an upper bound.
+  [[nodiscard]] double chances_of_lone_pairs(double most) {
     // A false pair has taken two that would have been loose.
     auto chances = static_cast<double>(loose_.size() + 1);
-    if (chances * chances <= most) return false;
+    if (const double bound = std::ldexp(chances * chances, rules_.even_bits); bound <= most / 16) return bound;
     std::ranges::sort(loose_, {}, [&](const Look* look) {
       return std::pair(look->seen->at() + (look->sides == Look::came ? rules_.slack + 1 : 0), look->sides);
     });
@@ -291,7 +322,7 @@ class Matchmaker {
         if (look->sides == Look::left) ++earlier;
       }
     }
-    return chances > most;
+    return std::ldexp(chances, rules_.even_bits);
   }
 
   [[nodiscard]] bool are_partners(const LookPair& pair) const {
@@ -303,6 +334,7 @@ class Matchmaker {
     const Flow& near = flows_[pair.left->flow];
     const Flow& far = flows_[pair.came->flow];
     const bool is_renamed = !same_ends(*pair.left->key, *pair.came->key);
+    if (!end_alike(pair)) return false;
     if (is_renumbered(pair) && (!may_be_one_renumbered(*pair.left, *pair.came) || may_be_chance(pair))) return false;
     if (is_renamed && std::max(near.lookalikes, far.lookalikes) * pairs_for_each_lookalike > near.onward.votes)
       return false;
@@ -348,7 +380,8 @@ class Matchmaker {
   std::bitset<256> crossing_protocols_;
   std::vector<LookPair> pairs_;
   std::vector<Kin> undecided_;
-  std::vector<const Look*> loose_;
+  std::vector<const Look*> loose_;      // Those of the even sample that have no kin.
+  std::vector<const Look*> left_over_;  // All that could be half of a false renumbered pair.
   boost::unordered_flat_map<uint32_t, LooseEnd> loose_ends_;
 };
 

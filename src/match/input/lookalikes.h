@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "match/input/window.h"
-#include "packet/numbers.h"
+#include "packet/renumbering.h"
 
 namespace sojourn::match {
 
@@ -23,8 +23,7 @@ struct Look {
         key(&table.flows()[group.flow]),
         flow(group.flow + flow_base),
         sides(sides),
-        may_be_renumbered(key->proto == packet::protocol::tcp || key->proto == packet::protocol::icmp ||
-                          key->proto == packet::protocol::icmp6) {}
+        may_be_renumbered(packet::may_be_renumbered(*key)) {}
 
   /// The bits that its other look must have too.
   [[nodiscard]] uint64_t kinship() const {
@@ -37,8 +36,6 @@ struct Look {
   const FlowKey* key;
   uint32_t flow;
   Sides sides;
-  /// Only TCP's numbers and an echo's ID change on the way. Datagrams that differ in their IP IDs are different
-  /// packets.
   bool may_be_renumbered;
 };
 
@@ -52,6 +49,7 @@ struct LookRules {
   std::span<const Blindness> blind;  ///< When the earlier stage may have missed packets.
   bool shows_translation = false;    ///< Other slots have shown that the lane translates.
   uint8_t even_bits = 0;             ///< Both stages keep every digest that starts with so many zeros.
+  size_t records = 0;                ///< Those of both stages, if some have no look.
 };
 
 /// No look is in two pairs, and the pairs do not depend on the order of `looks`.

@@ -160,7 +160,8 @@ void Translation::pair(SlotRange settled) {
   thread_local std::vector<Look> looks;
   looks.clear();
   gather(settled, looks);
-  const LookRules rules{slack_, blind_, !settled.empty(), Shedding(track_, {from_, to_}, slots_).base_bits};
+  const LookRules rules{slack_, blind_, !settled.empty(), Shedding(track_, {from_, to_}, slots_).base_bits,
+                        records_in(track_.blocks(from_, slots_)) + records_in(track_.blocks(to_, slots_))};
   const std::vector<LookPair> pairs = pair_lookalikes(looks, rules);
   if (empty() && pairs.size() >= pairs_of_a_long_log) {
     moves_.swap(spare<decltype(moves_)>());

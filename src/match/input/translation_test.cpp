@@ -227,27 +227,73 @@ TEST(Translation, AVerdictDoesNotDependOnWhatWasJudgedBefore) {
   }
 }
 
-/// A limit that docs/nat.md lists. The second truth has one chance in 2^32, so the first is taken.
-TEST(Translation, ALossAndAnOrphanWhoseCoresCollideAreOneRenumberedPacket) {
+/// Two packets with one core, which begins with so many zeros.
+std::pair<Bytes, Bytes> with_one_core(int zeros) {
   std::map<uint32_t, uint64_t> ids;
-  Bytes orphan;
-  while (ids.try_emplace(packet::core_of(orphan.digest()), orphan.id).second) ++orphan.id;
-  const Bytes sent{.id = ids.at(packet::core_of(orphan.digest()))};
-  const Bytes renumbered{.id = sent.id,
-                         .numbers = static_cast<uint16_t>(packet::portable_part_of(sent.digest() ^ orphan.digest()))};
-  const auto slices = [&](const Bytes& arrival) {
+  for (Bytes one;; ++one.id) {
+    if (std::countl_zero(one.digest()) < zeros) continue;
+    const auto [first, is_new] = ids.try_emplace(packet::core_of(one.digest()), one.id);
+    if (!is_new) return {{first->second}, one};
+  }
+}
+
+/// As a busy direction's records are, once thinned so many times.
+void cut_digests(Lab& lab, int zeros) {
+  for (const char* probe : {"ah", "bh"}) {
+    lab.tamper(probe, [=](batch::Batch& batch) {
+      edit_slices(batch, [=](batch::Slice& slice) {
+        slice.shed_bits = zeros;
+        for (batch::FlowRun& run : slice.runs) run.digest_bits = batch::least_digest_bits + zeros;
+      });
+    });
+  }
+}
+
+TEST(Translation, ALossAndAnOrphanWhoseCoresCollideAreNoPair) {
+  for (const int zeros : {0, 8}) {
+    const auto [lost, orphan] = with_one_core(zeros);
     Lab lab;
-    lab.see("ah", 3100ms, sent);
-    lab.see("bh", 3105ms, arrival);
-    EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 1}));
-    std::vector<sojourn::Bytes> all;
-    for (const batch::Batch& batch : lab.batches()) {
-      for (const batch::EncodedSlice& slice : batch.slices)
-        all.emplace_back(slice.bytes.view().begin(), slice.bytes.view().end());
+    lab.see("ah", 3100ms, lost);
+    lab.see("bh", 3105ms, orphan);
+    if (zeros > 0) cut_digests(lab, zeros);
+    EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
+  }
+}
+
+/// The orphan is given the digest of each lost packet in turn, which chance would do 1 time in 2^32.
+TEST(Translation, AnOrphanHasUnderOneChanceInATrillionForEachRecord) {
+  for (const auto& [packets, zeros] : {std::pair(1U, 0), {100, 0}, {100, 8}, {600, 0}, {600, 8}}) {
+    std::vector<Bytes> all;
+    for (Bytes one; all.size() < packets; ++one.id) {
+      if (std::countl_zero(one.digest()) >= zeros) all.push_back(one);
     }
-    return all;
-  };
-  EXPECT_EQ(slices(renumbered), slices(orphan));
+    const uint32_t arrivals = packets - (packets + 19) / 20;
+    double chance = 0;
+    for (size_t lost = 0; lost < packets; lost += 20) {
+      Lab lab;
+      for (size_t n = 0; n < packets; ++n) {
+        lab.see("ah", 3s + n * 1ms, all[n]);
+        if (n % 20 != 0) lab.see("bh", 3005ms + n * 1ms, renumber(all[n]));
+      }
+      lab.see("bh", 3700ms, renumber(all[lost]));
+      cut_digests(lab, zeros);
+      const std::vector<int32_t> delays = lab.sum(Segment::wan, {}, 3, 4).delays_us;
+      EXPECT_GE(delays.size(), packets > 512 ? arrivals : 0);
+      if (!delays.empty() && delays.back() > 5000) chance += std::ldexp(1, -packet::core_bits);
+    }
+    EXPECT_LT(chance / (packets + arrivals + 1), 1e-12) << packets << " packets, thinned " << zeros << " times";
+  }
+}
+
+TEST(Translation, ABusyLaneWithShortDigestsIsPairedThroughLossAndAGrowingQueue) {
+  Lab lab;
+  for (uint64_t n = 0; n < 4000; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(20'000 + n)};
+    lab.see("ah", n * 2ms, bytes);
+    if (n % 5 != 0) lab.see("bh", n * 2100us + 5ms + n % 7 * 100us, both(bytes));
+  }
+  cut_digests(lab, 0);
+  EXPECT_EQ(lab.sum().counts, (Counts{3200, 800}));
 }
 
 }  // namespace
