@@ -7,6 +7,7 @@ Each span of traffic is judged by the release that made it, since the emulator's
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -29,7 +30,8 @@ Json = dict[str, Any]
 REFERENCE_LOAD = ["--scenario=reference", "--sites=4"]
 # A file's stamps are never moved, so captures need clocks that are right. Some of the reference's are 5 s off.
 PLAIN_LOAD = ["--scenario=plain", "--sites=4"]
-ROW_KEY = ("time", "seconds", "src_site", "dst_site", "segment", "from", "flow")
+SEGMENT_KEY = ("time", "seconds", "src_site", "dst_site", "segment")
+ROW_KEY = (*SEGMENT_KEY, "from", "flow")
 PAST_S = 200
 SETTLED_WITHIN_S = 110
 # Only a full page of 256 blocks is rolled up. Live traffic makes a block a second or more, and a replay far fewer.
@@ -81,11 +83,13 @@ def same_rows(collector: Json, before: dict[str, Json], view: View) -> Iterator[
 
 
 def kept_rows(trial: Trial, before: dict[str, Json], view: View) -> Iterator[tuple[str, bool]]:
-    """A release may settle path rows that the earlier one left waiting, but may add no flow to one that was final."""
+    """A release may settle what the earlier one left waiting, but may add no row to a segment that was final."""
     after = dict(final_rows(trial.collectors[0], view))
     added = {key: row for key, row in after.items() if key not in before}
-    paths_added_to = {json.dumps([*json.loads(key)[:-1], None]) for key in added}
-    yield f"{len(added)} newly final rows are all of paths that were waiting", paths_added_to <= added.keys()
+    settled, were_final = (
+        {tuple(row[name] for name in SEGMENT_KEY) for row in rows.values()} for rows in (added, before)
+    )
+    yield f"{len(added)} newly final rows are all of segments that were waiting", settled.isdisjoint(were_final)
     for collector in trial.collectors:
         yield from same_rows(collector, before | added, view)
 
@@ -122,6 +126,10 @@ def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str
     # The old release warns that its file alone cannot prove some of the roll-ups.
     verdicts = {verdict(binary, rows, f"--evidence={evidence}") for binary in (options.old, options.new)}
     yield "old evidence proves the same roll-ups to both releases", len(verdicts) == 1
+    code, _, complaint = verdicts.pop()
+    unproved = re.search(rb"(\d+) of \d+ rows do not match", complaint)
+    rolled_up = sum(row["seconds"] > 1 for row in paths)
+    yield "it proves some of them", int(unproved[1]) < rolled_up if unproved else code == 0
     yield "old rows verify against the cluster", succeeds(trial, "verify", rows, cluster)
     yield "new probes carry on from old spools", trial.play_live(MIXED_S)
     trial.sojourn = options.old
