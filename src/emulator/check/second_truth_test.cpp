@@ -25,13 +25,13 @@ struct World {
   /// Between the frames that the first tap makes of each packet.
   std::vector<Nanos> tap_gaps;
 
-  /// Only north's and ops's captures are kept, since a verdict reads no others.
+  /// Only north's and ops's captures are kept, since a verdict reads no others unless there are hubs.
   explicit World(const std::string& rules, std::string_view network = calm_network, uint32_t sites = 2) {
     Scenario scenario = or_throw(parse_scenario(std::string(network) + rules, "world"));
     scenario.sites.count = sites;
     const EmulationPtr emulation = or_throw(Emulation::create(scenario, 1));
     for (size_t tap = 0; tap < emulation->taps().size(); ++tap) {
-      if (emulation->taps()[tap].site > 1) continue;
+      if (emulation->taps()[tap].site > 1 && scenario.via.empty()) continue;
       SiteFeed feed(emulation, or_throw(emulation->network()), {}, {tap});
       CaptureWriter(emulation->taps()[tap]).append(or_throw(feed.take(tap, 12s)), captures.emplace_back());
     }
@@ -92,6 +92,39 @@ TEST(SecondTruth, PacketsThatAFirstTapMissesAndThatAreThenLostLookUnsent) {
       tap = [{ probe = "north-e?", from_s = 4, missed_share = 0.999999 }]
       path = [{ hop = "egress", from_s = 4, loss_share = 1 }])",
                                            "stream = [{ per_second = 10, until_s = 4 }]");
+}
+
+// The checker excuses none of the next three. docs/limits.md has them.
+TEST(SecondTruth, AGroupsFirstPacketThatAHubDropsLooksLikeItsLastThatWasLostOnTheDirectRoute) {
+  const std::string group = R"(stream = [{ dst = "*", group = 1, per_second = 10 }])";
+  expect_same_captures_of_different_truths(group + R"(
+      via = [{ hubs = ["south"], from_s = 3 }]
+      path = [{ hop = "transit", from_s = 3.01, until_s = 3.11, loss_share = 1 }])",
+                                           group + R"(
+      via = [{ hubs = ["south"], from_s = 3.1 }]
+      path = [{ dst = "ops", from_s = 3, until_s = 3.1, loss_share = 1 }])",
+                                           3);
+}
+
+/// South sends a group on to east, and to ops from the given time.
+std::string hub_feeding_ops_from(int from_s, bool turns_round, std::string_view more) {
+  return fmt::format(R"(stream = [{{ dst = "*", group = 1, per_second = 10 }}]
+                        via = [{{ dst = "east", hubs = ["south"], turn_round = {1} }},
+                               {{ dst = "ops", hubs = ["south"], turn_round = {1}, from_s = {0} }}]
+                        {2})",
+                     from_s, turns_round, more);
+}
+
+TEST(SecondTruth, ABlindReceiverThatHasAGroupDirectLooksFedByAHubThatFeedsAnother) {
+  const std::string_view blind = R"(tap = [{ probe = "ops-*", missed_share = 1 }])";
+  expect_same_captures_of_different_truths(hub_feeding_ops_from(0, false, blind),
+                                           hub_feeding_ops_from(99, false, blind), 4);
+}
+
+TEST(SecondTruth, WithNoJitterAGroupThatComesDirectLooksFedByAHubOnTheSameCarrier) {
+  expect_same_captures_of_different_truths(
+      hub_feeding_ops_from(0, true, ""),
+      hub_feeding_ops_from(99, true, R"(path = [{ dst = "ops", delay_ms = 0.025 }])"), 4);
 }
 
 TEST(SecondTruth, PingsThatARouterTakesAndDoesNotAnswerLookLostBehindIt) {

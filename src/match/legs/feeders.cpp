@@ -21,10 +21,11 @@ const Feeders::Stamp* seen_by(Node node, std::span<const Feeders::Stamp> sightin
 const Feeders::Contest& Feeders::contest(const Address& group, Node one, Node other, Node to) const {
   const auto [known, is_new] = contests_.try_emplace({group, one, other, to});
   Contest& found = known->second;
-  if (!is_new || !packets_.contains(group)) return found;
+  if (!is_new) return found;
+  if (!packets_) packets_ = find_();
   std::array<Time, 2> last_delays{};
   std::array<uint64_t, 3> last_epochs{};
-  for (const auto& [sightings, ended] : packets_.at(group)) {
+  for (const auto& [sightings, ended] : (*packets_)[group]) {
     const Stamp* arrival = seen_by(to, sightings);
     if (arrival == nullptr) continue;
     const std::array sent{ended.contains(one) ? nullptr : seen_by(one, sightings),

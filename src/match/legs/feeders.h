@@ -1,9 +1,10 @@
-// Which of several sites passed a multicast group on, where each sends it over the same carrier.
+// Which of several sites passed a multicast group on, where each sends it over the same carrier. One may be its source.
 //
 // A packet that is held up on its way to one hub is late at that hub's receivers, and at no others. So a receiver's
 // delay is steadier from its own hub than from another. And it gets no packet that its own hub did not send.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "match/input/window.h"
@@ -19,11 +20,13 @@ class Feeders {
     Time at;
   };
 
-  /// One packet's first sighting at each probe, and the hubs' probes at which it `ended`. Packets must come in the
-  /// order in which they left, and before any question.
-  void add(const Address& group, std::vector<Stamp> sightings, const NodeSet& ended) {
-    packets_[group].emplace_back(std::move(sightings), ended);
-  }
+  /// One packet's first sighting at each probe, and the hubs' probes at which it ended.
+  using Trace = std::pair<std::vector<Stamp>, NodeSet>;
+  /// By group, in the order in which they left.
+  using Traces = std::map<Address, std::vector<Trace>>;
+
+  /// `find` is called once at most, since few routes raise the question.
+  explicit Feeders(std::function<Traces()> find = [] { return Traces(); }) : find_(std::move(find)) {}
 
   /// Above 0 if `to` has the group by `one` rather than by `other`, below 0 for the reverse, and 0 if nothing shows it.
   /// Unless they `are_abreast`, it may have passed both, so only a clear difference counts.
@@ -39,7 +42,8 @@ class Feeders {
 
   [[nodiscard]] const Contest& contest(const Address& group, Node one, Node other, Node to) const;
 
-  std::map<Address, std::vector<std::pair<std::vector<Stamp>, NodeSet>>> packets_;
+  std::function<Traces()> find_;
+  mutable std::optional<Traces> packets_;
   mutable std::map<std::tuple<Address, Node, Node, Node>, Contest> contests_;
 };
 

@@ -57,6 +57,14 @@ NodeSet mere_receivers(const Route& route, const Journey& on_the_way) {
   return nodes;
 }
 
+/// Whether they are several, all at one site and with one hop limit. That site bridged it, or its taps overlap.
+bool is_seen_abreast_once(const Route& route, const Journey& on_the_way) {
+  return on_the_way.size() > 1 && std::ranges::all_of(on_the_way, [&](const Visit& one) {
+           return one.hop_limit == on_the_way.front().hop_limit &&
+                  route.taps[one.node()].site.contains(on_the_way.front().node());
+         });
+}
+
 }  // namespace
 
 Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
@@ -70,7 +78,7 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
   has_fragments_ = std::ranges::any_of(route.through->blocks(passing_stage, slots),
                                        [](const Block& block) { return block.remarks.most_later_fragments() > 0; });
   shedding_.include(*route.through, passing_stage);
-  customs_ = Customs(Spells(find_blindness()), find_feeders());
+  customs_ = Customs(Spells(find_blindness()), Feeders([this] { return trace_groups(); }));
   if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack);
   survey();
 }
@@ -134,11 +142,8 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
   return burst;
 }
 
-Feeders Itinerary::find_feeders() {
-  Feeders feeders;
-  if (route_.network->multicast.empty() || route_.on_the_way == 0 ||
-      (route_.on_the_way & ~route_.taps[first_of(route_.on_the_way)].site) == 0)
-    return feeders;
+Feeders::Traces Itinerary::trace_groups() {
+  Feeders::Traces traces;
   std::map<Address, std::vector<std::pair<Time, const Group*>>> by_group;
   for (const Block& block : route_.track->blocks(route_.departure_stage(), slots_)) {
     for_each_group(block.groups, [&](const Group& group) {
@@ -160,10 +165,10 @@ Feeders Itinerary::find_feeders() {
           seers |= visit.nodes;
         }
       }
-      feeders.add(address, std::move(firsts), mere_receivers(route_, burst.on_the_way));
+      traces[address].emplace_back(std::move(firsts), mere_receivers(route_, burst.on_the_way));
     }
   }
-  return feeders;
+  return traces;
 }
 
 /// A flow that is always sent over two carriers has no plain journey to show the second copy's roles.
@@ -309,6 +314,12 @@ bool Itinerary::lives_there(FlowId flow, const Visit& visit, Role role) {
 }
 
 Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
+  if (is_seen_abreast_once(route_, on_the_way) &&
+      ((burst.arrived.empty() && lives_there(burst.group->flow, on_the_way.front(), Role::comes)) ||
+       (burst.sent.empty() && lives_there(burst.group->flow, on_the_way.front(), Role::goes)))) {
+    if (const std::optional<Visit> one_side = merged(on_the_way, copy_spacing + slack_))
+      on_the_way.assign(1, *one_side);
+  }
   Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
   if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
@@ -359,9 +370,13 @@ bool Itinerary::began_at_a_hub(const Burst& burst, const Journey& journey) {
 
 /// A packet that was seen later must have passed both sides of each site, and kept to the circuits.
 void Itinerary::note_gaps(const Journey& journey) {
-  const auto other_side = [&](const Visit& visit, bool may_turn_round) {
+  const auto other_side = [&](const Visit& visit, const Visit& beyond, bool may_turn_round) {
     const NodeSet site = route_.taps[visit.node()].site;
-    if (const NodeSet mates = customs_.mates_of(visit.node()); mates != 0) return mates;
+    if (const NodeSet mates = customs_.mates_of(visit.node()); mates != 0) {
+      // A tap that has long been blind is nobody's mate.
+      const NodeSet blind = customs_.unsighted_at(route_, visit, slack_);
+      return best_affinity(route_, blind, beyond.nodes) > best_affinity(route_, mates, beyond.nodes) ? blind : mates;
+    }
     return (site & ~visit.nodes) != 0 && !may_turn_round ? site & ~visit.nodes : site;
   };
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
@@ -371,8 +386,8 @@ void Itinerary::note_gaps(const Journey& journey) {
     // One that was seen no more may have ended where it came.
     if (tap.site.contains(far.node()) || (far.is_guess && index + 2 == journey.size())) continue;
     const auto fits = [&] { return best_affinity(route_, near.nodes, far.nodes) >= 0; };
-    NodeSet missed_by = (near.role == Role::comes ? other_side(near, fits()) : 0) |
-                        (far.role == Role::goes ? other_side(far, fits()) : 0);
+    NodeSet missed_by = (near.role == Role::comes ? other_side(near, far, fits()) : 0) |
+                        (far.role == Role::goes ? other_side(far, near, fits()) : 0);
     if (missed_by == 0 && skips_a_site(route_, near.node(), far.node()))
       missed_by = tap.partners | route_.taps[far.node()].partners;
     note_gap(near, far, missed_by & route_.on_the_way);

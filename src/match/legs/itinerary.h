@@ -69,7 +69,7 @@ class Itinerary {
  private:
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
-  [[nodiscard]] Feeders find_feeders();
+  [[nodiscard]] Feeders::Traces trace_groups();
   [[nodiscard]] const Residents& residents(Role role);
   void survey();
   [[nodiscard]] bool survey_plain(GroupPair groups);

@@ -170,11 +170,7 @@ class Tracer {
     going.assign(next == nullptr && fit(best) < 0 ? 0 : 1, best);
   }
 
-  /// The taps of its site that were blind as it passed.
-  [[nodiscard]] NodeSet unsighted_at(const Visit& visit) const {
-    const Time reach = slack_ + copy_spacing;
-    return customs_.blind().nodes(visit.at() - reach, visit.at() + reach) & route_.taps[visit.node()].site;
-  }
+  [[nodiscard]] NodeSet unsighted_at(const Visit& visit) const { return customs_.unsighted_at(route_, visit, slack_); }
 
   /// Whether it changed carriers before the next visit, as it would by passing this site's blind side.
   [[nodiscard]] bool passes_half_seen(const Visit& visit, const Visit* next) const {
@@ -199,6 +195,8 @@ class Tracer {
           (!went_direct && customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr))
         return false;
     }
+    if (arrival_ == nullptr && !journey_.empty() && customs_.way_of_others(route_, flow_).some.contains(coming.node()))
+      return false;
     return journey_.empty() || may_go_direct(route_, journey_.back().node(), coming.node());
   }
 
@@ -299,6 +297,8 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     NodeSet& way = ways_.try_emplace(flow, 0).first->second;
     for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
+    GroupWay& group = group_ways_.try_emplace(route.track->flow(flow).dst, GroupWay{way, way}).first->second;
+    group = {group.some | way, group.all & way};
     if (journey.size() == 2 && route.departures().contains(journey.front().node()) &&
         blind_.find(journey.front().at(), journey.back().at(), route.taps[journey.front().node()].partners) == nullptr)
       direct_[{flow, journey.front().at()}] = true;
@@ -365,6 +365,16 @@ std::array<std::optional<bool>, 2> Customs::goes_direct_around(FlowId flow, Time
   };
   return {of_the_flow(std::reverse_iterator(direct_.lower_bound({flow, time})), direct_.rend()),
           of_the_flow(direct_.upper_bound({flow, time}), direct_.end())};
+}
+
+NodeSet Customs::unsighted_at(const Route& route, const Visit& visit, Time slack) const {
+  const Time reach = slack + copy_spacing;
+  return blind_.nodes(visit.at() - reach, visit.at() + reach) & route.taps[visit.node()].site;
+}
+
+Customs::GroupWay Customs::way_of_others(const Route& route, FlowId flow) const {
+  const auto known = group_ways_.find(route.track->flow(flow).dst);
+  return known != group_ways_.end() && !way_of(flow) ? known->second : GroupWay();
 }
 
 bool Customs::goes_on(FlowId flow, const Visit& visit) const {

@@ -65,7 +65,8 @@ void sort_by_hops(Journey& on_the_way);
 class Customs {
  public:
   /// `blind` is of the probes on the way.
-  explicit Customs(Spells blind = {}, Feeders feeders = {}) : blind_(std::move(blind)), feeders_(std::move(feeders)) {}
+  explicit Customs(Spells blind = {}, Feeders feeders = Feeders())
+      : blind_(std::move(blind)), feeders_(std::move(feeders)) {}
 
   void learn(const Route& route, FlowId flow, const Journey& journey);
   void learn_role(FlowId flow, const Visit& visit);
@@ -82,6 +83,15 @@ class Customs {
   [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
   /// Likewise: whether the last packet that left before that time went direct, and whether the next one did.
   [[nodiscard]] std::array<std::optional<bool>, 2> goes_direct_around(FlowId flow, Time time) const;
+  /// The probes of the sites that some of a group's flows pass, and that all do.
+  struct GroupWay {
+    NodeSet some = 0;
+    NodeSet all = 0;
+  };
+  /// Empty if the flow's own packets show its way.
+  [[nodiscard]] GroupWay way_of_others(const Route& route, FlowId flow) const;
+  /// The taps of its site that were blind as it passed.
+  [[nodiscard]] NodeSet unsighted_at(const Route& route, const Visit& visit, Time slack) const;
   /// The probes that saw the other side of the transits that this one saw.
   [[nodiscard]] NodeSet mates_of(Node node) const { return mates_[node]; }
   /// The probes that saw packets come together with this one, itself included, if they left with a lower hop limit.
@@ -100,6 +110,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, Time> onward_;                      // The latest, by flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   boost::unordered_flat_map<FlowId, NodeSet> ways_;
+  std::map<Address, GroupWay> group_ways_;
   std::map<std::pair<FlowId, Time>, bool> direct_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};

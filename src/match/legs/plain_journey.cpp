@@ -52,8 +52,14 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
 bool PlainJourneys::keep_own_branch(FlowId flow, const Sighting& arrival, Stops& stops) {
   const int direct = fit(stops[0]->node, arrival.node);
   if (stops.size() > 3 || (route_.on_the_way & ~route_.taps[stops[1]->node].site) != 0) return false;
-  if (stops.size() == 3)
-    return fit(stops[0]->node, stops[1]->node) >= direct && fit(stops[2]->node, arrival.node) >= direct;
+  if (stops.size() == 3) {
+    const int onward = fit(stops[2]->node, arrival.node);
+    if (fit(stops[0]->node, stops[1]->node) < direct || onward < direct) return false;
+    // The hub may have passed it on for another receiver, over the carrier that also brings it here direct.
+    return onward > direct ||
+           (stops[2]->at() <= arrival.at() && customs_.feeders().compare(route_.track->flow(flow).dst, stops[2]->node,
+                                                                         stops[0]->node, arrival.node, false) >= 0);
+  }
   const Visit copy{.seen = stops[1], .hop_limit = hop_limit_of(*stops[1])};
   stops.pop_back();
   return fit(stops[0]->node, copy.seen->node) <= direct && !customs_.role_of(flow, copy) &&

@@ -7,6 +7,8 @@ namespace sojourn::match {
 namespace {
 
 constexpr int fewest_in_an_outage = 3;
+/// Sampling passes over so many in a row once in 3,000 times.
+constexpr ptrdiff_t most_answers_missed = 8;
 
 /// Of a /24 or a /64.
 Address first_in_subnet(Address host) {
@@ -41,12 +43,18 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
   shedding.include(*route.through, passing_stage);
   const Window ends(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
   const Spells source_blind(ends.blindness(ends.from, slots));
+  const Spells home_blind(ends.blindness(is_to_hosts ? ends.to : ends.from, slots));
   for (const Block& block : route.through->blocks(passing_stage, slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const auto all = group.within(passing_stage, slots);
       const Sighting& seen = all.front();
       if (!block.holds(seen) || !shedding.keeps(group, seen)) return;
-      const auto side_of = [&](const Sighting& one) { return std::pair<Node, int>(+one.node, hop_limit_of(one)); };
+      // Two taps with one hop limit may see each other's frames, or be a bridge that leads to the host's blind site.
+      const bool may_be_bridged =
+          home_blind.find(seen.at() - usual_longest_delay, seen.at() + usual_longest_delay) != nullptr;
+      const auto side_of = [&](const Sighting& one) {
+        return std::pair(may_be_bridged ? +one.node : 0, hop_limit_of(one));
+      };
       const Group* at_ends = route.track->groups().find(group.key);
       const auto passed = [&](Stage stage) { return at_ends != nullptr && !at_ends->within(stage, slots).empty(); };
       const FlowKey& flow = route.through->flow(group.flow);
@@ -102,13 +110,25 @@ bool Residents::was_to_cross(const Address& host, const Sighting& first, const S
   }
   // While the hub passes nothing on, the crossings cannot date a move. Only the answers can.
   const auto subnet = subnets_.find(first_in_subnet(host));
-  if (subnet == subnets_.end() || !is_in_an_outage(seen)) return false;
+  if (subnet == subnets_.end()) return false;
   const auto& [to, from] = subnet->second;
   if (from.one_sided.empty()) return false;
-  if (seen.at() > from.one_sided.back()->at()) return seen.at() < to.last_crossing;
+  if (seen.at() > from.one_sided.back()->at()) return seen.at() < to.last_crossing && is_in_an_outage(seen);
   // The first answer is to the last packet before it.
   const auto next = std::ranges::upper_bound(to.one_sided, seen.at(), {}, &Sighting::at);
-  return next != to.one_sided.end() && (*next)->at() < from.one_sided.front()->at();
+  return next != to.one_sided.end() && (*next)->at() < from.one_sided.front()->at() &&
+         (is_in_an_outage(seen) || answers_begin_late(subnet->second));
+}
+
+/// Whether more packets went unanswered at first than chance allows, going by the share that is answered later.
+bool Residents::answers_begin_late(const Trails& trails) {
+  const auto& [to, from] = trails;
+  const auto first_after = [&](Time time) {
+    return std::ranges::upper_bound(trails[0].one_sided, time, {}, &Sighting::at);
+  };
+  const auto answered = first_after(from.one_sided.front()->at());
+  return (answered - first_after(to.last_crossing)) * (std::ssize(from.one_sided) - 1) >
+         most_answers_missed * std::max(to.one_sided.end() - answered, std::ssize(from.one_sided));
 }
 
 bool Residents::is_in_an_outage(const Sighting& seen) const {

@@ -33,6 +33,7 @@ class Residents {
 
   [[nodiscard]] bool show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const;
   [[nodiscard]] bool is_in_an_outage(const Sighting& seen) const;
+  [[nodiscard]] static bool answers_begin_late(const Trails& trails);
   void note_crossing(const Address& host, std::span<const Sighting> sightings);
   void read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind);
 

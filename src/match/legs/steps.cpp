@@ -247,6 +247,13 @@ class StepFollower {
     // A blind receiver shows none of the packets that went direct.
     const bool may_have_gone_unseen =
         is_unseen && !before && after && may_go_direct(route_, sent.node(), journey[1].node());
+    const auto [some, all] = itinerary_.customs().way_of_others(route_, burst.group->flow);
+    if (!before && !after && !is_unseen && (some & ~all).contains(journey.back().node())) {
+      Packet unsure = ruling;
+      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      book_.add_steps(burst, journey, &unsure);
+      return true;
+    }
     if (before != true && after != true && !may_have_gone_unseen) return false;
     Packet direct = ruling;
     if (before != true || after != true) direct.give_up(Reason::inconclusive, only(journey.back().node()));
