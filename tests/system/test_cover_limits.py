@@ -225,6 +225,26 @@ def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepa
     assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 200
 
 
+def test_one_packet_in_a_new_tunnel_and_a_lone_loss_beside_two_keepalives_give_the_same_captures(tmp_path):
+    """The lane loses nothing else. A second outside address sends one frame too, in both truths."""
+    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b", src_port=7000 + n), lambda n: n == 1037)
+    for world in worlds:
+        world.taps["b-h1"].hear(T0 + 10_900 * MS, plain(encrypted(0, ("198.51.100.2", OUTSIDE[1]))))
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 1, "unknown": 0}
+
+
+def test_short_flows_in_a_steady_tunnel_and_a_little_more_loss_beside_a_vpn_give_the_same_captures(tmp_path):
+    """The tunnel carries nothing else, but the lane's long flows lose a fifth of their packets in both truths."""
+    worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b", src_port=10_000 + n), lambda n: n % 20 == 0)
+    for world in worlds:
+        for n in range(2000):
+            world.send(T0 + n * 10 * MS + MS, "a", "b", of_four_flows(world, n), reach=2 - (n % 5 == 0))
+            if n % 10 == 0:
+                world.send(T0 + n * 10 * MS + 2 * MS, "a", "b", world.packet("a", "b", src_port=20_000 + n), reach=1)
+    assert same_captures(*worlds)
+    assert truly_lost(worlds[1]) >= totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 600
+
+
 def same_captures(one, other):
     return [tap.pcap() for tap in one.taps.values()] == [tap.pcap() for tap in other.taps.values()]
 

@@ -134,6 +134,27 @@ class Weighing {
     return covered;
   }
 
+  /// All but the runs of flows that were gone while no cover came too, and the rest of the lane crossed.
+  [[nodiscard]] std::vector<Suspect> without_flows_gone_anyway() const {
+    const auto run_of = [](const Suspect& one) {
+      return std::pair(one.account, one.account->trail.matched_before(one.at));
+    };
+    const auto is_gone = [](const Suspect& one) {
+      return !one.account->trail.matched_before(one.at) || !one.account->trail.matched_after(one.at);
+    };
+    boost::unordered_flat_map<std::pair<const Account*, bool>, size_t> uncovered;
+    for (const Suspect& one : suspects_) {
+      if (!one.is_unlisted && is_gone(one) && ledger_.gap_around(one.at) < slot_time && !came_in_time(one.at))
+        ++uncovered[run_of(one)];
+    }
+    std::vector<Suspect> rest;
+    std::ranges::copy_if(suspects_, std::back_inserter(rest), [&](const Suspect& one) {
+      const auto run = uncovered.find(run_of(one));
+      return run == uncovered.end() || run->second < long_run || !is_gone(one);
+    });
+    return rest;
+  }
+
  private:
   /// Of some missing packets: how many the ledger has, and how many they stand for.
   struct Sum {
@@ -165,13 +186,26 @@ class Weighing {
     return held;
   }
 
+  /// Without those whose packets may have left while the near stage was blind.
+  [[nodiscard]] double accountable_frames() const {
+    double frames = 0;
+    for (Slot slot = ledger_.slots().begin; slot < ledger_.slots().end; ++slot) {
+      if (!ledger_.was_blind(time_of(slot) - delay_, time_of(slot + 1) - delay_))
+        frames += cover_.within(time_of(slot), time_of(slot + 1));
+    }
+    return frames;
+  }
+
   /// An outside tunnel passed for the lane's because packets are missing for its frames. But those with an alibi are
   /// not in it, so if the rest are far too few, it is as likely a third site's.
   [[nodiscard]] bool is_the_lanes_own(Sum open) const {
     if (kind_ != Kind::lane_tunnel && kind_ != Kind::likely_tunnel) return false;
     for (const Loose& one : ledger_.missing_repeats()) open.add(ledger_.weight_of(one));
-    return !cover_.is_outside ||
-           cover_.total() <= like_numbers * ledger_.frames_for_each() * (open.packets + ledger_.weight_of({}));
+    // Its first frames prove nothing either way, since their packets may have left before the ledger's slots.
+    const double later = cover_.within(time_of(ledger_.slots().begin) + delay_ + one_second, window_.end());
+    const auto lacks_alibi = [](const Suspect& one) { return one.alibi == Alibi::none; };
+    return !cover_.is_outside || (later > 0 && std::ranges::all_of(suspects_, lacks_alibi)) ||
+           accountable_frames() <= like_numbers * ledger_.frames_for_each() * (open.packets + ledger_.weight_of({}));
   }
 
   /// Most sites have a VPN or other lanes' tunnels, and any lane has strays. So those count only if ordinary loss would
@@ -262,6 +296,7 @@ class Weighing {
 
   /// A flow may move into a tunnel, or out of it. So only its matches from while the cover was near its peak count.
   [[nodiscard]] bool crosses_beside_cover(const Trail& flow, Time sent) const {
+    if (flukes_.contains(&flow)) return false;
     const auto [before, after] =
         flow.matches_around(std::clamp(sent, high_from_ - 1, std::max(high_from_, high_until_ + 1)));
     return (before && *before >= high_from_ && *before <= high_until_) ||
@@ -277,14 +312,29 @@ class Weighing {
            crosses_beside_cover(flow, sent);
   }
 
+  /// The lane's matches on either side of a time. The first and last missing packets stand in for those.
+  [[nodiscard]] std::pair<Time, Time> gap_at(Time sent) const {
+    const std::vector<Time>& matches = ledger_.all_matches();
+    const auto next = std::ranges::upper_bound(matches, sent);
+    return {next != matches.begin() ? next[-1] : suspects_.front().at,
+            next != matches.end() ? *next : suspects_.back().at};
+  }
+
+  /// Whether the cover had stopped when a packet of an outage was due. A slower tunnel goes on bringing what left
+  /// before the outage, and a brief pause may be no more than a rise in its delay.
+  [[nodiscard]] bool has_run_dry(Time sent) const {
+    const Time room = cover_.blur + copy_spacing;
+    const auto [from, to] = gap_at(sent);
+    const Time until =
+        std::clamp(std::max(to - slot_time, from + usual_longest_delay - room), sent + room, sent + one_second);
+    return cover_.within(sent + delay_ - room, until + delay_) == 0;
+  }
+
   /// Whether nothing crossed in the clear for a long while, and the lane's tunnel brought about all that was missing.
   /// It then had every flow, however busy it was with only some of them before or after.
   [[nodiscard]] bool has_whole_lane(Time sent) const {
     if (kind_ != Kind::lane_tunnel) return false;
-    const std::vector<Time>& matches = ledger_.all_matches();
-    const auto next = std::ranges::upper_bound(matches, sent);
-    const Time from = next != matches.begin() ? next[-1] : suspects_.front().at;
-    const Time to = next != matches.end() ? *next : suspects_.back().at;
+    const auto [from, to] = gap_at(sent);
     return to - from >= 2 * slot_time && between(suspects_, from, to).size() >= long_run &&
            cover_.within(from + delay_, to + delay_) >= 2 * missing_.within(from, to) / 3;
   }
@@ -309,10 +359,30 @@ class Weighing {
     }
   }
 
+  /// The odd match is false: a trace has a packet's hash by chance, or a twin that the first tap missed arrives later.
+  /// Such a match has a run of its flow's missing packets on either side.
+  void find_flukes() {
+    boost::unordered_flat_map<std::pair<const Trail*, Time>, std::array<size_t, 2>> beside;
+    for (const Suspect& one : suspects_) {
+      if (one.in_outage || one.is_unlisted || one.account->trail.missing < long_run) continue;
+      const auto [before, after] = one.account->trail.matches_around(one.at);
+      if (before) ++beside[{&one.account->trail, *before}][0];
+      if (after) ++beside[{&one.account->trail, *after}][1];
+    }
+    boost::unordered_flat_map<const Trail*, size_t> lone;
+    for (const auto& [match, runs] : beside) {
+      const auto [flow, at] = match;
+      if (at >= high_from_ && at <= high_until_ && 2 * std::ranges::min(runs) >= long_run &&
+          ++lone[flow] == flow->matched_within(high_from_, high_until_))
+        flukes_.insert(flow);
+    }
+  }
+
   /// Twins and copies blur just when such a flow changed its way, so close matches say nothing of it.
   void find_taken_flows() {
     for (Suspect& one : suspects_) one.alibi = Alibi::none;
     find_outages();
+    find_flukes();
     boost::unordered_flat_map<std::pair<const Trail*, Time>, size_t> runs;
     std::vector<const Trail*> taken;
     for (const Suspect& one : suspects_) {
@@ -349,14 +419,21 @@ class Weighing {
       const bool is_gone = has_stopped(one) && packets >= like_numbers * ledger_.weight_of(one);
       const Trail& flow = one.account->trail;
       // After a long outage, the window has too little left to show that the cover stays high.
-      const Time room = cover_.blur + copy_spacing;
-      const bool resumes = one.in_outage && !one.outnumbers_cover && flow.matched_after(one.at) &&
-                           cover_.within(one.at + delay_ - room, one.at + delay_ + room) == 0;
+      const bool resumes = one.in_outage && !one.outnumbers_cover && flow.matched_after(one.at) && has_run_dry(one.at);
       if (spares(flow) || resumes ||
           (crosses(flow, one.at) && !has_whole_lane(one.at) && (!is_gone || stays_level(flow, one.at, packets))))
         one.alibi = Alibi::flow;
       stopped_ += one.alibi == Alibi::flow && !one.in_outage && !one.is_unlisted && has_stopped(one) ? 1 : 0;
     }
+  }
+
+  /// Frames that begin to come before anything crosses again hold packets that left during the outage.
+  [[nodiscard]] bool may_outlast_the_outage(Time sent) const {
+    const Time resumed = sent < ledger_.last_match() ? gap_at(sent).second : window_.end();
+    const Time until = std::min(sent + one_second, resumed - cover_.blur - copy_spacing - window_.slack);
+    const double frames = cover_.within(sent + delay_, until + delay_);
+    return frames >= more_than_strays * cover_.grain() && like_numbers * frames >= missing_.within(sent, until) &&
+           like_numbers * cover_.within(sent + delay_ - one_second, sent + delay_) < frames;
   }
 
   /// An outage may run on from a spell in a tunnel, or into one. So it ends where the cover is ample.
@@ -375,7 +452,10 @@ class Weighing {
           !is_sampled_ && like_numbers * cover_.within(one.at + delay_ - room, one.at + delay_ + room) >
                               missing_.within(one.at - room, one.at + room);
       const bool is_ample = lost_for_each * frames >= missing_.most_in_a_second_beside(one.at);
-      if (kind_ == Kind::lane_tunnel ? has_its_frame || is_ample : has_its_frame && kind_ == Kind::new_tunnel) {
+      // What a tunnel still brings once an outage has begun may be the packets that seem to begin it.
+      const bool leads = kind_ == Kind::likely_tunnel && frames >= missing_.within(gap_at(one.at).first, one.at + 1);
+      if (leads || (kind_ == Kind::lane_tunnel ? has_its_frame || is_ample || may_outlast_the_outage(one.at)
+                                               : has_its_frame && kind_ == Kind::new_tunnel)) {
         one.in_outage = one.outnumbers_cover = false;
         if (one.alibi == Alibi::outage) one.alibi = Alibi::none;
       }
@@ -422,7 +502,8 @@ class Weighing {
   const Kind kind_;
   const Volume& cover_;
   Volume missing_;
-  boost::unordered_flat_set<const Trail*> taken_;  // They lost a run of packets while cover came.
+  boost::unordered_flat_set<const Trail*> taken_;   // They lost a run of packets while cover came.
+  boost::unordered_flat_set<const Trail*> flukes_;  // All their matches beside the cover may be false.
   // Flows that an outage stopped. Ordinary loss may take the last packets of each, which then have no alibi.
   size_t flow_ends_ = 0;
   size_t stopped_ = 0;  // Packets with an alibi whose flow has stopped, which is no ordinary loss.
@@ -433,6 +514,19 @@ class Weighing {
   const bool is_sampled_ = cover_.blur == 0 && !ledger_.lists_all();
   const double most_lost_for_each_ = kind_ == Kind::lane_tunnel ? like_numbers * like_numbers : like_numbers;
 };
+
+/// Those that the cover may have held. A busy subnet that has moved, or is down, must not make a tunnel seem too thin.
+std::vector<Suspect> covered_by(const Window& window, const Ledger& ledger, std::span<Suspect> suspects, Kind kind,
+                                const Volume& cover) {
+  std::vector<Suspect> covered;
+  const Weighing weighing(window, ledger, suspects, kind, cover);
+  for (const Suspect* one : weighing.covered()) covered.push_back(*one);
+  if (kind != Kind::lane_tunnel && kind != Kind::new_tunnel) return covered;
+  std::vector<Suspect> rest = weighing.without_flows_gone_anyway();
+  if (rest.size() == suspects.size()) return covered;
+  for (const Suspect* one : Weighing(window, ledger, rest, kind, cover).covered()) covered.push_back(*one);
+  return covered;
+}
 
 void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& back, bool clocks_may_lie,
                          std::span<Packet> packets) {
@@ -481,12 +575,12 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
         if (flow.is_tcp()) flows.insert(&flow.trail);
       }
     }
-    const std::vector<Suspect*> covered = Weighing(window, ledger, suspects, kind, cover).covered();
+    const std::vector<Suspect> covered = covered_by(window, ledger, suspects, kind, cover);
     // The strangers of a tunnel that the near stage sees may be its misses.
     const auto begins_between = [](const Loose* one) { return one->account->trail.matched.empty(); };
     const bool is_proved = kind == Kind::lane_tunnel &&
                            std::cmp_greater_equal(std::ranges::count_if(some, begins_between), more_than_strays);
-    for (const Suspect* one : covered) excuse(*one, *some.front(), is_proved);
+    for (const Suspect& one : covered) excuse(one, *some.front(), is_proved);
     if (covered.empty()) pair_off(ledger, some, suspects, excuse);
   }
 }
@@ -559,24 +653,25 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
   const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in) {
     std::vector<Packet*> covered;
     bool only_absent_flows = false;
-    const auto ask = [&](Ledger& ledger) {
-      std::vector<Suspect> suspects = suspects_for_a_tunnel(
-          window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, outside.one_fits_absent_flows, packets);
+    const auto ask = [&](Ledger& ledger, bool may_be_one_way) {
+      std::vector<Suspect> suspects =
+          suspects_for_a_tunnel(window, ledger, kind == Kind::old_tunnel ? &back() : nullptr, may_be_one_way, packets);
       const Volume cover = cover_in(ledger);
-      for (const Suspect* one : Weighing(window, ledger, suspects, kind, cover).covered()) {
-        const Trail& flow = one->account->trail;
+      for (const Suspect& one : covered_by(window, ledger, suspects, kind, cover)) {
+        const Trail& flow = one.account->trail;
         const bool is_absent = flow.matched.empty() && flow.missing > 1;
-        if (one->packet != nullptr && (is_absent || !only_absent_flows)) covered.push_back(one->packet);
+        if (one.packet != nullptr && (is_absent || !only_absent_flows)) covered.push_back(one.packet);
       }
     };
-    if (!is_done()) ask(forth());
+    if (!is_done()) ask(forth(), outside.one_fits_absent_flows);
     // A flow that is always in the tunnel may have too few samples in the usual window to show that.
     only_absent_flows = covered.empty() && kind == Kind::old_tunnel && outside.one_fits_absent_flows &&
                         std::ranges::any_of(packets, is_of_an_absent_flow);
     if (only_absent_flows || (kind >= Kind::old_tunnel && !covered.empty())) {
-      // The flows may have crossed beside it earlier.
+      // The flows may have crossed beside it earlier, or it may have run before they began.
       covered.clear();
-      if (const std::unique_ptr<Ledger> deep = forth().far_back(false)) ask(*deep);
+      if (const std::unique_ptr<Ledger> deep = forth().far_back(false))
+        ask(*deep, outside.one_fits_absent_flows && an_old_tunnel_fits(window, *deep));
     }
     for (Packet* packet : covered) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
   };

@@ -133,9 +133,10 @@ class Ledger {
   [[nodiscard]] bool has_witnesses() const { return quiet_; }
   /// What left later may be on its way, and is not listed as missing.
   [[nodiscard]] Time missing_until() const { return missing_until_; }
-  /// How many frames the far stage saw of a matched packet, on average. Taps and carriers make copies.
-  [[nodiscard]] double frames_for_each() const {
-    return lone_matches_ == 0 ? like_numbers : static_cast<double>(lone_frames_) / static_cast<double>(lone_matches_);
+  /// How many frames the far stage saw of a matched packet, on average. Taps and carriers make copies. If none
+  /// matched, it is `presumed`: by default the most that is likely.
+  [[nodiscard]] double frames_for_each(double presumed = like_numbers) const {
+    return lone_matches_ == 0 ? presumed : static_cast<double>(lone_frames_) / static_cast<double>(lone_matches_);
   }
   /// Zero if none matched.
   [[nodiscard]] Time median_delay() const { return median_delay_; }

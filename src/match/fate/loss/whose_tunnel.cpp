@@ -60,11 +60,12 @@ bool fits(const Window& window, const Ledger& ledger, const Series& frames, cons
 }
 
 /// A lone frame is far more often a keepalive or a scan than all that a failover brought. Several probes may see
-/// it, but only at about the same time.
+/// it, but only in one slot or the next. Beside a blind spell, its neighbours are looked for in all the slots.
 bool is_lone(const Window& window, const Tunnel& tunnel, const Ledger& ledger) {
   SlotRange rest = window.witness_slots();
+  if (!window.blindness(window.to, rest).empty()) rest = ledger.slots();
   while (rest.begin < rest.end && tunnel.frames[rest.begin] == 0) ++rest.begin;
-  rest.begin += slots_per_second;
+  rest.begin += 2;
   return tunnel.most_at_a_probe <= std::llround(ledger.frames_for_each()) && tunnel.frames.sum(rest) == 0;
 }
 
@@ -88,15 +89,15 @@ bool begins_with_the_lane(const Series& frames, const Ledger& ledger) {
   return before.end - before.begin >= slots_per_second && frames.sum(before) == 0;
 }
 
-/// The chance that frames which have nothing to do with the lane would come only in slots in which a missing packet is
+/// The chance that frames which have nothing to do with the lane would come only in slots in which one of `packets` is
 /// due, if it takes `way`. It is 1 unless they do.
-double luck_of_slots(const Ledger& ledger, const Series& frames, DelayRange way) {
+double luck_of_slots(const Ledger& ledger, const Series& frames, std::span<const Loose> packets, DelayRange way) {
   int slots = 0;
   int due = 0;
   int used = 0;
   const SlotRange all = ledger.slots();
   for (Slot slot = slot_holding(time_of(all.begin) + way.most) + 1; slot < all.end; ++slot) {
-    const bool is_due = !between(ledger.unarrived(), time_of(slot) - way.most, time_of(slot + 1) - way.least).empty();
+    const bool is_due = !between(packets, time_of(slot) - way.most, time_of(slot + 1) - way.least).empty();
     if (frames[slot] > 0 && !is_due) return 1;
     ++slots;
     due += is_due ? 1 : 0;
@@ -107,14 +108,32 @@ double luck_of_slots(const Ledger& ledger, const Series& frames, DelayRange way)
   return luck;
 }
 
+/// A tunnel takes whole flows. These are the missing packets of the flows that did not cross while it ran.
+std::vector<Loose> absent_meanwhile(const Ledger& ledger, const Series& frames) {
+  SlotRange busy = ledger.slots();
+  while (busy.begin < busy.end && frames[busy.begin] == 0) ++busy.begin;
+  while (busy.begin < busy.end && frames[busy.end - 1] == 0) --busy.end;
+  const Time first = time_of(busy.begin + 1) - ledger.median_delay();
+  const Time last = time_of(busy.end - 1) - ledger.median_delay();
+  std::vector<Loose> absent;
+  std::ranges::copy_if(ledger.unarrived(), std::back_inserter(absent),
+                       [&](const Loose& one) { return one.account->trail.matched_within(first, last) == 0; });
+  return absent;
+}
+
 /// Whether a tunnel that is mostly idle follows the lane's missing packets at some one delay, beyond chance.
 bool keeps_time(const Window& window, const Ledger& ledger, const Series& frames) {
   constexpr Time step = slot_time / 10;
   constexpr double most_luck = 2e-3;
   if (!ledger.lists_all()) return false;
+  const std::vector<Loose> absent = absent_meanwhile(ledger, frames);
+  const bool holds_most_absent = 3 * static_cast<double>(frames.sum(ledger.slots())) >=
+                                 2 * ledger.frames_for_each(1) * static_cast<double>(absent.size());
   for (Time delay = 0; delay < ledger.median_delay() + one_second; delay += step) {
     const DelayRange way{delay - window.slack, delay + 2 * step + window.slack};
-    if (luck_of_slots(ledger, frames, way) < most_luck) return true;
+    if (luck_of_slots(ledger, frames, ledger.unarrived(), way) < most_luck ||
+        (holds_most_absent && luck_of_slots(ledger, frames, absent, way) < most_luck))
+      return true;
   }
   return false;
 }
@@ -134,7 +153,7 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   const Series room = room_for_frames(ledger);
   std::map<uint32_t, Tunnel> near;
   if (window.from == source_handoffs) near = tunnels_at(window, track, window.from, slots);
-  const double absent_frames = absent_packets(ledger) * ledger.frames_for_each();
+  const double absent_frames = absent_packets(ledger) * ledger.frames_for_each(1);
   SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots), Series(slots)};
   for (const auto& [ends, tunnel] : tunnels_at(window, track, window.to, slots)) {
     const Series& frames = tunnel.frames;
@@ -155,6 +174,13 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
     }
   }
   return sorted;
+}
+
+bool an_old_tunnel_fits(const Window& window, const Ledger& ledger) {
+  const Series room = room_for_frames(ledger);
+  return std::ranges::any_of(tunnels_at(window, *window.route.track, window.to, ledger.slots()), [&](const auto& one) {
+    return !one.second.is_new && fits(window, ledger, one.second.frames, room);
+  });
 }
 
 }  // namespace sojourn::match

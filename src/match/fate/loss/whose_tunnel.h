@@ -23,4 +23,7 @@ struct SortedTunnels {
 
 [[nodiscard]] SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger);
 
+/// Whether the lane lacks a packet for each frame of some old tunnel.
+[[nodiscard]] bool an_old_tunnel_fits(const Window& window, const Ledger& ledger);
+
 }  // namespace sojourn::match

@@ -135,6 +135,17 @@ bool is_thin_and_has_twins(const Window& window, Stage stage) {
   return has_twins;
 }
 
+bool has_much_loss(const Stretch& stretch) {
+  size_t sent = 0;
+  size_t missing = 0;
+  for_each_sample(stretch.track.blocks(stretch.from, stretch.slots), enough_groups,
+                  [&](const Group& group, const Block&) {
+                    ++sent;
+                    missing += group.within(stretch.to, stretch.slots).empty() ? 1 : 0;
+                  });
+  return like_numbers * missing > sent;
+}
+
 }  // namespace
 
 double share_of_single_frames(const Window& window, Stage stage) {
@@ -193,7 +204,13 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
   }
   if (leaks.likely || !is_thin_and_has_twins(window, from)) return leaks;
   const Leaks noticed = leaks_of(noticed_leaks(window, from));
-  return noticed.likely ? noticed : leaks;
+  if (noticed.likely) return noticed;
+  // Loss on the WAN may have taken the few strangers, which the site's own hand-offs still saw.
+  if (from != source_edges || to == source_handoffs || stages[source_handoffs] == 0 || !has_much_loss(stretch) ||
+      !window.require(source_handoffs))
+    return leaks;
+  const Leaks nearby = leaks_between(window, from, source_handoffs);
+  return nearby.likely ? nearby : leaks;
 }
 
 }  // namespace sojourn::match
