@@ -118,6 +118,12 @@ struct Matcher::State {
     return seats[id] = {input, position};
   }
 
+  bool hubs_have_reported(config::Lane lane, Second second) {
+    return std::ranges::all_of(config::sites_on_the_way(*network, lane), [&](config::SiteId hub) {
+      return site(hub)->holds({first_slot_of(second), first_slot_of(second + 1)});
+    });
+  }
+
   /// Null if the network has no such lane.
   LaneInput* lane(config::Lane lane) {
     if (const auto known = lanes.find(key_of(lane)); known != lanes.end()) return known->second.get();
@@ -197,7 +203,8 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
     return !site->superseded.empty() || site->has_absent_probe(second);
   };
   const bool is_idle = !has_traffic(lane) && std::ranges::none_of(sites, is_troubled) && run_one_file(sites, second) &&
-                       have_reported(network, *sites[0], *sites[1], second) && ends_would_see(network, sites, second);
+                       have_reported(network, *sites[0], *sites[1], second) && ends_would_see(network, sites, second) &&
+                       ((existing & ~main_segments) == 0 || state_->hubs_have_reported(lane, second));
   for (int direction = 0; direction < 2; ++direction) {
     Verdict& verdict = judgement.verdicts[direction];
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,

@@ -25,6 +25,8 @@ bool is_plain(const batch::Header& header) {
          error_allowed(header.clock.axis_error, header.clock.axis_assumed) <= most_plain_axis_error;
 }
 
+bool has_a_loose_clock(const batch::Header& header) { return 2 * header.clock.axis_error >= slot_length; }
+
 bool would_see_departures(const config::Network& network, const batch::Header& header) {
   const config::Probe* probe = header.unhealthy.empty() ? nullptr : network.probe(header.probe);
   if (probe == nullptr || probe->position != config::Position::handoff) return true;

@@ -6,6 +6,7 @@
 //  - no probe has a gap in the second itself, within its term;
 // and all batches of the second itself have one fingerprint. If the lane has hubs, each of those slots must
 // also have a batch that would_see_departures(), or else the hubs' probes must have reported no slice of it there.
+// They must also have done so if any of the lane's probes has_a_loose_clock().
 #pragma once
 
 #include "batch/batch.h"
@@ -18,6 +19,9 @@ class Holdings;
 [[nodiscard]] SlotRange quiet_reach(const config::Network& network);
 
 [[nodiscard]] bool is_plain(const batch::Header& header);
+
+/// Without one, a packet that a hub sees in a second has left within that second's quiet_reach().
+[[nodiscard]] bool has_a_loose_clock(const batch::Header& header);
 
 /// Whether packets can have left by the probe in that slot only if it has their slices. Otherwise a hub may be alone in
 /// seeing them. A standby's tap is often silent or has no link, so that does not count against it.

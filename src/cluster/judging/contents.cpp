@@ -13,13 +13,14 @@ void Contents::note(const Atlas& atlas, config::SiteId site, uint32_t position, 
   const bool is_plain = match::is_plain(*header) && (probe == nullptr || probe->site == header->site) &&
                         (header->network_version == 0 || header->network_version == era.version);
   const bool sees = match::would_see_departures(*era.network, *header);
+  const bool is_loose = match::has_a_loose_clock(*header);
   Batches* last = batches.empty() ? nullptr : &batches.back();
-  if (last != nullptr &&
-      std::tie(last->site, last->position, last->slots.end, last->fingerprint, last->are_plain,
-               last->would_see_departures) == std::tie(site, position, slot, header->fingerprint, is_plain, sees)) {
+  if (last != nullptr && std::tie(last->site, last->position, last->slots.end, last->fingerprint, last->are_plain,
+                                  last->would_see_departures, last->have_a_loose_clock) ==
+                             std::tie(site, position, slot, header->fingerprint, is_plain, sees, is_loose)) {
     ++last->slots.end;
   } else {
-    batches.push_back({site, position, {slot, slot + 1}, header->fingerprint, is_plain, sees});
+    batches.push_back({site, position, {slot, slot + 1}, header->fingerprint, is_plain, sees, is_loose});
   }
   for (const batch::EncodedSlice& slice : part.slices) {
     if (slice.direction != batch::Direction::multicast) traffic.emplace_back(batch::lane_of(header->site, slice), slot);

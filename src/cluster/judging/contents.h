@@ -23,6 +23,7 @@ struct Contents {
     uint64_t fingerprint = 0;
     bool are_plain = false;             ///< As match/quiet.h has it, and they follow the network file of their time.
     bool would_see_departures = false;  ///< Likewise.
+    bool have_a_loose_clock = false;
   };
 
   void note(const Atlas& atlas, config::SiteId site, uint32_t position, const store::Part& part);

@@ -107,11 +107,16 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   review_reading(place);
 }
 
+RangeSet QuietSites::awaiting(const Site& site, SitePlace hub) const {
+  return sites_[hub].loose.empty() ? site.blind : site.blind | site.open;
+}
+
 RangeSet QuietSites::held_up_by_hubs(const Site& site) const {
   RangeSet seconds;
   for (const SitePlace hub : site.hubs) {
-    if (!site.blind.empty() && survey_.has_stopped(hub, moment_.now - patience()))
-      seconds |= late_seconds(hub, site.blind - survey_.at(hub).outline->unlisted);
+    const RangeSet waiting = awaiting(site, hub);
+    if (!waiting.empty() && survey_.has_stopped(hub, moment_.now - patience()))
+      seconds |= late_seconds(hub, waiting - survey_.at(hub).outline->unlisted);
   }
   return seconds;
 }
@@ -179,9 +184,11 @@ void QuietSites::note(std::span<const Contents::Batches> all) {
     if (site.read.empty() || site.read[batches.position].contains(batches.slots)) continue;
     told.set(place);
     site.read[batches.position].add(batches.slots);
+    batches.have_a_loose_clock ? void(site.loose.insert(batches.position)) : void(site.loose.erase(batches.position));
     if (layout_[place].lanes.empty()) continue;
     if (!batches.are_plain) site.troubled |= atlas_.readers(batches.slots, Reach::quiet);
-    if (!batches.would_see_departures && !site.hubs.empty()) site.blind |= atlas_.readers(batches.slots, Reach::quiet);
+    if ((!batches.would_see_departures || batches.have_a_loose_clock) && !site.hubs.empty())
+      site.blind |= atlas_.readers(batches.slots, Reach::quiet);
     // When the settings change, all sites follow at the same second.
     const bool was_like_most = site.fingerprint && site.fingerprint == commonest_fingerprint();
     if (const auto before = std::exchange(site.fingerprint, batches.fingerprint); before != batches.fingerprint) {
@@ -277,7 +284,8 @@ RangeSet QuietSites::gainable(SitePlace place) const {
   RangeSet seconds = sites_[place].quiet;
   for (const SitePlace hub : sites_[place].hubs) {
     const Outline& outline = *survey_.at(hub).outline;
-    if (!sites_[place].blind.empty()) seconds -= sites_[place].blind - outline.reported - outline.unlisted;
+    if (const RangeSet waiting = awaiting(sites_[place], hub); !waiting.empty())
+      seconds -= waiting - outline.reported - outline.unlisted;
     if (!seconds.empty() && !sites_[hub].unread.empty()) seconds -= atlas_.readers(sites_[hub].unread, Reach::quiet);
   }
   return seconds;

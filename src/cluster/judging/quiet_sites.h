@@ -3,10 +3,12 @@
 // Such a lane is asleep: it has no state, and is never judged. Each site's batches are skimmed instead. Where they show
 // nothing out of the ordinary (match/quiet.h), the site gains that second, and it is final between any two that have.
 // The agenda wakes a lane that has a slice, or an open second that is odd at one of its ends. A hub's slices
-// count too. A site waits for them only while it is blind itself, or one dead probe would hold up every idle lane.
+// count too. A site waits for them only while it is blind or a clock is loose, or one dead probe would hold up every
+// idle lane.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
+#include <set>
 
 #include "cluster/commit/finding.h"
 #include "cluster/gaps/idle.h"
@@ -18,14 +20,15 @@ namespace sojourn::cluster {
 class QuietSites {
  public:
   struct Site {
-    RangeSet open;      ///< Seconds with a batch in reach, which the site has yet to gain.
-    RangeSet unread;    ///< Slots of the batches that no judge has told of.
-    RangeSet odd;       ///< Seconds that it cannot gain by itself, so each of its lanes must be judged.
-    RangeSet late;      ///< Seconds that wait for a probe which has stopped.
-    RangeSet calm;      ///< Seconds that it can gain, unless its unread batches say otherwise.
-    RangeSet quiet;     ///< Seconds that it can gain, unless its hubs' unread batches say otherwise.
-    RangeSet troubled;  ///< Seconds that read a batch which is not plain, or has another fingerprint.
-    RangeSet blind;     ///< Seconds in which its packets may have reached a hub unseen.
+    RangeSet open;             ///< Seconds with a batch in reach, which the site has yet to gain.
+    RangeSet unread;           ///< Slots of the batches that no judge has told of.
+    RangeSet odd;              ///< Seconds that it cannot gain by itself, so each of its lanes must be judged.
+    RangeSet late;             ///< Seconds that wait for a probe which has stopped.
+    RangeSet calm;             ///< Seconds that it can gain, unless its unread batches say otherwise.
+    RangeSet quiet;            ///< Seconds that it can gain, unless its hubs' unread batches say otherwise.
+    RangeSet troubled;         ///< Seconds that read a batch which is not plain, or has another fingerprint.
+    RangeSet blind;            ///< Seconds in which its packets may have reached a hub unseen, or by a loose clock.
+    std::set<uint32_t> loose;  ///< The positions of its probes whose clocks were loose when last read.
     boost::container::small_vector<RangeSet, 1> read;  ///< By probe. With the slots that need no reading.
     std::optional<uint64_t> fingerprint;               ///< As last read.
     Second near_end = earliest_slot;                   ///< Of the seconds that have a batch in reach.
@@ -84,7 +87,9 @@ class QuietSites {
   void review_site(SitePlace place, bool sweeping);
   /// The part of that which depends on what has been read.
   void review_reading(SitePlace place);
-  /// The seconds in which the site was blind, and that wait for a hub's probe which has stopped.
+  /// The site cannot gain these seconds until the hub has reported them.
+  [[nodiscard]] RangeSet awaiting(const Site& site, SitePlace hub) const;
+  /// Those that wait for a hub's probe which has stopped.
   [[nodiscard]] RangeSet held_up_by_hubs(const Site& site) const;
   [[nodiscard]] Nanos patience() const;
   /// The seconds that it has yet to gain.

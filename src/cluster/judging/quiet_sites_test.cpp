@@ -128,22 +128,29 @@ void report_edited(Rig& rig, const Edit& edit) {
   report_from(rig, std::get<batch::Gap>(rig.probes["s0-e"].unacknowledged.begin()->second.first).slots.end, edit);
 }
 
-/// Of three sites, the hub has no lane of its own in the path's shard.
-std::vector<results::Row> transits_that_only_the_hub_saw(bool source_is_blind, Nanos hub_is_late_by) {
+/// Of three sites, the hub has no lane of its own in the path's shard. If a site's clock is `loose`, the source sees
+/// the packets too, but half a second after the hub.
+std::vector<results::Row> transits_of_a_quiet_second(bool source_is_blind, Nanos hub_is_late_by,
+                                                     std::string_view loose = {}) {
   Rig rig(1, 3, 3);
   std::string text = network_text(3);
   text.insert(text.find("prefixes"), "via = [\"s2\"]\n");
   text.replace(text.rfind("edge"), 4, "handoff");
   EXPECT_TRUE(rig.order(order::Apply{"hub.toml", text}));
   rig.sends = [](int src, int dst, Slot) { return src == 0 && dst == 1; };
+  const batch::EncodedSlice leaving = rig.batch_of("s0-h", 0).slices.at(0);
   batch::Slice passing;
-  or_throw(batch::decode_slice(rig.batch_of("s0-h", 0).slices.at(0).bytes.view(), passing));
+  or_throw(batch::decode_slice(leaving.bytes.view(), passing));
   rig.sends = [](int, int, Slot) { return false; };
   const Second burst = rig.now() + 15;
   report_edited(rig, [&](batch::Batch& batch) {
     if (source_is_blind && batch.header.probe == config::id_of("s0-h") && batch.header.slot == first_slot_of(burst))
       batch.header.unhealthy.push_back({0, 250'000, Reason::capture_drops});
-    if (batch.header.site != config::id_of("s2") || batch.header.slot != first_slot_of(burst)) return;
+    if (!loose.empty() && batch.header.probe == config::id_of("s0-h") && batch.header.slot == first_slot_of(burst) + 5)
+      batch.slices.push_back(leaving);
+    if (batch.header.site == config::id_of(loose)) batch.header.clock.axis_error = 550ms;
+    if (batch.header.site != config::id_of("s2") || batch.header.slot != first_slot_of(burst) + (loose.empty() ? 0 : 3))
+      return;
     for (batch::Record& record : passing.records)
       record.hop_limit = batch.header.probe == config::id_of("s2-e") ? 60 : 59;
     batch.slices.push_back({packet::peer_between(config::id_of("s0"), config::id_of("s1")), batch::Direction::through,
@@ -160,14 +167,24 @@ std::vector<results::Row> transits_that_only_the_hub_saw(bool source_is_blind, N
 
 TEST(AQuietLane, WakesForTrafficThatOnlyItsHubSawHoweverLateThatReports) {
   for (const Nanos lateness : {0s, 4s, 20s}) {
-    const std::vector<results::Row> rows = transits_that_only_the_hub_saw(true, lateness);
+    const std::vector<results::Row> rows = transits_of_a_quiet_second(true, lateness);
     ASSERT_EQ(rows.size(), 1) << lateness / 1s;
     EXPECT_EQ(std::tuple(rows[0].state, rows[0].delivered), std::tuple(results::State::final, 3U));
   }
 }
 
 TEST(AQuietLane, HasNoRowsWhileItsSourceSeesNothingLeaveWheneverItsHubReports) {
-  for (const Nanos lateness : {0s, 20s}) EXPECT_EQ(transits_that_only_the_hub_saw(false, lateness).size(), 0);
+  for (const Nanos lateness : {0s, 20s}) EXPECT_EQ(transits_of_a_quiet_second(false, lateness).size(), 0);
+}
+
+TEST(AQuietLane, WaitsForAHubThatALooseClockMayPutBeforeTheSource) {
+  for (const char* loose : {"s0", "s2"}) {
+    for (const Nanos lateness : {0s, 4s, 20s}) {
+      const std::vector<results::Row> rows = transits_of_a_quiet_second(false, lateness, loose);
+      ASSERT_EQ(rows.size(), 1) << loose << ", " << lateness / 1s;
+      EXPECT_EQ(std::tuple(rows[0].state, rows[0].delivered), std::tuple(results::State::final, 3U));
+    }
+  }
 }
 
 /// Lone slots of traffic on random paths, half of which lose everything, so that only one end has a slice.

@@ -4,9 +4,9 @@
 #include "match/circuits.h"
 #include "match/input/translation.h"
 #include "match/legs/counts.h"
+#include "match/legs/idle.h"
 #include "match/legs/steps.h"
 #include "match/matcher.h"
-#include "match/quiet.h"
 #include "match/rows/shortfall.h"
 
 namespace sojourn::match {
@@ -20,23 +20,6 @@ Route as_one_step(const Route& route) {
   step.stages[route.departure_stage()] = route.departures() | route.on_the_way;
   step.stages[route.arrival_stage()] = route.on_the_way | route.arrivals();
   return step;
-}
-
-bool source_would_see(const Route& route, Second second) {
-  bool all = true;
-  for_each_node(route.departures() & ~route.unusable, [&](Node node) {
-    all = all && would_see_departures(*route.network, *route.taps[node].holdings, second);
-  });
-  return all;
-}
-
-/// Whether neither end saw anything of the path, though the source would have. What a hub sees then has come from some
-/// other site, and the verdict must not depend on whether the hub has reported it yet (match/quiet.h).
-bool is_idle(const Route& route, Second second) {
-  const Route step = as_one_step(route);
-  const Window window(step, route.departure_stage(), route.arrival_stage(), second, first_horizon(second));
-  // With looser clocks, a packet may seem to reach the hub in this second and to leave after the window.
-  return !has_traffic(window) && window.slack <= slot_time + copy_spacing && source_would_see(route, second);
 }
 
 class LegJudge {
@@ -247,7 +230,11 @@ std::array<SegmentJudgement, 2> judge_legs(const Route& route, Second second, No
                                            Progress& progress, WitnessMemo& witnesses, FlowIndex& flows,
                                            std::vector<std::pair<config::ProbeId, Slot>> wan_awaits,
                                            SlotRange& review_seconds) {
-  if (route.on_the_way != 0 && !is_idle(route, second)) {
+  const Idleness idleness = route.on_the_way != 0 ? idleness_of(route, second) : Idleness();
+  if (!idleness.awaited.empty()) {
+    return {SegmentJudgement{{Segment::leg}, idleness.awaited}, SegmentJudgement{{Segment::transit}, idleness.awaited}};
+  }
+  if (route.on_the_way != 0 && !idleness.is_idle) {
     return LegJudge(route, second, absent, provisional, progress, witnesses, review_seconds)
         .run(flows, std::move(wan_awaits));
   }
