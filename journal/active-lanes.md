@@ -57,7 +57,17 @@ Hubs are now skimmed for their spokes' lanes. Waiting for them too would make th
 Giving such seconds no rows at all would do so too, and would hide a true loss in `analyze`. The two were later combined.
 A site that is blind gains a second only once its lanes' hubs have reported, and a dead probe at a hub wakes only such a site's lanes. If the source could see and neither end saw anything, the path has no rows, in `analyze` too.
 That hides no loss, since a step without `wan` counts one only beside a blind end. A silent standby does not count as blind, or one at each spoke would wake every lane.
-With clocks that may be over 270 ms apart, the hub's sighting can precede the window's last departure. The legs are then followed as before, so the hub's timing still matters if the source's tap misses everything unawares.
+With clocks that may be over 270 ms apart, the hub's sighting can precede the window's last departure. The legs were then followed if the hub had reported, and not otherwise.
+We took that to matter only if the source's tap missed everything unawares. A test showed that a healthy path's first packet lost its transit too.
+
+| Option | Outcome |
+|---|---|
+| Every site always waits for its hubs | Argued. A dead probe at a hub would wake every lane. |
+| Count the early sighting in the next second | Argued. A row's second is the one in which the packet passed `from`. |
+| While a hub is late, sites gain their seconds 4 s later | Argued. Those who follow `end_to_end` would wait too. |
+| **The source's sightings decide,** over all the time in which the packet can have left | Built, in `match/legs/idle.cpp`. A late hub is given the largest clock error, 3.5 s. A site waits for a hub if either last stated an error of 125 ms or more. |
+
+One gap is left. A sleeping lane does not wait for a hub whose clock was good when last heard. If that clock then drifts by over 125 ms while the hub is cut off, a path's first packets can lack their steps from the hub on.
 
 ## Left
 

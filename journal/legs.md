@@ -141,6 +141,8 @@ A standby's probe that was off still held up `ingress`, `end_to_end`, and every 
 | Also finish `wan` without the near end, if the far end is idle and the edges' packets all left by other hand-offs | Argued, and refused. Copies sent into a dead circuit give those same reports (a test builds both). That outage is also what delays a site's reports, so the race in its backlog would lose the carrier's evidence for good. |
 
 So the segments that count departures wait for a standby's near probe, or for `retire`.
+A test now checks every segment: it waits exactly if that probe's reports can change its rows. A transit changes only through the rate at which a path's steps are compared.
+Finishing each circuit's rows apart would free more. But the rows of one time, path and segment turn final together and none is added later, which readers rely on.
 
 ## 128 probes at a site
 
