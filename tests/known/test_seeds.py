@@ -21,6 +21,9 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("routes", "83"),
         ("routes", "152"),
         ("routes", "236"),
+        ("routes", "7019"),
+        ("routes", "131000066"),
+        ("routes", "131000147"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

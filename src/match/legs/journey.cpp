@@ -175,11 +175,21 @@ class Tracer {
   /// Whether it changed carriers before the next visit, as it would by passing this site's blind side.
   [[nodiscard]] bool passes_half_seen(const Visit& visit, const Visit* next) const {
     const NodeSet blind = unsighted_at(visit);
-    if (blind == 0 || next == nullptr || fit_after_last(*next) >= 0) return false;
+    if (next == nullptr) return came_by_a_blind_tap(visit);
+    if (blind == 0 || fit_after_last(*next) >= 0) return false;
     const auto fits = [&](NodeSet in, NodeSet out) {
       return best_affinity(route_, journey_.back().nodes, in) >= 0 && best_affinity(route_, out, next->nodes) >= 0;
     };
     return fits(blind, visit.nodes) || fits(visit.nodes, blind);
+  }
+
+  /// Whether the site's other side leads to any of the later sightings of a packet that arrived.
+  [[nodiscard]] bool has_a_way_on(const Visit& coming) const {
+    const NodeSet mates = customs_.mates_of(coming.node());
+    const NodeSet exits = mates != 0 ? mates : route_.taps[coming.node()].site & route_.on_the_way & ~coming.nodes;
+    NodeSet later = arrival_->nodes;
+    for (const Visit& one : left_) later |= one.nodes;
+    return exits == 0 || best_affinity(route_, exits, later) >= 0;
   }
 
   /// Whether it is the site's own copy of a group that reaches the path's destination directly.
@@ -190,9 +200,14 @@ class Tracer {
       // A blind tap may have missed its going, unless the group still went direct just before.
       const bool went_direct =
           !journey_.empty() && customs_.goes_direct_around(flow_, journey_.front().at())[0] == true;
+      // A blind source shows none of the packets that went direct, before the first that the site passed on.
+      if (role == Role::comes && journey_.empty() && arrival_ == nullptr &&
+          customs_.goes_direct_around(flow_, coming.at())[0] != false)
+        return true;
       if (role == Role::goes || arrival_ == nullptr || (customs_.leaky() & site) != 0 ||
           fit_after_last(*arrival_) < fit_after_last(coming) ||
-          (!went_direct && customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr))
+          (!went_direct && has_a_way_on(coming) &&
+           customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr))
         return false;
     }
     if (arrival_ == nullptr && !journey_.empty() && customs_.way_of_others(route_, flow_).some.contains(coming.node()))
