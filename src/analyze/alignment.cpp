@@ -28,6 +28,7 @@ struct Meeting {
   Nanos other_stamp{};
   bool downstream = false;  ///< If so the clock is ahead by at most `lead`, and otherwise by at least that.
   bool same_site = false;
+  Nanos leeway{};  ///< The other capture's.
 
   [[nodiscard]] Nanos stamp() const { return other_stamp + lead; }
 };
@@ -405,6 +406,38 @@ bool need_no_guess(std::span<const Meeting> meetings) {
   });
 }
 
+/// The packet's delay by that placing. Unset if its frame is not used.
+std::optional<Nanos> delay_of(const Meeting& meeting, const Alignment& alignment) {
+  const auto stretch = std::ranges::upper_bound(alignment, meeting.frame, {}, &Stretch::end_frame);
+  if (meeting.frame < stretch->first_frame) return std::nullopt;
+  const Nanos lead = meeting.lead + stretch->shift;
+  return meeting.downstream ? lead : -lead;
+}
+
+/// How far the capture could truly lie from that place, with no packet arriving before it left. Nothing shows how a
+/// round trip divides. A hop that seems as short as a LAN's is taken to be so.
+Nanos leeway_of(std::span<const Meeting> meetings, const Alignment& alignment) {
+  const bool is_guess = !need_no_guess(meetings);
+  std::array<std::vector<Nanos>, 2> rooms;
+  for (const Meeting& meeting : meetings) {
+    const std::optional<Nanos> delay = delay_of(meeting, alignment);
+    if (!delay) continue;
+    if (is_guess || (meeting.same_site && *delay <= longest_lan_delay)) {
+      for (std::vector<Nanos>& way : rooms) way.push_back(meeting.leeway);
+    } else {
+      rooms.at(meeting.downstream ? 1 : 0).push_back(*delay + meeting.leeway);
+    }
+  }
+  Nanos leeway{};
+  for (std::vector<Nanos>& way : rooms) {
+    if (way.empty()) continue;
+    const auto trusted = way.begin() + std::ssize(way) / meetings_for_each_twin;
+    std::ranges::nth_element(way, trusted);
+    leeway = std::max(leeway, *trusted);
+  }
+  return leeway;
+}
+
 /// A hand-off has one carrier's delays.
 int fitness_for_a_guess(const Timeline& timeline, std::span<const Meeting> meetings) {
   return meetings.empty() ? 0 : timeline.landmarks.front().stage % 3 == 0 ? 1 : 2;
@@ -417,10 +450,7 @@ class GuessCheck {
   void add(std::span<const Meeting> meetings, const Alignment& alignment) {
     std::array<std::vector<Nanos>, 2> delays;
     for (const Meeting& meeting : meetings) {
-      const auto stretch = std::ranges::upper_bound(alignment, meeting.frame, {}, &Stretch::end_frame);
-      if (meeting.frame < stretch->first_frame) continue;
-      const Nanos lead = meeting.lead + stretch->shift;
-      delays.at(meeting.downstream ? 1 : 0).push_back(meeting.downstream ? lead : -lead);
+      if (const auto delay = delay_of(meeting, alignment)) delays.at(meeting.downstream ? 1 : 0).push_back(*delay);
     }
     for (size_t way = 0; way < delays.size(); ++way) {
       if (delays.at(way).size() < strays_that_make_a_step) continue;
@@ -444,29 +474,32 @@ class GuessCheck {
 /// The landmarks of the captures aligned so far, with their stamps moved.
 class Chart {
  public:
-  void add(std::span<const Landmark> landmarks, const Alignment& alignment) {
+  void add(const Timeline& timeline, const Alignment& alignment, Nanos leeway = 0ns) {
     auto stretch = alignment.begin();
-    for (Landmark mark : landmarks) {
+    for (const Landmark& mark : timeline.landmarks) {
       while (mark.frame >= stretch->end_frame) ++stretch;
       if (mark.frame < stretch->first_frame) continue;
-      mark.stamp += stretch->shift;
+      const Entry entry{mark.stamp + stretch->shift, leeway, timeline.site, mark.stage};
       // Of copies that took two carriers, the faster one says more of the sender's clock.
-      Landmark& known = marks_[site_of(mark)].try_emplace(mark.digest, mark).first->second;
-      if (known.stage == mark.stage && mark.stamp < known.stamp) known = mark;
+      Entry& known = marks_[site_of(mark)].try_emplace(mark.digest, entry).first->second;
+      if (known.stage == entry.stage && entry.stamp < known.stamp) known = entry;
     }
   }
 
   [[nodiscard]] bool empty() const { return marks_[0].empty() && marks_[1].empty(); }
 
-  [[nodiscard]] std::vector<Meeting> meet(std::span<const Landmark> landmarks) const {
+  [[nodiscard]] std::vector<Meeting> meet(const Timeline& timeline) const {
     std::vector<Meeting> meetings;
-    for (const Landmark& mark : landmarks) {
+    for (const Landmark& mark : timeline.landmarks) {
       for (const size_t site : {site_of(mark), 1 - site_of(mark)}) {
         const auto found = marks_[site].find(mark.digest);
         if (found == marks_[site].end() || found->second.stage == mark.stage) continue;
-        const Landmark& other = found->second;
+        const Entry& other = found->second;
+        const bool is_hop = site == site_of(mark);
+        // Two sites may both get the same data, and neither has it from the other.
+        if (is_hop && other.site != timeline.site) continue;
         meetings.push_back(
-            {mark.frame, mark.stamp - other.stamp, other.stamp, mark.stage > other.stage, site == site_of(mark)});
+            {mark.frame, mark.stamp - other.stamp, other.stamp, mark.stage > other.stage, is_hop, other.leeway});
         break;
       }
     }
@@ -474,10 +507,17 @@ class Chart {
   }
 
  private:
+  struct Entry {
+    Nanos stamp{};
+    Nanos leeway{};
+    config::SiteId site = 0;
+    uint8_t stage = 0;
+  };
+
   /// 0 for the packet's source, 1 for its destination.
   static size_t site_of(const Landmark& mark) { return mark.stage / 2; }
 
-  std::array<boost::unordered_flat_map<uint64_t, Landmark>, 2> marks_;
+  std::array<boost::unordered_flat_map<uint64_t, Entry>, 2> marks_;
 };
 
 /// Tries out the guessed capture and those of `waiting` that it ties. `met` has their meetings with those placed.
@@ -487,12 +527,12 @@ Nanos correction_of_guess(size_t guessed, std::vector<size_t> waiting, std::span
   Chart tied;
   const auto try_out = [&](size_t index, std::span<const Meeting> meetings) {
     const Alignment alignment = fit(index, meetings);
-    tied.add(timelines[index].landmarks, alignment);
+    tied.add(timelines[index], alignment);
     check.add(met.at(index), alignment);
   };
   try_out(guessed, met.at(guessed));
   const auto try_out_if_tied = [&](size_t index) {
-    const std::vector<Meeting> meetings = tied.meet(timelines[index].landmarks);
+    const std::vector<Meeting> meetings = tied.meet(timelines[index]);
     if (need_no_guess(meetings)) try_out(index, meetings);
     return need_no_guess(meetings);
   };
@@ -503,7 +543,8 @@ Nanos correction_of_guess(size_t guessed, std::vector<size_t> waiting, std::span
 }  // namespace
 
 std::vector<Alignment> align(std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift,
-                             const std::function<void(size_t, int)>& on_guess) {
+                             const std::function<void(size_t, int)>& on_guess,
+                             const std::function<void(size_t, Nanos)>& on_leeway) {
   std::vector<Alignment> alignments(timelines.size());
   std::vector<std::optional<Hole>> holes(timelines.size());
   std::vector<size_t> waiting;
@@ -512,14 +553,14 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   int guesses = 0;         // The most in a row, of which each rests on the one before.
   std::map<size_t, int> guesses_to_reach;
   bool chart_may_step = false;  // One that stands for true time passes its steps on to all that follow it.
-  const auto settle = [&](size_t index, Alignment alignment) {
-    chart.add(timelines[index].landmarks, alignment);
+  const auto settle = [&](size_t index, Alignment alignment, Nanos leeway = 0ns) {
+    chart.add(timelines[index], alignment, leeway);
     alignments[index] = std::move(alignment);
   };
 
   for (size_t index = 0; index < timelines.size(); ++index) {
     if (timelines[index].declared || timelines[index].placed) {
-      settle(index, timelines[index].placed.value_or(Alignment{Stretch{}}));
+      settle(index, timelines[index].placed.value_or(Alignment{Stretch{}}), timelines[index].leeway);
     } else {
       waiting.push_back(index);
     }
@@ -537,12 +578,14 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
     holes[index] = unrefuted_hole(meetings, alignment.back().shift, timelines[index].breaks);
     if (holes[index]) holes[index]->steady_until += correction;
     for (Stretch& stretch : alignment) stretch.shift += correction;
-    settle(index, std::move(alignment));
+    const Nanos leeway = leeway_of(meetings, alignment);
+    settle(index, std::move(alignment), leeway);
+    on_leeway(index, leeway);
     if (is_adrift) on_adrift(index);
     if (guesses > 0) on_guess(index, guesses);
   };
   const auto place_if_tied = [&](size_t index) {
-    const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
+    const std::vector<Meeting> meetings = chart.meet(timelines[index]);
     if (need_no_guess(meetings)) place(index, meetings);
     return need_no_guess(meetings);
   };
@@ -550,7 +593,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   const auto place_by_a_guess = [&] {
     std::map<size_t, std::vector<Meeting>> met;
     for (const size_t index : waiting) {
-      met[index] = chart.meet(timelines[index].landmarks);
+      met[index] = chart.meet(timelines[index]);
       if (!met[index].empty()) guesses_to_reach.try_emplace(index, guesses + 1);
     }
     const size_t guessed =

@@ -29,14 +29,18 @@ struct Timeline {
   std::optional<std::span<const Break>> breaks;  ///< Unset if they are not known.
   config::SiteId site = 0;
   Nanos tick{};
+  Nanos leeway{};  ///< If it is `placed`, as that call gave it.
 };
 
 /// With no declared clock in reach, the first timeline stands for true time. `on_adrift` gets the index of any other
 /// that has landmarks, and that nothing ties to those placed first. It keeps its stamps, or follows another such.
 /// `on_guess` gets the index of any whose place rests on a guess at a WAN's delay, and how many such guesses at most
 /// lie between it and those placed first.
+/// `on_leeway` gets the index of each that shared packets place, and how far from there they allow it to truly lie.
+/// The error of a guess comes on top.
 [[nodiscard]] std::vector<Alignment> align(
     std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift = [](size_t) {},
-    const std::function<void(size_t, int)>& on_guess = [](size_t, int) {});
+    const std::function<void(size_t, int)>& on_guess = [](size_t, int) {},
+    const std::function<void(size_t, Nanos)>& on_leeway = [](size_t, Nanos) {});
 
 }  // namespace sojourn::analyze

@@ -56,6 +56,38 @@ TEST(Alignment, PlacesACaptureByItsOwnSitesClock) {
   }
 }
 
+TEST(Alignment, DataThatTwoSitesBothGetIsNoHopBetweenThem) {
+  std::array<std::vector<Landmark>, 2> marks;
+  for (uint64_t packet = 0; packet < 100; ++packet) {
+    marks[0].push_back({packet, packet, packet * 10ms, 2});
+    marks[1].push_back({packet, packet, packet * 10ms + 900ms, 3});
+  }
+  std::vector<size_t> adrift;
+  const auto placed = align(
+      std::vector<Timeline>{{.declared = true, .landmarks = marks[0], .site = 1}, {.landmarks = marks[1], .site = 2}},
+      [&](size_t index) { adrift.push_back(index); });
+  EXPECT_EQ(placed[1], Alignment{{}});
+  EXPECT_EQ(adrift, std::vector<size_t>{1});
+}
+
+TEST(Alignment, ARoundTripLeavesLeewayThatNeighboursInherit) {
+  std::array<std::vector<Landmark>, 3> marks;
+  for (uint64_t packet = 0; packet < 200; packet += 2) {
+    const Nanos time = packet * 10ms;
+    marks[0].push_back({packet, packet, time, 1});
+    marks[1].push_back({packet, packet, 1h + time + 20ms, 2});
+    marks[2].push_back({packet, packet, 2h + time + 20ms, 3});
+    marks[1].push_back({packet + 1, packet + 1, 1h + time + 21ms, 1});
+    marks[0].push_back({packet + 1, packet + 1, time + 641ms, 2});
+  }
+  std::array<Nanos, 3> leeways{};
+  const auto placed = align(
+      std::vector<Timeline>{{true, marks[0]}, {false, marks[1]}, {false, marks[2]}}, [](size_t) {}, [](size_t, int) {},
+      [&](size_t index, Nanos leeway) { leeways.at(index) = leeway; });
+  EXPECT_EQ(placed[1].at(0).shift + 1h, 300ms);
+  EXPECT_EQ(leeways, (std::array<Nanos, 3>{0ms, 320ms, 320ms}));
+}
+
 TEST(Alignment, ACaptureWithOneWayTrafficWaitsForItsNeighbours) {
   std::array<std::vector<Landmark>, 3> marks;
   for (uint64_t packet = 0; packet < 100; ++packet) {

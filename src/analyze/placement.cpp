@@ -17,6 +17,8 @@ constexpr size_t most_landmarks_in_all = 2'000'000;
 constexpr Nanos together = 1s;
 /// Landmarks that are further apart than this, on average, can leave too few on one side of a step.
 constexpr Nanos thin_spacing = 20ms;
+/// Any row whose clock has no source may be this far off, and need not say so.
+constexpr Nanos unstated_leeway = 250ms;
 /// Scouts measure a smaller offset between two declared clocks themselves.
 constexpr Nanos beyond_scouts = 12s;
 
@@ -107,6 +109,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   std::vector<size_t> adrift;
   std::vector<size_t> unmet;  // No shared packet ties them, though their rhythm may.
   std::map<size_t, Nanos> guessed;
+  std::vector<Nanos> leeways(captures_.size());
   Nanos inherited{};
   const auto align_all = [&](const std::vector<Timeline>& all) {
     adrift.clear();
@@ -118,7 +121,8 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     return align(
         all, [&](size_t index) { adrift.push_back(index); },
         // The fastest packets are taken to have arrived within the loss wait.
-        [&](size_t index, int guesses) { guessed[index] = inherited + guesses * sampling_.network->loss_wait; });
+        [&](size_t index, int guesses) { guessed[index] = inherited + guesses * sampling_.network->loss_wait; },
+        [&](size_t index, Nanos leeway) { leeways[index] = leeway; });
   };
   std::vector<Alignment> alignments = align_all(timelines());
   if (!adrift.empty()) {
@@ -130,6 +134,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     std::vector<Timeline> again = timelines();
     for (size_t i = 0; i < again.size(); ++i) {
       if (std::ranges::count(adrift, i) == 0 && !again[i].landmarks.empty()) again[i].placed = alignments[i];
+      again[i].leeway = leeways[i];
     }
     SOJOURN_TRY(add_landmarks_of_data());
     for (size_t i = 0; i < again.size(); ++i) again[i].landmarks = surveys_[i].landmarks;
@@ -146,6 +151,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     const Nanos step = largest_possible_step(
         std::ranges::count(unmet, i) > 0 ? surveys_[i].breaks : unchecked_breaks(surveys_[i], surveys_));
     if (step > 0ns) guessed[i] += step;
+    if (leeways[i] > unstated_leeway) guessed[i] += std::chrono::ceil<std::chrono::milliseconds>(leeways[i]);
   }
   for (const auto& [i, error] : guessed) {
     // With no true time to go by, its own stamps are as good as the first capture's.

@@ -251,22 +251,23 @@ def test_a_clock_that_jumps_seconds_ahead_for_a_moment_stops_no_analysis(tmp_pat
     assert (sent, lost) == (1500, 0) and delivered > 1200
 
 
-@pytest.mark.parametrize("is_answered", [False, True])
-def test_a_row_whose_second_is_a_guess_says_so(tmp_path, is_answered):
+@pytest.mark.parametrize("wan_ms, is_answered, error_ms", [(300, False, 2000), (249, True, None), (300, True, 301)])
+def test_a_row_whose_second_is_a_guess_says_so(tmp_path, wan_ms, is_answered, error_ms):
+    """With answers, a clock that is a whole delay further off gives the same stamps, if one way takes no time."""
     world = World({"a": "e1 h1", "b": "e1"})
     for tap in world.taps["a-e1"], world.taps["a-h1"]:
         tap.clock, tap.stamp = "", lambda time: time + 4 * S
     for n in range(400):
-        world.send(T0 + n * 10 * MS, "a", "b", wan=300 * MS)
+        world.send(T0 + n * 10 * MS, "a", "b", wan=wan_ms * MS)
         if is_answered:
-            world.send(T0 + n * 10 * MS + 3 * MS, "b", "a", wan=300 * MS)
+            world.send(T0 + n * 10 * MS + 3 * MS, "b", "a", wan=wan_ms * MS)
     world.chatter(T0 - S, T0 + 8 * S)
     rows = [row for row in analyze("--rows=all", *world.write(tmp_path)) if row["sent"]]
     assert sum(row["delivered"] for row in rows if row["src_site"] == "a" and not row["flow"]) == 400
     for row in rows:
         is_marked = {"reason": "clock_uncertain", "probe": row["from"]} in row["unknown_because"]
-        assert is_marked != is_answered
-        assert row.get("time_error_ms") == (None if is_answered else 2000)
+        expected = error_ms if row["src_site"] == "a" else None
+        assert (is_marked, row.get("time_error_ms")) == (expected is not None, expected)
 
 
 def test_so_does_one_from_a_capture_that_nothing_places(tmp_path):
