@@ -5,6 +5,7 @@
 
 #include "clock/site_memo.h"
 #include "match/fate/neighbours.h"
+#include "match/fate/twins/wildcards.h"
 #include "match/notices/heed.h"
 
 namespace sojourn::match {
@@ -28,22 +29,30 @@ void drop_a_lone_early_witness(std::vector<clock::Crossing>& crossings, ptrdiff_
   if (std::any_of(crossings.begin() + first, crossings.end(), refutes_it)) crossings.erase(early);
 }
 
-/// Missed twins come among other packets, each early by its own amount. Several that agree, and that all arrive before
-/// the rest, passed before a clock stepped. Both are in order of delay.
+/// Missed twins come among other packets, each early by its own amount. Those that agree, and that all arrive before
+/// the rest, may have passed before a clock stepped. Both are in order of delay.
 bool precede_a_step(std::span<const clock::Crossing> early, std::span<const clock::Crossing> rest) {
-  constexpr size_t several = 2;
   constexpr Time agreement = 2000;
   const auto arrival = [](const clock::Crossing& witness) { return at(witness.received); };
-  return early.size() >= several && !rest.empty() &&
-         delay_on_axis(early.back()) - delay_on_axis(early.front()) <= agreement &&
+  return !early.empty() && !rest.empty() && delay_on_axis(early.back()) - delay_on_axis(early.front()) <= agreement &&
          arrival(std::ranges::max(early, {}, arrival)) < arrival(std::ranges::min(rest, {}, arrival));
+}
+
+/// Whether a twin that passed while the tap was off could have arrived that late. One that misses frames may leak at
+/// any time.
+bool may_follow(const Spells& blind, const clock::Crossing& witness, Time usual_delay) {
+  const Time arrived = at(witness.received);
+  return std::ranges::any_of(blind.all(), drops_frames) ||
+         blind.find(arrived - 2 * std::abs(usual_delay) - copy_spacing, arrived) != nullptr;
 }
 
 /// A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock, or be the
 /// tightest limit on a free one. Missed twins are few, while a wrong clock moves every packet that it stamps.
 void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t first, const Spells& blind, Time slack,
-                          ptrdiff_t fewest) {
+                          bool is_anchored) {
   constexpr Time usual_head_start = 2000;
+  // Between anchors there are only a few, and one that is left must still prompt a closer look.
+  const ptrdiff_t fewest = is_anchored ? 1 : 2;
   std::map<std::pair<clock::Node, clock::Node>, std::vector<clock::Crossing>> hops;
   for (const clock::Crossing& witness : std::span(crossings).subspan(first)) {
     if (!follows_a_missed_twin(blind, at(witness.sent), at(witness.received), slack))
@@ -58,8 +67,11 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
     const Time usual = delay_on_axis(*after_a_few);
     const auto kept = std::ranges::lower_bound(witnesses.begin(), after_a_few,
                                                std::max(-slack, usual - usual_head_start), {}, delay_on_axis);
-    const bool is_step = delay_on_axis(witnesses.front()) >= -slack &&
-                         precede_a_step({witnesses.begin(), kept}, {kept, witnesses.end()});
+    const std::span early(witnesses.begin(), kept);
+    const auto may_be_a_twin = [&](const clock::Crossing& witness) { return may_follow(blind, witness, usual); };
+    const bool are_credible = (early.size() > 1 && delay_on_axis(early.front()) >= -slack) ||
+                              (!is_anchored && std::ranges::none_of(early, may_be_a_twin));
+    const bool is_step = are_credible && precede_a_step(early, {kept, witnesses.end()});
     crossings.insert(crossings.end(), is_step ? witnesses.begin() : kept, witnesses.end());
   }
 }
@@ -361,9 +373,8 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
     crossing.to = places_[crossing.to];
   }
   drop_a_lone_early_witness(crossings_, known, window_.slack);
-  // Between anchors there are only a few, and one that is left must still prompt a closer look.
   if (auto blind = window_.blindness_to_twins(from); !blind.empty())
-    drop_early_witnesses(crossings_, known, Spells(std::move(blind)), window_.slack, is_anchored_ ? 1 : 2);
+    drop_early_witnesses(crossings_, known, Spells(std::move(blind)), window_.slack, is_anchored_);
 }
 
 void Timing::add_witnesses_from_sites() {

@@ -127,7 +127,10 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
     const bool has_not_come = !host.questions.matched_before(std::max(sent, first - 2 * trip)) &&
                               come_from_elsewhere(INT64_MIN, std::max(sent, first - trip));
     // A lone stranger that came first may be a slow question, and this packet the answer to it.
-    const Reason reason = host.strangers.size() == 1 && last <= sent ? Reason::inconclusive : Reason::address_moved;
+    const bool may_be_a_question = host.strangers.size() == 1 && last <= sent;
+    // A tap that leaks sees other answers of the host among those that it misses.
+    const bool may_be_missed = !come_from_elsewhere(first + trip, last - 2 * trip);
+    const Reason reason = may_be_a_question || may_be_missed ? Reason::inconclusive : Reason::address_moved;
     if (has_left || has_not_come) packet.give_up(reason, window.route.stages[window.to]);
   }
 }

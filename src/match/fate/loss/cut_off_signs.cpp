@@ -24,6 +24,13 @@ bool are_enough(uint64_t frames, int64_t one_in, int64_t asked) {
   return std::cmp_greater_equal(frames * one_in, asked);
 }
 
+/// A twin may have left before an outage or after it. It does not show that the path was open to the window's first.
+bool may_be_a_twins_arrival(const Window& window, const Group& group) {
+  const auto sent = group.within(window.from, window.slots);
+  return sent.back().at() - sent.front().at() > just_before ||
+         group.within(window.to, window.slots).back().at() < sent.front().at() - window.slack - just_before;
+}
+
 }  // namespace
 
 AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
@@ -44,6 +51,7 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       const bool arrived = !group.within(window.to, window.slots).empty();
       if (arrived) served_.emplace(sent.askers.back(), to_subnet(flow.dst));
       if (arrived) sent.last_match = std::max(sent.last_match, first.at());
+      if (arrived && may_be_a_twins_arrival(window, group)) return;
       if (around.contains(block.slot)) (arrived ? matched : sent.missing).push_back(first.at());
     });
   }

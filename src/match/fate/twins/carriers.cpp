@@ -98,8 +98,11 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
     // Otherwise the edge's two frames are one copy and its tap's repeat of that.
     const bool keep_their_gap = std::abs(std::abs(lag_of(sent)) - (far.back().at() - far.front().at())) <=
                                 in_micros(batch::fold_window) + 2 * stretch.slack;
+    // Under loose clocks any gap seems kept, even by frames that the edge folded into one record.
+    const Time lag = std::abs(lag_of(sent));
+    const bool come_apart = lag > steady_lag && (far.size() > 1 || lag <= in_micros(batch::fold_window));
     if (sent.size() == 2 && sent[0].node != sent[1].node && keep_their_gap)
-      ++(std::abs(lag_of(sent)) > steady_lag ? whole : whole_at_once)[far[0].node];
+      ++(come_apart ? whole : whole_at_once)[far[0].node];
     if (sent.size() == 1)
       halved[far[0].node].push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
   });

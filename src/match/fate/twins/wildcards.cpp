@@ -102,8 +102,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   const bool may_straggle = custom.empty() && senders.size() == 1 && arrivals.size() == 1 &&
                             arrivals[0].at - senders[0].at > usual_longest_delay && survey_.has_stragglers();
   gross |= may_straggle;
-  // A tap that misses some packets by its own word may miss others.
-  gross = gross || (is_troubled_ && std::ranges::any_of(arrivals, &Passage::odd) &&
+  gross = gross || (std::ranges::any_of(arrivals, std::bind_front(&Wildcards::is_odd_after_trouble, this)) &&
                     is_seen_more_often(group, senders.size(), to_));
 
   const bool is_endless = rules.senders_known_from != INT64_MIN;
@@ -171,6 +170,13 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   }
   if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
   return doubt;
+}
+
+/// A tap that misses some packets by its own word may miss others. And just after any blind spell, the strangers that
+/// would show a leak are put down to that.
+bool Wildcards::is_odd_after_trouble(const Passage& arrival) const {
+  return arrival.odd &&
+         (is_troubled_ || blind_.find(arrival.at - usual_longest_delay - slot_time, arrival.at) != nullptr);
 }
 
 /// For a group with an arrival that is grossly odd, or one too many.

@@ -52,6 +52,7 @@ class Wildcards {
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
   [[nodiscard]] std::optional<Doubt> unseen_twin(const Group& group, std::span<const Passage> senders,
                                                  std::span<const Passage> arrivals, bool has_spare);
+  [[nodiscard]] bool is_odd_after_trouble(const Passage& arrival) const;
   [[nodiscard]] bool is_seen_more_often(const Group& group, size_t senders, Stage end);
   bool let_packets_pass(const Blindness& span) { return cuts_in(window_.slots, blind_, span) || has_strangers(); }
   bool has_strangers();
