@@ -266,6 +266,27 @@ def test_either_of_two_sites_may_have_taken_a_tunnel_while_the_other_lost_as_muc
         assert found == [0, 100]
 
 
+def test_either_of_two_lossy_sites_may_have_sent_a_few_short_flows_through_a_new_tunnel(tmp_path):
+    """A tenth of each lane's packets go missing throughout. For a second, one lane's are in the tunnel."""
+    worlds = {site: World({"a": "h1", "b": "h1", "c": "h1"}) for site in "ac"}
+    for tunnelled, world in worlds.items():
+        for n in range(1200):
+            is_gone = n % 10 == 0
+            world.taps["b-h1"].rewrite = (lambda _: encrypted(n)) if is_gone else (lambda one: one)
+            for site in "ac":
+                is_lost = is_gone and not (site == tunnelled and 600 <= n < 700)
+                world.send(T0 + n * 10 * MS, site, "b", world.packet(site, "b", src_port=7000 + n), reach=2 - is_lost)
+        world.chatter(T0, T0 + 16 * S)
+    assert same_captures(*worlds.values())
+    assert (truly_lost(worlds["a"]), truly_lost(worlds["c"])) == (110, 120)
+    rows = [row for row in analyze(worlds["c"], tmp_path) if row["segment"] == "wan" and row["flow"] is None]
+    for site in "ac":
+        lost = {row["time"] - T0 // S: row["lost"] for row in rows if row["src_site"] == site}
+        assert [lost[second] for second in (2, 6, 10)] == [10, 0, 10]
+    causes = [row["unknown_because"] for row in rows if row["time"] == T0 // S + 6 and row["sent"]]
+    assert causes == [[{"reason": "inconclusive", "probe": "b-h1"}]] * 2
+
+
 def test_a_lone_tap_that_leaks_while_the_way_back_is_in_a_tunnel_and_loss_give_the_same_captures(tmp_path):
     """Or the frames that no packet accounts for are other traffic in that tunnel."""
     leaky, lossy = worlds = [World({"a": "e1", "b": "e1"}) for _ in range(2)]

@@ -79,7 +79,7 @@ def test_twins_copies_and_moved_hosts_at_a_hub_give_no_wrong_row(tmp_path):
 
 @pytest.mark.parametrize(
     "name, most_rows",
-    [("copies-untrue-reason-2020", 86), ("k16-untrue-reason-120000310", 16), ("tunnel-untrue-reason-72000376", 18)],
+    [("k16-untrue-reason-120000310", 16), ("tunnel-untrue-reason-a-third-site-shows-211000696", 56)],
 )
 def test_a_mix_that_gives_an_untrue_reason_has_right_counts_and_delays(name, most_rows):
     mix = ROOT / "tests" / "known" / "mixes" / f"{name}.toml"
