@@ -414,6 +414,18 @@ std::optional<Nanos> delay_of(const Meeting& meeting, const Alignment& alignment
   return meeting.downstream ? lead : -lead;
 }
 
+/// How far a clock has moved from its first packets to its last: one direction has slowed by so much, and the other has
+/// sped up. Each direction's delays are in order of time.
+Nanos movement_in(const std::array<std::vector<Nanos>, 2>& delays) {
+  if (delays[0].empty() || delays[1].empty()) return 0ns;
+  const auto rise_of = [](std::span<const Nanos> way) {
+    const size_t few = std::min(strays_that_make_a_step, (way.size() + 1) / 2);
+    return std::ranges::min(way.last(few)) - std::ranges::min(way.first(few));
+  };
+  const auto [fall, rise] = std::minmax({rise_of(delays[0]), rise_of(delays[1])});
+  return std::max(std::min(rise, -fall), 0ns);
+}
+
 /// How far the capture could truly lie from that place, with no packet arriving before it left. Nothing shows how a
 /// round trip divides. A hop that seems as short as a LAN's is taken to be so.
 Nanos leeway_of(std::span<const Meeting> meetings, const Alignment& alignment) {
@@ -428,6 +440,7 @@ Nanos leeway_of(std::span<const Meeting> meetings, const Alignment& alignment) {
       rooms.at(meeting.downstream ? 1 : 0).push_back(*delay + meeting.leeway);
     }
   }
+  const Nanos movement = movement_in(rooms);
   Nanos leeway{};
   for (std::vector<Nanos>& way : rooms) {
     if (way.empty()) continue;
@@ -435,7 +448,7 @@ Nanos leeway_of(std::span<const Meeting> meetings, const Alignment& alignment) {
     std::ranges::nth_element(way, trusted);
     leeway = std::max(leeway, *trusted);
   }
-  return leeway;
+  return leeway + movement;
 }
 
 /// A hand-off has one carrier's delays.
