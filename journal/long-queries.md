@@ -17,8 +17,19 @@ These were argued, and only the choices were built.
 
 ## What was measured
 
-`bench/history/month`, 40 sites and 5,000 flows, on 4 cores of a machine with a load of 70 to 180. docs/history.md has the table.
+`bench/history/month`, 40 sites and 5,000 flows, on 4 cores of a machine with a load of 70 to 180. [Later runs](idle-figures.md#long-queries) had an idle machine.
 The gain of parallel reading alone was not measured, since it landed together with the stored sums. A month's report took 3.3 to 4.3 CPU seconds in 1.4 to 2.4 s.
+
+Seconds, of three requests each. Every answer was right.
+
+| Question | Median | Slowest | DuckDB | Goals |
+|---|---|---|---|---|
+| All incidents of a month | 1.21 | 1.46 | | |
+| One flow's month; by the hour | 0.012; 0.045 | 0.013; 0.046 | 0.34; 0.31 | Met |
+| Worst of a minute: loss; delay; variation | 0.22; 0.04; 0.05 | 0.35; 0.04; 0.05 | 0.64; 0.77; 0.51 | The time by loss is missed |
+| Worst of a day | 0.09; 0.11; 0.17 | 0.10; 0.21; 0.18 | 0.90; 0.56; 0.48 | Met |
+| Worst of a month | 0.38; 0.34; 0.43 | 0.42; 0.38; 0.47 | 1.86; 1.99; 1.30 | Met |
+| A port's worst; a rare port's month; the same by the minute | 0.31; 0.11; 1.40 | 0.46; 0.11; 1.96 | 0.46; 0.29; 0.23 | |
 
 - **A wrong guess: 48 MiB a thread is enough.** With 12 threads and `limit=50000`, each shard filled a page of its own, and a collector peaked at
   1,045 MiB of its 1,024, although shards are halted when memory runs short. With one place for each 10,000 rows the peak was 419 MiB.

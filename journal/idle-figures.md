@@ -1,0 +1,81 @@
+# Measuring 0.7.0's remaining goals on an idle machine
+
+**Problem.** Faults at the reference load, 1,000 probes, the fast tap and long queries had been timed only on a crowded machine, or at a fraction of their size. Any miss could be blamed on the machine.
+
+We ran them on an idle EPYC virtual machine with 32 cores, with 0.6.0 (6e159774) in turn where it can play the load. A fault case takes two to three minutes, so we chose more cases over repeats.
+**Each fault figure is one run.** The fair runs found two regressions that the light ones had not: late seconds starve on 2 cores, and 1,000 probes do not settle on a full machine.
+
+## Faults
+
+`CORES=2 DISK=8g bench/machines/rehearse OUT CASE`, with each release's own rig, and `LINGER` at 45, or at 100 for `blackout` and 90 for `ten-sites`. A collector shares its cores with its etcd member.
+`zone` adds `ZONES=true COLLECTORS=6`. In 0.7.0's runs the whole machine was 46 to 72% busy, so the rig had room. No link's busiest 100 ms passed 17.6 Mb/s, of the 20 allowed.
+
+Times are in seconds, at whichever collector had the rows first. In `ten-sites` they are for the paths that were not cut off, and in `blackout` they include the outage.
+The readers stop 15 s after the traffic, which is 65 s after either outage. **So a backlog "final in 65 s" was not final.** "Left" is the count of `never_final`: groups of rows that a collector's stream still owed then.
+
+| Case | Build | p50; p99; max | Live again | Backlog | Left | Peak MiB | Decided | Against the truth |
+|---|---|---|---|---|---|---|---|---|
+| `kill` | 0.6.0 | 5.6; 32; 38 | | | 1,242 | 1,004 | | Did not finish |
+| `kill` | 949eaedc | 6.9; 47; 55 | | | 15,492 | 1,118 | | Did not finish |
+| `zone` | 949eaedc | 2.0; 4.7; 5.0 | | | 0 | 798 | 95% | Right |
+| `blackout` | 0.6.0 | 6.3; 73; 77 | 10.4 | Over 65 | 7,149 | 923 | 99.999% | Right |
+| `blackout` | 949eaedc | 3.9; 74; 79 | 9.8 | Over 65 | 31,449 | 966 | 69% | Right |
+| `ten-sites` | 0.6.0 | 2.6; 6.1; 6.5 | 6.9 | Over 65 | 5,691 | 905 | 99.999% | One untrue `inconclusive` |
+| `ten-sites` | 949eaedc | 2.5; 88; 101 | 7.0 | Over 65 | 35,982 | 953 | 56% | Right |
+
+The readers' histories had no violation but lateness. The worst time to final in each 5 s of traffic shows what changed:
+
+    kill       0.6.0     3.9 4.1 5.5 7.5 10 38 34 29 24 19
+               949eaedc  5.1 55 54 47 43 38 33 9.9 24 16
+    blackout   0.6.0     3.5 3.4 77 74 69 62 7.6 8.5 9.9 11 11 11 10 9.9 8.8
+               949eaedc  5.5 6.9 79 74 none 60 59 9.7 47 44 39 32 6.2 5.6 4.7
+    ten-sites  0.6.0     2.8 3.3 3.1 3.2 3.0 2.9 3.0 3.3 2.9 4.2 4.9 5.2 5.5 5.6 6.0 6.4 6.3 6.5 6.1 5.5
+               949eaedc  4.9 5.7 101 99 94 6.1 5.3 4.3 3.8 3.8 60 59 4.4 4.8 4.3 4.3 4.1 4.2 4.4 4.1
+
+- **Three collectors of 2 cores are full before any fault.** The one that we looked at took 1.7 to 1.8 cores beside its etcd member, and 0.7.0's calm seconds already took 5 to 7 s. The goal assumed a record 2.5 times cheaper.
+- **0.7.0 then samples less.** We infer that from the share decided, which counts a packet that thinning left out as undecided. We kept no logs.
+- **Seconds that had fallen behind waited while newer ones took 4 s.** They join the backlog, which got no thread until 15 s of calm after a step of thinning.
+
+## 1,000 quiet probes
+
+`bench/brief.py --scenario growth --fraction 0.016 --readers 10 --duration 30 --flow-seconds 1 --patience 90`, in this order. The machine was 85 to 92% busy.
+
+| Seed | Build | Frames late, s | p50; p99; max, s | Collectors' cores | Probes' cores | MiB | Answers |
+|---|---|---|---|---|---|---|---|
+| 8411 | 0.6.0 | 2.4 | 11; 37; 40 | 5.51 | 14.9 | 1,826 | Right |
+| 8411 | 383c5858 | 12.0 | 50; 76; 79 | 4.53 | 14.6 | 1,519 | Not checked |
+| 8412 | 0.6.0 | 2.5 | 21; 45; 48 | 4.51 | 17.1 | 1,836 | Right |
+| 8412 | 383c5858 | 15.8 | 49; 76; 79 | 4.67 | 15.2 | 1,540 | Not checked |
+| 8413 | 0.6.0 | 2.0 | 11; 40; 43 | 5.26 | 15.1 | 1,908 | Right |
+| 8413 | 383c5858 | 9.7 | 50; 86; 89 | 4.43 | 15.3 | 1,602 | Not checked |
+
+The bench itself gave up on 0.7.0, with rows still provisional. An earlier run of 0.6.0 on another host kept up, with 8.4 cores for collectors, 13 for probes and a p99 of 3.6 s. So the load only just fits 32 cores, and fewer cores here are no gain.
+
+In 0.7.0 the threads for handshakes took 0.8 cores in the second half of every run, and the relay did under half of its work in 0.6.0.
+Our guess is that those threads, which give way to others, answer dials that the probes have already given up. We did not trace it.
+
+## A fast tap
+
+[The manual](../docs/performance.md#a-fast-tap) has the idle run. **We expected an idle machine to meet the goals that the busy one had nearly met. It was slower.**
+Its kernel differs, and so may its processor and the host's other tenants. We did not find which matters.
+
+| `bench/probe/fast` | Idle, at 383c5858 | Busy, at 949eaedc, with `--seconds 3` |
+|---|---|---|
+| Kernel ns at 64; 1,500; 9,000 bytes | 139; 150; 171 | 95; 101; 100 |
+| The timing's own ns, already taken off | 59 to 66 | 67 to 79 |
+| M frames/s by XDP; with no capture | 1.68 to 1.76; 2.08 to 2.32 | 1.68 to 1.95; 1.71 to 2.22 |
+| Dropped by XDP; by AF_PACKET | 0; 0 | 0; 4,259 |
+| CPU ns a frame; tcpdump's | 723; 1,306 | 228; 1,065 |
+| Rings at 10 M/s, with no drop: ns a frame; the reader's longest pause | 72; 4 ms | 59; 29 ms |
+| M frames/s read of 25 | 17.9 | 22.6 |
+
+Idleness did end the drops and long pauses of [the earlier 30 s runs](xdp-capture.md#against-the-goals). The senders alone varied by 200 ns a frame, which is more than the 70 ns by which the goal beside tcpdump is missed.
+
+## Long queries
+
+[The manual](../docs/history.md#how-long-it-takes) has both sizes, from one run each. They held 6.5 and 26.7 million flow rows of `wan`, in 3.8 and 5.7 GB a collector.
+
+- **Four times the flows cost a report 11 to 17% more,** and DuckDB 50 to 60% more: 0.39 to 0.62 s for a month, and 0.46 to 0.69 s for a year. The lead is under 2 at both sizes, and grows with the rows.
+- **A minute's worst flows by loss take 0.20 to 0.23 s,** which is seven times as long as by delay, and eight times a whole day's. The size hardly matters. We did not profile it.
+
+A trial on the busy machine, with `--small --flows 100 --runs 1`, had right answers and met every goal in seconds. It was twice as fast as DuckDB for only one of the 13 questions with a goal.
