@@ -27,8 +27,9 @@ All 11 claims of `upgrade.py levels` held.
 | Wrong rows beside a hub's dead hand-off | Known before, and fixed by c1e6081b | `hub-extra-row-beside-a-blind-handoff` |
 | A flow through a hub lacks its transit and second leg | Found by playing the same traffic through `scenarios` with seed 9101, with no fault | |
 | Under `auto`, thin paths leave 0.1 to 0.2% undecided | It needs no fault, hub or NAT. It vanishes without identical packets, and at 1 in 1. | `tests/known/mixes/auto-twins-*` |
-| Under `auto`, about 1 owed loss in 500 is unknown, which puts its path short | With no fault and a NAT, 3 of 37 small runs have one. The live runs also had some between sites with no NAT. | `tests/known/mixes/auto-hidden-*` |
+| Under `auto`, about 1 owed loss in 600 is unknown, which puts its path short | With no fault and a NAT, 3 of 37 small runs have one. The live runs also had some between sites with no NAT. | `tests/known/mixes/auto-hidden-*` |
 | Legs turned final 46 ms before their `wan` | In calm time, in 1 of that case's 6,775 seconds of legs. No row was wrong. The cause is not known. | None that fails reliably |
+| As a hub's probe returned, 24 segment-seconds between healthy sites took up to 38 s, with an empty `waiting_for` | `probes-in-turn` with seed 9103 at bc63495a, on a full machine. Probably a collector's late scouting sent them to a review, which then waited for the hub's backlog. Starving one collector gives 19 and 21 s if the hub goes away again 10 s later, and 10 and 11 s if 6 s later. A plain return after a cut gave 4 and 6 s. | `test_held_reviews_…`, with `REHEARSE=1` |
 | The first second after a blackout took up to 11.0 s | As [K75](bugs/K75.md). The machine was 80% busy, so the last second of that cannot be laid to the product. | K75's |
 
 ## What was wrong with the checks

@@ -53,3 +53,11 @@ def test_live_again_ten_sites_are_within_5_s(tmp_path):
     command = [ROOT / "bench" / "machines" / "rehearse", tmp_path / "out", "ten-sites"]
     said = subprocess.run(command, env={**os.environ, "SOJOURN": SOJOURN}, capture_output=True, text=True).stdout
     assert float(said.split("live again in ")[1].split()[0]) <= 5
+
+
+@pytest.mark.skipif("REHEARSE" not in os.environ, reason="set REHEARSE=1: it takes 5 cores for 2 minutes")
+def test_held_reviews_a_hubs_return_delays_no_wan_between_other_sites(tmp_path):
+    machines = ROOT / "bench" / "machines"
+    command = [machines / "rehearse", tmp_path / "out", "hub-returns", f"--scenario {machines / 'mixed.toml'} --seed 1"]
+    settings = {"SOJOURN": SOJOURN, "ZONES": "true", "COLLECTORS": "6", "CORES": "0"}
+    assert "no violation" in subprocess.run(command, env=os.environ | settings, capture_output=True, text=True).stdout
