@@ -1,6 +1,6 @@
 # probes-10: On thin links, resends take reports over 1% of the link
 
-State: fixed, but for two resends that were once seen in one window.
+State: fixed, but for one window of 1.05% at 10% loss.
 
 Found by a model tester, with `link_mbps = 10` and 5% loss or brief cuts on the uplink: up to 2.5% of the link in 100 ms.
 
@@ -52,7 +52,27 @@ At 4 Mb/s a window holds 500 bytes, of which a chunk takes 250 to 300. A list of
 
 The two changes were not measured apart. In the first row the probe now sends 9.3 to 11.0 kB of new data in 20 s, where it sent 17.2 to 18.4, pings included.
 
-**Left.** Two chunks, probably both resends, once left 39 ms apart: 1.28% of 10 Mb/s, in one of 36 runs of 100 s at 1 to 10% loss on links of 5 to 30 Mb/s. Those runs were not repeated.
+## Two resends in one window
+
+Two chunks once left 39 ms apart: 1.28% of 10 Mb/s, in one of 36 runs of 100 s. Dropping chunks in fixed patterns did not repeat that at 120 or 300 ms, in 16 runs of 40 s. At 450 and 600 ms it did, and showed two causes.
+
+| Cause | Change |
+|---|---|
+| A run of losses was noticed only while nothing was being repaired. So a lost resend and the lost chunk behind it left 44 ms apart. | During a repair the guard counts the segments in doubt |
+| The kernel's gap follows the size of the segment before it. A full chunk came 50 to 90 ms behind a short one. | From a round trip of 55 ms the kernel is slowed to a sixth, where it was a third |
+
+| 16 runs of 100 s each, on a busy machine: runs over 1%, the busiest 100 ms, and bytes sent | Before | The first change | Both |
+|---|---|---|---|
+| Mostly 10 Mb/s, 300 to 600 ms, with patterns or 5 to 10% loss. The changes were tuned on these. | 9, 1.36%, 6.3 MB | 5, 1.10%, 6.1 MB | 0, 0.99%, 6.0 MB |
+| 5 to 30 Mb/s, 40 to 600 ms, 3 to 10% loss both ways | 1, 1.10%, 12.7 MB | Not run | 0, 0.99%, 12.4 MB |
+
+Single runs sent up to 16% less. How long their seconds waited was not measured.
+
+Those runs had a sixth on every way. That failed the test of the thinnest link in seven runs of eight, at up to 1.5%, probably since new data was held up and then left with a resend. So short ways keep a third.
+Eight more runs of 90 s, at 70 to 600 ms and up to 20% loss, then read 0.75 to 0.97%.
+
+**Left.** Before these changes, one window at 20 Mb/s, 400 ms and 10% loss read 1.05%: two new chunks and six small segments, some of them probably a dial's. It did not recur, but nothing was changed for it.
 
 **Tests.** `test_thin_link.py`, `ResendGuard` and `OnAVeryThinLinkAReceiptWaitsAWhileForAPong`.
 `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` stays in `tests/known`, since it counts acknowledgements, which a busy machine can bunch up.
+So does `test_probes_10_losses_during_a_repair_are_resent_apart`, which needs the probe to act within a turn. It failed three runs of three before, and passed three of three after.

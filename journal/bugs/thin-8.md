@@ -13,6 +13,6 @@ The script then held in three runs of three, and its cuts alone in eight of eigh
 
 **Failed attempts.** A ping after every resend: those that wait out a cut leave together, 1.17%. Pings in the order of rank: a standby's never had its turn, and it was dialled again every few seconds.
 
-**Left.** After a cut, the resends and acknowledgements of two connections can take 0.99% of 5 Mb/s, so there is no margin.
+**Left.** After a cut, the resends and acknowledgements of two connections can take 0.99% of 5 Mb/s, so there is no margin. On a very busy machine, 3 of 36 runs read 1.003 to 1.01%.
 
 **Test.** `test_thin_8_brief_cuts_keep_every_segment_within_1_percent`, which counts every segment, and so stays in `tests/known`.

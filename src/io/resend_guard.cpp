@@ -30,17 +30,27 @@ size_t ResendGuard::look(const Flight& flight, uint64_t bytes_per_second, Nanos 
   resent_at_.insert(resent_at_.end(), std::min(new_resends, flight.resent), sent_at);
   while (resent_at_.size() > flight.resent) resent_at_.pop_front();
   if (new_resends > 0 || sent_at - written_at_ > jitter)
-    quiet_until_ = std::max({quiet_until_, sent_at + turn * (several_ ? slowdown : 1), written_at_ + gap});
+    quiet_until_ = std::max({quiet_until_, sent_at + turn * slowdown(), written_at_ + gap});
 
   // With two segments out, TCP repeats the last after two round trips. On a short way only one may be out.
-  const Nanos allowed = 2 * flight.round_trip < gap ? 0ns : flight.round_trip + jitter;
+  is_short_way_ = 2 * flight.round_trip < gap;
+  const Nanos allowed = is_short_way_ ? 0ns : flight.round_trip + jitter;
   const bool overdue = !writes_.empty() && now - writes_.front().at >= allowed;
   // Lone losses are repaired a turn apart, each when the next chunk arrives. A run of them would be repaired at once.
+  // During a repair the oldest write is always long overdue, so only a count shows another run.
   const bool is_repairing = flight.arrived > 0 || flight.resent > 0;
-  const bool lost_a_run = overdue && !is_repairing && now - writes_.front().at > flight.round_trip + turn * 5 / 4;
+  const bool lost_a_run = is_repairing ? std::cmp_greater(segments_in_doubt(flight, now - turn / 4), gap / turn)
+                                       : overdue && now - writes_.front().at > flight.round_trip + turn * 5 / 4;
   several_ = overdue && (several_ || (lost_a_run && flight.unacknowledged_bytes > bytes_per_second * gap / 1s));
   if (overdue && (allowed == 0ns || several_ || segments_in_doubt(flight, now) > 0)) return flight.unacknowledged_bytes;
   return now < quiet_until_ ? 1 : 0;
+}
+
+/// The kernel halves its own gap, and sizes it by the segment before. Where several chunks are out, that may be a short
+/// one, with a full one behind it.
+int ResendGuard::slowdown() const {
+  if (!several_) return 1;
+  return is_short_way_ ? 3 : 6;
 }
 
 /// Those that may be resent before long. What arrived behind a hole will not be, and a resend gives warning in its

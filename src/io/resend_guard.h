@@ -17,14 +17,14 @@ class ResendGuard {
  public:
   /// A budget's window, and a margin for queues.
   static constexpr Nanos gap = 110ms;
-  /// Keeps resends a gap apart, though the kernel halves its own.
-  static constexpr int slowdown = 3;
 
   void note_write(size_t bytes, Nanos now);
   /// The bytes that may soon leave again, or 1 while their turn is kept free. Write nothing new unless it is 0.
   [[nodiscard]] size_t look(const Flight& flight, uint64_t bytes_per_second, Nanos now);
-  /// More is overdue than a window holds, so the kernel's rate should be divided by `slowdown`.
+  /// More is overdue than a window holds.
   [[nodiscard]] bool expects_several_resends() const { return several_; }
+  /// What the kernel's rate should be divided by, to keep those resends a gap apart.
+  [[nodiscard]] int slowdown() const;
   /// As of the last look.
   [[nodiscard]] bool awaits_acknowledgement() const { return !writes_.empty(); }
 
@@ -42,6 +42,7 @@ class ResendGuard {
   Nanos written_at_{};
   uint32_t resends_ = 0;
   bool several_ = false;
+  bool is_short_way_ = true;
   Nanos quiet_until_{};
 };
 

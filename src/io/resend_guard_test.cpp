@@ -87,6 +87,22 @@ TEST(ResendGuard, AResendThatIsLostGivesWarningToo) {
   EXPECT_EQ(guard.look(repairing(310ms), rate, 1710ms), chunk);
 }
 
+TEST(ResendGuard, AResendAndTheChunkBehindItAreARunIfBothAreLost) {
+  for (const uint32_t arrived : {1, 2}) {
+    ResendGuard guard;
+    Flight state = flight(2, 450ms, 0ms);
+    state.resends = state.lost = state.resent = state.arrived = 1;
+    for (const Nanos at : {1000ms, 1110ms}) guard.note_write(chunk, at);
+    EXPECT_GT(guard.look(state, rate, 1650ms), 0);
+    for (const Nanos at : {1760ms, 1870ms}) guard.note_write(chunk, at);
+    state.unacknowledged_bytes = 4 * chunk;
+    state.since_last_sent = 400ms;
+    state.arrived = arrived;
+    EXPECT_EQ(guard.look(state, rate, 2270ms), 4 * chunk);
+    EXPECT_EQ(guard.expects_several_resends(), arrived == 1);
+  }
+}
+
 TEST(ResendGuard, AResendHasAWindowToItself) {
   ResendGuard guard;
   guard.note_write(chunk, 1s);

@@ -343,9 +343,8 @@ void TlsStream::close() {
 
 void TlsStream::limit_rate(uint64_t bytes_per_second) {
   rate_limit_ = bytes_per_second;
-  const bool slowed = is_thin() && resend_guard_.expects_several_resends();
   if (socket_.is_open())
-    set_pacing_rate(socket_.native_handle(), bytes_per_second / (slowed ? ResendGuard::slowdown : 1));
+    set_pacing_rate(socket_.native_handle(), bytes_per_second / (is_thin() ? resend_guard_.slowdown() : 1));
 }
 
 size_t TlsStream::look_at_flight() {

@@ -1,6 +1,11 @@
 """Open bugs in what reports cost. journal/bugs/index.md explains the numbers."""
 
+import collections
+import ctypes
+import fcntl
 import re
+import select
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -8,7 +13,7 @@ from pathlib import Path
 import pytest
 from harness import wait_for
 from known_traffic import TWO_EDGES
-from test_faults import drop, kill, own_namespace, port_of  # noqa: F401
+from test_faults import CLONE_NEWNET, drop, kill, own_namespace, port_of  # noqa: F401
 from test_probe import PCAP_HEADER, free_address, metric, record, start_stream, write_capture
 from test_thin_link import busiest_window, drop_one_in, metered_cluster, segments, window_bytes
 
@@ -59,6 +64,49 @@ def test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent(
     start_stream(cluster, cluster.probes[0]["name"])
     time.sleep(20)
     assert busiest_window(segments(tmp_path / "reports.pcap")) <= window_bytes(4)
+
+
+def open_tunnel(address, chains):
+    tunnel = open("/dev/net/tun", "r+b", buffering=0)
+    tunsetiff, tun_without_header = 0x400454CA, 0x1001
+    fcntl.ioctl(tunnel, tunsetiff, struct.pack("16sH", b"way", tun_without_header))
+    script = f"""ip link set lo up; ip address add {address}/24 dev way; ip link set way up
+        echo 1 > /proc/sys/net/ipv4/conf/way/route_localnet; nft 'table ip way {{ {chains} }}'"""
+    subprocess.run(["sh", "-ec", script], check=True)
+    return tunnel
+
+
+def move_behind_a_tunnel():
+    """Moves this thread to another new namespace, whose loopback leads to the last one's. Returns the two ends."""
+    old = open_tunnel("10.9.0.1", "chain in { type nat hook prerouting priority -100; dnat to 127.0.0.1; };")
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+    redirect = "chain out { type nat hook output priority -100; dnat to 10.9.0.1; };"
+    return old, open_tunnel("10.9.0.2", redirect + "chain on { type nat hook postrouting priority 100; masquerade; };")
+
+
+def test_probes_10_losses_during_a_repair_are_resent_apart(own_namespace, start_cluster):  # noqa: F811
+    """A way of 600 ms loses a chunk, its resend and the next chunk. This passes unless the machine holds things up."""
+    cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 10\nprefixes"), collectors=1)
+    collector, probe = move_behind_a_tunnel()
+    start_stream(cluster, cluster.probes[0]["name"], burst=8)
+    under_way, chunks, resends, to_lose, end = collections.deque(), [], 0, {40}, time.time() + 25
+    with collector, probe:
+        while time.time() < end:
+            for sender in select.select([collector, probe], [], [], 0.001)[0]:
+                packet = sender.read(2048)
+                if sender is probe and len(packet) > 250:
+                    is_resend = any(sequence == packet[20:28] for _, _, sequence in chunks)
+                    chunks.append((time.time(), len(packet) + 14, packet[20:28]))
+                    if is_resend and len(chunks) > 40 and (resends := resends + 1) == 1:
+                        to_lose = {len(chunks), len(chunks) + 1}
+                    if len(chunks) in to_lose:
+                        continue
+                under_way.append((time.time() + 0.3, collector if sender is probe else probe, packet))
+            while under_way and under_way[0][0] <= time.time():
+                _, receiver, packet = under_way.popleft()
+                receiver.write(packet)
+    assert resends >= 3
+    assert busiest_window(chunks) <= window_bytes(10)
 
 
 @pytest.mark.parametrize("link_mbps", [5, 10])
