@@ -204,7 +204,9 @@ class Weighing {
     // Its first frames prove nothing either way, since their packets may have left before the ledger's slots.
     const double later = cover_.within(time_of(ledger_.slots().begin) + delay_ + one_second, window_.end());
     const auto lacks_alibi = [](const Suspect& one) { return one.alibi == Alibi::none; };
-    return !cover_.is_outside || (later > 0 && std::ranges::all_of(suspects_, lacks_alibi)) ||
+    const bool later_ones_fit =
+        later > 0 && later <= ledger_.frames_for_each() * open.packets && std::ranges::all_of(suspects_, lacks_alibi);
+    return !cover_.is_outside || later_ones_fit ||
            accountable_frames() <= like_numbers * ledger_.frames_for_each() * (open.packets + ledger_.weight_of({}));
   }
 
