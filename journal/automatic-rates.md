@@ -117,3 +117,11 @@ The second rule of `match/fate/thinned_by_id.cpp` ended those.
 | Reading the rates of a first run | For 3 s after a start all flows were new, and were thinned like a scan | No flow counts as new in the first second |
 
 A steadier allowance was expected to waste less, since two ends compare at the lowest rate of several seconds. It lost 2.3 points: following the load's swing matters more.
+
+## Details that the manual leaves out
+
+- To halve a flow, a probe keeps the digests that start with one more zero bit. Its records leave those zeros out and carry as many more bits, so false matches get no commoner.
+- A verdict takes the sparsest rate that any probe of the segment's two stages gave the flow, over all the slots that it reads. No flow is thinned below its path's rate.
+- Directions share one rate once a slice for each would take half of the budget.
+- Frames on no lane are traced in up to a quarter of the budget, which records give up. A packet whose trace had no room is judged like one that left no trace.
+- A path's shortfall of samples counts only if chance would explain it in under one row in a million.
