@@ -162,6 +162,28 @@ class Suspects {
   std::span<Packet> packets_;
 };
 
+/// Of the copies that take several carriers, if some are missing. A ledger has their packets as matched while one
+/// arrives.
+double share_of_copies_missing(const Window& window, std::span<const Packet> packets) {
+  constexpr size_t enough_groups = 1024;
+  const auto is_a_missing_copy = [](const Packet& one) { return undecided(one) && one.probes != ~NodeSet{0}; };
+  if (std::ranges::none_of(packets, is_a_missing_copy)) return 0;
+  const auto probes_of = [&](const Group& group, Stage stage) {
+    NodeSet nodes = 0;
+    for (const Sighting& seen : group.within(stage, window.slots)) nodes |= only(seen.node);
+    return static_cast<double>(size_of(nodes));
+  };
+  double sent = 0;
+  double arrived = 0;
+  const SlotRange due{window.slots.begin, window.slots.end - slots_per_second / 2};
+  for_each_sample(window.route.track->blocks(window.from, due), enough_groups, [&](const Group& group, const Block&) {
+    if (group.within(window.to, window.slots).empty()) return;
+    sent += probes_of(group, window.from);
+    arrived += probes_of(group, window.to);
+  });
+  return sent > arrived ? 1 - arrived / sent : 0;
+}
+
 /// Excuses what other packets account for, in either direction.
 void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspects& suspects,
                     std::span<Packet> packets) {
@@ -209,7 +231,8 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
                                    Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
                                    !backward().strangers().empty();
   if (has_strange_answers) {
-    distrust_around(misses_in(window, back, backward(), share_missing(), &forward()));
+    const double share = std::max(share_missing(), share_of_copies_missing(window, packets));
+    distrust_around(misses_in(window, back, backward(), share, &forward()));
     excuse_answered(window, forward(), backward(), packets);
   }
   if (agreement.doubted == 0) excuse_answered_earlier(window, forward, backward, packets);

@@ -4,6 +4,7 @@
 
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/suspects.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/carriers.h"
 #include "match/notices/heed.h"
@@ -95,6 +96,9 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
     // One that a blind spell explains only if it was slow is no sign against the tap, but a twin may be as slow.
     if (stranger.hidden_by != nullptr) include(leaks.likely, miss);
   }
+  // Beside as much real loss, a leak passes for a gateway that edits some packets. It hides twins all the same.
+  if (misses.empty() && signs >= long_run && signs * sparsest_leak >= ledger.matched() && 2 * signs < ledger.matched())
+    leaks.likely = leaks.possible;
   // There, a stranger may also have left after the window.
   for (std::optional<Blindness>* leak : {&leaks.likely, &leaks.possible}) {
     if (*leak && (agreement.may_lie || most_arrive_before_they_leave(stretch)))
