@@ -18,14 +18,7 @@ Each mix is in `tests/system/mended_mixes`, and is wrong without its fix.
 | 203000191, missed loss | Copies that a hub may have swapped were all delivered if as many arrived as left, even after the loss wait. | Each must be in time, or all are unknown. Decided falls from 97.94% to 97.89%. They are paired in order, so a late copy may still pass for a later twin's. |
 | 203000050, missed loss | Twins at a hub that dropped everything counted as one delivered in transit, since one with those bytes arrived. | Where a repeat may be lost, the hub must be seen to pass one on. Decided is unchanged. |
 
-## Still wrong
-
-These are in `tests/known/mixes`. No test builds a second truth for any of them, so none counts as a limit.
-"Needs" comes from dropping each rule in turn, which was not done for 201000190. The causes are guesses from the rows and the code.
-
-| Mix | Wrong | Needs | Guess |
-|---|---|---|---|
-| 201000190 | One delay is 19 ms over the true maximum | | The leaky first tap missed the twin that arrived. It may be the limit "A first tap misses a twin". |
+The delay outside its bound in 201000190 was [fixed later](untrue-reasons.md#a-second-pass).
 
 Forty more mixes (`mix.py m 40 --first 205000000 --routes 1 --detours 0.5`) score the same before and after the three fixes.
 Two are wrong, and were not traced: short counts in 205000020, [since fixed](legs.md#a-fourth-pass) with the other mixes of hubs, and untrue reasons in 205000035.
@@ -35,7 +28,7 @@ Two are wrong, and were not traced: short counts in 205000020, [since fixed](leg
 75c27b8c fixed 201000117 and 359, where a match gave an alibi though the tunnel then had the whole lane, and three mixes in which a third site's tunnel passed for the lane's own.
 201000019 and 203000158 each brought one frame, which is the first limit in `docs/limits.md`. Its test has no case with a watch.
 
-Of 1,200 further mixes (`--detours 1`; 700 from 211000000 and 500 from 212000000), 46 had a wrong row before that commit and 35 after. These are not traced, and have no test yet:
+Of 1,200 further mixes (`--detours 1`; 700 from 211000000 and 500 from 212000000), 46 had a wrong row before that commit and 35 after. Besides untrue reasons, they were these. [A second pass](untrue-reasons.md#a-second-pass) traces all but the false loss.
 
 - False loss: 211000050, 148, 181, 593, 660 and 669; 212000135, 315, 360, 416 and 471.
 - Double counts: 211000578, and 212000339, which has false loss too.

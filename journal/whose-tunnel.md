@@ -78,7 +78,7 @@ The whole 3,000 were not run again, and no hidden loss was won back. Counting a 
 | 120001241 | A limit, built in `test_cover_limits.py`: one packet in a new tunnel |
 | 170000171 | The same: a flow that crosses beside the lane's steady tunnel loses a few packets to a tunnel |
 | 120001158, 120001335, 120001594, 120002769 | The same, the other way: by chance, real loss beside a steady VPN is beyond the odds or keeps time with it, and is `inconclusive` |
-| 120002597 | Open. A subnet's last packets before an outage are lost by chance, and the VPN passes for its answers, so part of the outage is `inconclusive`. |
+| 120002597 | [Since fixed](untrue-reasons.md#a-second-pass). We guessed that a subnet's last packets before an outage were lost by chance. In fact a twin made the path seem open during it. |
 | 120000744, 120002020 | Open. Healthy hand-offs are named as `inconclusive`. Both need a tunnel that begins between the site's edges and its hand-offs. |
 
 ## Rules deleted
