@@ -75,7 +75,7 @@ void Dispatcher::describe(Condition& condition) {
   // With every thread hung, the other shards get no turn either.
   if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), context_.scheduler.matching_threads()))
     condition.live = 0;
-  context_.scheduler.note_matching(std::popcount(condition.late), lag);
+  context_.scheduler.note_matching(std::popcount(condition.late), lag, condition.postponing != 0);
   context_.scheduler.note_joins(std::ranges::count_if(workers_, &Worker::takes_turns),
                                 std::ranges::max_element(workers_, {}, &Worker::live_bytes)->live_bytes());
   context_.scheduler.note_others(others());
@@ -93,6 +93,7 @@ Scheduler::Others Dispatcher::others() const {
     ++others.count;
     others.strained |= load.strained;
     others.late |= peer->condition.late != 0;
+    others.has_backlog |= peer->condition.postponing != 0;
     others.lag = std::max<Second>(others.lag, load.lag);
   }
   return others;

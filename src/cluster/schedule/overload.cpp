@@ -38,6 +38,8 @@ constexpr double roomy_use = 0.45;
 constexpr int calm_before_trying = 20;
 constexpr double most_use_for_trying = 0.85;
 constexpr int calm_before_backlog = 15;
+/// A step back would take the time that the seconds which were given up need. A longer backlog has another cause.
+constexpr int time_to_catch_up = 120;
 /// A step back that is taken again within this time was too early.
 constexpr int trial = 300;
 constexpr int least_patience = 300;
@@ -87,6 +89,7 @@ void Overload::note(const Reading& reading) {
   if (recent_.size() > lasting_spell) recent_.erase(recent_.begin());
   use_ += (reading.use - use_) * smoothing;
   calm_seconds_ = is_calm(reading) ? std::min(calm_seconds_ + 1, most_patience) : 0;
+  left_to_catch_up_ = reading.has_backlog || calm_seconds_ < calm_before_relaxing ? std::max(left_to_catch_up_ - 1, 0) : 0;
   since_step_ = std::min(since_step_ + 1, trial);
   if (relaxed_from_ && since_step_ == trial) {
     relaxed_from_.reset();
@@ -120,14 +123,15 @@ Shortage Overload::lasting_shortage() const {
                                                                                                : Shortage::none;
 }
 
-bool Overload::is_acute() const {
+bool Overload::is_acute(bool backlog_is_harmless) const {
   // With so much time to spare, a job of the backlog does live work no harm.
-  if (calm_seconds_ >= calm_before_relaxing / 2 && use_ < roomy_use) return false;
+  if (calm_seconds_ >= calm_before_relaxing / 2 && (backlog_is_harmless || use_ < roomy_use)) return false;
   return !relaxed_from_ && thinning_.steps > 0 && calm_seconds_ < calm_before_backlog && since_step_ < trial;
 }
 
 bool Overload::has_room() const {
-  if (calm_seconds_ < calm_before_relaxing) return false;
+  // The use does not show a step back until that has reached the matcher.
+  if (calm_seconds_ < calm_before_relaxing + (relaxed_from_ ? step_travels : 0) || left_to_catch_up_ > 0) return false;
   if (setback_ && thinning_ == setback_->thinning && use_ >= telling_fall * setback_->use)
     return calm_seconds_ >= setback_->patience;
   return use_ < roomy_use || (calm_seconds_ >= calm_before_trying && use_ < most_use_for_trying) ||
@@ -161,6 +165,7 @@ void Overload::thin(Shortage shortage) {
     setback_ = {thinning_, *use, setback_ ? std::min(4 * setback_->patience, most_patience) : least_patience};
   thinning_.steps += halvings - 1;  // A setback says nothing against taking these back.
   shortage_ = shortage;
+  left_to_catch_up_ = time_to_catch_up;
   since_step_ = 0;
   unheeded_ = recent_.back().lag + recent_.back().save_time / 1s + step_travels;
   recent_.clear();

@@ -21,6 +21,7 @@ class Overload {
     Nanos save_time{};  ///< Of the quickest live report.
     bool lacks_memory = false;
     double use = 0;  ///< Of whatever is scarcest, from 0 to 1.
+    bool has_backlog = false;  ///< Old seconds waited throughout, somewhere in the trio.
   };
 
   /// Call once a second. A process that was frozen thus counts that as one second.
@@ -31,7 +32,8 @@ class Overload {
   [[nodiscard]] batch::Thinning thinning() const { return thinning_; }
   [[nodiscard]] Shortage shortage() const { return shortage_; }
   /// Live work has yet to show that it fits after the last step. That ends after some minutes in any case.
-  [[nodiscard]] bool is_acute() const;
+  /// It takes less proof if no job of the backlog can hold live work up for long.
+  [[nodiscard]] bool is_acute(bool backlog_is_harmless) const;
 
  private:
   /// Overloaded collectors keep losing sight of each other, so only one in so many seconds is an excuse.
@@ -61,6 +63,7 @@ class Overload {
   double use_ = 0;                      // Smoothed.
   std::optional<double> relaxed_from_;  // The use before a step back that has yet to prove itself.
   int since_step_ = 0;
+  int left_to_catch_up_ = 0;  // For the seconds that were given up before the last thinning.
   std::optional<Setback> setback_;
 };
 

@@ -41,6 +41,8 @@ constexpr Nanos longest_wait_for_streams = 1s;
 
 /// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
 constexpr size_t most_backlog_runs = 2;
+constexpr Nanos long_job = 2s;
+constexpr Nanos long_jobs_last = 30s;
 
 // These are marks, for bytes_at(). What lies above them all is for what has started and cannot be stopped.
 constexpr size_t whole_budget = 1024;
@@ -86,11 +88,13 @@ void Scheduler::tick() {
   if (late > late_tick) note_strain(fmt::format("its event loop was {} ms late", late / 1ms));
   ++ticks_;
   delayed_ticks_ += late > delayed_tick ? 1 : 0;
+  was_without_backlog_ |= !has_backlog_ && !others_.has_backlog;
   watch_memory();
   if (now() - weighed_at_ >= 1s) weigh_overload();
 }
 
-void Scheduler::note_matching(int late_shards, Second lag) {
+void Scheduler::note_matching(int late_shards, Second lag, bool has_backlog) {
+  has_backlog_ = has_backlog;
   is_late_ = late_shards > 0;
   lag_ = lag;
   worst_lag_ = std::max(worst_lag_, lag);
@@ -179,6 +183,7 @@ void Scheduler::weigh_overload() {
   Overload::Reading reading{std::exchange(worst_lag_, 0), std::exchange(quickest_save_, {}).value_or(0ns),
                             std::exchange(lacked_memory_, false)};
   reading.use = std::min(1.0, std::max({share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
+  reading.has_backlog = !std::exchange(was_without_backlog_, false);
   spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
                 share(matching_time, period), loop_use);
 
@@ -207,8 +212,8 @@ bool Scheduler::has_thread_for(Work work) const {
 }
 
 size_t Scheduler::backlog_runs() const {
-  // Its seconds were sampled in full, and one job of them can put live work behind again.
-  if (overload_.is_acute()) return 0;
+  // Its seconds were sampled in full, and one long job of them can put live work behind again.
+  if (overload_.is_acute(now() >= jobs_long_until_ || resources_.matching_threads > 2 * most_backlog_runs)) return 0;
   return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, resources_.matching_threads / 2) : 1;
 }
 
@@ -220,6 +225,7 @@ void Scheduler::begin_job(Work work) {
 
 void Scheduler::end_job(Work work, size_t line, Nanos took) {
   --jobs_;
+  if (took > long_job) jobs_long_until_ = now() + long_jobs_last;
   if (work != Work::live) return;
   --live_jobs_;
   if (unbroken_live_jobs_ > (took >= now() - weighed_at_ ? 0 : live_jobs_)) --unbroken_live_jobs_;

@@ -40,11 +40,12 @@ class Scheduler {
  public:
   /// The peers in reach.
   struct Others {
-    /// The next four are of its trio: the peers that share a shard with it.
+    /// The next five are of its trio: the peers that share a shard with it.
     int count = 0;
     bool strained = false;
     bool late = false;
     Second lag = 0;
+    bool has_backlog = false;
     batch::Thinning thinning;  ///< The most that any needs, since every probe feeds them all.
   };
 
@@ -57,7 +58,7 @@ class Scheduler {
   /// Call every `tick_period`. A late call shows that the loop is overloaded.
   void tick();
   /// Live seconds wait for `late_shards`, the slowest of which is `lag` behind.
-  void note_matching(int late_shards, Second lag);
+  void note_matching(int late_shards, Second lag, bool has_backlog = false);
   void note_others(const Others& others);
   /// A live report was answered this long after it came.
   void note_live_save(Nanos took);
@@ -146,6 +147,8 @@ class Scheduler {
   Nanos quiet_until_{};
   bool is_late_ = false;
   Second lag_ = 0;
+  bool has_backlog_ = false;
+  Nanos jobs_long_until_{};
   std::optional<Nanos> saves_slow_since_;  // Every live report since has been slow to save.
   Nanos saves_slow_until_{};
   size_t jobs_ = 0;
@@ -169,6 +172,7 @@ class Scheduler {
   Second worst_lag_ = 0;
   std::optional<Nanos> quickest_save_;
   bool lacked_memory_ = false;
+  bool was_without_backlog_ = false;
   BusyTime all_threads_live_;
   std::vector<Nanos> line_times_;
   size_t unbroken_live_jobs_ = 0;  // They have run for all of that time.
