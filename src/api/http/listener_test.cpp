@@ -179,9 +179,9 @@ TEST_F(ListenerTest, DropsReadersThatStallButNotAnEarlierOneThatIsSlow) {
   const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
   stalled.await_answer();
   size_t taken = 0;
-  for (int step = 0; step < 4; ++step) {
+  for (const Nanos step : {0ms, 1500ms, 1500ms, 0ms}) {
     taken += slow.read_up_to(more_than_sockets_hold).size();
-    on_loop_after_a_check([&] { loop.advance_clock(1500ms); });
+    on_loop_after_a_check([&] { loop.advance_clock(step); });
   }
   EXPECT_LT(stalled.read_all().size(), large_answer);
   EXPECT_GT(taken + slow.read_all().size(), large_answer);
