@@ -33,6 +33,8 @@ class Loop {
   virtual void schedule(Nanos delay, Task task) = 0;
   /// Runs `work` on a thread of `pool`, in no set order with other work, then `done` on the loop.
   virtual void offload(Pool pool, Task work, Task done) = 0;
+  /// Frees the scratch memory that the pools' threads have kept from their largest work, as each next falls idle.
+  virtual void free_scratch() {}
 
   void post(Task task) { schedule(0ns, std::move(task)); }
 

@@ -141,6 +141,10 @@ Nanos EventLoop::steady_now() const { return std::chrono::steady_clock::now().ti
 Nanos EventLoop::wall_now() const { return std::chrono::system_clock::now().time_since_epoch(); }
 uint64_t EventLoop::random() { return state_->random(); }
 
+void EventLoop::free_scratch() {
+  for (ThreadPool& pool : state_->pools) pool.retire_threads();
+}
+
 void EventLoop::schedule(Nanos delay, Task task) {
   if (delay <= 0ns) return asio::post(state_->context, std::move(task));
   // Long delays are time limits, which nearly always lapse unneeded. Those may as well share a wake-up.

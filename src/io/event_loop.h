@@ -40,6 +40,7 @@ class EventLoop : public Loop {
   [[nodiscard]] uint64_t random() override;
   void schedule(Nanos delay, Task task) override;
   void offload(Pool pool, Task work, Task done) override;
+  void free_scratch() override;
 
  private:
   struct State;

@@ -11,6 +11,13 @@ void ThreadPool::post(Task task) {
   if (const auto idle = std::ranges::find_if(hands_, &Hand::idle); idle != hands_.end()) {
     Hand& hand = *idle;
     hand.idle = false;
+    if (std::exchange(hand.has_retired, false)) {
+      // The old thread may still be freeing its memory, for which the caller must not wait.
+      hand.thread = std::thread([this, &hand, old = std::move(hand.thread)]() mutable {
+        old.join();
+        work(hand);
+      });
+    }
     lock.unlock();
     hand.woken.notify_one();
   } else if (hands_.size() < most_threads_) {
@@ -25,7 +32,9 @@ void ThreadPool::work(Hand& hand) {
     if (tasks_.empty()) {
       hand.idle = true;
       rested_.notify_one();
-      hand.woken.wait(lock, [&] { return !hand.idle || ending_; });
+      hand.has_retired = std::exchange(hand.retires, false);
+      if (hand.has_retired) return;
+      hand.woken.wait(lock, [&] { return !hand.idle || hand.retires || ending_; });
       continue;
     }
     Task task = std::move(tasks_.front());
@@ -33,6 +42,14 @@ void ThreadPool::work(Hand& hand) {
     lock.unlock();
     std::exchange(task, nullptr)();  // What it owns is freed outside the lock too.
     lock.lock();
+  }
+}
+
+void ThreadPool::retire_threads() {
+  const std::scoped_lock lock(mutex_);
+  for (Hand& hand : hands_) {
+    hand.retires = !hand.has_retired;
+    hand.woken.notify_one();
   }
 }
 

@@ -22,11 +22,15 @@ class ThreadPool {
   void post(Task task);
   /// Waits for every task, and for any that they post, and ends the threads. A later post() starts them again.
   void drain();
+  /// Each thread ends once it is idle, which frees its thread-local memory. Later tasks start new ones.
+  void retire_threads();
 
  private:
   struct Hand {
     std::condition_variable woken;
     bool idle = false;
+    bool retires = false;
+    bool has_retired = false;
     std::thread thread;
   };
 

@@ -31,5 +31,26 @@ TEST(ThreadPool, DrainsWhatTasksPostAndStartsAgain) {
   }
 }
 
+TEST(ThreadPool, RetiredThreadsFreeTheirScratchAndLoseNoTask) {
+  ThreadPool pool(2, [] {});
+  std::latch holds(1);
+  std::latch freed(1);
+  pool.post([&] {
+    thread_local const std::shared_ptr<std::latch> scratch(&freed, [](std::latch* latch) { latch->count_down(); });
+    holds.count_down();
+  });
+  holds.wait();
+  pool.retire_threads();
+  freed.wait();
+
+  std::atomic<int> done = 0;
+  for (int task = 0; task < 300; ++task) {
+    pool.post([&] { ++done; });
+    pool.retire_threads();
+  }
+  pool.drain();
+  EXPECT_EQ(done, 300);
+}
+
 }  // namespace
 }  // namespace sojourn::io

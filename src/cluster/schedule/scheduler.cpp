@@ -56,6 +56,8 @@ constexpr size_t most_with_spare_pages = 840;
 constexpr size_t most_after_taking_back = 800;
 
 constexpr Nanos calm_before_taking_back = 10s;
+/// Thinning shrinks a shard's live joins, but not those of its backlog.
+constexpr Nanos large_backlog_lasts = 5min;
 
 /// Marks count down from the budget in 1,024ths of it, or of its half from 1 GiB on. A job or a query is no smaller
 /// under a small budget, so that must leave a larger part free. A large one that did so would drop joins that fit.
@@ -106,6 +108,7 @@ void Scheduler::note_matching(int late_shards, Second lag, bool has_backlog) {
 void Scheduler::note_joins(uint32_t shards_without_memory, size_t largest_bytes) {
   shards_without_memory_ = shards_without_memory;
   largest_join_bytes_ = largest_bytes;
+  if (is_large(largest_bytes)) large_joins_until_ = now() + large_backlog_lasts;
 }
 
 void Scheduler::note_others(const Others& others) {
@@ -147,12 +150,20 @@ void Scheduler::watch_memory() {
         can_make_room_ = true;
         if (in_use <= bytes_at(most_kept, budget())) return;
         made_room_at_ = now();
+        free_scratch();
         const size_t dropped = make_room(in_use - bytes_at(most_after_dropping, budget()));
         can_make_room_ = in_use <= bytes_at(most_kept, budget()) + dropped;
         // No reader and no backlog may cost the probes their samples.
-        lacked_memory_ |= largest_join_bytes_ > budget().bytes / 4 &&
+        lacked_memory_ |= is_large(largest_join_bytes_) &&
                           in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
       });
+}
+
+/// Only a large shard's jobs leave enough to be worth the page faults.
+void Scheduler::free_scratch() {
+  if (now() >= large_joins_until_ || now() - freed_scratch_at_ < 1s) return;
+  freed_scratch_at_ = now();
+  loop_.free_scratch();
 }
 
 bool Scheduler::has_bytes_for(Work work, size_t bytes) const {
@@ -182,7 +193,9 @@ void Scheduler::weigh_overload() {
   const double loop_use = static_cast<double>(std::exchange(delayed_ticks_, 0)) / std::exchange(ticks_, 0);
   Overload::Reading reading{std::exchange(worst_lag_, 0), std::exchange(quickest_save_, {}).value_or(0ns),
                             std::exchange(lacked_memory_, false)};
-  reading.use = std::min(1.0, std::max({share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
+  // A job takes about as much again as the joins that it leaves.
+  const double memory_use = 2 * static_cast<double>(largest_join_bytes_) / static_cast<double>(budget().bytes);
+  reading.use = std::min(1.0, std::max({memory_use, share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
   reading.has_backlog = !std::exchange(was_without_backlog_, false);
   spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
                 share(matching_time, period), loop_use);

@@ -113,6 +113,7 @@ class Scheduler {
   void take_bytes(size_t bytes) { resident_bytes_ += bytes; }
   /// Whether joins of this size that were dropped could stay in memory again, with a margin.
   [[nodiscard]] bool has_lasting_room_for(size_t bytes) const;
+  [[nodiscard]] bool is_large(size_t join_bytes) const { return join_bytes > budget().bytes / 4; }
   /// `largest_bytes` are those of the shard whose live joins take the most.
   void note_joins(uint32_t shards_without_memory, size_t largest_bytes);
   [[nodiscard]] uint32_t shards_without_memory() const { return shards_without_memory_; }
@@ -135,6 +136,7 @@ class Scheduler {
   void note_strain(const std::string& why);
   [[nodiscard]] bool stream_needs_the_threads() const;
   void watch_memory();
+  void free_scratch();
   [[nodiscard]] size_t bytes_promised_to_queries() const;
   void weigh_overload();
 
@@ -164,6 +166,8 @@ class Scheduler {
   bool can_make_room_ = true;
   Nanos gave_back_at_{};
   Nanos made_room_at_{};
+  Nanos freed_scratch_at_{};
+  Nanos large_joins_until_{};
   uint32_t shards_without_memory_ = 0;
 
   Overload overload_;
