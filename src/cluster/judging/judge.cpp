@@ -83,6 +83,7 @@ void Bin::empty_out() {
 
 void Judge::prepare(const Docket& docket) {
   const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
+  most_read_bytes_ = docket.most_read_bytes;
   era_slots_ = {first_slot_of(docket.era.seconds.begin), first_slot_of(docket.era.seconds.end)};
   if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
   if (!is_same_era || network_ != docket.era.network)
@@ -116,7 +117,7 @@ void Judge::read(const std::pair<config::ProbeId, Usable>& probe, const RangeSet
   for (const auto& [incarnation, held] : probe.second.runs) {
     const RangeSet wanted = held & slots;
     for (const SlotRange range : wanted) {
-      for (Slot slot = range.begin; slot < range.end; ++slot) {
+      for (Slot slot = range.begin; slot < range.end && findings.bytes_read <= most_read_bytes_; ++slot) {
         const store::BatchId id{probe.first, slot, incarnation};
         const auto part = store_.load(id, only(shard_));
         if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
@@ -185,7 +186,9 @@ Findings Judge::hear(const Docket& docket, size_t budget_bytes, size_t most_seco
       second = question.second;
     }
     forget_before(docket.era.reach(second, Reach::usual).begin);
-    found_bytes += findings.findings.emplace_back(answer(docket, question, findings)).bytes;
+    Finding finding = answer(docket, question, findings);
+    if (findings.bytes_read > most_read_bytes_) break;
+    found_bytes += findings.findings.emplace_back(std::move(finding)).bytes;
   }
   return findings;
 }
@@ -262,6 +265,7 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
   if (question.wanted == 0 && !(docket.scouts && matcher_->has_traffic(question.lane))) return {question};
   feed(
       docket, question.lane, [&](config::ProbeId) { return docket.era.likely_reach(question.second); }, findings);
+  if (findings.bytes_read > most_read_bytes_) return {question};
   std::vector<match::TapNotice> notices;
   const auto scout = [&] {
     match::Scouting scouting = matcher_->scout(question.lane, question.second);

@@ -20,6 +20,7 @@ struct Docket {
   bool scouts = false;  ///< Its findings are to have notices and contents.
   std::vector<Skim> skims;
   RangeSet unread;  ///< Its seconds that have input which no job has scouted.
+  size_t most_read_bytes = SIZE_MAX;  ///< hear() answers no question that needs more, not even the first.
 };
 
 /// About how much memory it holds.
@@ -95,6 +96,7 @@ class Judge {
   boost::unordered_flat_map<config::ProbeId, RangeSet> loaded_;
   boost::unordered_flat_map<config::SiteId, RangeSet> out_of_touch_;  // The slots in which some probe was.
   boost::unordered_flat_map<config::ProbeId, std::vector<batch::Gap>> gaps_;
+  size_t most_read_bytes_ = SIZE_MAX;
   Slot forgotten_before_ = earliest_slot;
 };
 

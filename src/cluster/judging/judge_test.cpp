@@ -62,6 +62,15 @@ TEST_F(JudgeTest, WhatIsSettledAnswersItsQuestionAgainUnlessItReadsAGap) {
   EXPECT_EQ(tray.whole_answer_to(first.question), nullptr);
 }
 
+TEST_F(JudgeTest, AnswersNothingThatNeedsMoreInputThanItMayRead) {
+  const auto hear_afresh = [&] { return Judge(*store, store::shard_of(lane)).hear(docket, 1); };
+  const size_t needed = docket.most_read_bytes = hear_afresh().bytes_read;
+  EXPECT_EQ(hear_afresh().findings.size(), 1);
+  docket.most_read_bytes = needed / 4;
+  EXPECT_TRUE(hear_afresh().findings.empty());
+  EXPECT_LT(hear_afresh().bytes_read, needed / 2);
+}
+
 TEST_F(JudgeTest, SettlesNothingOnSlicesThatItCannotReadAgain) {
   disk.fail_read_after(0, 1'000'000);
   const Findings findings = hear(0);

@@ -29,6 +29,8 @@ constexpr Nanos late_after = 1s;
 constexpr Nanos hung_after = 10s;
 constexpr Nanos blame_lasts = 10s;
 constexpr Second overdue_after_seconds = 2;
+/// A query may pass its share of input to finish a second. The joins of more would not fit beside a large shard's own.
+constexpr size_t most_overdraft = 2;
 constexpr size_t most_listed = 256;
 
 Second whole_second(Nanos time) { return std::chrono::floor<std::chrono::seconds>(time).count(); }
@@ -540,6 +542,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   };
   if (!judges) return leave_out(seconds);
   Docket docket = *agenda_->docket(unshown, final());
+  docket.most_read_bytes = most_overdraft * context_.scheduler.budget().query_input();
   docket.reviews =
       shown_with_losses.empty() ? context_.notices->reviewer().reviews() : std::make_shared<const match::Reviews>();
   leave_out({docket.questions.back().second + 1, latest_slot});
