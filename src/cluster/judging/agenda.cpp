@@ -410,7 +410,10 @@ std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
 }
 
 std::optional<Docket> Agenda::take_pressing(const store::FinalRanges& final) {
-  return take(&LaneState::pressing, any_pressing_, just(any_pressing_.hull().end - 1), final);
+  any_reviewed_ &= any_pressing_;
+  const SlotRange second = just(any_reviewed_.empty() ? any_pressing_.hull().end - 1 : any_reviewed_.hull().begin);
+  any_reviewed_ -= second;
+  return take(&LaneState::pressing, any_pressing_, second, final);
 }
 
 std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
@@ -523,6 +526,7 @@ void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
   lane.in_hand -= seconds;
   make_due(lane, open);
   press(lane, open - seconds_before(overdue_before_ - pressing_seconds));
+  any_reviewed_ = (any_reviewed_ | open) & any_pressing_;
 }
 
 void Agenda::ask_again(const Question& question) {

@@ -70,6 +70,8 @@ class Agenda {
   [[nodiscard]] std::optional<Docket> take_live(const store::FinalRanges& final);
   /// Some seconds have left the live window for want of earlier input, which has since grown.
   [[nodiscard]] bool has_pressing() const { return !any_pressing_.empty(); }
+  /// Some of those waited only for reviews, which have closed.
+  [[nodiscard]] bool has_reviewed() const { return !(any_reviewed_ & any_pressing_).empty(); }
   /// The newest of them, which is the likeliest to be on time.
   [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
   [[nodiscard]] bool has_backlog() const { return next_backlog().has_value(); }
@@ -238,6 +240,7 @@ class Agenda {
   RangeSet any_due_;
   RangeSet any_pressing_;
   RangeSet any_backlog_;
+  RangeSet any_reviewed_;
   bool opened_older_ = false;
   bool spares_idle_ = false;
   bool has_shelved_ = false;

@@ -109,6 +109,7 @@ void Dispatcher::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
   plan_round();
   hand_out_turns();
+  hand_out_overdue();
   while (context_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
         workers_, {}, [](const Worker& worker) { return worker.next_live().value_or(latest_slot); });
@@ -122,6 +123,15 @@ void Dispatcher::hand_out_work() {
     if (has_spare_thread() && worker.can_scout()) worker.scout();
   }
   hand_out_backlog();
+}
+
+/// Early tries fill whatever time there is, so a busy collector can be a little late for ever. Older seconds must not
+/// wait for that to end.
+void Dispatcher::hand_out_overdue() {
+  for (Worker& worker : workers_) {
+    if (context_.scheduler.can_delay_live_work() && worker.can_judge_reviewed()) worker.judge_pressing();
+  }
+  if (context_.scheduler.owes_the_backlog_a_job()) hand_out_backlog();
 }
 
 /// One shard can always have its turn, or a collector with no room would judge nothing.
@@ -199,7 +209,8 @@ void Dispatcher::hand_out_backlog() {
   std::ranges::sort(waiting);
   for (const auto& [second, shard] : waiting) {
     Worker& worker = workers_[shard];
-    if (!context_.scheduler.has_thread_for(Work::backlog) || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
+    if (!context_.scheduler.has_thread_for(Work::backlog) && !context_.scheduler.owes_the_backlog_a_job()) return;
+    if (!worker.is_in_backlog() && runs++ >= most_runs) continue;
     // A run holds about as much as the shard's live seconds do.
     if (!worker.is_in_backlog() && !context_.scheduler.has_bytes_for(Work::backlog, worker.live_bytes())) {
       if (runs > 1) continue;

@@ -19,7 +19,7 @@ struct Docket {
   match::OpenReview open_review = match::OpenReview::await;
   bool scouts = false;  ///< Its findings are to have notices and contents.
   std::vector<Skim> skims;
-  RangeSet unread;  ///< Its seconds that have input which no job has scouted.
+  RangeSet unread;                    ///< Its seconds that have input which no job has scouted.
   size_t most_read_bytes = SIZE_MAX;  ///< hear() answers no question that needs more, not even the first.
 };
 

@@ -192,7 +192,7 @@ void Worker::resume_reviewed() {
   for (WaitingRoom::Kept& kept : released.standing) {
     const Question question = kept.finding.question;
     if (agenda_->outdated(question.lane_index).contains(question.second)) {
-      agenda_->put_back(question);
+      agenda_->note_reviewed(question.lane_index, SlotRange{question.second, question.second + 1});
     } else {
       agenda_->note_answer(kept.finding);
       take_in(std::move(kept.finding), kept.job);
@@ -303,7 +303,8 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
     }
   }
   taken.reviews = context_.notices->reviewer().reviews();
-  if (committing() && unreviewed_.has_room() && &bench == &backlog_) taken.open_review = match::OpenReview::presume;
+  if (committing() && unreviewed_.has_room() && (&bench == &backlog_ || context_.scheduler.is_thrifty()))
+    taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
   bench.unread = taken.unread;

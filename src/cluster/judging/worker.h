@@ -100,6 +100,7 @@ class Worker {
   /// The first live slot that it has yet to scout, if that has waited so long that its notices may come too late.
   [[nodiscard]] std::optional<Slot> overdue_to_scout() const;
   [[nodiscard]] bool can_judge_pressing() const;
+  [[nodiscard]] bool can_judge_reviewed() const { return can_judge_pressing() && agenda_->has_reviewed(); }
   void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
   [[nodiscard]] bool is_in_backlog() const { return backlog_.judge || backlog_.busy; }

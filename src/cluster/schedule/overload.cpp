@@ -89,7 +89,8 @@ void Overload::note(const Reading& reading) {
   if (recent_.size() > lasting_spell) recent_.erase(recent_.begin());
   use_ += (reading.use - use_) * smoothing;
   calm_seconds_ = is_calm(reading) ? std::min(calm_seconds_ + 1, most_patience) : 0;
-  left_to_catch_up_ = reading.has_backlog || calm_seconds_ < calm_before_relaxing ? std::max(left_to_catch_up_ - 1, 0) : 0;
+  left_to_catch_up_ =
+      reading.has_backlog || calm_seconds_ < calm_before_relaxing ? std::max(left_to_catch_up_ - 1, 0) : 0;
   since_step_ = std::min(since_step_ + 1, trial);
   if (relaxed_from_ && since_step_ == trial) {
     relaxed_from_.reset();

@@ -20,7 +20,7 @@ class Overload {
     Second lag = 0;     ///< Of matching, behind input that is all there. The worst in the trio.
     Nanos save_time{};  ///< Of the quickest live report.
     bool lacks_memory = false;
-    double use = 0;  ///< Of whatever is scarcest, from 0 to 1.
+    double use = 0;            ///< Of whatever is scarcest, from 0 to 1.
     bool has_backlog = false;  ///< Old seconds waited throughout, somewhere in the trio.
   };
 

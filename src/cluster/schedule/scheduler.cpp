@@ -41,6 +41,8 @@ constexpr Nanos longest_wait_for_streams = 1s;
 
 /// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
 constexpr size_t most_backlog_runs = 2;
+/// With the loss wait and a commit, a second that is this far behind is final after about 8 s.
+constexpr Second most_safe_lag = 4;
 constexpr Nanos long_job = 2s;
 constexpr Nanos long_jobs_last = 30s;
 
@@ -195,7 +197,8 @@ void Scheduler::weigh_overload() {
                             std::exchange(lacked_memory_, false)};
   // A job takes about as much again as the joins that it leaves.
   const double memory_use = 2 * static_cast<double>(largest_join_bytes_) / static_cast<double>(budget().bytes);
-  reading.use = std::min(1.0, std::max({memory_use, share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
+  reading.use =
+      std::min(1.0, std::max({memory_use, share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
   reading.has_backlog = !std::exchange(was_without_backlog_, false);
   spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
                 share(matching_time, period), loop_use);
@@ -224,9 +227,23 @@ bool Scheduler::has_thread_for(Work work) const {
   return jobs_ < (awaits_room ? 1 : resources_.matching_threads) && (work == Work::live || !is_late_);
 }
 
+bool Scheduler::can_delay_live_work() const { return is_late_ && lag_ <= most_safe_lag && has_thread_for(Work::live); }
+
+/// Its jobs are brief, or cannot fill the threads.
+bool Scheduler::is_backlog_harmless() const {
+  return now() >= jobs_long_until_ || resources_.matching_threads > 2 * most_backlog_runs;
+}
+
+bool Scheduler::owes_the_backlog_a_job() const {
+  // A lag that the backlog alone keeps up must not pass for an overload.
+  const bool costs_no_samples = lag_ < lag_that_thins_the_trickle || overload_.thinning().steps > 0;
+  return can_delay_live_work() && is_backlog_harmless() && jobs_ == live_jobs_ && now() >= backlog_rested_at_ &&
+         costs_no_samples;
+}
+
 size_t Scheduler::backlog_runs() const {
   // Its seconds were sampled in full, and one long job of them can put live work behind again.
-  if (overload_.is_acute(now() >= jobs_long_until_ || resources_.matching_threads > 2 * most_backlog_runs)) return 0;
+  if (overload_.is_acute(is_backlog_harmless())) return is_backlog_harmless() ? 1 : 0;
   return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, resources_.matching_threads / 2) : 1;
 }
 
@@ -239,7 +256,7 @@ void Scheduler::begin_job(Work work) {
 void Scheduler::end_job(Work work, size_t line, Nanos took) {
   --jobs_;
   if (took > long_job) jobs_long_until_ = now() + long_jobs_last;
-  if (work != Work::live) return;
+  if (work != Work::live) return void(backlog_rested_at_ = now() + took);
   --live_jobs_;
   if (unbroken_live_jobs_ > (took >= now() - weighed_at_ ? 0 : live_jobs_)) --unbroken_live_jobs_;
   all_threads_live_.set(false, now());

@@ -67,6 +67,10 @@ class Scheduler {
 
   [[nodiscard]] size_t matching_threads() const { return resources_.matching_threads; }
   [[nodiscard]] bool has_thread_for(Work work) const;
+  /// Live seconds are late, but would keep their promise if the next thread went to older ones.
+  [[nodiscard]] bool can_delay_live_work() const;
+  /// Whether one job of the backlog is to go ahead of late live seconds.
+  [[nodiscard]] bool owes_the_backlog_a_job() const;
   /// How many shards may be part of the way through a run of old seconds.
   [[nodiscard]] size_t backlog_runs() const;
   void begin_job(Work work);
@@ -135,6 +139,7 @@ class Scheduler {
   [[nodiscard]] Nanos now() const { return loop_.steady_now(); }
   void note_strain(const std::string& why);
   [[nodiscard]] bool stream_needs_the_threads() const;
+  [[nodiscard]] bool is_backlog_harmless() const;
   void watch_memory();
   void free_scratch();
   [[nodiscard]] size_t bytes_promised_to_queries() const;
@@ -156,6 +161,7 @@ class Scheduler {
   size_t jobs_ = 0;
   size_t live_jobs_ = 0;
   Nanos backlog_job_began_{};
+  Nanos backlog_rested_at_{};
   size_t streams_ = 0;
   Nanos stream_slow_until_{};
   std::array<Places, 4> places_{};  // By QueryWeight.

@@ -68,6 +68,16 @@ TEST(Overload, TakesNoRecoveryForOne) {
   }
 }
 
+TEST(Overload, TakesNoStepBackUntilItHasCaughtUpOrTwoMinutesHavePassed) {
+  for (const auto& [backlog_lasts, thins_for] : {std::pair(50, 51), {600, 120}}) {
+    Overload overload;
+    while (overload.thinning().steps == 0) overload.note({.lag = 3, .use = 1});
+    int seconds = 0;
+    while (overload.thinning().steps > 0) overload.note({.use = 0.3, .has_backlog = seconds++ < backlog_lasts});
+    EXPECT_EQ(seconds, thins_for);
+  }
+}
+
 TEST(Overload, ThinsWatchesLast) {
   Overload overload;
   for (int second = 0; second < 600; ++second) {
@@ -108,6 +118,27 @@ TEST_F(SchedulerTest, LateLiveSecondsTakeEveryThreadAndSlowAllButTheStream) {
   EXPECT_TRUE(scheduler.gives_way(Work::repair));
   EXPECT_FALSE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 0s));
   EXPECT_TRUE(scheduler.has_place_for(Work::queries, QueryWeight::heavy, 3s));
+}
+
+TEST_F(SchedulerTest, TheBacklogHasHalfAThreadWhileLateLiveSecondsCanStillBeOnTime) {
+  scheduler.note_matching(1, 1);
+  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
+  scheduler.begin_job(Work::backlog);
+  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
+  scheduler.end_job(Work::backlog, 0, 200ms);
+  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
+  run_for(200ms);
+  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
+
+  while (scheduler.load().thinning.steps == 0) {
+    scheduler.note_matching(1, 3);
+    ASSERT_FALSE(scheduler.owes_the_backlog_a_job()) << "it would cost samples";
+    run_for(1s);
+  }
+  EXPECT_TRUE(scheduler.owes_the_backlog_a_job());
+  EXPECT_EQ(scheduler.backlog_runs(), 1);
+  scheduler.note_matching(1, 5);
+  EXPECT_FALSE(scheduler.owes_the_backlog_a_job());
 }
 
 TEST_F(SchedulerTest, AStreamThatIsCatchingUpGoesBeforeTheBacklogAndRepairsButStopsNeither) {
