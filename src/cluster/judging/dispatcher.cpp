@@ -76,12 +76,6 @@ void Dispatcher::describe(Condition& condition) {
   if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), context_.scheduler.matching_threads()))
     condition.live = 0;
   context_.scheduler.note_matching(std::popcount(condition.late), lag, condition.postponing != 0);
-  // Peers relieve a shard that is late, and step in for one that is not postponing.
-  for (const Shard shard : each(context_.agreement.held())) {
-    if (!workers_[shard].is_best_left_alone()) continue;
-    condition.late &= ~only(shard);
-    condition.postponing |= workers_[shard].is_judging_live() ? only(shard) : 0;
-  }
   context_.scheduler.note_joins(std::ranges::count_if(workers_, &Worker::takes_turns),
                                 std::ranges::max_element(workers_, {}, &Worker::live_bytes)->live_bytes());
   context_.scheduler.note_others(others());

@@ -26,7 +26,6 @@ constexpr Nanos time_to_step_in = 700ms;
 constexpr Nanos turn_period = 1s;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos late_after = 1s;
-constexpr Nanos longest_large_job = 4s;
 constexpr Nanos hung_after = 10s;
 constexpr Nanos blame_lasts = 10s;
 constexpr Second overdue_after_seconds = 2;
@@ -113,11 +112,6 @@ Second Worker::lag() const {
 
 bool Worker::is_hung() const {
   return !running_.empty() && context_.loop.steady_now() - running_.begin()->second > hung_after * patience_;
-}
-
-bool Worker::is_best_left_alone() const {
-  return acting_ && committing() && context_.scheduler.is_large(live_.bytes) &&
-         context_.loop.steady_now() - live_.started_at < longest_large_job;
 }
 
 bool Worker::has_old_seconds_in_view() const {

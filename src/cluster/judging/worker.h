@@ -71,8 +71,6 @@ class Worker {
   [[nodiscard]] bool is_late() const;
   /// By how many seconds, if so.
   [[nodiscard]] Second lag() const;
-  /// It is at work on joins so large that another replica would only spend its time and memory on building them again.
-  [[nodiscard]] bool is_best_left_alone() const;
   /// A job has not come back for so long that its disk must hang. It counts even after the shard is handed on.
   [[nodiscard]] bool is_hung() const;
   [[nodiscard]] bool spares_idle_seconds() const { return acting_ && agenda_->spares_idle_seconds(); }
@@ -93,7 +91,6 @@ class Worker {
   /// The second that judge_live() would start with, if it can start.
   [[nodiscard]] std::optional<Second> next_live() const;
   void judge_live();
-  [[nodiscard]] bool is_judging_live() const { return live_.busy; }
   /// A notice must reach its probe within the loss wait, so the newest slots are scouted before their second is over.
   [[nodiscard]] bool can_scout() const;
   void scout();
