@@ -121,9 +121,39 @@ Each mix is in `tests/system/mended_mixes`.
 | 182 among 400 from 211000000, tuned to | 13 | 5 |
 | 169 among 400 from 212000000 | 11 | 8, and 6 with the last two remedies |
 
-Eight of those eleven have only an untrue reason. The other three are in `tests/known/mixes`: swapped copies beside a blind far tap in `wan` (211000306),
-an outage before a move with too few other packets to show it (212000246), and a move to a hub whose taps see each other's frames (212000388). These causes are guesses from the rules and rows.
-So is that of 7720238, whose wrong row is on a path with no hub: an edge that drops frames misses a twin, and its clock slews too fast for the delay to look odd.
+Eight of those eleven have only an untrue reason. The next section has the other three.
+
+## One hand-off blind for longer than a window
+
+Every rule that told a hub's two sides apart learnt from packets that both taps saw. The mixes' blind spells are short, so they missed this. A dead probe in the promise check did not.
+
+| Option | Outcome |
+|---|---|
+| Remember each probe's role from before the spell | Argued. A verdict may read only its window, and a route can change meanwhile. |
+| Have probes record the direction, by MAC address | Argued. It changes the formats, and a bridge shows none. |
+| Read the side from the carriers by which the packet left and arrived | Built. `ingress` at such a hub then waits for the source's hand-offs. Where carriers tie, it has `repeats`. |
+
+The runs below have four sites, a group, and one of a hub's hand-offs blind for 4 to 8 s of 10. A quarter turn packets round, and 15% have two hubs.
+
+| Runs | With a wrong row, before and after | Owed losses found, both times |
+|---|---|---|
+| 200, not tuned to | 146, then 28 | 100% |
+| 400 of `mix.py --routes 1` from 231000000 | 18, then 18 | 98.463% |
+
+Of the 28, 27 have two hubs or turn packets round. Those that were traced among 100 earlier runs are of three kinds, each with a test:
+a thin group that goes direct beside a hub on its carrier, a blind receiver beside a hub that feeds another, and `repeats` at a hub's way out, which the checker calls extra.
+Three runs with two hubs put a unicast packet in a leg instead of a transit, and one run at 1 in 16 lacks a group's transit row. Those four are not traced.
+
+| Case | What went wrong | Remedy |
+|---|---|---|
+| 212000388 | At taps that see each other's frames, a resident's packets looked bridged | One hop limit is one side, unless the host's own site is blind |
+| 212000246 | Too few other packets showed an outage before a move | Over eight missing answers show it too |
+| 211000306 | A blind far tap hid the copies that prove taps separate | Their absence there counts only if it can see |
+| 7720238 | A slewing clock spread delays so wide that a missed twin's arrival was not odd | A stage in between is asked. The first guess, that twins are 200 ms apart, failed: these were 22 ms apart. |
+| One hub, on the source's carrier | Steadiness was compared only between two hubs, so a direct group was shown through the hub: 20 of 20 runs at 400 packets a second | The source is compared too: 0 of 20 |
+| A group of one-packet flows | 17 of 24 losses in the hub were put on the first leg | A flow goes the way of its group |
+| `routes` seeds 131000071, 127 and 191 | Before a group moved to a hub, a blind tap made the hub's own copies transits | The blind side must lead to the arrival, and a blind source needs an earlier transit |
+| `routes` seeds 7007 and 7025 | The hub dropped a flow's first packet after the move | None. The last direct packet, lost, gives the same captures. A `repeat` in the transit was argued, and is an extra row in that second truth. |
 
 ## Circuits
 

@@ -247,7 +247,9 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
   // Without copies, twins that a hub passed to each other's carriers must be followed whole.
-  if (votes.apart == 0 && std::ranges::min(votes.shared) == 0) votes.astray += votes.crossed;
+  // A blind far tap hides one copy of each.
+  const bool none_arrive = votes.shared[1] == 0 && window_.blindness(window_.to, window_.slots).empty();
+  if (votes.apart == 0 && (votes.shared[0] == 0 || none_arrive)) votes.astray += votes.crossed;
   hub_crosses_ = votes.crossed > 0;
   // A few packets may take the same delay on two carriers by chance.
   if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)

@@ -72,6 +72,12 @@ void contest_chance_fits(std::span<const Passage> senders, std::span<Passage> ar
   }
 }
 
+/// Whether a twin's arrival may not look odd, as under a slewing clock. Only a stage in between can then show it.
+bool has_room_for_a_twin(const Custom& custom) {
+  return std::ranges::any_of(custom.ranges(),
+                             [](DelayRange delays) { return delays.most - delays.least > 2 * gross_oddness; });
+}
+
 /// A few retransmissions, each later than the last, are no stream.
 bool back_off(std::span<const Passage> senders) {
   if (senders.size() > most_retransmissions) return false;
@@ -129,7 +135,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const auto explains = [&](const Blindness& span) {
       const bool on_its_way = (span.nodes & ways) != 0;
       if (goes_on && on_its_way) return true;
-      if (!is_absence(span.reason) && is_seen_more_often(group, senders.size(), from_)) return true;
+      const Stage witnesses_end = on_its_way && drops_frames(span) && has_room_for_a_twin(custom) ? to_ : from_;
+      if (!is_absence(span.reason) && is_seen_more_often(group, senders.size(), witnesses_end)) return true;
       // An arrival too many is as likely a twin's that left just then as a copy.
       if (has_spare && (is_more_than_a_pause(span) || span.end >= window_.end()) &&
           (arrival.odd || custom.empty() || arrival.at < senders[0].at) &&
