@@ -31,7 +31,7 @@ We read this from the code and the collectors' conditions, and unit tests build 
 We suspected the reviews' patience. Logging what each review waited for showed that it only caps the wait. Two things made the wait:
 
 - A second counted as unscouted until its rows were made, and again while any backlog job held it. So judging reviewed seconds held every later review open. Now only unread input counts (0a2cb538).
-- While any shard is late, the backlog gets no thread, so its seconds truly stay unread. Once 13 s old, each holds the reviews of the 15 s before it too. **This is left.**
+- While any shard is late, the backlog gets no thread, so its seconds truly stay unread. Once 13 s old, each holds the reviews of the 15 s before it too. It now gets [half a thread](starved-seconds.md).
 
 | 24 sites on a shared machine at a load average of 50 to 190, stopped as above | p99 to final, s | Collectors' cores |
 |---|---|---|
