@@ -29,12 +29,13 @@ The tests are in `tests/known`.
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [automatic-rates](../automatic-rates.md), [pairing-across-nat](../pairing-across-nat.md) | False matches can pass 1 in 10^12 | None: by arithmetic |
-| [former-files](../former-files.md) | A change to a watch's flows can stop a fresh report from verifying later | None |
-| [legs](../legs.md) | Some seeds with a hub fall short, or meet a limit | `test_seeds.py` |
-| [active-lanes](../active-lanes.md) | A hub's late records of a second that neither end saw give no rows | None |
+| [legs](../legs.md) | Some seeds and mixes with a hub fall short, meet a limit, or put a packet in the wrong step | `test_seeds.py`, `hub-*.toml` |
+| [active-lanes](../active-lanes.md) | A cut-off hub whose clock drifts can lack an idle path's first steps | None: by argument |
 | [cheaper-clocks](../cheaper-clocks.md) | A step that is taken back, or a slight slew, can escape a bound | None |
-| [fresh-mixes](../fresh-mixes.md) | 35 of 880 fresh mixes have a wrong row | None yet |
+| [fresh-mixes](../fresh-mixes.md), [tunnel-edges](../tunnel-edges.md) | Some fresh mixes have a wrong row | `tunnel-*.toml`, `nat-*.toml`, `detour-*.toml`, `leak-*.toml`, `outage-*.toml` |
+| [auto](../promises-under-faults.md#finds) | Some thin paths fall short of their goals under automatic rates | `auto-*.toml` |
+| [held-reviews](../promises-under-faults.md#finds) | A hub's backlog delays paths between other sites | `test_held_reviews_…`, only with `REHEARSE=1` |
+| [early-legs](../promises-under-faults.md#finds) | Legs once turned final 46 ms before their `wan` | None |
 
 ## Fixed
 
