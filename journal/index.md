@@ -55,6 +55,8 @@ Single bugs have [their own index](bugs/index.md).
 - [Loss or rewriting](loss-or-rewriting.md)
 - [Alibis: loss beside a middlebox](alibis.md)
 - [Traces and cover](cover.md)
+- [The loss rules in detail](loss-rules.md)
+- [False loss at the edges of tunnels](tunnel-edges.md)
 - [The tail of the cover rules](cover-tail.md)
 - [Whose tunnel is it?](whose-tunnel.md)
 - [A subnet that has moved, and a router that is pinged](hosts-elsewhere.md)
@@ -88,6 +90,7 @@ Single bugs have [their own index](bugs/index.md).
 - [A source that its site contradicts](wrong-sources.md)
 - [One collector's wrong clock](one-wrong-clock.md)
 - [What the clocks cost](cheaper-clocks.md)
+- [The clock rules in detail](clock-rules.md)
 
 ## The cluster: faults and recovery
 
@@ -113,7 +116,9 @@ Single bugs have [their own index](bugs/index.md).
 - [Overload must not feed itself](overload.md)
 - [The first thinning is sized by the lag](first-thinning.md)
 - [What a stall costs](stalls.md)
+- [Seconds that starved](starved-seconds.md)
 - [Where a record's time goes in 0.7.0](roofline-0.7.md)
+- [0.7.0's remaining goals on an idle machine](idle-figures.md)
 - [What a fault costs in judging](cost-of-faults.md)
 - [The listings of open pages](listings-of-open-pages.md)
 - [Scouts that are late](late-scouts.md)
@@ -160,6 +165,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Judging from outside, with a second generator](second-generator.md)
 - [How much of the gain is the checker's](checker-changes.md)
 - [Faults on separate machines](separate-machines.md)
+- [The promises under faults](promises-under-faults.md)
 - [Faults that other tools' operators reported](operators-faults.md)
 - [Using it from the interface alone](using-it-blind.md)
 - [Where the documents promised less than the brief, or disagreed](documents.md)

@@ -44,6 +44,7 @@ The tests are in `tests/known`.
 | [added-collector](added-collector.md) | a probe that was cut off while a collector was added in a site had its loss unknown |
 | [clock-contradicted](../wrong-sources.md) | At 16 sites a lying clock broke bounds, and gave untrue reasons |
 | [opening-gap](opening-gap.md) | blind rows before a probe's first frame |
+| [missing-rows-on-a-full-machine](missing-rows-on-a-full-machine.md) | A leg or transit that thinning emptied had no row |
 | [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
 | [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
 | [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
