@@ -28,7 +28,8 @@ A kept finding that had gone out of date still went to the backlog. It now goes 
 
 So it is **still slower than 0.6.0**, and misses the 10 s. The checker counts a packet that thinning left out as undecided, which is why that share fell.
 
-`simulate --mode overload --seeds 20` is as late as before. A alone made its first late second take 18.2 s instead of 14.3. In that seed's recovery, answers to readers between collectors cost 4.7 times what they do in calm, and as much as all copies of input.
+`simulate --mode overload --seeds 20` is as late as before. It is still the only late one of seeds 1 to 30, but their row groups that took over 5 s **rose from 1,793 to 2,358**.
+A alone made seed 20's first late second take 18.2 s instead of 14.3. In that seed's recovery, answers to readers between collectors cost 4.7 times what they do in calm, and as much as all copies of input.
 
 ## One pair of sites at 4 million records a second
 
