@@ -28,10 +28,35 @@ Two are wrong, and were not traced: short counts in 205000020, [since fixed](leg
 75c27b8c fixed 201000117 and 359, where a match gave an alibi though the tunnel then had the whole lane, and three mixes in which a third site's tunnel passed for the lane's own.
 201000019 and 203000158 each brought one frame, which is the first limit in `docs/limits.md`. Its test has no case with a watch.
 
-Of 1,200 further mixes (`--detours 1`; 700 from 211000000 and 500 from 212000000), 46 had a wrong row before that commit and 35 after. Besides untrue reasons, they were these. [A second pass](untrue-reasons.md#a-second-pass) traces all but the false loss.
+Of 1,200 further mixes (`--detours 1`; 700 from 211000000 and 500 from 212000000), 46 had a wrong row before that commit and 35 after. Besides untrue reasons, they were these. [A second pass](untrue-reasons.md#a-second-pass) traces all but the false loss, which has [its own entry](tunnel-edges.md).
 
 - False loss: 211000050, 148, 181, 593, 660 and 669; 212000135, 315, 360, 416 and 471.
 - Double counts: 211000578, and 212000339, which has false loss too.
 - A delay outside its bound: 212000083.
 
 In `simulate --mode routes`, seeds 7007 and 7025 have a final transit row that omits one loss. Seed 7019 newly leaves one packet undecided.
+
+## A last fresh run
+
+`mix.py m 3000 --first 221000000 --detours 0.3` ran once on each build, with `--strict-seconds`, after the code was frozen. Each build used its own checker.
+The later one also accepts a stopped probe as the reason for a tap that never recovers.
+
+| | 949eaedc | 987c8e6a |
+|---|---|---|
+| Mixes with a wrong row | 47 | 42 |
+| Wrong rows | 9,140 | 9,105 |
+| Mixes with false loss, and such rows | 14 and 302 | 11 and 273 |
+| Mixes with missed loss | 2 | 1 |
+| Mixes with an untrue reason | 34 | 33 |
+| Mixes with a path short of its goals | 204 | 204 |
+| Refused mixes | 2 | 4 |
+| Owed losses found, of 2.02 million | 99.087% | 99.090% |
+| Owed packets decided | 99.970% | 99.970% |
+
+No mix became wrong. But 221001180 and 221002462 had right rows, and are now refused, so the last two lines leave them out. Both have a site with no clock source, all of whose traffic is in tunnels.
+
+These are wrong on both builds. They are not traced, and have no test:
+
+- False loss: 221000270, 561, 899, 981 and 986; 221001961; 221002574, 724, 766 and 952.
+- 221002028 has 5,755 of the wrong rows. Most are missing or extra, and it has false and missed loss, double counts and delays outside their bounds.
+- Short counts and false duplicates: 221002361.
