@@ -54,9 +54,10 @@ The later one also accepts a stopped probe as the reason for a tap that never re
 | Owed packets decided | 99.970% | 99.970% |
 
 No mix became wrong. But 221001180 and 221002462 had right rows, and are now refused, so the last two lines leave them out. Both have a site with no clock source, all of whose traffic is in tunnels.
+The likely cause is eaf61ded, which no longer places a capture by data that two sites both get from elsewhere. It was not bisected.
 
-These are wrong on both builds. They are not traced, and have no test:
+These are wrong on both builds. They are not traced, and some may be limits. All but 221002028 are in `tests/known/mixes`:
 
 - False loss: 221000270, 561, 899, 981 and 986; 221001961; 221002574, 724, 766 and 952.
-- 221002028 has 5,755 of the wrong rows. Most are missing or extra, and it has false and missed loss, double counts and delays outside their bounds.
+- 221002028 has 5,755 of the wrong rows. Most are missing or extra, and it has false and missed loss, double counts and delays outside their bounds. All lie within their stated `time_error_ms`, so it fails only with `--strict-seconds`.
 - Short counts and false duplicates: 221002361.

@@ -17,6 +17,8 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("mixed", "83181812"),
         ("mixed", "83221943"),
         ("mixed", "131000733"),
+        ("mixed", "131003760"),
+        ("mixed", "131003923"),
         ("expiring", "84000252"),
         ("zones", "131000058"),
         ("zones", "131000518"),
@@ -32,6 +34,7 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("routes", "7025"),
         ("routes", "131000066"),
         ("routes", "131000147"),
+        *(("routes", f"131000{end}") for end in (282, 396, 422, 459, 488, 539, 597, 599, 606)),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):
