@@ -3,7 +3,7 @@
 **Problem.** Faults at the reference load, 1,000 probes, the fast tap and long queries had been timed only on a crowded machine, or at a fraction of their size. Any miss could be blamed on the machine.
 
 We ran them on an idle EPYC virtual machine with 32 cores, with 0.6.0 (6e159774) in turn where it can play the load. A fault case takes two to three minutes, so we chose more cases over repeats.
-**Each fault figure is one run.** The fair runs found two regressions that the light ones had not: late seconds starve on 2 cores, and 1,000 probes do not settle on a full machine.
+**Each fault figure is one run.** The fair runs found two regressions that the light ones had not: seconds are far later after a fault, and 1,000 probes do not settle on a full machine. The first was eased, and both remain.
 
 ## Faults
 
@@ -33,8 +33,44 @@ The readers' histories had no violation but lateness. The worst time to final in
                949eaedc  4.9 5.7 101 99 94 6.1 5.3 4.3 3.8 3.8 60 59 4.4 4.8 4.3 4.3 4.1 4.2 4.4 4.1
 
 - **Three collectors of 2 cores are full before any fault.** The one that we looked at took 1.7 to 1.8 cores beside its etcd member, and 0.7.0's calm seconds already took 5 to 7 s. The goal assumed a record 2.5 times cheaper.
-- **0.7.0 then samples less.** We infer that from the share decided, which counts a packet that thinning left out as undecided. We kept no logs.
-- **Seconds that had fallen behind waited while newer ones took 4 s.** They join the backlog, which got no thread until 15 s of calm after a step of thinning.
+- **0.7.0 then samples less.** We infer that from the share decided, which counts a packet that thinning left out as undecided. The logs of later runs bore it out.
+- **Seconds that had fallen behind waited while newer ones took 4 s.** We guessed that they sat in the backlog, which rests after a step of thinning. [Tracing them](starved-seconds.md) found a further cause.
+
+### After the fixes
+
+Two more builds were timed before they were rebased. **A** became 067c0c34, and catches up before it samples more again. **B** became 894bdb80, and also lets no old second wait for a late collector to be on time.
+Neither has 1edfaf13, 72323ab0 or c9cebe84. `LINGER` was 40 to 110. On 4 cores the machine was 67 to 90% busy outside a blackout.
+
+| Case | Cores | Build | p50; p99; max | Live again | Left | Peak MiB | Samples kept | Decided | Against the truth |
+|---|---|---|---|---|---|---|---|---|---|
+| `kill` | 4 | 0.6.0 | 0.95; 2.5; 2.7 | | 0 | 1,009 | All | 99.999% | Right, with one path short of its goals |
+| `kill` | 4 | A | 1.9; 39; 44 | | 0 | 1,209 | 1 in 4 | | Did not finish |
+| `kill` | 4 | B | 3.6; 13; 25 | | 0 | 1,391 | 1 in 4 | 79% | Right |
+| `kill` | 2 | B | 8.6; 39; 47 | | 7,626 | 1,142 | 1 in 4 | 71% | Right |
+| `zone` | 2 | B | 2.2; 4.6; 5.1 | | 0 | 788 | All | 99.999% | Right, with one path short of its goals |
+| `ten-sites` | 2 | A | 3.0; 98; 108 | 7.8 | 38,130 | 944 | 1 in 16 | 47% | Right |
+| `ten-sites` | 2 | B | 3.6; 7.5; 69 | 15.4 | 32,571 | 909 | 1 in 16 | 45% | Right |
+| `ten-sites` | 4 | B | 1.7; 56; 64 | 15.5 | 35,913 | 1,021 | 1 in 2 | 79% | Right |
+| `blackout` | 4 | A | 2.9; 73; 75 | 12.5 | 16,950 | 1,005 | 1 in 2 | 90% | Right |
+| `blackout` | 2 | B | 3.1; 73; 80 | 10.7 | 26,475 | 968 | 1 in 8 | 57% | Right |
+
+Again the only violations were of time. The worst of each 5 s:
+
+    kill       4  A  2.6 2.6 4.6 44 43 38 28 4.5 4.4 4.4
+               4  B  2.6 2.6 4.0 25 14 19 14 9.2 6.8 4.8
+               2  B  5.0 6.9 47 41 43 39 29 24 20 19
+    ten-sites  2  A  6.8 108 104 98 94 89 5.9 5.5 4.7 6.8 6.8 57 6.5 5.7 4.9 4.3 4.4 4.1 4.2 3.6
+               2  B  5.2 5.5 6.8 7.6 7.1 5.9 4.9 4.5 4.5 69 63 55 49 45 44 39 6.0 5.4 5.2 5.2
+               4  B  2.6 2.6 2.6 2.7 3.4 4.3 4.0 4.5 4.3 59 64 50 6.4 5.4 4.6 4.4 4.1 4.7 4.3 4.2
+    blackout   4  A  2.5 2.6 75 74 69 64 52 6.7 6.2 5.8 6.0 5.8 5.3 4.3 4.1
+               2  B  4.8 80 79 74 none 26 57 54 49 5.9 5.9 4.1 4.5 4.7 4.7
+
+- **A wrong guess: 4 cores would be enough.** 0.6.0 ran `kill` just before B on the same machine, and its times did not move. In A, a survivor went from 1.9 cores to 3.4, and stayed there even with a quarter of the samples.
+- **Start with memory.** In every `kill` of 0.7.0 both survivors passed the budget of 1,024 MiB, and `zone`, which keeps time, stays under 800. Shedding for memory may be what makes them late. We did not try a larger budget.
+- **B mended the early seconds of `ten-sites`, and not those around the return.** Live again went from 7.8 s to 15.4 s, in one run each.
+
+Before these, a trial build of 0.7.0 played `blackout` once, at half the load on 2 cores a collector. The machine was so busy that rows were late before the fault.
+It was live again in **14 s**, with the backlog final in **66 s**, a worst time to final of **87 s**, and at most 815 MiB. Some rows were not final by the end, and the check did not finish.
 
 ## 1,000 quiet probes
 
