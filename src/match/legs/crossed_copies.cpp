@@ -16,12 +16,24 @@ NodeSet hubs_after(const Route& route, Node from) {
   return hubs;
 }
 
-/// A copy that outlasts the loss wait is lost, and may be either carrier's.
+auto times_in_order(std::span<const Sighting> sightings) {
+  boost::container::small_vector<Time, 4> times;
+  for (const Sighting& seen : sightings) times.push_back(seen.at());
+  std::ranges::sort(times);
+  return times;
+}
+
+/// A copy that outlasts the loss wait is lost, and may be either carrier's. What came before a copy left is a twin's,
+/// whose departure may lie before the window.
 bool all_came_in_time(const Window& window, std::span<const Sighting> sent, std::span<const Sighting> arrived) {
-  const auto is_timely = [&](const Sighting& left, const Sighting& came) {
-    return came.at() - left.at() + window.slack <= window.loss_wait;
-  };
-  return arrived.size() >= sent.size() && std::ranges::equal(sent, arrived.first(sent.size()), is_timely);
+  const auto arrivals = times_in_order(arrived);
+  auto came = arrivals.begin();
+  for (const Time left : times_in_order(sent)) {
+    came = std::lower_bound(came, arrivals.end(), left - window.slack);
+    if (came == arrivals.end() || *came - left + window.slack > window.loss_wait) return false;
+    ++came;
+  }
+  return true;
 }
 
 void doubt(Packet& packet, bool fare_alike) {

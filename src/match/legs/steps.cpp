@@ -120,8 +120,23 @@ class StepFollower {
       senders.assign(1,
                      {burst.sent.front(), std::nullopt, {.fate = Fate::pending, .is_repeat = burst.sent.size() > 1}});
     }
-    if (senders.size() == 1) add_copies(burst, senders.front());
+    if (senders.size() == 1) {
+      take_swapped_arrival(burst, senders.front());
+      add_copies(burst, senders.front());
+    }
     return senders;
+  }
+
+  /// If a twin went over two carriers, `wan` looked for this one only on its own. The hub shows that it changed them.
+  void take_swapped_arrival(const Burst& burst, Sender& sender) {
+    if (sender.ruling.fate != Fate::lost || burst.on_the_way.empty() || burst.arrived.empty()) return;
+    const Visit& arrival = burst.arrived.front();
+    if (affinity(route_, sender.sent.node(), arrival.node()) >= 0 || book_.is_slow(sender.sent, arrival) ||
+        is_seen_twice(burst) || arrival.at() + window_.slack < burst.on_the_way.back().at() ||
+        book_.later_fragments(arrival) < book_.later_fragments(sender.sent) || arrives_torn(burst, arrival))
+      return;
+    sender.arrival = arrival;
+    sender.ruling.fate = Fate::delivered;
   }
 
   /// `wan` keeps no ruling on a packet that arrived and had no twin in its window, which may be shorter than this one.
@@ -283,8 +298,12 @@ class StepFollower {
     }
     if (arrival == nullptr && follow_past_a_receiver(burst, journey, ruling)) return;
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
-    if (passes_a_hub &&
-        ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) || has_an_unseen_copy(burst)))
+    const bool doubts_the_source = ruling.fate == Fate::unknown && (ruling.blamed & route_.departures()) != 0;
+    const bool has_a_missed_copy = doubts_the_source && burst.arrived.size() > burst.sent.size() &&
+                                   has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
+                                   passes_abreast(route_, burst.on_the_way);
+    if (passes_a_hub && ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) ||
+                         has_an_unseen_copy(burst) || has_a_missed_copy))
       return follow_twins(burst, {sender});
     // A twin may have left while the source was blind, and be what the hub saw.
     if (const Blindness* blind = passes_a_hub && arrival == nullptr ? hiding_a_twin(journey[0], journey[1]) : nullptr) {

@@ -246,6 +246,7 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   Votes votes;
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
+  only_hub_crosses_ = votes.crossed > 0 && votes.astray + votes.shared[1] == 0;
   // Without copies, twins that a hub passed to each other's carriers must be followed whole.
   // A blind far tap hides one copy of each.
   const bool none_arrive = votes.shared[1] == 0 && window_.blindness(window_.to, window_.slots).empty();
@@ -310,13 +311,18 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const auto is_uneven = [&](const Sighting& one) { return frames_on(one) != frames_on(near[0]); };
   const bool may_be_mixed =
       hub_crosses_ && meet_at_a_hub(left | came) && (!left_together || std::ranges::any_of(few, is_uneven));
+  // Where copies are rare, a hub's crossings pass for taps that overlap. But most frames pass each of these alone.
+  const bool are_rare_copies =
+      only_hub_crosses_ && separate && left_together && !is_single(left) && (left & ~exclusive_[0]) == 0;
+  const Taps taps = are_rare_copies ? Taps::separate : *taps_;
+  const bool lacks_a_departure = is_single(left) && far.size() > near.size();
   // Where other packets go over both, each carrier must still count its own.
-  if (may_be_mixed && !(left_together && taps_ == Taps::separate)) return false;
+  if (may_be_mixed && !((left_together || lacks_a_departure) && taps == Taps::separate)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
   const bool left_unseen = blindness_on(came) != nullptr;
-  if (taps_ == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
-  if (strayed && !left_unseen && taps_ != Taps::separate && (!separate || (came & left) == 0)) return false;
+  if (taps == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
+  if (strayed && !left_unseen && taps != Taps::separate && (!separate || (came & left) == 0)) return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
   const Node counted = first_of((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {

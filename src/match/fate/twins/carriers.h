@@ -64,7 +64,8 @@ class Carriers {
   std::vector<Blindness> blind_;  // The near taps, by their own word.
   std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.
   std::optional<Taps> taps_;
-  bool hub_crosses_ = false;  // Packets are seen to change carriers where those meet at a hub.
+  bool hub_crosses_ = false;       // Packets are seen to change carriers where those meet at a hub.
+  bool only_hub_crosses_ = false;  // And nothing else speaks for taps that overlap.
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
