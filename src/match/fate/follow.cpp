@@ -180,7 +180,13 @@ class Follower {
     if (is_single(window_.route.stages[window_.from])) return;
     Carriers carriers(window_, followed_.onward);
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
-    std::erase_if(others_, [&](const Group* group) { return carriers.split(inbound(group), followed_.shares); });
+    const auto splits = [&](const Group* group) { return carriers.split(inbound(group), followed_.shares); };
+    std::erase_if(others_, splits);
+    if (carriers.finds_missed_copies(followed_.shares)) {
+      followed_.shares.clear();
+      pick_out_plain_packets(blocks, {0, INT64_MIN});
+      std::erase_if(others_, splits);
+    }
     const auto is_in_doubt = [](const Share& share) { return share.fate == Fate::unknown; };
     if (carriers.is_unsure() && std::ranges::any_of(followed_.shares, is_in_doubt)) patience_.await_the_whole_wait();
     // Such packets are not plain, and may be all that shows a carrier's delays.
@@ -203,6 +209,7 @@ class Follower {
                   .is_repeat = packet.is_repeat,
                   .blamed = only(packet.sent->node)};
         if (!share.fate && share.hidden_by) packet.give_up(share.hidden_by->reason, share.hidden_by->nodes);
+        if (share.copy_missed_by) packet.give_up(share.copy_missed_by->reason, share.copy_missed_by->nodes);
       }
     }
   }

@@ -235,6 +235,19 @@ class StepFollower {
                                            burst.on_the_way.back().at()) != nullptr;
   }
 
+  /// Whether `wan` gave up on a unicast packet that was seen to leave once, for the sake of the source's taps alone.
+  [[nodiscard]] bool doubts_the_source(const Burst& burst, const Packet& ruling) const {
+    return burst.sent.size() == 1 && ruling.fate == Fate::unknown && ruling.blamed != 0 &&
+           (ruling.blamed & ~route_.departures()) == 0 && !is_multicast(route_, burst.group->flow);
+  }
+
+  /// Whether a hub had it over two carriers, where the source may have missed one of them unawares.
+  [[nodiscard]] bool has_a_missed_copy(const Burst& burst, const Packet& ruling) const {
+    return doubts_the_source(burst, ruling) && passes_abreast(route_, burst.on_the_way) &&
+           (has_copies_apart(burst.on_the_way, 2 * window_.slack) ||
+            has_copies_apart(burst.arrived, in_micros(batch::fold_window)));
+  }
+
   const Blindness* hiding_a_twin(const Visit& sent, const Visit& next) {
     const Blindness* blind =
         itinerary_.ends_blind()[0].find(std::min(sent.at(), next.at() - usual_longest_delay), next.at());
@@ -298,13 +311,15 @@ class StepFollower {
     }
     if (arrival == nullptr && follow_past_a_receiver(burst, journey, ruling)) return;
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
-    const bool doubts_the_source = ruling.fate == Fate::unknown && (ruling.blamed & route_.departures()) != 0;
-    const bool has_a_missed_copy = doubts_the_source && burst.arrived.size() > burst.sent.size() &&
-                                   has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
-                                   passes_abreast(route_, burst.on_the_way);
     if (passes_a_hub && ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) ||
-                         has_an_unseen_copy(burst) || has_a_missed_copy))
+                         has_an_unseen_copy(burst) || has_a_missed_copy(burst, ruling)))
       return follow_twins(burst, {sender});
+    // What the hub saw on another carrier may be a copy that the source missed.
+    if (passes_a_hub && doubts_the_source(burst, ruling) && ruling.blamed != sender.sent.nodes &&
+        journey[1].role == Role::comes && best_affinity(route_, journey[0].nodes, journey[1].nodes) < 0) {
+      book_.add_steps(burst, {journey.front()}, &ruling);
+      return follow_stranger(burst);
+    }
     // A twin may have left while the source was blind, and be what the hub saw.
     if (const Blindness* blind = passes_a_hub && arrival == nullptr ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
       Packet unsure;

@@ -1,6 +1,7 @@
 #include "match/fate/twins/carriers.h"
 
 #include "config/routes.h"
+#include "match/fate/loss/caught.h"
 #include "match/fate/loss/left_group.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
@@ -280,12 +281,41 @@ bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
   return taps_ == Taps::separate;
 }
 
+bool Carriers::finds_missed_copies(const std::list<Share>& shares) {
+  if (shares.empty() || !hub_crosses_ || taps_ != Taps::separate) return false;
+  missing_copies_ = blind_;
+  std::ranges::copy(spells_around(missed_copies(window_, forward_stretch(window_, window_.from, window_.to))),
+                    std::back_inserter(missing_copies_));
+  if (missing_copies_.empty()) return false;
+  for (const Share& share : shares) copying_hosts_.insert(window_.route.track->flow(share.group.flow).src);
+  return true;
+}
+
+const Blindness* Carriers::missing_a_copy(const Group& group, const Sighting& sent) const {
+  const Set own = carrier_of_[sent.node];
+  const Time reach = window_.slack + side_by_side;
+  const auto found = std::ranges::find_if(missing_copies_, [&](const Blindness& span) {
+    const Set other = carrier_of_[first_of(span.nodes)];
+    return (other & at_one_hub_ & ~own) != 0 && span.touches(sent.at() - reach, sent.at() + reach);
+  });
+  return found != missing_copies_.end() && copying_hosts_.contains(window_.route.track->flow(group.flow).src) ? &*found
+                                                                                                              : nullptr;
+}
+
 bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const auto near = group.within(window_.from, window_.slots);
   const auto far = group.within(window_.to, window_.slots);
   const Set left = carriers_of(near);
   const Set came = carriers_of(far);
-  if (left == 0 || is_single(left | came)) return false;
+  if (left == 0) return false;
+  if (const Blindness* span =
+          came != 0 && is_single(left) && meet_at_a_hub(left | came) ? missing_a_copy(group, near[0]) : nullptr) {
+    add_share(group, left, shares);
+    shares.back().fate = Fate::unknown;
+    shares.back().copy_missed_by = *span;
+    return true;
+  }
+  if (is_single(left | came)) return false;
   if (!window_.route.network->multicast.empty() && (came != 0 || far.empty()) &&
       split_multicast(group, left, came, shares))
     return true;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "match/fate/lone.h"
 #include "match/fate/twins/onward.h"
@@ -21,9 +22,10 @@ struct Share {
   /// Set if its own sightings cannot decide it: its tap may only have seen another carrier's frame, or the far stage
   /// does not tell carriers apart.
   std::optional<Fate> fate;
-  std::optional<Blindness> hidden_by;  ///< Another carrier's near tap was blind to what arrived by it.
-  bool may_be_image = false;           ///< Its tap may only have seen the frames that another share counts.
-  bool may_have_strayed = false;       ///< Another carrier has an arrival that may be its own.
+  std::optional<Blindness> hidden_by;       ///< Another carrier's near tap was blind to what arrived by it.
+  std::optional<Blindness> copy_missed_by;  ///< What arrived may be a copy that left unseen, and that a hub swapped.
+  bool may_be_image = false;                ///< Its tap may only have seen the frames that another share counts.
+  bool may_have_strayed = false;            ///< Another carrier has an arrival that may be its own.
 };
 
 class Carriers {
@@ -37,6 +39,9 @@ class Carriers {
   /// lost, and the other have left unseen.
   bool may_be_two_copies(std::span<const PlainPacket> packets);
 
+  /// Whether a hub swaps the copies in `shares`, while a near tap misses some. All groups must then be split anew.
+  bool finds_missed_copies(const std::list<Share>& shares);
+
   /// Later slots could still show how the taps are placed.
   [[nodiscard]] bool is_unsure() const { return taps_ == Taps::unclear; }
 
@@ -49,6 +54,7 @@ class Carriers {
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
   [[nodiscard]] bool meet_at_a_hub(Set carriers) const { return (carriers & ~at_one_hub_) == 0; }
+  [[nodiscard]] const Blindness* missing_a_copy(const Group& group, const Sighting& sent) const;
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   bool split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares);
@@ -63,6 +69,8 @@ class Carriers {
   Set unmatched_ = 0;             // No far probe has their names.
   std::vector<Blindness> blind_;  // The near taps, by their own word.
   std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.
+  std::vector<Blindness> missing_copies_;
+  std::set<Address> copying_hosts_;  // Only if there are such spells.
   std::optional<Taps> taps_;
   bool hub_crosses_ = false;       // Packets are seen to change carriers where those meet at a hub.
   bool only_hub_crosses_ = false;  // And nothing else speaks for taps that overlap.
