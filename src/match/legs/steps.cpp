@@ -473,7 +473,7 @@ class StepFollower {
     const ptrdiff_t sure = std::ranges::count_if(senders, is_sure);
     // A tap's copies could make up for a twin that went another way, or that it missed.
     const auto has_all = [&](const Journey& side) {
-      return all_arrived && frames_in(side) == frames_in(burst.sent) &&
+      return all_arrived && frames_in(side) == frames_in(burst.sent) && !has_two_views(burst, side) &&
              std::ranges::none_of(side, [&](const Visit& one) { return makes_copies(one.node()); });
     };
     const std::vector<Journey> sides = sides_of(burst, journey);
@@ -513,6 +513,16 @@ class StepFollower {
                  all_arrived && !has_an_unseen_copy(burst) &&
                      ((is_one_row && sees_all && passes_on && !may_be_bypassed) || knows_all));
     }
+  }
+
+  /// Whether two taps saw the bytes at once, though the twins all left by one hand-off. That is one frame.
+  [[nodiscard]] bool has_two_views(const Burst& twins, const Journey& side) const {
+    const auto is_elsewhere = [&](const Visit& one) { return one.node() != twins.sent.front().node(); };
+    const auto are_at_once = [&](const Visit& one, const Visit& other) {
+      return one.node() != other.node() && std::abs(one.at() - other.at()) <= in_micros(batch::fold_window);
+    };
+    return std::ranges::none_of(twins.sent, is_elsewhere) &&
+           std::ranges::find_first_of(side, side, are_at_once) != side.end();
   }
 
   [[nodiscard]] bool makes_copies(Node node) const {
