@@ -282,7 +282,7 @@ bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
 }
 
 bool Carriers::finds_missed_copies(const std::list<Share>& shares) {
-  if (shares.empty() || !hub_crosses_ || taps_ != Taps::separate) return false;
+  if (shares.empty() || size_of(at_one_hub_) < 2 || taps_ != Taps::separate) return false;
   missing_copies_ = blind_;
   std::ranges::copy(spells_around(missed_copies(window_, forward_stretch(window_, window_.from, window_.to))),
                     std::back_inserter(missing_copies_));
@@ -298,8 +298,9 @@ const Blindness* Carriers::missing_a_copy(const Group& group, const Sighting& se
     const Set other = carrier_of_[first_of(span.nodes)];
     return (other & at_one_hub_ & ~own) != 0 && span.touches(sent.at() - reach, sent.at() + reach);
   });
-  return found != missing_copies_.end() && copying_hosts_.contains(window_.route.track->flow(group.flow).src) ? &*found
-                                                                                                              : nullptr;
+  if (found == missing_copies_.end()) return nullptr;
+  const bool most_are_copied = (own & exclusive_[0]) == 0;
+  return most_are_copied || copying_hosts_.contains(window_.route.track->flow(group.flow).src) ? &*found : nullptr;
 }
 
 bool Carriers::split(const Group& group, std::list<Share>& shares) {
@@ -308,8 +309,9 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const Set left = carriers_of(near);
   const Set came = carriers_of(far);
   if (left == 0) return false;
-  if (const Blindness* span =
-          came != 0 && is_single(left) && meet_at_a_hub(left | came) ? missing_a_copy(group, near[0]) : nullptr) {
+  const bool may_be_swapped =
+      came != 0 && is_single(left) && meet_at_a_hub(left | came) && (hub_crosses_ || (came & left) == 0);
+  if (const Blindness* span = may_be_swapped ? missing_a_copy(group, near[0]) : nullptr) {
     add_share(group, left, shares);
     shares.back().fate = Fate::unknown;
     shares.back().copy_missed_by = *span;
