@@ -171,13 +171,15 @@ Feeders::Traces Itinerary::trace_groups() {
   return traces;
 }
 
-/// A flow that is always sent over two carriers has no plain journey to show the second copy's roles.
-void Itinerary::learn_from_copies(const Burst& burst) {
+/// A flow that is always sent over two carriers has no plain journey to show the second copy's roles. False
+/// if its sightings do not fit a copy on each.
+bool Itinerary::learn_from_copies(const Burst& burst) {
   const std::vector<CopyStep> steps = trace_copies(route_, slack_, burst.sent, burst.on_the_way, burst.arrived);
   for (const CopyStep& step : steps) {
     if (route_.on_the_way.contains(step.from.node()) && step.end != CopyStep::End::missing)
       customs_.learn_role(burst.group->flow, step.from);
   }
+  return !steps.empty();
 }
 
 /// False unless its journey is plain and whole.
@@ -202,7 +204,12 @@ void Itinerary::survey() {
   const auto look = [&](const Group* at_ends, const Group* passing) {
     if (survey_plain({at_ends, passing})) return;
     Burst burst = gather(at_ends, passing);
-    if (burst.sent.size() > 1) learn_from_copies(burst);
+    // Copies that all ended in a hub would pass for one packet that it bridged.
+    if (burst.sent.size() > 1 && learn_from_copies(burst) && is_seen_abreast_once(route_, burst.on_the_way)) {
+      if (shedding_.keeps(*burst.group, *burst.sent.front().seen))
+        slowest_ = std::max(slowest_, burst.on_the_way.back().at() - burst.sent.back().at());
+      return;
+    }
     const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
     const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
     if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;

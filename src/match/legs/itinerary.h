@@ -74,7 +74,7 @@ class Itinerary {
   void survey();
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
-  void learn_from_copies(const Burst& burst);
+  [[nodiscard]] bool learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
   [[nodiscard]] bool began_at_a_hub(const Burst& burst, const Journey& journey);
