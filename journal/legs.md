@@ -155,6 +155,31 @@ Three runs with two hubs put a unicast packet in a leg instead of a transit, and
 | `routes` seeds 131000071, 127 and 191 | Before a group moved to a hub, a blind tap made the hub's own copies transits | The blind side must lead to the arrival, and a blind source needs an earlier transit |
 | `routes` seeds 7007 and 7025 | The hub dropped a flow's first packet after the move | None. The last direct packet, lost, gives the same captures. A `repeat` in the transit was argued, and is an extra row in that second truth. |
 
+## Copies over two carriers, through a hub
+
+Each mix in the first table is in `tests/system/mended_mixes`.
+
+| Mix | What went wrong | Remedy |
+|---|---|---|
+| 231000131 | A packet left by one carrier and its twin by both, so `wan` sought it only on its own. The legs read that ruling before `wan` doubts it: false loss on the last leg, in 12 of 12 seeds. | The hub's sightings lead to its arrival: 0 of 12 |
+| The same | The arrival of a twin from before the window vouched for a lost copy in `wan` | Each copy needs an arrival after it left |
+| 231000146 | Two taps' views of one frame made up the count for a twin that went direct: 6 of 12 seeds | They are one twin: 0 of 12 |
+| 231000377 | Where copies are rare, a hub's crossings passed for overlapping taps, and two copies were one packet: 13 of 60 seeds | Taps that see most frames alone count their own: 3 of 60 |
+| 231000355, 241001275 | A copy that the source missed was a duplicate, or stood in for the other, which was lost: 964 wrong rows in 12 seeds of the first | It is unknown while the tap leaks: 18 rows, in 3 seeds. Decided packets fell from 94.65% to 94.26%, and the loss found stayed at 55.46%. |
+| 241000832, 241001314 | Both copies died in the hub, and the survey learnt from them that it bridges. That gave extra legs, and blamed healthy taps. | Sightings that fit a copy on each carrier teach no bridge |
+
+The first check of arrivals took a group's sightings to be in order of time. It cost 0.07% of decided packets, and a shortcut on top of it hid losses in 148 rows. With the times sorted it costs 0.001%.
+
+| Mixes of `mix.py --routes 1`, before and after | With a wrong row | Owed losses found | Owed packets decided |
+|---|---|---|---|
+| 400 from 231000000, tuned to | 17, 13 | 98.473%, the same | 99.865%, the same |
+| The 107 with a hub and copies among 2,500 from 241000000, tuned to | 15, 5 | 93.96%, 94.52% | 99.353%, 99.377% |
+| The 116 such from 242000000, not tuned to | 18, 12 | 95.98%, 96.37% | 99.683%, 99.699% |
+
+No mix has more wrong rows than before. Twelve of the 17 that are left in the last two sets have false duplicates, and 242001871 has false loss. None is traced. Seven are in `tests/known/mixes`.
+
+231000187 is traced and not mended. A hub turns packets round, and its mirror's late copy of a coming has the going's hop limit, so the next leg has a repeat too many.
+
 ## Circuits
 
 Dropping the slices of a hand-off that the file says a path cannot use would make a misspelt circuit read as total loss. So a verdict does without such a probe only while it holds no slice of the lane from it.
