@@ -129,3 +129,11 @@ These are the collectors' CPU seconds on that lane, in alternate runs of 30 s on
 | 17, 15, 18 | 6, 9, 12 | 4, in one run |
 
 The largest cost left is that no translated group is regular, so every search for irregular ones reads them all. That is about a quarter of the time.
+
+## The counted work after wider digests
+
+5905ffd3 by itself took the `busy` load's probe bytes from 1,019,942 to 1,102,552, or 8% more.
+
+5b8b298f renewed the record, and its message wrongly lays the rise of "parts loaded", from 712 to 854, to that commit too. Bisection gives 1b184a98, which caps a query's input.
+Across that commit the bytes read are the same, and the instructions in those calls go from 1,168,952 to 1,167,496. So it adds no work.
+Probably callgrind attributes the calls differently in the recompiled loop. That was not traced.
