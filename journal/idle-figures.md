@@ -66,11 +66,45 @@ Again the only violations were of time. The worst of each 5 s:
                2  B  4.8 80 79 74 none 26 57 54 49 5.9 5.9 4.1 4.5 4.7 4.7
 
 - **A wrong guess: 4 cores would be enough.** 0.6.0 ran `kill` just before B on the same machine, and its times did not move. In A, a survivor went from 1.9 cores to 3.4, and stayed there even with a quarter of the samples.
-- **Start with memory.** In every `kill` of 0.7.0 both survivors passed the budget of 1,024 MiB, and `zone`, which keeps time, stays under 800. Shedding for memory may be what makes them late. We did not try a larger budget.
+- **Start with memory.** In every `kill` of 0.7.0 both survivors passed the budget of 1,024 MiB, and `zone`, which keeps time, stays under 800. [Later runs](#the-causes) bore that out for `kill`, and not for `ten-sites`.
 - **B mended the early seconds of `ten-sites`, and not those around the return.** Live again went from 7.8 s to 15.4 s, in one run each.
 
 Before these, a trial build of 0.7.0 played `blackout` once, at half the load on 2 cores a collector. The machine was so busy that rows were late before the fault.
 It was live again in **14 s**, with the backlog final in **66 s**, a worst time to final of **87 s**, and at most 815 MiB. Some rows were not final by the end, and the check did not finish.
+
+### The causes
+
+We gave 70e9fed2 a trace of each second, and switches that each turn one mechanism off. Neither is kept. For 2 GiB, add `--most-mib 2048` to the `case` command in `rehearse`.
+Each row is one run with `CORES=4 DISK=8g`. `LINGER` was only 20 or 28, so **no check against the truth finished**. The kernel's cores are those of one collector after the kill.
+
+| Case | GiB | Turned off | p50; p99; max | Live again | Left | Peak MiB | Samples kept | Kernel's cores |
+|---|---|---|---|---|---|---|---|---|
+| `kill` | 1 | Nothing | 10; 43; 55 | | 6,459 | 1,244 | 1 in 4 | 0.6 to 1.2 |
+| `kill` | 2 | Nothing | 2.1; 4.3; **4.6** | | 0 | 1,269 | All | 0.4 |
+| `kill` | 2 | Nothing | 0.93; 3.4; **3.7** | | 0 | 1,181 | All | Not read |
+| `kill` | 1 | Turns | 4.1; 9.4; 10.6 | | 0 | 1,208 | 1 in 2 | 0.5 to 0.8 |
+| `kill` | 1 | Turns, all but one purge a second, and the ban on huge pages | 4.4; 13; 17 | | 0 | 1,117 | 1 in 2 | 0.5 to 0.6 |
+| `ten-sites` | 1 | Nothing | 1.5; 26; 65 | 6.9 | 61,752 | 1,094 | All | |
+| `ten-sites` | 2 | Nothing | 1.3; 17; 56 | 9.8 | 64,092 | 1,353 | All | |
+| `ten-sites` | 1 | Turns | 1.4; 17; 51 | 9.1 | 29,235 | 1,273 | 1 in 4 | |
+| `ten-sites` | 2 | Word of late scouts | 1.3; 3.4; **4.2** | 4.9 | 50,844 | 1,412 | All | |
+
+The host was busy at first. Our cores waited 289 s for it over the first two rows, 50 s over the fourth and fifth, and under 9 s in any other run. The first was late even before its fault, so it overstates the regression.
+It also had **917 of `stream_skipped`**. A stream that ends over 10 s behind counts as that too, and we did not keep the record that would tell the two apart. All other violations were of time, and `kill` with 2 GiB had none.
+
+**In `kill`, the survivors do not fit in 1 GiB, and saving memory takes the time that they need.**
+
+- A survivor's live joins grow from 280 MiB to between 410 and 520. Within 5 s the process passes the 957 MiB at which joins are dropped, even in the run that never lagged.
+- Up to 23 shards then [take turns](memory-budget.md), and read their input again each second. A turn ends only once its shard has caught up, so a late shard frees nothing. Their joins grew to 646 MiB.
+- There is little time for that. In the slower run with 2 GiB, a survivor took 3.4 of its 4 cores and stayed 2 to 3 s behind.
+- Thinning is a result. It began 10 s or more after the kill, so we were wrong to suspect that a failover's brief lag sets it off.
+
+**In `ten-sites`, healthy paths wait for [late scouts](late-scouts.md), which 0.6.0 did not do.** Memory was a wrong guess here.
+From the return on, the traced collector was up to 5 s behind, and its scouts were overdue most of the time. Every probe is then told, and any row with a missing packet waits until its seconds have been scouted.
+Meanwhile the backlog got at most 0.3 of a thread for 30 s. By reading the code, its unread seconds count as unscouted, which would explain why the seconds around the return wait longest.
+
+**We changed nothing.** Without turns, `kill` still missed the 10 s, thinned and passed its budget. Without word of late scouts, a leaky tap gives false loss.
+Two things are left to try: make a survivor about 250 MiB smaller, and scout the seconds that hold up a review ahead of the rest of the backlog.
 
 ## 1,000 quiet probes
 
