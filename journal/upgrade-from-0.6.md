@@ -13,3 +13,14 @@ The first try at the new claim read the rows at once, and saw 17 of the 57. It n
 
 A report that 0.6.0 made gave "24 of 24 lines do not match the sums", since it lacks the newer columns. That reads as tampering.
 The test had only removed `network_version` from a new report. `verify` now refuses such a report and names the cause.
+
+## The earlier finds
+
+At 987c8e6a, on a busy machine, all 22 scripts from 0.6.0's trial hold, and 90 of the 94 older ones.
+
+| Script | Outcome |
+|---|---|
+| storage-3 | [Broken in one run of nine](bugs/storage-3.md) |
+| readers-7 | No verdict. It waits for seconds to expire, but six replayed hours now fill less than one page of blocks. A copy that replays twenty hours holds. |
+| alerts-3 | No verdict. It needs a NAT to make packets unknown, and those are now paired. |
+| readers-8 | No verdict, and it was not required to hold |

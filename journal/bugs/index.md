@@ -36,6 +36,7 @@ The tests are in `tests/known`.
 | [auto](../promises-under-faults.md#finds) | Some thin paths fall short of their goals under automatic rates | `auto-*.toml` |
 | [held-reviews](../promises-under-faults.md#finds) | A hub's backlog delays paths between other sites | `test_held_reviews_…`, only with `REHEARSE=1` |
 | [early-legs](../promises-under-faults.md#finds) | Legs once turned final 46 ms before their `wan` | None |
+| [storage-3](storage-3.md) | Catching up on nearly full disks pauses | None |
 | [idle-figures](../idle-figures.md#faults) | Faults at the reference load, and 1,000 probes, delay results more than in 0.6.0 | `bench/machines/rehearse OUT kill`, on an idle machine |
 
 ## Fixed
