@@ -89,6 +89,10 @@ std::string blame_end(const config::Network& network, std::span<const Timeline> 
 
 std::string blame(const config::Network& network, std::span<const Timeline> timelines, const Consistent& solved,
                   End from, End to) {
+  if (const NodeSet outvoted = outvoted_sources(timelines); outvoted.any()) {
+    return fmt::format("the clock source of {} is far from the collectors' time, and other sources are not: check it",
+                       names_of(timelines, outvoted));
+  }
   const Doubts& doubts = solved.graph.doubts();
   if (doubts.anchors.any() || doubts.min_delays || doubts.rates.any()) return blame_contradiction(timelines, solved);
   // An end within its half of the limit is not at fault.

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "clock/site_memo.h"
+#include "packet/digest.h"
 
 namespace sojourn::clock {
 namespace {
@@ -68,6 +69,9 @@ struct Hop {
   std::array<uint32_t, 2> sightings{};
   Crossing crossing;  ///< From the edge to the hand-off.
   batch::Direction direction = batch::Direction::outbound;
+  bool is_unfit = false;
+
+  [[nodiscard]] bool is_one_packet() const { return sightings[0] == 1 && sightings[1] == 1 && !is_unfit; }
 };
 
 bool is_edge(const Timeline* timeline) { return timeline->probe().position == config::Position::edge; }
@@ -124,6 +128,42 @@ bool has_inbound_copies(Site site) {
   return false;
 }
 
+/// A NAT changes the end of each digest, so the hand-off beyond it shares too few with the edges to time a hop. Adds
+/// the packets of such hand-offs by the part that a NAT leaves alone. Other flows may carry the same bytes, so all of
+/// the site's samples with that part count as sightings.
+void add_translated_hops(Site site, size_t depth, std::vector<Hop>& hops) {
+  std::vector<size_t> shared(site.size());
+  for (const Hop& hop : hops) shared[hop.crossing.to] += hop.is_one_packet() ? 1 : 0;
+  boost::unordered_flat_map<uint64_t, size_t> places;
+  for (size_t node = 0; node < site.size(); ++node) {
+    if (is_edge(site[node]) || shared[node] >= least_hop_samples) continue;
+    for_each_hop_sample(*site[node], depth, [&](Slot slot, const batch::HopSample& sample) {
+      if (!places.try_emplace(packet::portable_part_of(sample.digest), hops.size()).second) return;
+      hops.push_back({.digest = sample.digest,
+                      .crossing = {.to = static_cast<Node>(node), .received = {slot, sample.offset_us}},
+                      .direction = sample.direction});
+    });
+  }
+  const auto note = [&](size_t node, Slot slot, const batch::HopSample& sample) {
+    const auto place = places.find(packet::portable_part_of(sample.digest));
+    if (place == places.end()) return;
+    Hop& hop = hops[place->second];
+    ++hop.sightings[is_edge(site[node]) ? 0 : 1];
+    if (!is_edge(site[node])) return;
+    hop.crossing.from = node;
+    hop.crossing.sent = {slot, sample.offset_us};
+    hop.is_unfit |= sample.digest == hop.digest || sample.direction != hop.direction || sample.repeated ||
+                    may_follow_a_missed_twin(*site[node]->header(slot), sample.offset_us);
+  };
+  for (size_t node = 0; node < site.size() && !places.empty(); ++node) {
+    for (Slot slot = site[node]->slots().begin; slot < site[node]->slots().end; ++slot) {
+      const batch::Header* header = site[node]->header(slot);
+      if (header == nullptr) continue;
+      for (const batch::HopSample& sample : header->hop_samples) note(node, slot, sample);
+    }
+  }
+}
+
 std::vector<Crossing> join(Site site, size_t depth) {
   size_t most = 0;
   for (const Timeline* timeline : site) {
@@ -157,11 +197,12 @@ std::vector<Crossing> join(Site site, size_t depth) {
       });
     }
   }
+  add_translated_hops(site, depth, hops);
   const bool has_copies = depth > 1 && has_inbound_copies(site);
   std::vector<Crossing> joined;
   joined.reserve(hops.size());
   for (const Hop& hop : std::span(hops).subspan(1)) {
-    if (hop.sightings[0] != 1 || hop.sightings[1] != 1) continue;
+    if (!hop.is_one_packet()) continue;
     const auto& [edge, handoff, at_edge, at_handoff] = hop.crossing;
     const bool outbound = hop.direction == batch::Direction::outbound;
     const Crossing crossing = outbound ? hop.crossing : Crossing{handoff, edge, at_handoff, at_edge};

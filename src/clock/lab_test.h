@@ -28,6 +28,8 @@ class Lab {
     double slew_for = 0;
     double stamp_error = 0;  ///< Either way, as from a NIC's clock.
     Span sees{-unbounded, unbounded};
+    batch::Concord concord = batch::Concord::unknown;
+    bool is_beyond_nat = false;
   };
 
   struct Link {
@@ -181,6 +183,7 @@ class Lab {
                                     .axis_error = nanos(clock.tap.axis_error)};
       const double lateness = clock.tap.software_stamps ? 20 : 0;
       evidence.stamp_lateness = nanos(lateness);
+      evidence.concord = clock.tap.concord;
       evidence.stamp_error = nanos(clock.tap.stamp_error);
       if (clock.tap.step_noticed) {
         const double before = clock.reading(clock.tap.step_at - 1);
@@ -247,7 +250,8 @@ class Lab {
                                                                                          : batch::Direction::inbound;
     for (const auto& [node, stamp] :
          {std::pair(crossing.from, crossing.sent), std::pair(crossing.to, crossing.received)}) {
-      headers_[node][stamp.slot - slots_.begin].hop_samples.push_back({digest, stamp.offset_us, direction});
+      const uint64_t seen_as = clocks_[node].tap.is_beyond_nat ? digest ^ 0x2abcd : digest;
+      headers_[node][stamp.slot - slots_.begin].hop_samples.push_back({seen_as, stamp.offset_us, direction});
     }
   }
 

@@ -34,9 +34,7 @@ bool breaks_causality(const config::Network& network, std::span<const Timeline> 
 /// The usual case, which needs no graph: every probe stands alone, and no packet says otherwise.
 bool anchors_suffice(const config::Network& network, Second second, std::span<const Timeline> timelines,
                      std::span<const Crossing> crossings) {
-  if (!std::ranges::all_of(timelines, &Timeline::stands_alone) ||
-      std::ranges::any_of(timelines, &Timeline::is_contradicted))
-    return false;
+  if (!std::ranges::all_of(timelines, &Timeline::stands_alone) || disputed_sources(timelines).any()) return false;
   // A packet that takes this long on the axis cannot contradict anything, which spares nearly all a closer look.
   boost::container::small_vector<int64_t, 16> safe_delays_us;
   for (const Timeline& from : timelines) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 namespace sojourn::clock {
 namespace {
@@ -21,6 +22,19 @@ Doubts with_lone_suspects(Doubts doubts, NodeSet Doubts::*claims, const NodeSet&
   return doubts;
 }
 
+/// A site's probes may share one receiver, and then bear each other out. Gives the sources of each site that can be the
+/// cause together, though none is among the `lone` suspects.
+NodeSet suspect_sites(std::span<const Timeline> timelines, const NodeSet& lone, const Test& consistent) {
+  std::map<config::SiteId, NodeSet> sites;
+  for (size_t node = 0; node < timelines.size(); ++node)
+    sites[timelines[node].probe().site][node] = timelines[node].has_anchors();
+  NodeSet suspects;
+  for (const auto& [site, sources] : sites) {
+    if (sources.count() > 1 && (sources & lone).none() && consistent({.anchors = sources})) suspects |= sources;
+  }
+  return suspects;
+}
+
 Doubts choose_doubts(std::span<const Timeline> timelines, bool has_min_delays, const Test& consistent) {
   NodeSet everyone;
   NodeSet anchored;
@@ -29,6 +43,7 @@ Doubts choose_doubts(std::span<const Timeline> timelines, bool has_min_delays, c
     anchored[node] = timelines[node].has_anchors();
   }
   Doubts lone = with_lone_suspects({}, &Doubts::anchors, anchored, consistent);
+  lone.anchors |= suspect_sites(timelines, lone.anchors, consistent);
   lone.min_delays = has_min_delays && consistent({.min_delays = true});
   if (consistent(lone)) return lone;
 
@@ -44,14 +59,42 @@ Doubts choose_doubts(std::span<const Timeline> timelines, bool has_min_delays, c
   return {.anchors = anchored, .rates = everyone};
 }
 
+bool differs(const batch::Header* header) {
+  return header != nullptr && header->clock.concord == batch::Concord::differs;
+}
+
+/// With an anchor, `axis_assumed` marks a dispute that may be too new to count as a difference.
+bool has_undisputed_source(const batch::Header* header) {
+  return header != nullptr && header->clock.anchor && !header->clock.axis_assumed && !differs(header);
+}
+
 }  // namespace
+
+NodeSet outvoted_sources(std::span<const Timeline> timelines) {
+  NodeSet outvoted;
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    const Timeline& one = timelines[node];
+    for (Slot slot = one.slots().begin; slot < one.slots().end; ++slot) {
+      const auto outvotes = [&](const Timeline& other) { return has_undisputed_source(other.header(slot)); };
+      if (differs(one.header(slot)) && std::ranges::any_of(timelines, outvotes)) outvoted.set(node);
+    }
+  }
+  return outvoted;
+}
+
+NodeSet disputed_sources(std::span<const Timeline> timelines) {
+  NodeSet disputed = outvoted_sources(timelines);
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    if (timelines[node].is_contradicted()) disputed.set(node);
+  }
+  return disputed;
+}
 
 Consistent consistent_graph(const config::Network& network, std::span<const Timeline> timelines,
                             const Traffic& traffic) {
   Graph trusting(network, timelines, traffic, {});
   const Us contradiction = trusting.contradiction();
-  NodeSet known;
-  for (size_t node = 0; node < timelines.size(); ++node) known[node] = timelines[node].is_contradicted();
+  const NodeSet known = disputed_sources(timelines);
   if (contradiction == 0 && known.none()) return {std::move(trusting)};
   const bool has_min_delays = std::ranges::any_of(traffic, [&](const auto& entry) {
     return min_delay_between(network, timelines[entry.first.first], timelines[entry.first.second]) > 0;

@@ -76,16 +76,6 @@ Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t ve
   return offsets;
 }
 
-/// Whether the first one's source disputes the collectors' time while the other's confirms it. One of them is wrong.
-bool are_at_odds(const Timeline& one, const Timeline& other) {
-  for (Slot slot = one.slots().begin; slot < one.slots().end; ++slot) {
-    if (one.header(slot) != nullptr && one.header(slot)->clock.concord == batch::Concord::differs &&
-        other.header(slot) != nullptr && other.header(slot)->clock.concord == batch::Concord::agrees)
-      return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
@@ -248,13 +238,6 @@ Timed Timekeeper::time(Node from, Node to) {
   Timed timed{.bound = {.variation_error = rounded_up(method.wobble())},
               .stopwatch = {&method.departure->ruler, &method.arrival->ruler}};
   if (!graph.pinned(from) || !graph.pinned(to)) confine(timed.stopwatch, from, to, passage);
-  for (const auto& [one, other] : {std::pair(from, to), std::pair(to, from)}) {
-    if (graph.doubts().anchors.any() || !are_at_odds(timelines_[one], timelines_[other])) continue;
-    timed.bound.blame =
-        fmt::format("the clock source of {} is far from the collectors' time, and that of {} is not: check it",
-                    timelines_[one].probe().name, timelines_[other].probe().name);
-    return timed;
-  }
   if (method.error() != unbounded) {
     timed.bound.delay_error = rounded_up(method.error());
     timed.bound.basis = std::max(method.departure->basis, method.arrival->basis);

@@ -243,7 +243,8 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
       if (segment == Segment::wan && route.on_the_way != 0) wan_awaits = judged.awaited;
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
-      add_blame(judgement.clock_blame[direction], judged.clock_blame);
+      // Where records are still missing, so may be the source that a good clock borrows.
+      if (judged.verdict.settled) add_blame(judgement.clock_blame[direction], judged.clock_blame);
       verdict = std::move(judged.verdict);
     }
     const SegmentSet own = segments_in_direction(direction);

@@ -153,7 +153,8 @@ Finding check_clock(const config::ClockSettings& clock) {
                   ? "start chronyd, and give it a GNSS, PTP or NTP source that `chronyc sources` shows as selected"
                   : fmt::format("start the program that writes {}, and let this user read it", clock.path)};
     }
-    error += reading->error;
+    const Nanos age = reading->read_at.value_or(reading->as_of) - reading->as_of;
+    error += reading->error + drift_over(age, clock.holdover_drift_ppm);
   }
   const std::string text = fmt::format("within {} us of true time{}", std::chrono::ceil<Micros>(error).count(),
                                        clock.source == config::ClockSource::declared ? ", as declared" : "");

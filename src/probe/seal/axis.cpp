@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "batch/software_stamps.h"
 
 namespace sojourn::probe {
@@ -22,7 +24,11 @@ constexpr Nanos answer_patience = 1500ms;
 }  // namespace
 
 Axis::Axis(const config::ClockSettings& settings, packet::CaptureKind capture)
-    : settings_(settings), capture_(capture), source_(settings), collectors_(settings.max_drift_ppm) {}
+    : settings_(settings),
+      capture_(capture),
+      source_(settings),
+      file_lines_(settings),
+      collectors_(settings.max_drift_ppm) {}
 
 void Axis::observe(HostTime now) {
   now_ = now;
@@ -36,10 +42,18 @@ std::optional<Stretch> Axis::observe(const Result<SourceReading>& reading, const
     return std::nullopt;
   }
   source_answered_ = now_.steady;
-  const Nanos time = reading->as_of + progress.shift;
-  const std::optional<Nanos> jumped_since = source_.add({time, reading->offset - progress.shift, reading->error});
+  const SourceReading current = brought_up_to_date(*reading);
+  const Nanos time = current.as_of + progress.shift;
+  const std::optional<Nanos> jumped_since = source_.add({time, current.offset - progress.shift, current.error});
   if (const auto anchor = source_.anchor(time, time)) last_anchor_ = {time, anchor->offset_at_start, anchor->error};
   return jumped_since ? std::optional(Stretch{*jumped_since, time}) : std::nullopt;
+}
+
+SourceReading Axis::brought_up_to_date(const SourceReading& reading) {
+  if (!reading.read_at) return reading;
+  if (reading.as_of < std::exchange(last_line_as_of_, reading.as_of)) file_lines_.forget();
+  file_lines_.add(reading);
+  return file_lines_.carried(reading, *reading.read_at);
 }
 
 std::optional<Nanos> Axis::checked_until(const Progress& progress) const {
@@ -53,6 +67,7 @@ void Axis::reconfigure(const config::ClockSettings& settings) {
   drift_changed_ = settings.max_drift_ppm != settings_.max_drift_ppm;
   if (!declaration_changed_) settings_.max_error = settings.max_error;
   source_.reconfigure(settings);
+  file_lines_.reconfigure(settings);
 }
 
 std::optional<Offset> Axis::offset_at(Nanos time, const Progress& progress) const {
@@ -107,12 +122,22 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
   clock.axis_assumed = clock.anchor ? disputed : is_assumed();
-  if (clock.anchor && capture_ != packet::CaptureKind::file) {
-    if (collectors_miss_ <= 0ns && collectors_.is_fresh(now_.steady)) clock.concord = batch::Concord::agrees;
-    if (collectors_miss_ > tolerated_miss && collectors_.is_fresh(now_.steady) && collectors_.is_lasting())
-      clock.concord = batch::Concord::differs;
-  }
+  if (clock.anchor && capture_ != packet::CaptureKind::file) clock.concord = update_concord();
   if (!disputed) clock.axis_error += room;
+}
+
+batch::Concord Axis::update_concord() {
+  const bool is_fresh = collectors_.is_fresh(now_.steady);
+  if (collectors_miss_ > tolerated_miss) {
+    // A source that has agreed outweighs the collectors' passing mistake. After a start, nothing speaks for it.
+    differs_ |= collectors_.is_lasting() || (!has_agreed_ && !collectors_.is_unconfirmed());
+  } else if (is_fresh) {
+    differs_ = false;
+  }
+  if (differs_) return batch::Concord::differs;
+  if (collectors_miss_ > 0ns || !is_fresh) return batch::Concord::unknown;
+  has_agreed_ = true;
+  return batch::Concord::agrees;
 }
 
 void Axis::describe_source(batch::ClockEvidence& clock) const {

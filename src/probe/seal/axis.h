@@ -40,6 +40,10 @@ class Axis {
  private:
   [[nodiscard]] bool declared() const { return settings_.source == config::ClockSource::declared; }
   [[nodiscard]] bool declaration_holds() const { return declared() && !declaration_changed_; }
+  /// Carries a clock file's line to the time when it was read, at the rate that the lines before it show.
+  [[nodiscard]] SourceReading brought_up_to_date(const SourceReading& reading);
+  /// A difference from the collectors stands until they are heard to bear the source out. Their silence ends none.
+  [[nodiscard]] batch::Concord update_concord();
   void describe_source(batch::ClockEvidence& clock) const;
   /// By how much the collectors' time surely misses the anchor's, beyond what every probe allows for.
   [[nodiscard]] Nanos collectors_miss(const batch::Anchor& anchor, const Progress& progress) const;
@@ -49,12 +53,16 @@ class Axis {
   bool declaration_changed_ = false;
   bool drift_changed_ = false;
   Holdover source_;
+  Holdover file_lines_;  ///< Only for the system clock's rate, which a daemon may steer away from the own clock's.
+  Nanos last_line_as_of_{};
   std::optional<SourceReading> last_anchor_;  ///< Stands in if the source is distrusted before any collector is heard.
   CollectorTime collectors_;
   std::optional<Nanos> steady_to_wall_;
   HostTime now_;
   std::optional<Nanos> source_answered_;  ///< On the steady clock.
   Nanos collectors_miss_{};               ///< As of the last batch.
+  bool differs_ = false;
+  bool has_agreed_ = false;
 };
 
 }  // namespace sojourn::probe

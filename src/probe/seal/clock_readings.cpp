@@ -93,8 +93,9 @@ Result<std::string> read_text_in_time(const std::string& path) {
 Result<SourceReading> read_clock_file(const config::ClockSettings& settings) {
   const auto text = read_text_in_time(settings.path);
   SOJOURN_TRY(text);
-  return parse_clock_file(*text, read_clock(CLOCK_REALTIME), settings.holdover_drift_ppm)
-      .map_error([&](const Error& error) { return Error{fmt::format("{}: {}", settings.path, error.message)}; });
+  return parse_clock_file(*text, read_clock(CLOCK_REALTIME)).map_error([&](const Error& error) {
+    return Error{fmt::format("{}: {}", settings.path, error.message)};
+  });
 }
 
 }  // namespace
@@ -163,7 +164,7 @@ Nanos parse_chrony_poll(std::string_view sources) {
   return 0ns;
 }
 
-Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm) {
+Result<SourceReading> parse_clock_file(std::string_view text, Nanos now) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   std::vector<std::string> fields = fields_of(text, " \t\r\n");
   std::erase(fields, "");
@@ -176,7 +177,7 @@ Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double 
   }
   const auto [offset, bound, as_of, expires] = std::tuple(values[0], values[1], values[2], values[3]);
   if (now > expires) return fail("the reading expired {} s ago: is its writer running?", (now - expires) / 1s);
-  return SourceReading{now, offset, bound + drift_over(now - as_of, drift_ppm)};
+  return SourceReading{as_of, offset, bound, now};
 }
 
 Result<SourceReading> read_clock_source(const config::ClockSettings& settings) {

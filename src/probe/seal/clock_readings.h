@@ -31,6 +31,7 @@ struct SourceReading {
   Nanos as_of{};
   Nanos offset{};
   Nanos error{};
+  std::optional<Nanos> read_at;  ///< For a clock file, whose line may be old by then.
 };
 
 /// Asks chrony, or reads the clock file. Blocks for up to a second. Fails if the source has no current time to give.
@@ -44,7 +45,7 @@ struct SourceReading {
                                                           Nanos poll = {});
 /// From the output of `chronyc -c sources`: how often the selected source is asked, or 0 unless it answered last time.
 [[nodiscard]] Nanos parse_chrony_poll(std::string_view sources);
-[[nodiscard]] Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm);
+[[nodiscard]] Result<SourceReading> parse_clock_file(std::string_view text, Nanos now);
 
 /// How far a clock moves in `time` if its rate is off by `ppm`, rounded up.
 [[nodiscard]] inline Nanos drift_over(Nanos time, double ppm) {

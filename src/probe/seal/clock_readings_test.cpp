@@ -67,21 +67,23 @@ TEST(Chrony, AfterABurstASourceIsNotLostBeforeItsNextPoll) {
   EXPECT_EQ(parse_chrony_poll("506 Cannot talk to daemon\n"), 0s);
 }
 
-TEST(ClockFile, IsAgedToThePresent) {
+TEST(ClockFile, KeepsTheTimeOfItsLine) {
   for (const char* text : {"sojourn-clock-1 -37.000000001 0.000010 1767225598 1767225603\n",
                            "\xEF\xBB\xBFsojourn-clock-1\t-37.000000001  1e-5 +1767225598.0 1767225603\r\n\r\n"}) {
-    const SourceReading reading = or_throw(parse_clock_file(text, now, 5));
+    const SourceReading reading = or_throw(parse_clock_file(text, now));
     EXPECT_EQ(reading.offset, -37s - 1ns);
-    EXPECT_NEAR(reading.error.count(), 20'000, 1);
+    EXPECT_EQ(reading.error, 10us);
+    EXPECT_EQ(reading.as_of, now - 2s);
+    EXPECT_EQ(reading.read_at, now);
   }
 }
 
 TEST(ClockFile, MistakesAreNamed) {
-  EXPECT_THAT(parse_clock_file("sojourn-clock-1 0 0 1767225500 1767225590", now, 5).error().message,
+  EXPECT_THAT(parse_clock_file("sojourn-clock-1 0 0 1767225500 1767225590", now).error().message,
               HasSubstr("expired 10 s ago"));
   for (const char* text : {"", "sojourn-clock-2 0 0 0 4e8", "sojourn-clock-1 0 -1 0 3e9", "sojourn-clock-1 nan 0 0 3e9",
                            "sojourn-clock-1 0 0 0"}) {
-    EXPECT_THAT(parse_clock_file(text, now, 5).error().message, HasSubstr("expected")) << text;
+    EXPECT_THAT(parse_clock_file(text, now).error().message, HasSubstr("expected")) << text;
   }
   EXPECT_THAT(read_clock_source({.source = config::ClockSource::file, .path = "absent.clock"}).error().message,
               HasSubstr("absent.clock: No such file"));

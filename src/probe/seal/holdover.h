@@ -26,11 +26,12 @@ class Holdover {
   void forget();
 
   [[nodiscard]] std::optional<batch::Anchor> anchor(Nanos start, Nanos end) const;
+  /// What `reading` says of another time, at the rate measured so far.
+  [[nodiscard]] SourceReading carried(const SourceReading& reading, Nanos to) const;
   /// Why the source is not trusted, or empty.
   [[nodiscard]] const std::string& problem() const { return failure_.empty() ? distrust_ : failure_; }
 
  private:
-  [[nodiscard]] SourceReading carried(const SourceReading& reading, Nanos to) const;
   void measure_rate();
 
   config::ClockSettings settings_;

@@ -1,0 +1,65 @@
+#include "probe/seal/axis.h"
+
+#include <gtest/gtest.h>
+
+namespace sojourn::probe {
+namespace {
+
+using batch::Concord;
+
+/// A stream's probe whose steady clock reads the same as its stamps.
+class AxisTest : public testing::Test {
+ protected:
+  /// Lets a slot pass, and gives what its batch says. Collectors that are heard are `collectors_ahead` of the stamps.
+  batch::ClockEvidence pass_slot(const SourceReading& line, std::optional<Nanos> collectors_ahead) {
+    now_ += slot_length;
+    axis_.observe(HostTime{now_, now_});
+    if (collectors_ahead) axis_.observe(RoundTrip{now_ - 2ms, now_ - 1ms + *collectors_ahead, now_});
+    axis_.observe(SourceReading{line.as_of, line.offset, line.error, now_}, {});
+    batch::ClockEvidence clock{.start = now_ - slot_length};
+    axis_.describe(clock, {});
+    return clock;
+  }
+
+  Concord concord_after(Nanos time, std::optional<Nanos> collectors_ahead) {
+    Concord last = Concord::unknown;
+    for (const Nanos end = now_ + time; now_ < end;) last = pass_slot({now_, 0ns, 3us}, collectors_ahead).concord;
+    return last;
+  }
+
+  Nanos now_ = 1767225600s;
+  Axis axis_{{.source = config::ClockSource::file}, packet::CaptureKind::stream};
+};
+
+TEST_F(AxisTest, ADifferenceFromTheCollectorsStandsFromTheStartUntilTheyEndIt) {
+  EXPECT_EQ(concord_after(1s, 400ms), Concord::differs);
+  EXPECT_EQ(concord_after(20s, std::nullopt), Concord::differs);
+  // By then, drift alone could explain it.
+  now_ += 2h;
+  EXPECT_EQ(concord_after(1s, std::nullopt), Concord::differs);
+  EXPECT_EQ(concord_after(1s, 0ms), Concord::agrees);
+}
+
+TEST_F(AxisTest, TheCollectorsPassingMistakeIsNoDifference) {
+  EXPECT_EQ(concord_after(10s, 0ms), Concord::agrees);
+  EXPECT_EQ(concord_after(7s, 400ms), Concord::unknown);
+  EXPECT_EQ(concord_after(20s, std::nullopt), Concord::unknown);
+}
+
+TEST_F(AxisTest, AClockFilesLineIsCarriedForwardFromItsOwnTime) {
+  const Nanos start = now_;
+  const auto truth = [&](Nanos time) { return -drift_over(time - start, 40); };
+  SourceReading line;
+  for (int slot = 0; slot < 30 * slots_per_second; ++slot) {
+    // The writer stops after 20 s.
+    if (slot % 5 == 0 && now_ < start + 20s) line = {now_, truth(now_), 3us};
+    const batch::ClockEvidence clock = pass_slot(line, 0ms);
+    ASSERT_TRUE(clock.anchor) << axis_.problem();
+    EXPECT_LE(std::chrono::abs(clock.anchor->offset_at_end - truth(now_)), clock.anchor->error) << slot;
+    // The first lines show no rate yet.
+    EXPECT_TRUE(slot < 10 || clock.anchor->error < 100us) << slot;
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::probe
