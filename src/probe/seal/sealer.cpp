@@ -207,6 +207,16 @@ struct Sealer::State {
     ++epoch;
   }
 
+  /// Where a wait for the axis ends was worked out from an offset that may have been put right since.
+  void shorten_wait(Nanos read) {
+    const Nanos now = std::max(read, intake.sealed_until());
+    if (cursor->start <= now || cursor->start - own_start_of(cursor->slot, now) <= most_steered) return;
+    const Slot slot = std::max(cursor->slot, slot_of(now));
+    emit_gap({cursor->slot, slot}, Reason::clock_step);
+    cursor->start = now;
+    skip_to(slot);
+  }
+
   void skip_long_silence(Nanos through) {
     const Nanos margin = intake.samplers().network().loss_wait + 1s;
     const Nanos resume = std::min(intake.next_frame().value_or(through), through) - margin;
@@ -236,6 +246,7 @@ struct Sealer::State {
   /// Seals the batches that begin before `read` and end by `limit`.
   void seal_until(Nanos read, Nanos limit) {
     if (!cursor && !begin(read)) return;
+    shorten_wait(read);
     intake.drop_before(std::min(cursor->start, read));
     while (cursor->start < read) {
       rejoin_axis();
