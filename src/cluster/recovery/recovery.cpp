@@ -13,6 +13,7 @@
 #include <ranges>
 #include <set>
 
+#include "batch/link/in_flight.h"
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
 #include "cluster/peers/absence.h"
@@ -34,8 +35,6 @@ constexpr Nanos peers_awaited = 5s;
 constexpr Nanos status_lasts = 3s;
 /// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
 constexpr Nanos status_travels = 1s;
-/// A probe goes on sending for this long to a collector that has fallen silent.
-constexpr Slot in_flight_slots = 5 * slots_per_second;
 constexpr Nanos second_look_after = 4s;
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
@@ -334,7 +333,7 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
     const uint64_t origin = heard->status.origin;
     slots[probe.id] = {from, origin != 0 && oldest == slot_at(origin * 1ms),
                        heard->status.pin.reign == the_.agreement.charter().reign.id,
-                       from + in_flight_slots >= heard->status.pin.sent_until, heard->status.owes_earlier_gap};
+                       from + batch::in_flight_slots >= heard->status.pin.sent_until, heard->status.owes_earlier_gap};
   }
   return slots;
 }

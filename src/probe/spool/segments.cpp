@@ -1,5 +1,7 @@
 #include "probe/spool/segments.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -35,7 +37,15 @@ Result<Segments> Segments::open(Disk& disk, std::string folder) {
   return series;
 }
 
+void Segments::close_tail_if_removed() {
+  if (!tail_ || open_by_name(segments_.back()).value_or(tail_) != nullptr) return;
+  spdlog::warn("{} was removed from the data folder, so a restart would lose its reports", name_of(segments_.back()));
+  segments_.back().removed_file = tail_;
+  close_tail();
+}
+
 Result<uint64_t> Segments::append(Slot first, ByteView records) {
+  close_tail_if_removed();
   if (!tail_ || tail_->size() >= full_segment_bytes || tail_appends_ >= most_appends) {
     close_tail();
     const Segment segment{next_number_, first};
@@ -62,6 +72,11 @@ Result<uint64_t> Segments::append(Slot first, ByteView records) {
 
 Result<std::shared_ptr<File>> Segments::file_of(const Segment& segment) const {
   if (is_tail(segment)) return tail_;
+  if (segment.removed_file) return segment.removed_file;
+  return open_by_name(segment);
+}
+
+Result<std::shared_ptr<File>> Segments::open_by_name(const Segment& segment) const {
   auto file = disk_->open(name_of(segment));
   if (file) return file;
   if (const auto listed = disk_->list(name_of(segment)); listed && listed->empty()) return nullptr;

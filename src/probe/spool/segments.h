@@ -12,6 +12,7 @@ struct Segment {
   uint64_t number = 0;
   Slot first = 0;  ///< Where its reports begin. It is in the file's name, so that a start reads next to nothing.
   uint64_t bytes = 0;
+  std::shared_ptr<File> removed_file;  ///< If someone removed it while it was open. This run can still read it.
 };
 
 class Segments {
@@ -27,8 +28,8 @@ class Segments {
     return tail_ && segment.number == segments_.back().number;
   }
 
-  /// Appends and syncs, and returns the offset in the newest segment. If the tail is full or closed, that is a new
-  /// segment which begins at `first`. A failure closes the tail.
+  /// Appends and syncs, and returns the offset in the newest segment. If the tail is full, closed or removed, that is a
+  /// new segment which begins at `first`. A failure closes the tail.
   [[nodiscard]] Result<uint64_t> append(Slot first, ByteView records);
   void close_tail() { tail_.reset(); }
   void number_from(uint64_t least) { next_number_ = std::max(next_number_, least); }
@@ -38,11 +39,19 @@ class Segments {
   [[nodiscard]] std::string name_of(const Segment& segment) const;
   /// `position` is in all().
   void remove(size_t position);
+  /// The same, and no power cut brings its records back.
+  void remove_for_good(size_t position) {
+    std::ignore = wipe(segments_.at(position));
+    remove(position);
+  }
   /// Takes the sizes afresh from the disk, where someone may have removed files.
   void measure();
 
  private:
   Segments(Disk& disk, std::string folder) : disk_(&disk), folder_(std::move(folder)) {}
+  /// As a restart would find it: null if it is not there.
+  [[nodiscard]] Result<std::shared_ptr<File>> open_by_name(const Segment& segment) const;
+  void close_tail_if_removed();
   /// Empties the file durably, which removing it does not.
   [[nodiscard]] bool wipe(const Segment& segment) { return disk_->create(name_of(segment)).has_value(); }
 

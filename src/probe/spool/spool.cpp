@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/salvaged.h"
+#include "batch/link/in_flight.h"
 #include "batch/link/messages.h"
 
 namespace sojourn::probe {
@@ -29,6 +30,18 @@ Slot age_of_oldest(const Segments& segments) {
   for (size_t next = 2; next < segments.all().size(); ++next)
     age += std::clamp<Slot>(segments.all()[next].first - segments.all()[next - 1].first, 0, most_age_per_file);
   return age;
+}
+
+/// A release before 0.7.0 kept no sent mark. Its sending stopped soon after the newest report that was acknowledged.
+Slot mark_by_acknowledgements(const Ledger& ledger) {
+  const RangeSet acknowledged = RangeSet({earliest_slot, ledger.resume_at}) - ledger.owed;
+  if (acknowledged.empty()) return earliest_slot;
+  return std::min(ledger.resume_at, acknowledged.hull().end + batch::in_flight_slots);
+}
+
+/// Saves the start of a queue that is too long for one write. `save` takes that many off it, unless it fails.
+void save_what_fits(const auto& queue, const std::function<bool(size_t)>& save) {
+  for (size_t count = 1; count < queue.size() && save(count);) count *= 2;
 }
 
 }  // namespace
@@ -82,6 +95,7 @@ Result<> Spool::recover() {
   // The gap that ended the last run gives way to the one with which this run begins.
   ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
   ledger_.owed_gaps &= ledger_.owed;
+  if (ledger_.pin == batch::Pin()) ledger_.pin.sent_until = mark_by_acknowledgements(ledger_);
   if (!placed_.all().empty() && placed_.all().back().first > ledger_.resume_at) {
     ledger_.owed.add({ledger_.resume_at, placed_.all().back().first});
     ledger_.resume_at = placed_.all().back().first;
@@ -148,6 +162,9 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
   if (!problem_.empty() && remove_acknowledged(0)) ready = commit();
   // Until a write succeeds, these are the only copy. They go sooner only if that write needs their room.
   if (!problem_.empty() && disk_.free_bytes() < usage().unsaved_bytes && remove_admitted_segments()) ready = commit();
+  // Any ledger would disown the admitted segments, so their reports are saved together.
+  if (!problem_.empty() && !end_is_unread_ && admitted_segments() == 0)
+    save_what_fits(unsaved_, [&](size_t count) { return save_oldest(count, ready).has_value(); });
   save_unplaced();
   for (size_t bytes = usage().unsaved_bytes; bytes > settings_.unsaved_bytes; ready.push_back(give_up_oldest())) {
     bytes -= batch::bytes_held_by(unsaved_.front());
@@ -271,7 +288,8 @@ size_t Spool::admitted_segments() const {
 
 bool Spool::remove_admitted_segments() {
   const size_t count = admitted_segments();
-  for (size_t left = count; left > 0; --left) unplaced_.remove(0);
+  // The ledger that disowns them may itself go to make room, and a later run would place them again.
+  for (size_t left = count; left > 0; --left) unplaced_.remove_for_good(0);
   return count > 0;
 }
 
@@ -284,39 +302,58 @@ std::vector<Report> Spool::commit() {
   ledger_.pin = next_pin();
   // A new file would say where the unread one ends, which is not known yet.
   if (end_is_unread_) return {};
+  std::vector<Report> saved;
+  note_outcome(save_oldest(unsaved_.size(), saved));
+  return saved;
+}
+
+Result<> Spool::save_oldest(size_t count, std::vector<Report>& saved) {
+  const std::ranges::subrange reports(unsaved_.begin(), unsaved_.begin() + static_cast<ptrdiff_t>(count));
   ByteWriter out;
   Index added;
-  for (const Report& report : unsaved_) {
+  for (const Report& report : reports) {
     // An open-ended gap lives in the ledger alone, as owed slots from resume_at on.
     if (is_open_ended(report)) continue;
     const size_t offset = out.view().size();
     write_report(out, report, true);
     added[slots_of(report)] = {offset, static_cast<uint32_t>(out.view().size() - offset)};
   }
-  if (milestone_.seal != 0 || ledger_.pin.reign != 0) write_milestone(out, milestone_);
-  write_ledger(out, ledger_);
-  const auto offset = placed_.append(added.empty() ? ledger_.resume_at : added.begin()->first.begin, out.view());
-  note_outcome(offset);
-  if (!offset) return {};
-  saved_until_ = ledger_.resume_at;
+  Ledger ledger = ledger_;
+  if (count < unsaved_.size()) {
+    ledger.resume_at = slots_of(unsaved_[count]).begin;
+    ledger.owed -= SlotRange{ledger.resume_at, latest_slot};
+    ledger.owed_gaps &= ledger.owed;
+  }
+  if (milestone_.seal != 0 || ledger.pin.reign != 0) write_milestone(out, milestone_);
+  write_ledger(out, ledger);
+  const auto offset = placed_.append(added.empty() ? ledger.resume_at : added.begin()->first.begin, out.view());
+  SOJOURN_TRY(offset);
+  saved_until_ = ledger.resume_at;
   remove_admitted_segments();
   if (*offset == 0) indexes_.erase(indexes_.lower_bound(placed_.all().back().number - 1), indexes_.end());
   Index& index = indexes_[placed_.all().back().number];
   for (const auto& [slots, extent] : added) index[slots] = {*offset + extent.offset, extent.size};
-  std::deque<Report> saved = std::exchange(unsaved_, {});
-  return {std::make_move_iterator(saved.begin()), std::make_move_iterator(saved.end())};
+  std::ranges::move(reports, std::back_inserter(saved));
+  unsaved_.erase(reports.begin(), reports.end());
+  return {};
 }
 
 void Spool::save_unplaced() {
   if (unsaved_unplaced_.empty()) return;
-  ByteWriter out;
-  for (const Sealed& sealed : unsaved_unplaced_) write_report(out, sealed.report, sealed.placed);
-  const auto offset = unplaced_.append(batch::due_slot(slots_of(unsaved_unplaced_.front().report)), out.view());
-  note_outcome(offset);
-  if (offset) unsaved_unplaced_.clear();
+  note_outcome(save_oldest_unplaced(unsaved_unplaced_.size()));
+  save_what_fits(unsaved_unplaced_, [this](size_t count) { return save_oldest_unplaced(count).has_value(); });
 }
 
-void Spool::note_outcome(const Result<uint64_t>& written) {
+Result<> Spool::save_oldest_unplaced(size_t count) {
+  ByteWriter out;
+  for (const Sealed& sealed : unsaved_unplaced_ | std::views::take(count))
+    write_report(out, sealed.report, sealed.placed);
+  SOJOURN_TRY(unplaced_.append(batch::due_slot(slots_of(unsaved_unplaced_.front().report)), out.view()));
+  unsaved_unplaced_.erase(unsaved_unplaced_.begin(), unsaved_unplaced_.begin() + static_cast<ptrdiff_t>(count));
+  return {};
+}
+
+void Spool::note_outcome(const Result<>& written) {
   if (!written && problem_.empty())
     spdlog::error("the spool takes no more, so reports are held back: {}", written.error().message);
   if (written && !problem_.empty()) spdlog::info("the spool takes reports again");

@@ -64,7 +64,7 @@ class Spool {
   /// Saves `sealed` and the acknowledgements in one synced write, and returns the reports that may now be sent. They
   /// are in order and tile the axis: holes become gaps, and what overlaps earlier reports is cut. Unplaced reports, and
   /// all behind them, wait on disk until there is a `place` that takes them; each call then places some. If the write
-  /// fails, the reports wait in memory and a later call returns them.
+  /// fails, the oldest reports that fit are saved. The rest wait in memory, and a later call returns them.
   std::vector<batch::Report> append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place);
   /// Forgets the reports from `slot` on, which a wrong clock put in the future, so that those slots can be reported
   /// afresh by a new incarnation. The next append() saves that. No report may be unplaced.
@@ -100,8 +100,11 @@ class Spool {
   [[nodiscard]] batch::Pin next_pin() const;
   /// Returns the reports that it has saved.
   std::vector<batch::Report> commit();
+  /// One write, whose ledger ends with the last of these reports. It moves them to `saved`.
+  [[nodiscard]] Result<> save_oldest(size_t count, std::vector<batch::Report>& saved);
   void save_unplaced();
-  void note_outcome(const Result<uint64_t>& written);
+  [[nodiscard]] Result<> save_oldest_unplaced(size_t count);
+  void note_outcome(const Result<>& written);
   [[nodiscard]] batch::Report give_up_oldest();
   /// Spares the `kept` newest segments. True if it freed any room.
   bool remove_acknowledged(size_t kept);

@@ -420,5 +420,56 @@ TEST_F(SpoolTest, TheMilestoneOutlastsRunsThatWereGivenNone) {
   }
 }
 
+TEST_F(SpoolTest, WorksOffMoreThanItsDiskCanHoldAtOnce) {
+  begin_at(0);
+  disk->set_capacity(disk->used_bytes() + 1500);
+  fill({0, 40}, 1000);
+  std::vector<Report> sent = or_throw(spool->read({0, spool->usage().saved_until}, SIZE_MAX));
+  for (int round = 0; round < 40; ++round)
+    std::ranges::move(spool->append({}, SlotRange{0, std::ssize(sent)}, {}), std::back_inserter(sent));
+  EXPECT_EQ(describe(sent), "0-40");
+  EXPECT_EQ(spool->usage().problem, "");
+}
+
+TEST_F(SpoolTest, ARestartCarriesOnFromWhatFitted) {
+  for (const bool placed : {true, false}) {
+    spool.reset();
+    disk = std::make_unique<fakes::FakeDisk>();
+    restart();
+    begin_at(0);
+    fill({0, 1});
+    disk->set_capacity(disk->used_bytes());
+    for (Slot slot = 1; slot < 40; ++slot) append({batch_at(slot, 1000, placed)});
+    disk->set_capacity(disk->used_bytes() + 4000);
+    append({});
+    disk->set_capacity(1 << 30);
+    restart();
+    append({}, moved_by(0));
+    EXPECT_EQ(owed(), "0-4") << placed;
+    EXPECT_EQ(spool->ledger().resume_at, 4) << placed;
+  }
+}
+
+TEST_F(SpoolTest, KeepsWhatComesAfterItsOpenFileIsRemoved) {
+  begin_at(0);
+  fill({0, 10});
+  or_throw(disk->remove(files().back().name));
+  fill({10, 20});
+  EXPECT_EQ(owed(), "0-20");
+  restart();
+  EXPECT_EQ(owed(), "0..10:spool_lost 10-20");
+}
+
+TEST_F(SpoolTest, AFolderFromBeforeSentMarksGetsOneFromItsNewestAcknowledgement) {
+  append({gap(earliest_slot, 0)});
+  fill({0, 200});
+  restart();
+  EXPECT_EQ(spool->usage().pin, batch::Pin());
+  acknowledge({earliest_slot, 10});
+  acknowledge({50, 60});
+  restart();
+  EXPECT_EQ(spool->usage().pin, (batch::Pin{0, 80}));
+}
+
 }  // namespace
 }  // namespace sojourn::probe
