@@ -60,6 +60,7 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
   });
   const std::jthread seat_watch([&] {
     for (int round = 1; std::this_thread::sleep_for(5s), !etcd::has_lost_its_seat(settings); ++round) {
+      if (etcd::note_if_damaged(settings)) stop_to_start_again(parent, settings, "has a damaged database");
       // Once a minute.
       if (round % 12 == 2) etcd::check_members(settings).or_else([](const Error& why) { spdlog::warn(why.message); });
     }

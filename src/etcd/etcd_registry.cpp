@@ -1,10 +1,12 @@
 #include "etcd/etcd_registry.h"
 
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/json/value.hpp>
+#include <set>
 
-#include "etcd/gateway.h"
+#include "etcd/cross_check.h"
 
 namespace sojourn::etcd {
 namespace {
@@ -52,7 +54,8 @@ json::object transaction_of(const Swap& swap) {
 
 class EtcdRegistry final : public Registry {
  public:
-  explicit EtcdRegistry(std::unique_ptr<Gateway> gateway) : gateway_(std::move(gateway)) {}
+  EtcdRegistry(std::vector<Endpoint> members, std::unique_ptr<Gateway> gateway, CrossCheck cross_check)
+      : members_(std::move(members)), gateway_(std::move(gateway)), cross_check_(std::move(cross_check)) {}
 
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
     // Keys are text, so none that has the prefix sorts after this.
@@ -86,13 +89,12 @@ class EtcdRegistry final : public Registry {
 
  private:
   void read_ranges(json::array ranges, std::function<void(Result<Entries>)> done) {
-    const size_t asked = ranges.size();
-    const json::object request = through_the_log(std::move(ranges));
-    gateway_->post("/v3/kv/txn", request, true, [asked, done = std::move(done)](Gateway::Reply reply) {
+    const json::object request = through_the_log(ranges);
+    gateway_->post("/v3/kv/txn", request, true, [this, ranges, done = std::move(done)](Gateway::Reply reply) {
       if (!reply) return done(fail(reply.error()));
       const json::value outcome = std::move(*reply);
       const auto responses = list_field(outcome, "responses");
-      if (responses.size() != asked) return done(fail("etcd did not answer the read"));
+      if (responses.size() != ranges.size()) return done(fail("etcd did not answer the read"));
       Entries entries;
       for (const json::value& response : responses) {
         for (const json::value& entry : list_field(object_field(response, "response_range"), "kvs")) {
@@ -100,20 +102,42 @@ class EtcdRegistry final : public Registry {
               from_base64(text_field(entry, "value"));
         }
       }
-      done(std::move(entries));
+      const size_t source = gateway_->current();
+      cross_check_.check(source, ranges, outcome,
+                         [this, source, done, entries = std::move(entries)](bool stands) mutable {
+                           stands ? done(std::move(entries)) : done(fail(turn_away_from(source)));
+                         });
     });
   }
 
+  Error turn_away_from(size_t member) {
+    Error why{fmt::format("etcd at {} gives other values than the other members, so a disk is damaged",
+                          format_endpoint(members_[member]))};
+    if (disputed_.insert(member).second) spdlog::error(why.message);
+    gateway_->move_on_from(member);
+    return why;
+  }
+
+  std::vector<Endpoint> members_;
   std::unique_ptr<Gateway> gateway_;
+  CrossCheck cross_check_;
+  std::set<size_t> disputed_;  // Those that the log has named.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Registry>> open_registry(io::EventLoop& loop, const std::vector<Endpoint>& members,
                                                 const std::filesystem::path& secrets, const std::string& collector) {
-  auto gateway = Gateway::open(loop, members, io::etcd_client_credentials(secrets, collector));
+  const io::Credentials credentials = io::etcd_client_credentials(secrets, collector);
+  auto gateway = Gateway::open(loop, members, credentials);
   SOJOURN_TRY(gateway);
-  return std::make_unique<EtcdRegistry>(std::move(*gateway));
+  std::vector<std::unique_ptr<Gateway>> each;
+  for (const Endpoint& member : members) {
+    auto own = Gateway::open(loop, {member}, credentials);
+    SOJOURN_TRY(own);
+    each.push_back(std::move(*own));
+  }
+  return std::make_unique<EtcdRegistry>(members, std::move(*gateway), CrossCheck(std::move(each)));
 }
 
 }  // namespace sojourn::etcd

@@ -185,6 +185,10 @@ void Gateway::ask_certificates(std::function<void(io::Certificates)> done) {
   asio::co_spawn(state_->context, State::ask_certificates(state_, std::move(done)), asio::detached);
 }
 
+size_t Gateway::current() const { return state_->current; }
+
+void Gateway::move_on_from(size_t member) { state_->move_on_from(member); }
+
 json::object through_the_log(json::array operations) {
   // With nothing to compare, the second branch is never taken.
   const json::object write{{"request_delete_range", json::object{{"key", "AA=="}}}};

@@ -24,6 +24,10 @@ class Gateway {
   void get(const std::string& path, std::function<void(Reply)> done);
   /// The certificate that each member shows to a new connection, valid or not. One that is out of reach is left out.
   void ask_certificates(std::function<void(io::Certificates)> done);
+  /// The index of the member that is tried first.
+  [[nodiscard]] size_t current() const;
+  /// The next one is tried first from now on, if this one was.
+  void move_on_from(size_t member);
 
  private:
   struct State;

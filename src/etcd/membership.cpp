@@ -109,6 +109,15 @@ class Roster {
     return ids;
   }
 
+  /// The replies of those that answer.
+  [[nodiscard]] std::vector<json::value> ask_each(const std::string& route, const json::object& request) const {
+    std::vector<json::value> replies;
+    for (const Endpoint& member : members_) {
+      if (auto reply = ask(member, route, request)) replies.push_back(std::move(*reply));
+    }
+    return replies;
+  }
+
   /// The option that gave the running cluster its token, from a founder.
   [[nodiscard]] Result<json::value> founding_option() const {
     return ask_any([&](const Endpoint& member) -> Result<json::value> {
@@ -181,6 +190,9 @@ std::filesystem::path founded_file(const MemberSettings& settings) { return sett
 /// The tokens on which another member may have counted this one.
 std::filesystem::path promises_file(const MemberSettings& settings) { return settings.data_dir / "promised"; }
 
+/// In the member's folder, once its database has proved to differ from the others'.
+const std::string damage_note = "damaged";
+
 std::set<std::string> tokens_in(const std::filesystem::path& path) {
   std::ifstream file(path);
   return {std::istream_iterator<std::string>(file), {}};
@@ -241,6 +253,7 @@ std::optional<std::string> why_outdated(const std::filesystem::path& member, con
   if (!id) return std::nullopt;
   const auto seats = roster.seats();
   if (!seats) return std::nullopt;
+  if (exists(member / damage_note)) return "has a damaged database";
   if (is_anothers(*seats, peer_url, *id)) return "is from before etcd was rebuilt or the member was replaced";
   if (roster.acknowledged_by(*id) > last_index_in(member)) return "lacks writes that the member has acknowledged";
   return std::nullopt;
@@ -384,6 +397,32 @@ bool has_lost_its_seat(const MemberSettings& settings) {
   if (!address || !id) return false;
   const auto seats = others_of(settings).seats();
   return seats && is_anothers(*seats, url_of(peer_address(*address)), *id);
+}
+
+bool note_if_damaged(const MemberSettings& settings) {
+  const auto address = own_address(settings);
+  if (!address || settings.members.size() < 3) return false;
+  const Roster self({*address}, io::credentials_of(settings.secrets, {Role::etcd, settings.name}));
+  const std::vector<json::value> status = self.ask_each("maintenance/status", {});
+  if (status.empty()) return false;
+  const json::value& header = object_field(status.front(), "header");
+  const auto is_outvoted = [&](const std::string& route, json::object request, std::string_view field) {
+    request["revision"] = text_field(header, "revision");
+    const std::vector<json::value> own = self.ask_each(route, request);
+    std::vector<json::value> votes;
+    for (const json::value& reply : others_of(settings).ask_each(route, request)) {
+      if (text_field(object_field(reply, "header"), "cluster_id") == text_field(header, "cluster_id"))
+        votes.push_back(object_field(reply, field));
+    }
+    return !own.empty() && std::ranges::any_of(votes, [&](const json::value& vote) {
+      return vote != object_field(own.front(), field) &&
+             2 * std::ranges::count(votes, vote) > std::ssize(settings.members);
+    });
+  };
+  // Hashes are cheap to send, but also differ during a compaction.
+  const json::object every_key{{"key", "AA=="}, {"range_end", "AA=="}, {"serializable", true}};
+  return is_outvoted("maintenance/hash", {}, "hash") && is_outvoted("kv/range", every_key, "kvs") &&
+         io::replace_file(settings.data_dir / "member" / damage_note, "");
 }
 
 Result<> check_members(const MemberSettings& settings) {

@@ -30,6 +30,10 @@ void forget_founding(const MemberSettings& settings);
 /// True if the others have a majority, and know this member under another identity than the one in its folder.
 [[nodiscard]] bool has_lost_its_seat(const MemberSettings& settings);
 
+/// True if most of all members agree on other values than the running member has. Its next start then sets its folder
+/// aside.
+[[nodiscard]] bool note_if_damaged(const MemberSettings& settings);
+
 /// Fails if the running cluster has other members than this one was given, which would matter once it has no data.
 [[nodiscard]] Result<> check_members(const MemberSettings& settings);
 
