@@ -442,15 +442,28 @@ TEST(Saving, NearlyFullDisksKeepTheirLastRoomForTheOldestInput) {
   EXPECT_EQ(taken, (std::map<Slot, bool>{{begin, true}, {begin + 20 * slots_per_second, false}}));
 }
 
-TEST(Saving, RefusesAProbeAtTheWrongSite) {
-  Rig rig(9, 3, 2);
-  batch::Batch batch = rig.batch_of("s0-h", 0);
-  batch.header.site = config::id_of("s1");
-  std::optional<Result<>> saved;
-  rig.servers["c1"].collector->save(batch, [&](Result<> outcome) { saved = std::move(outcome); });
-  rig.world.run_for(1s);
-  ASSERT_TRUE(saved && !*saved);
-  EXPECT_THAT(saved->error().message, HasSubstr("does not have this probe at that site"));
+TEST(Saving, AProbeThatNamesAnotherSiteChangesNoneOfItsRows) {
+  constexpr Second then = 1'400'000'000;
+  std::array<uint64_t, 2> delivered_within_s1{};
+  for (const size_t site : {0, 1}) {
+    Rig rig(9, 3, 2);
+    for (const auto& [name, probe] : rig.probes) rig.replay(name, then, then + 10);
+    for (auto& [key, waiting] : rig.probes["s0-h"].unacknowledged) {
+      if (auto* batch = std::get_if<batch::Batch>(&waiting.first))
+        batch->header.site = config::id_of(fmt::format("s{}", site));
+    }
+    rig.world.run_for(10s);
+    for (const results::Row& row : rig.ask("c1", {.start = then, .end = then + 10}).rows) {
+      EXPECT_EQ(row.state, results::State::final);
+      const bool is_within_s1 =
+          row.segment == (row.src_site == "s1" ? results::Segment::egress : results::Segment::ingress);
+      delivered_within_s1.at(site) += is_within_s1 ? row.delivered : 0;
+      if (row.segment != results::Segment::wan || row.src_site != "s0") continue;
+      EXPECT_EQ(row.delivered + row.lost > 0, site == 0);
+    }
+  }
+  EXPECT_GT(delivered_within_s1[0], 0);
+  EXPECT_EQ(delivered_within_s1[1], delivered_within_s1[0]);
 }
 
 }  // namespace

@@ -2,11 +2,11 @@
 
 namespace sojourn::store {
 
-void Needs::add(config::SiteId site, Shard shard, const RangeSet& slots) {
-  if (slots.empty()) return;
-  ByShard& shards = by_site[site];
-  const auto same = std::ranges::find_if(shards, [&](const auto& some) { return some.second == slots; });
-  same != shards.end() ? void(same->first |= only(shard)) : void(any |= shards.emplace_back(only(shard), slots).second);
+void Needs::add(config::SiteId site, ShardSet shards, const RangeSet& slots) {
+  if (slots.empty() || shards == 0) return;
+  ByShard& all = by_site[site];
+  const auto same = std::ranges::find_if(all, [&](const auto& some) { return some.second == slots; });
+  same != all.end() ? void(same->first |= shards) : void(any |= all.emplace_back(shards, slots).second);
 }
 
 uint64_t Needs::weight_of(const RangeSet& slots) const {
@@ -25,8 +25,8 @@ ShardSet Needs::shards_for(const batch::Header& header) const {
 }
 
 std::span<const config::SiteId> Needs::sites_of(const batch::Header& header) const {
-  const auto found = moved.find(header.probe);
-  return found != moved.end() ? std::span(found->second) : std::span(&header.site, 1);
+  const auto found = listed_at.find(header.probe);
+  return found != listed_at.end() ? std::span(found->second) : std::span(&header.site, 1);
 }
 
 void Needs::thin(batch::Batch& batch) const {

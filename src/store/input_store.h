@@ -17,10 +17,10 @@ struct Needs {
   RangeSet any;                                                ///< The union over all lanes.
   /// How many calls of append() had returned when this was worked out. Later ones are not swept.
   uint64_t appends = 0;
-  /// The probes that have been at more than one site, with all of those. Each site's lanes read such a probe's batches.
-  std::map<config::ProbeId, std::vector<config::SiteId>> moved;
+  /// Every site at which some version lists the probe. Their lanes read its batches, whatever site a batch names.
+  std::map<config::ProbeId, std::vector<config::SiteId>> listed_at;
 
-  void add(config::SiteId site, Shard shard, const RangeSet& slots);
+  void add(config::SiteId site, ShardSet shards, const RangeSet& slots);
   /// How many of `slots` each lane needs, summed.
   [[nodiscard]] uint64_t weight_of(const RangeSet& slots) const;
   /// The shards that need the batch.

@@ -11,7 +11,7 @@ inline Needs needs_of_lanes(const SlotsByLane& lanes) {
   Needs needs{.of_lane = [lanes](config::Lane lane) { return lanes.contains(lane) ? lanes.at(lane) : RangeSet(); },
               .appends = UINT64_MAX};
   for (const auto& [lane, slots] : lanes) {
-    for (const config::SiteId site : {lane.low, lane.high}) needs.add(site, shard_of(lane), slots);
+    for (const config::SiteId site : {lane.low, lane.high}) needs.add(site, only(shard_of(lane)), slots);
     needs.by_kind.emplace_back(slots, 1);
   }
   return needs;

@@ -161,6 +161,12 @@ void Nemesis::strike(Trouble trouble) {
     case Trouble::zone_cut:
     case Trouble::zone_emptied:
       return strike_zone(trouble, stage_.plan.zone_of(dice_.pick(stage_.members).name));
+    case Trouble::ends_away:
+      // The first two sites are those whose traffic crosses the hubs.
+      for (const ProbeMachine& probe : probes_) {
+        if (probe.tap().site < 2) cut_off(probe, stage_.plan.faults_end - world_.now());
+      }
+      return;
     case Trouble::bare_folders:
       return unmount_disks(nullptr);
     case Trouble::member_change:

@@ -16,7 +16,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     // Only `upkeep` draws these.
     failing_reads, probe_failing_reads, bare_folder, bare_folders, stream_returns, change_while_away,
     // Only `zones`, `uneven` and `wide` draw these.
-    zone_crash, zone_pause, zone_cut, zone_emptied)
+    zone_crash, zone_pause, zone_cut, zone_emptied,
+    // Only `waiting` draws this.
+    ends_away)
 // clang-format on
 
 /// `single`: one collector suffers at a time, and every second must be final in time throughout.
@@ -33,8 +35,10 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `wide`: 12 to 30 sites and nine collectors in three zones, under the faults of `single` and `zones`, or of `mixed`.
 /// `upgrade`: each process in turn gets a release with one more level, some go back, and the level is raised.
 /// `routes`: hubs, a standby circuit and multicast, under the faults of `single` or of `mixed`.
+/// `waiting`: both ends of a path are cut off for minutes, while its hub reports and has traffic of its own.
+/// `growing`: six collectors measure two sites with a long loss wait, and a third site comes and goes.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade, routes)
+                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

@@ -168,18 +168,14 @@ bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
          (holds_backlogs_back() && !oldest_needed_.overlaps({slot - run_on_full_disks, slot + 1}));
 }
 
-Result<> Intake::admit(config::ProbeId probe, std::optional<config::SiteId> site) const {
+/// A batch that names the wrong site is saved like any other, since its probe can never put it right. Verdicts read its
+/// time as `settings_differ`, and ignore its records.
+Result<> Intake::admit(config::ProbeId probe) const {
   if (!agreement_.founded()) return fail("{} has not joined the cluster yet", agreement_.self());
   if (agreement_.charter().seat(agreement_.self()) == nullptr)
     return fail("{} is not a member of the cluster", agreement_.self());
-  const Atlas& atlas = *agreement_.atlas();
-  if (site) {
-    const auto found = atlas.sites().find(*site);
-    if (found == atlas.sites().end() || std::ranges::count(found->second, probe) == 0)
-      return fail("the cluster's network file does not have this probe at that site; run `sojourn apply`");
-  } else if (atlas.probe(probe) == nullptr) {
+  if (agreement_.atlas()->probe(probe) == nullptr)
     return fail("the cluster's network file does not have this probe; run `sojourn apply`");
-  }
   if (!can_make_copies()) return fail("{} cannot reach enough collectors to make two copies", agreement_.self());
   return {};
 }
@@ -191,7 +187,7 @@ void Intake::refuse(Error why, Done done) {
 
 void Intake::save(const Arrival& arrival, Done done) {
   const store::BatchId& id = arrival.parcel.id;
-  Result<> admitted = admit(id.probe, arrival.site);
+  Result<> admitted = admit(id.probe);
   if (admitted && !deliver(arrival.parcel))
     admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
   if (!admitted) return refuse(admitted.error(), std::move(done));
@@ -201,8 +197,7 @@ void Intake::save(const Arrival& arrival, Done done) {
 }
 
 void Intake::save(const batch::Gap& gap, Done done) {
-  if (const Result<> admitted = admit(gap.probe, std::nullopt); !admitted)
-    return refuse(admitted.error(), std::move(done));
+  if (const Result<> admitted = admit(gap.probe); !admitted) return refuse(admitted.error(), std::move(done));
   ledger_.add(gap);
   awaited_.push_back({.gap = gap, .since = loop_.steady_now(), .done = std::move(done)});
   acknowledge_.request();

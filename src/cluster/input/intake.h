@@ -99,7 +99,7 @@ class Intake {
     size_t bytes = 0;
   };
 
-  [[nodiscard]] Result<> admit(config::ProbeId probe, std::optional<config::SiteId> site) const;
+  [[nodiscard]] Result<> admit(config::ProbeId probe) const;
   void refuse(Error why, Done done);
   /// Returns false if the batch cannot reach two disks now.
   [[nodiscard]] bool deliver(const store::Parcel& parcel);

@@ -275,5 +275,62 @@ TEST(Keeping, ACollectorDoesNotStartWhileItsWholeDiskFailsToRead) {
   EXPECT_EQ(rig.await_final("c1", rig_start + 2, rig.now() + 2, 40s), "");
 }
 
+/// s0 reaches the other sites through s2.
+void route_through_a_hub(Rig& rig) {
+  const std::string text =
+      boost::replace_first_copy(network_text(rig.sites), "name = \"s0\"\n", "name = \"s0\"\nvia = [\"s2\"]\n");
+  ASSERT_TRUE(rig.order(order::Apply{"hub.toml", text}));
+}
+
+TEST(Keeping, AHubsInputGoesOnceBothEndsOfAPathAreRetired) {
+  Rig rig(1, 1, 3);
+  route_through_a_hub(rig);
+  for (const char* probe : {"s2-e", "s2-h"}) rig.go_live(probe);
+  for (const char* probe : {"s0-e", "s0-h", "s1-e", "s1-h"}) ASSERT_TRUE(rig.order(order::Retire{probe}));
+  rig.world.run_for(60s);
+  const uint64_t bytes = rig.servers["c1"].collector->self().input_bytes;
+  rig.world.run_for(240s);
+  EXPECT_LT(rig.servers["c1"].collector->self().input_bytes, bytes * 3 / 2);
+}
+
+TEST(Keeping, CollectorsWithNoLaneKeepWhatANewSitesFirstSecondsRead) {
+  const std::string long_wait = "[matching]\nloss_wait_ms = 10000\n";
+  Rig rig(1, 6, 2, 3);
+  ASSERT_TRUE(rig.order(order::Apply{"two.toml", network_text(2) + long_wait}));
+  rig.all_go_live();
+  rig.world.run_for(30s);
+  ASSERT_TRUE(rig.order(order::Apply{"four.toml", network_text(4) + long_wait}));
+  const Second added = rig.now();
+  rig.sites = 4;
+  for (const int site : {2, 3}) {
+    for (const bool edge : {true, false}) {
+      const std::string probe = fmt::format("s{}-{}", site, edge ? 'e' : 'h');
+      rig.probes[probe] = {site, edge};
+      rig.go_live(probe);
+    }
+  }
+  rig.world.run_for(60s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), added + 30);
+}
+
+TEST(Keeping, BatchesUnderASiteThatNoVersionHasAreSavedAndReadAsUnknown) {
+  constexpr Second then = 1'400'000'000;
+  Rig rig(1, 3, 2);
+  rig.replay("s0-h", then, then + 60);
+  for (auto& [key, waiting] : rig.probes["s0-h"].unacknowledged) {
+    auto* batch = std::get_if<batch::Batch>(&waiting.first);
+    if (batch != nullptr && key.first < first_slot_of(then + 20)) batch->header.site = config::id_of("misspelt");
+  }
+  rig.world.run_for(60s);  // Their segments are rewritten meanwhile.
+  EXPECT_EQ(rig.unacknowledged(), 0);
+  for (const char* probe : {"s0-e", "s1-e", "s1-h"}) rig.replay(probe, then, then + 60);
+  EXPECT_EQ(rig.await_final("c1", then + 40, then + 55, 20s), "");
+  rig.world.run_for(5s);
+  EXPECT_THAT(unfinished(rig, then, then + 60), IsEmpty());
+  const std::vector<results::Row> rows = rig.paths("c1", then, then + 19).rows;
+  EXPECT_FALSE(rows.empty());
+  for (const results::Row& row : rows) EXPECT_EQ(row.lost, 0);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

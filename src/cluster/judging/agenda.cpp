@@ -240,14 +240,13 @@ RangeSet Agenda::review_idle(size_t index, RangeSet near, RangeSet unseen, const
   absent -= barred.all;
   // The batches beside an absence may be deleted before all of it has been judged.
   for (const SlotRange range : absent) near |= final & SlotRange{range.begin - 1, range.end + 1};
+  // A hub's batches are kept for the lane, so they close its idle seconds as an end's do.
+  for (const Survey::Site& site : survey_.sites(index)) near |= site.outline->near;
   const auto closable = [&](RollUps wanted) {
     const Second present = second_of(slot_at(climate_.wall_now));
     const Second spooled_from =
         std::min(survey_.outline(index, 0).may_resume_from, survey_.outline(index, 1).may_resume_from);
-    const auto near_end_of = [&](size_t end) {
-      return std::pair(quiet_.site(index, end).near_end, quiet_.site(index, end).near_end_at);
-    };
-    const Nanos quiet_for = climate_.now - std::max(near_end_of(0), near_end_of(1)).second;
+    const Nanos quiet_for = climate_.now - quiet_.last_advance(index);
     return unseen & closable_seconds(near, quiet_for, present, wanted, spooled_from);
   };
   RangeSet idle = closable(RollUps::hours);

@@ -66,8 +66,8 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   const Outline& outline = *survey_.at(place).outline;
   Site& site = sites_[place];
   if (sweeping) tidy(place);
-  if (layout_[place].lanes.empty()) return review_reading(place);
   if (std::exchange(site.near_end, outline.near.hull().end) != outline.near.hull().end) site.near_end_at = moment_.now;
+  if (layout_[place].lanes.empty()) return review_reading(place);
   const RangeSet unfinished = unfinished_at(place);
   const Second oldest = site.open.empty() ? latest_slot : site.open.hull().begin;
   site.open = outline.near & unfinished;
@@ -242,6 +242,16 @@ RangeSet QuietSites::odd_seconds(size_t lane_index) const {
   const Site& high = site(lane_index, 1);
   // With over two probes, some segment may not read the one that is late. It turns final, and so do its roll-ups.
   return low.read.size() + high.read.size() > 2 ? low.odd | high.odd | low.late | high.late : low.odd | high.odd;
+}
+
+Nanos QuietSites::last_advance(size_t lane_index) const {
+  const auto advance_of = [this](SitePlace place) { return std::pair(at(place).near_end, at(place).near_end_at); };
+  auto last = advance_of(ends_[lane_index][0]);
+  for (const SitePlace end : ends_[lane_index]) {
+    last = std::max(last, advance_of(end));
+    for (const SitePlace hub : layout_[end].vias) last = std::max(last, advance_of(hub));
+  }
+  return last.second;
 }
 
 void QuietSites::for_each_odd_lane(const std::function<void(uint32_t)>& visit) {

@@ -64,6 +64,8 @@ class QuietSites {
   [[nodiscard]] const Site& site(size_t lane_index, size_t end) const { return sites_[ends_[lane_index][end]]; }
   /// Those in which the lane must be judged even if it has no slice.
   [[nodiscard]] RangeSet odd_seconds(size_t lane_index) const;
+  /// When the newest batch came, of all the sites that the lane reads.
+  [[nodiscard]] Nanos last_advance(size_t lane_index) const;
   /// Seconds outside these can be neither idle nor absent.
   [[nodiscard]] const RangeSet& known_hours() const { return known_hours_; }
   /// Visits the lanes that have odd seconds, and news at either end. Some come twice.

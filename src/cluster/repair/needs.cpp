@@ -3,20 +3,36 @@
 #include "cluster/charter/final_lanes.h"
 
 namespace sojourn::cluster {
+namespace {
+
+/// A version is dated ahead, but its permit (charter/permit.h) lets it land this long after its first second began.
+constexpr Second latest_landing_seconds = 1;
+
+RangeSet known_slots(const Intake& intake, std::span<const config::ProbeId> probes) {
+  RangeSet slots;
+  for (const config::ProbeId probe : probes) slots |= intake.known_slots(probe);
+  return slots;
+}
+
+/// For each site, the seconds in which the lanes that end there can read a batch: its own, or one from their way.
+boost::unordered_flat_map<config::SiteId, RangeSet> seconds_near_input(const Atlas& atlas, const Intake& intake) {
+  boost::unordered_flat_map<config::SiteId, RangeSet> own;
+  for (const auto& [site, probes] : atlas.sites())
+    own[site] = atlas.readers(known_slots(intake, probes), Reach::widest);
+  boost::unordered_flat_map<config::SiteId, RangeSet> near;
+  for (const auto& [end, probes] : atlas.sites()) {
+    for (const config::SiteId site : atlas.sites_of({end, end})) near[end] |= own.at(site);
+  }
+  return near;
+}
+
+}  // namespace
 
 store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chains& chains) {
-  boost::unordered_flat_map<config::SiteId, RangeSet> near;
-  for (const auto& [site, probes] : atlas.sites()) {
-    RangeSet slots;
-    for (const config::ProbeId probe : probes) slots |= intake.known_slots(probe);
-    near[site] = atlas.readers(slots, Reach::widest);
-  }
+  const auto near = seconds_near_input(atlas, intake);
   store::Needs needs{.appends = intake.appends()};
-  if (atlas.eras().size() > 1) {
-    for (const auto& [site, probes] : atlas.sites()) {
-      for (const config::ProbeId probe : probes) needs.moved[probe].push_back(site);
-    }
-    std::erase_if(needs.moved, [](const auto& probe) { return probe.second.size() == 1; });
+  for (const auto& [site, probes] : atlas.sites()) {
+    for (const config::ProbeId probe : probes) needs.listed_at[probe].push_back(site);
   }
   std::array<std::shared_ptr<const store::FinalRanges>, shard_count> finals;
   for (const Shard shard : each(chains.kept())) {
@@ -31,17 +47,27 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
       // Most sites are alike.
       if (place == 0 || open.by_site[place] != open.by_site[place - 1])
         slots = atlas.reach(open.by_site[place], Reach::widest);
-      needs.add(atlas.sites_in(shard)[place].id, shard, slots);
+      needs.add(atlas.sites_in(shard)[place].id, only(shard), slots);
     }
   }
-  needs.of_lane = [atlas = atlas.shared_from_this(), near = std::move(near), finals](config::Lane lane) {
+  // A part that lacks a slice says that the tap saw nothing, so only a lane's final seconds may cost it one.
+  needs.of_lane = [atlas = atlas.shared_from_this(), finals](config::Lane lane) {
     const Shard shard = store::shard_of(lane);
     const std::optional<uint32_t> index = finals[shard] ? atlas->index_of(shard, lane) : std::nullopt;
     if (!index) return RangeSet();
-    return atlas->reach(
-        open_seconds(atlas->lanes(shard)[*index], *finals[shard], near.at(lane.low) | near.at(lane.high)),
-        Reach::widest);
+    return atlas->reach(open_seconds(atlas->lanes(shard)[*index], *finals[shard], all_time), Reach::widest);
   };
+  return needs;
+}
+
+store::Needs input_to_keep(const Atlas& atlas, const Intake& intake, const Chains& chains, Nanos now) {
+  store::Needs needs = work_out_needs(atlas, intake, chains);
+  // A new version may give any shard a lane that reads any site.
+  const Second first = second_of(slot_at(now)) - latest_landing_seconds;
+  const RangeSet recent = atlas.reach(SlotRange{first, latest_slot}, Reach::widest);
+  for (const auto& [site, probes] : atlas.sites()) needs.add(site, chains.kept(), known_slots(intake, probes) & recent);
+  needs.by_kind.emplace_back(recent, 1);
+  needs.of_lane = [recent, open = std::move(needs.of_lane)](config::Lane lane) { return open(lane) | recent; };
   return needs;
 }
 

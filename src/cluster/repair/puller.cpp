@@ -208,7 +208,7 @@ Holdings Puller::lacking_from(const Peer& peer, ShardSet shards, const store::In
 
 Puller::Needed Puller::needed_by_probe() const {
   const Atlas& atlas = *agreement_.atlas();
-  const store::Needs needs = work_out_needs(atlas, intake_, chains_);
+  const store::Needs needs = input_to_keep(atlas, intake_, chains_, peers_.wall_now());
   Needed needed;
   for (const auto& [site, shards] : needs.by_site) {
     for (const config::ProbeId probe : atlas.sites().at(site))

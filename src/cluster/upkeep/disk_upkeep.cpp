@@ -58,6 +58,15 @@ Result<> check_that_it_reads(Disk& disk) {
   return fail("the data folder cannot be read ({}); mend or replace its disk", error.message);
 }
 
+Result<> doubt_disk(Disk& disk) {
+  const std::optional<SharedBytes> saved = load_whole(disk, memory_file).value_or(std::nullopt);
+  if (auto memory = unpack<Memory>(format, saved.value_or(SharedBytes()))) {
+    memory->intact = 0;
+    if (save_whole(disk, memory_file, pack(format, *memory))) return {};
+  }
+  return disk.remove(memory_file);  // It then counts as a new disk.
+}
+
 Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
   if (const auto unfinished = disk.list(restoring_file); unfinished && !unfinished->empty())
     return fail("this data folder holds only part of a backup; run `sojourn restore` again, or empty it");
@@ -124,7 +133,8 @@ void DiskUpkeep::keep() {
   if (!agreement.founded()) return keep_after(period / 4);
 
   drop_moved_shards();
-  auto needs = std::make_shared<const store::Needs>(work_out_needs(*agreement.atlas(), the_.intake, the_.chains));
+  auto needs = std::make_shared<const store::Needs>(
+      input_to_keep(*agreement.atlas(), the_.intake, the_.chains, the_.peers.wall_now()));
   const bool tidying = knows_its_shards();
   if (tidying) the_.intake.prune(needs->any);
   if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);

@@ -29,6 +29,8 @@ struct Recalled {
 /// Fails if neither of the two small files reads. What a start cannot read stays unknown until the next, so it must not
 /// go on while the whole disk fails.
 [[nodiscard]] Result<> check_that_it_reads(Disk& disk);
+/// Makes the next collector that starts on this disk catch up before it vouches for anything.
+[[nodiscard]] Result<> doubt_disk(Disk& disk);
 
 /// No collector starts on a disk that has this file.
 inline const std::string restoring_file = "restoring";
