@@ -7,6 +7,7 @@
 #include "cluster/charter/zones.h"
 #include "cluster/collector.h"
 #include "cluster/schedule/scheduler.h"
+#include "cluster/upkeep/disk_upkeep.h"
 #include "etcd/etcd_registry.h"
 #include "etcd/gateway.h"
 #include "etcd/member_watch.h"
@@ -15,6 +16,7 @@
 #include "io/folder_disk.h"
 #include "io/process_memory.h"
 #include "io/tls_transport.h"
+#include "io/watched_disk.h"
 #include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
@@ -73,8 +75,22 @@ io::SideLoops add_side_loops(io::EventLoop& loop, const config::Network& network
   return sides;
 }
 
-void run(Options& options) {
-  cluster::CollectorSettings settings = settings_of(options);
+/// Looks once a second, until `on_vanished` has been called.
+void watch_files(Loop& loop, io::WatchedDisk& disk, const Task& on_vanished) {
+  const auto note = [&loop, &disk, on_vanished](const std::optional<std::string>& name) {
+    if (!name) return watch_files(loop, disk, on_vanished);
+    spdlog::error("{} has vanished from the data folder, so the collector starts afresh and catches up", *name);
+    on_vanished();
+  };
+  loop.schedule(1s, [&loop, &disk, note] {
+    loop.compute(
+        Pool::disk, [&disk] { return disk.look_for_vanished(); }, note);
+  });
+}
+
+enum class Ending : uint8_t { asked_to_stop, files_vanished };
+
+Ending serve(Options options, cluster::CollectorSettings settings, io::WatchedDisk& disk) {
   const auto gauge = or_throw(io::open_memory_gauge(cluster::memory_ceiling(cluster::Work::queries, settings.memory)));
   api::Settings& api = options.api;
   api.memory = settings.memory;
@@ -86,7 +102,6 @@ void run(Options& options) {
   etcd.reserve(options.etcd.size());
   for (const std::string& member : options.etcd) etcd.push_back(or_throw(parse_endpoint(member)));
 
-  const auto disk = or_throw(io::open_folder(options.data_dir));
   // Input, results, the ledger and housekeeping may each be waiting for the disk, even on a small machine.
   io::EventLoop loop(std::max(std::clamp(settings.cores, 6U, 8U), cluster::matching_threads(settings)));
   const io::SideLoops sides = add_side_loops(loop, *settings.network, settings.founders.size());
@@ -94,7 +109,7 @@ void run(Options& options) {
   const Identity self{Role::collector, api.collector};
   const auto transport = or_throw(io::open_tls_transport(loop, api.secrets, self, sides));
   const auto registry = or_throw(etcd::open_registry(loop, etcd, api.secrets, api.collector));
-  const auto collector = or_throw(cluster::Collector::start(loop, *disk, *transport, *registry, settings));
+  const auto collector = or_throw(cluster::Collector::start(loop, disk, *transport, *registry, settings));
   const auto server = or_throw(api::Server::start(loop, *collector, api));
   const io::Credentials for_etcd = io::etcd_client_credentials(api.secrets, api.collector);
   const auto gateway = or_throw(etcd::Gateway::open(loop, etcd, for_etcd));
@@ -107,8 +122,25 @@ void run(Options& options) {
   });
   spdlog::info("collector {} listens at {}, with its API at {}", api.collector, format_endpoint(settings.self.address),
                options.api_address);
-  loop.on_shutdown_signal([&loop] { loop.stop(); });
+  std::optional<Ending> ending;
+  const auto end = [&](Ending why) {
+    if (ending != Ending::asked_to_stop) ending = why;
+    loop.stop();
+  };
+  loop.on_shutdown_signal([end] { end(Ending::asked_to_stop); });
+  watch_files(loop, disk, [end] { end(Ending::files_vanished); });
   loop.run();
+  return ending.value_or(Ending::asked_to_stop);
+}
+
+/// What a collector vouches for rests on what it read at its start, so it starts again if files vanish.
+void run(const Options& options) {
+  const cluster::CollectorSettings settings = settings_of(options);
+  for (;;) {
+    io::WatchedDisk disk(or_throw(io::open_folder(options.data_dir)));
+    if (serve(options, settings, disk) == Ending::asked_to_stop) return;
+    or_throw(cluster::doubt_disk(disk));
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-sojourn_module(io USES base OpenSSL::SSL)
+sojourn_module(io USES base OpenSSL::SSL TESTS_USE fakes)
 if(NOT SOJOURN_SANITIZE)
   target_link_libraries(io_test PRIVATE PkgConfig::jemalloc)
 endif()
