@@ -65,8 +65,8 @@ void FinalStream::advance(const ReaderPtr& reader) {
     reader->unavailable = unavailable_;
     return park(reader);
   }
-  if (reader->query.kind == results::RowKind::flow || !cluster_.has_room() || !serve_from_memory(reader))
-    ask_cluster(reader);
+  const bool wants_whole_paths = reader->query.kind == results::RowKind::path && !reader->query.by_dscp;
+  if (!wants_whole_paths || !cluster_.has_room() || !serve_from_memory(reader)) ask_cluster(reader);
 }
 
 bool FinalStream::serve_from_memory(const ReaderPtr& reader) {

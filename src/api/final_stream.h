@@ -4,8 +4,8 @@
 // If each reader asked the cluster after each commit, the cost would be readers times commits. So the collector follows
 // the chains once, keeps the last few seconds of the path rows that its readers want as JSON, and serves from memory
 // any reader whose place is where one of those pieces begins. Other readers ask the cluster, but only as far as the
-// newest piece, and so fall into step. Flow rows are too many to keep: their readers always ask the cluster, and share
-// only the waking.
+// newest piece, and so fall into step. Rows of flows and of classes are not kept: their readers always ask the cluster,
+// and share only the waking.
 #pragma once
 
 #include <list>
