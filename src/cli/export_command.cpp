@@ -1,12 +1,14 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/json.hpp>
 #include <thread>
 
 #include "api/export/ipfix_exporter.h"
 #include "api/export/redial.h"
 #include "base/transport.h"
 #include "cli/reading.h"
+#include "reports/source.h"
 
 namespace sojourn::cli {
 namespace {
@@ -46,11 +48,35 @@ void choose_segment(Options& options) {
   if (chosen->second == "all") parameters.erase(chosen);
 }
 
+/// How far the cluster has come, on all of its paths.
+struct Progress {
+  Second now = 0;
+  Second oldest_unfinished = INT64_MAX;
+
+  /// Whether a second before `end` may yet get rows, of which an answer would show no sign.
+  [[nodiscard]] bool may_hide_rows_before(double end) const {
+    return static_cast<double>(std::max(oldest_unfinished, now - reports::youngest_seconds)) < end;
+  }
+};
+
+Progress ask_for_progress(const ApiOptions& api) {
+  const boost::json::value status = boost::json::parse(Collectors(api, false).get(api::Target("/api/v1/status")));
+  Progress progress{static_cast<Second>(status.at("time").to_number<double>())};
+  if (const boost::json::value& oldest = status.at("oldest_unfinished"); !oldest.is_null())
+    progress.oldest_unfinished = oldest.to_number<Second>();
+  return progress;
+}
+
 void run(Options& options) {
+  // This comes first, so that the rows have all that it calls finished.
+  const Progress progress = options.rows.follow ? Progress() : ask_for_progress(options.rows.api);
   // Provisional rows are fetched too, or a late probe's paths would pass for idle.
   size_t left_out = 0;
   bool some_are_awaited = false;
-  const bool reconnects = options.rows.follow && options.ipfix.destination.starts_with("tcp://");
+  constexpr std::string_view tcp = "tcp://";
+  const std::string& destination = options.ipfix.destination;
+  const bool reconnects =
+      options.rows.follow && destination.starts_with(tcp) && parse_endpoint(destination.substr(tcp.size()));
   // Opened at the first answer, so that a mistaken request does not empty the file.
   std::unique_ptr<api::IpfixExporter> exporter;
   api::Redial redial(options.retry_seconds * 1s);
@@ -63,11 +89,15 @@ void run(Options& options) {
       } else {
         ++left_out;
         // A sum is provisional for good if no probe ran in some of its time.
-        some_are_awaited |= row.seconds == 1 || row.pending > 0 || !row.waiting_for.empty();
+        some_are_awaited |= row.seconds == 1 || row.pending > 0 || !row.waiting_for.empty() ||
+                            progress.oldest_unfinished < row.time + row.seconds;
       }
     }
     if (!options.rows.follow) rows = final;
-    if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
+    if (!exporter) {
+      auto opened = api::IpfixExporter::open(options.ipfix);
+      exporter = opened || !reconnects ? or_throw(std::move(opened)) : reconnect(options.ipfix, redial, opened.error());
+    }
     for (;;) {
       const bool had_read_all = !is_half_closed && exporter->is_closed_by_receiver();
       const Result<> sent = exporter->send(rows);
@@ -84,6 +114,9 @@ void run(Options& options) {
   if (some_are_awaited && options.rows.parameters.contains("end"))
     throw std::runtime_error(fmt::format(
         "{} rows are left out, since they are not final yet; `sojourn status` says what they wait for", left_out));
+  if (const auto end = options.rows.parameters.find("end");
+      end != options.rows.parameters.end() && progress.may_hide_rows_before(std::stod(end->second)))
+    throw std::runtime_error("the period's last seconds are not final yet; try again a few seconds after its end");
   if (some_are_awaited) return spdlog::warn("{} rows are left out, since they are not final yet", left_out);
   if (left_out > 0)
     spdlog::warn("{} sums are left out, since some of their seconds are not final; use a smaller --step or period",

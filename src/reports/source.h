@@ -9,6 +9,9 @@ namespace sojourn::reports {
 /// Rows can be no later than this, so a later `end` means the same.
 inline constexpr Second last_second = UINT32_MAX;
 
+/// So many of the newest seconds may have no row yet, and not be named either.
+inline constexpr Second youngest_seconds = 3;
+
 using HistoryPtr = std::shared_ptr<const config::History>;
 
 struct Overview {
