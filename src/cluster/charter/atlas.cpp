@@ -161,6 +161,11 @@ void Atlas::add_floors(const LostTime& lost) {
       is_settled ? below.settled.add(seconds) : void(floorless_.insert(probe.id));
     }
   }
+  // A later file is dated back to the end of what was kept, so the sites that it lacks may have lived on unseen.
+  for (const config::Site& site : era_at(lost.kept_until - 1).network->sites) {
+    if (era_at(lost.kept_until).network->site(site.id) == nullptr)
+      below_floors_[site.id].unlisted.add({lost.kept_until, lost.seconds.end});
+  }
   if (!lost.lacks_file) return;
   const Era& then = era_at(lost.seconds.end - 1);
   const auto next = std::ranges::find_if(

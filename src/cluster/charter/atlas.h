@@ -65,7 +65,7 @@ struct BelowFloors {
   RangeSet settled;
   RangeSet sent;      ///< Below a sent mark.
   RangeSet unkept;    ///< The part of `all` that lies beyond the blocks that survived.
-  RangeSet unlisted;  ///< Until a site came back that only a lost network file may have had.
+  RangeSet unlisted;  ///< Those in which only a lost network file may have had the site.
 };
 
 /// Immutable.

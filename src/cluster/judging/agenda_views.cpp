@@ -15,6 +15,15 @@ size_t entry_of(match::Segment segment) {
   return static_cast<size_t>(is_first ? config::Position::edge : config::Position::handoff);
 }
 
+bool has_two_stages(const config::Network& network, config::SiteId id) {
+  const config::Site* site = network.site(id);
+  const auto is_an_edge = [&](config::ProbeId probe) {
+    return network.probe(probe)->position == config::Position::edge;
+  };
+  return site != nullptr && std::ranges::any_of(site->probes, is_an_edge) &&
+         !std::ranges::all_of(site->probes, is_an_edge);
+}
+
 /// The seconds to which slices in these slots could give rows.
 RangeSet given_rows_by(const RangeSet& slots) {
   RangeSet seconds;
@@ -166,13 +175,30 @@ RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
 }
 
 RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
-  const Outline& source = survey_.outline(lane_index, direction);
-  // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
-  // One that is late already gets no such grace for its newest second.
-  const bool is_late = source.unheard[0].contains(shown_before_ - 2) || source.unheard[1].contains(shown_before_ - 2);
-  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - (is_late ? 0 : 1))};
-  if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
-  return source.unheard.at(entry_of(segment)) & overdue & lanes()[lane_index].seconds;
+  const auto unheard_at = [&](const Outline& site) {
+    // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
+    // One that is late already gets no such grace for its newest second.
+    const bool is_late = site.unheard[0].contains(shown_before_ - 2) || site.unheard[1].contains(shown_before_ - 2);
+    const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - (is_late ? 0 : 1))};
+    const RangeSet& all = site.unheard.at(entry_of(segment));
+    return all.overlaps(overdue) ? all & overdue & lanes()[lane_index].seconds : RangeSet();
+  };
+  RangeSet found = unheard_at(survey_.outline(lane_index, direction));
+  if (segment != match::Segment::ingress && !match::is_part_of_wan(segment)) return found;
+  const config::SiteId receiver = survey_.site(lane_index, 1 - direction).id;
+  for (const Survey::Site& site : survey_.sites(lane_index)) {
+    const RangeSet late = unheard_at(*site.outline);
+    if (late.empty()) continue;
+    for (const Era& era : atlas_->eras()) {
+      if (!late.overlaps(era.seconds)) continue;
+      const bool begins_there =
+          segment == match::Segment::ingress
+              ? site.id == receiver && has_two_stages(*era.network, site.id)
+              : std::ranges::count(config::sites_on_the_way(*era.network, lanes()[lane_index].lane), site.id) > 0;
+      if (begins_there) found |= late & era.seconds;
+    }
+  }
+  return found;
 }
 
 RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {

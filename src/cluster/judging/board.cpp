@@ -48,8 +48,10 @@ void drop_flows(Finding& finding) {
 
 /// One segment's rows say nothing of another's: the far site has blind rows of its own for a sender that is late.
 bool has_silent_segment(const Finding& finding) {
+  // More input gives no row to a segment that has settled, unless it takes the place of a gap.
+  const int sure = finding.reads_gaps ? 0 : finding.settled;
   return std::ranges::any_of(std::array{0, 1}, [&](int direction) {
-    const int open = finding.question.wanted & match::segments_in_direction(direction);
+    const int open = finding.question.wanted & ~sure & match::segments_in_direction(direction);
     const auto is_silent = [&](const match::SegmentVerdict& one) {
       return (open & match::segment_bit(direction, one.segment)) != 0 && one.entries.empty();
     };
@@ -90,6 +92,28 @@ RangeSet Board::drop_silent(uint32_t lane_index, RangeSet seconds) {
     next = is_silent ? drafts_.erase(next) : std::next(next);
   }
   return seconds;
+}
+
+RangeSet Board::made_without_sender(uint32_t lane_index, int direction, match::Segment segment,
+                                    const RangeSet& seconds) const {
+  const auto lacks_a_sender = [&](const match::SegmentVerdict& one) {
+    return one.segment == segment && std::ranges::any_of(one.entries, [&](const match::Entry& entry) {
+             return !entry.rowless && entry.path.counts.sent() == 0 &&
+                    entry.traffic.value_or(batch::Traffic()).packets == 0 &&
+                    std::ranges::count(one.waiting_for, entry.from) > 0;
+           });
+  };
+  RangeSet found;
+  const SlotRange hull = seconds.hull();
+  for (auto next = drafts_.lower_bound({hull.begin, 0}); next != drafts_.end() && next->first.first < hull.end;
+       ++next) {
+    const auto [second, index] = next->first;
+    const VerdictPtr& verdict = next->second.finding.verdicts.at(direction);
+    if (index == lane_index && seconds.contains(second) && verdict &&
+        std::ranges::any_of(verdict->segments, lacks_a_sender))
+      found.add(second);
+  }
+  return found;
 }
 
 void Board::trim(Agenda& agenda, bool committing) {

@@ -62,8 +62,8 @@ std::vector<Finding> Tray::next_block(Second live_from) const {
   size_t old_bytes = 0;
   for (const auto& [key, entry] : entries_ | std::views::reverse) {
     if (old_bytes > 2 * most_bytes) break;
-    if (!findings.empty() && key == std::pair(findings.back().question.second, findings.back().question.lane_index))
-      continue;
+    // A later finding may rest on an earlier one, as legs do on their `wan`, so it waits for the next block.
+    if (&entries_.lower_bound(key)->second != &entry) continue;
     findings.push_back(entry.finding);
     old_bytes += key.first < live_from ? entry.finding.bytes : 0;
   }

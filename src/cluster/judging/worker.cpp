@@ -292,7 +292,9 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
     if (committing() && !question.needs_rows) question.wanted &= ~tray_.settled(question.second, question.lane_index);
     // Commits are slow under strain, and a second try would join its input anew.
     if (const Finding* whole = committing() ? tray_.whole_answer_to(question) : nullptr) {
-      board_.post(*whole, jobs_);
+      Finding draft = *whole;
+      draft.question.wanted = draft.settled;
+      board_.post(std::move(draft), jobs_);
       question.wanted = 0;
     }
   }
@@ -469,6 +471,9 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
                            results::Silences& all) const {
   const config::Lane lane = agenda_->lanes()[lane_index].lane;
   const RangeSet unshown = acting_ ? agenda_->overdue_to_show(lane_index, seconds) : RangeSet();
+  // A path's row says that it waits for its sender. Its flows have no row until the late records have been matched.
+  const RangeSet outdated =
+      acting_ && query.kind == results::RowKind::flow ? agenda_->outdated_and_overdue(lane_index, seconds) : RangeSet();
   for (int direction = 0; direction < 2; ++direction) {
     const results::SitePair path = direction == 0 ? std::pair(lane.low, lane.high) : std::pair(lane.high, lane.low);
     if (!results::wants_path(query, path)) continue;
@@ -477,6 +482,7 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
       if (query.segment.value_or(segment) != segment) continue;
       results::Silence silence{agenda_->unheard(lane_index, direction, segment, seconds) | unshown,
                                agenda_->unwatched(lane_index, direction, segment, seconds)};
+      if (!outdated.empty()) silence.awaited |= board_.made_without_sender(lane_index, direction, segment, outdated);
       if (silence.empty()) continue;
       silence -= final().seconds(lane, match::segment_bit(direction, segment));
       if (!silence.empty()) all[path] |= silence;

@@ -1,0 +1,37 @@
+// Time without rows is named, wherever on the path its cause lies.
+#include <gtest/gtest.h>
+
+#include "cluster/charter/atlas.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+TEST(NamedTime, FlowsIntoALateReceiverAreAwaited) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  for (const char* name : {"s1-e", "s1-h"}) rig.probes[name].cut = true;
+  const Second cut = rig.now() + 1;
+  rig.world.run_for(12s);
+  for (const match::Segment segment : {match::Segment::ingress, match::Segment::wan}) {
+    const results::Answer answer = rig.ask(
+        "c1", {.kind = results::RowKind::flow, .start = cut, .end = cut + 4, .src_site = "s0", .segment = segment});
+    EXPECT_EQ(answer.rows.empty(), segment == match::Segment::ingress);
+    EXPECT_EQ(has_any(answer.unavailable, {results::Omission::Kind::awaited}), answer.rows.empty());
+  }
+}
+
+TEST(NamedTime, ASiteThatTheFileAfterALossLacksMayHaveLivedThroughIt) {
+  const std::vector<LostTime> lost{{.seconds = {0, 200}, .kept_until = 100}};
+  for (const Second removed : {50, 100}) {
+    const std::vector<config::Revision> revisions{{1, second_of(earliest_slot), network_text(3)},
+                                                  {2, removed, network_text(2)}};
+    const AtlasPtr atlas = or_throw(Atlas::draw(revisions, nullptr, {}, 0, lost));
+    EXPECT_EQ(atlas->below_floors(config::Lane::between(config::id_of("s0"), config::id_of("s2"))).unlisted,
+              removed == 100 ? RangeSet(SlotRange{100, 200}) : RangeSet());
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
