@@ -9,9 +9,10 @@
 // Another segment explains loss in `end_to_end` if its trouble covers most of that time and is heavy enough, or lost
 // about half as many of the path's packets, beyond what other edge probes lost there. Packets lost in `wan` do not
 // count so if the edge sent enough through a tunnel to make up half of its loss.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <deque>
 #include <map>
 #include <set>
 
@@ -19,6 +20,7 @@
 #include "config/routes.h"
 #include "reports/incidents/incident.h"
 #include "reports/incidents/spates.h"
+#include "reports/leg_sites.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::reports {
@@ -75,11 +77,15 @@ bool is_stronger(const Item* a, const Item* b) {
 
 bool could_share_a_cause(const Item& seed, const Item& item) {
   const Episode& own = *item.episode;
-  const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
+  const Second inside = std::min(own.end, std::max(seed.episode->end, seed.quiet_until()) + slack) -
                         std::max(own.start, seed.episode->start - slack);
   if (item.is_faint() && seed.episode->trouble != Trouble::loss) return false;
+  // Through traffic can go round by another hub, while the hub's own paths stay down.
+  const bool outlasts_a_leg = seed.on_path != nullptr && seed.episode->trouble == Trouble::outage &&
+                              own.trouble == Trouble::outage && std::abs(own.start - seed.episode->start) <= slack;
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
-         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own))) && item.has_the_carriers_of(seed);
+         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own)) || outlasts_a_leg) &&
+         item.has_the_carriers_of(seed);
 }
 
 /// Whether they begin and end together, and lose about the same share. Two causes seldom do.
@@ -87,7 +93,8 @@ bool are_alike(const Item& one, const Item& other) {
   const Episode& a = *one.episode;
   const Episode& b = *other.episode;
   const auto [first_start, last_start] = std::minmax(a.start, b.start);
-  const auto [first_end, last_end] = std::minmax({std::max(a.end, a.quiet_until), std::max(b.end, b.quiet_until)});
+  const auto [first_end, last_end] =
+      std::minmax({std::max(a.end, one.quiet_until()), std::max(b.end, other.quiet_until())});
   const auto [least, most] = std::minmax({share_lost(a), share_lost(b)});
   return 2 * (first_end - last_start + slack) >= last_end - first_start && most <= widest_ratio * least;
 }
@@ -198,7 +205,7 @@ void add_paths(Incident& incident, Items items) {
     if (is_new && item->on_path != nullptr) incident.paths.back().step = {item->row->src_site, item->row->dst_site};
     const Episode& own = *item->episode;
     const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
-    const Second end = is_outage && own.quiet_until >= incident.end ? std::max(own.end, incident.end) : own.end;
+    const Second end = is_outage && item->quiet_until() >= incident.end ? std::max(own.end, incident.end) : own.end;
     incident.paths[place->second].troubled |= SlotRange{own.start, end};
   }
 }
@@ -213,7 +220,7 @@ void set_times_of_an_outage(Incident& incident, const Items& items) {
     if (own.lost > most_vague_losses && own.start < incident.start - slack) incident.start = own.start;
   }
   for (const Item* item : items) {
-    const Second until = item->episode->quiet_until;
+    const Second until = item->quiet_until();
     if (until >= incident.end) resumed = std::min(resumed.value_or(until), until);
   }
   incident.end = resumed.value_or(incident.end);
@@ -247,7 +254,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   std::ranges::stable_sort(seeds, is_stronger);
   for (const Item* seed : seeds) {
     if (seed->taken || seed->is_faint()) continue;
-    const Second end = std::max(seed->episode->end, seed->episode->quiet_until) + slack;
+    const Second end = std::max(seed->episode->end, seed->quiet_until()) + slack;
     const Second earliest = 2 * (seed->episode->start - slack) - end - longest_stretching;
     Items fellows;
     auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
@@ -461,25 +468,61 @@ std::string name_of_watch(uint32_t id, const config::History& history) {
 }
 
 using Probes = std::vector<std::string>;
+/// By the row of a leg or transit, and its two sites.
+using StepRows = std::map<std::tuple<const Row*, std::string, std::string>, Row>;
 
 const config::Probe* probe_at(Second time, const std::string& name, const config::History& history) {
   return network_at(time, history).probe(config::id_of(name));
 }
 
 /// A leg is grouped like the `wan` between its own two sites, whose own traffic shares its fate.
-Row as_a_path_of_its_own(Row step, const config::History& history) {
-  const config::Network& network = network_at(step.episodes.front().start, history);
-  const auto site_of = [&](const std::string& name, const std::string& otherwise) {
-    const config::Probe* probe = network.probe(config::id_of(name));
-    return probe != nullptr ? network.site(probe->site)->name : otherwise;
+Row as_a_path_of_its_own(const Row& step, const LegSites& sites) {
+  return {.src_site = sites.near,
+          .dst_site = fmt::to_string(fmt::join(sites.far, " or ")),
+          .segment = step.segment == Segment::leg ? Segment::wan : step.segment,
+          .from = step.from,
+          .active_seconds = step.active_seconds,
+          .carrier = step.carrier,
+          .other_carriers = step.other_carriers};
+}
+
+/// Of the sites to which a leg may have led, those at which its carriers had the same trouble on other paths, if any.
+LegSites narrowed_by(std::span<const Item> placed, const Item& leg, LegSites sites) {
+  std::set<std::string> troubled;
+  for (const Item& other : placed) {
+    if (other.episode->trouble != leg.episode->trouble || other.row->segment != Segment::wan ||
+        !overlap(*other.episode, *leg.episode) || !other.has_the_carriers_of(leg))
+      continue;
+    std::ranges::copy_if(sites.far, std::inserter(troubled, troubled.end()),
+                         [&](const std::string& site) { return other.touches(site) && other.touches(sites.near); });
+  }
+  if (!troubled.empty()) sites.far = std::move(troubled);
+  return sites;
+}
+
+/// One for each episode. `steps` keeps the rows that stand for legs and transits.
+std::vector<Item> items_of(std::span<const Row> rows, const config::History& history, StepRows& steps) {
+  std::vector<Item> items;
+  const auto add_step = [&](const Item& step, const LegSites& sites) {
+    Row own = as_a_path_of_its_own(*step.row, sites);
+    const std::tuple key(step.row, own.src_site, own.dst_site);
+    items.push_back({&steps.try_emplace(key, std::move(own)).first->second, step.episode, false, step.row});
   };
-  step.src_site = site_of(step.from, step.src_site);
-  std::set<std::string> next_sites;
-  for (const std::string& probe : step.to) next_sites.insert(site_of(probe, step.dst_site));
-  if (step.segment == Segment::transit) next_sites = {step.src_site};
-  if (next_sites.size() == 1) step.dst_site = *next_sites.begin();
-  if (step.segment == Segment::leg) step.segment = Segment::wan;
-  return step;
+  std::vector<std::pair<Item, LegSites>> unplaced;
+  for (const Row& row : rows) {
+    for (const Episode& episode : row.episodes) {
+      if (!match::is_part_of_wan(row.segment) || episode.trouble > Trouble::delay) {
+        items.push_back({&row, &episode});
+      } else if (LegSites sites = sites_of_step(row, network_at(episode.start, history)); sites.far.size() == 1) {
+        add_step({&row, &episode}, sites);
+      } else {
+        unplaced.emplace_back(Item{&row, &episode}, std::move(sites));
+      }
+    }
+  }
+  const size_t placed = items.size();
+  for (const auto& [leg, sites] : unplaced) add_step(leg, narrowed_by(std::span(items).first(placed), leg, sites));
+  return items;
 }
 
 /// A bad clock degrades every path that it is on, so it is the one with the most. Without a source there is no fault.
@@ -558,16 +601,8 @@ bool is_a_blind_partners_fault(const Item& item, const Items& blind) {
 }  // namespace
 
 std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
-  std::vector<Item> all;
-  std::deque<Row> steps;
-  for (const Row& row : rows) {
-    const bool is_a_step = match::is_part_of_wan(row.segment) && !row.episodes.empty();
-    const Row* own = is_a_step ? &steps.emplace_back(as_a_path_of_its_own(row, history)) : nullptr;
-    for (const Episode& episode : row.episodes) {
-      const bool is_the_steps = is_a_step && episode.trouble <= Trouble::delay;
-      all.push_back(is_the_steps ? Item{own, &episode, false, &row} : Item{&row, &episode});
-    }
-  }
+  StepRows steps;
+  std::vector<Item> all = items_of(rows, history, steps);
   std::ranges::stable_sort(all, {}, [](const Item& item) { return item.episode->start; });
   const auto those = [&](const auto& wanted) {
     Items items;
@@ -583,6 +618,13 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
   for (const auto& [watch, items] : by_watch) {
     for (Incident& incident : incidents_on_paths(items, rows, history))
       incidents.emplace_back(std::move(incident)).watch = watch == 0 ? "" : name_of_watch(watch, history);
+  }
+  for (Incident& incident : incidents) {
+    // Legs that may have led to any of several sites share none of them.
+    const bool is_a_legs_end = incident.paths.front().step && incident.site == incident.paths.front().far_site();
+    if (is_a_legs_end && incident.site != incident.paths.front().dst_site &&
+        network_at(incident.start, history).site(config::id_of(incident.site)) == nullptr)
+      incident.site.clear();
   }
   std::map<Probes, Items> blind;
   const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });

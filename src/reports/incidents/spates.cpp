@@ -83,6 +83,16 @@ void add_spates(const Items& pool, std::vector<Spate>& spates) {
 
 }  // namespace
 
+Second Item::quiet_until() const {
+  Second until = episode->quiet_until;
+  if (until <= episode->end) return until;
+  for (const results::Episode& other : path().episodes) {
+    if (other.trouble == results::Trouble::moved && other.end > episode->end)
+      until = std::min(until, std::max(other.start, episode->end));
+  }
+  return until;
+}
+
 std::vector<std::string_view> Item::carriers() const {
   std::vector<std::string_view> all(row->other_carriers.begin(), row->other_carriers.end());
   all.emplace_back(row->carrier);

@@ -24,6 +24,8 @@ struct Item {
     if (row->other_carriers.empty() && other.row->other_carriers.empty()) return row->carrier == other.row->carrier;
     return carriers() == other.carriers();
   }
+  /// That of its episode, but senders that have moved to another circuit are not backing off.
+  [[nodiscard]] Second quiet_until() const;
   [[nodiscard]] bool is_delay() const { return episode->trouble == results::Trouble::delay; }
   [[nodiscard]] bool is_faint() const { return episode->trouble == results::Trouble::loss && episode->suspected; }
 };
