@@ -6,9 +6,9 @@
 #include "config/history.h"
 #include "console/assets.h"
 #include "openapi.h"
-#include "packet/unmeasured.h"
 #include "reports/proof/report_evidence.h"
 #include "reports/sla/report_job.h"
+#include "reports/undeclared_groups.h"
 #include "results/evidence.h"
 #include "results/omission_json.h"
 
@@ -106,11 +106,15 @@ std::optional<double> progress_of(const std::optional<Cursor>& next, Second now)
 /// What an answer cannot cover, as far as the question alone shows.
 results::Omissions foreseen_gaps(const results::Query& query, const config::History& history) {
   results::Omissions gaps = renamings(query, history);
-  const auto is_for_a_group = [&](const config::FlowFilter& one) {
-    return one.dst && packet::is_undeclared_multicast(*history.back().network, *one.dst);
-  };
-  if (std::ranges::any_of(query.flows, is_for_a_group))
-    gaps.push_back({"multicast, which is not measured", results::Omission::Kind::unmeasured});
+  // Rolled-up rows are whole, so they reach past the query's ends.
+  const Second step = std::max<Second>(query.step, 1);
+  const SlotRange period{query.start / step * step, (query.end + step - 1) / step * step};
+  RangeSet undeclared;
+  for (const config::FlowFilter& one : query.flows) {
+    if (one.dst) undeclared |= reports::undeclared_seconds(history, *one.dst, period);
+  }
+  if (!undeclared.empty())
+    gaps.push_back({"multicast, which is not measured", results::Omission::Kind::unmeasured, std::move(undeclared)});
   return gaps;
 }
 

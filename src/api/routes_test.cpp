@@ -841,6 +841,47 @@ TEST(Stream, ServesThoseWhoStartAgainAfterTheClusterHasDisownedWhatItFollowed) {
   EXPECT_EQ(rig.service.queries.back().after->at(0), 4U) << "and wakes them at each commit";
 }
 
+TEST(Stream, AsksForClassesThoughItHasTheWholePathsInMemory) {
+  Rig rig;
+  const Follower follower(rig, "start=0&by=dscp", 1ms);
+  rig.world.run_for(1s);
+  for (Second time = 0; time < 3; ++time) {
+    rig.service.queries.clear();
+    rig.service.commit(0, {path_row(time)});
+    rig.world.run_for(100ms);
+    EXPECT_EQ(std::ranges::count(rig.service.queries, true, &results::Query::by_dscp), 1);
+  }
+  EXPECT_THAT(follower.times, ElementsAre(0, 1, 2));
+}
+
+TEST(Routes, NameTheTimeBeforeAGroupWasDeclared) {
+  Rig rig;
+  const std::string table = "multicast = [{groups = ['239.1.0.0/16'], receivers = ['ops']}]";
+  rig.service.versions = {{0, test_network()},
+                          {500, or_throw(config::parse_network(test_network()->text + table, "test"))}};
+  const Page before = rig.page("/api/v1/flows?dst=239.1.1.1&start=400&end=600");
+  ASSERT_EQ(before.unavailable.size(), 1);
+  EXPECT_EQ(before.unavailable[0].kind, results::Omission::Kind::unmeasured);
+  EXPECT_EQ(before.unavailable[0].seconds, RangeSet(SlotRange{400, 500}));
+  EXPECT_TRUE(rig.page("/api/v1/flows?dst=239.1.1.1&start=500&end=600").unavailable.empty());
+  EXPECT_THAT(*rig.get("/api/v1/report?start=400&end=600").body, HasSubstr("multicast"));
+  EXPECT_THAT(*rig.get("/api/v1/report?start=500&end=600").body, Not(HasSubstr("multicast")));
+}
+
+TEST(Routes, ReportADeadPathByWholeHoursThatEndWithThePeriod) {
+  Rig rig;
+  rig.service.answer_to = [](const results::Query& query) {
+    results::Row row = path_row(query.start, "ops-h1");
+    row.carrier = "Blue";
+    row.lost = 1000;
+    const bool sees_red = query.end > 10'800 || query.start % 3600 != 0;
+    sees_red ? row.other_carriers.push_back("Red") : void(row.delivered = 0);
+    return results::Answer{{row}};
+  };
+  const auto report = boost::json::parse(*rig.get("/api/v1/report?start=7200&end=10800&src_site=ops").body);
+  EXPECT_EQ(report.at("lines").at(0).at("carrier"), "Blue");
+}
+
 TEST(Stream, StopsAskingOnceNobodyReads) {
   Rig rig;
   rig.service.unreachable = 2;

@@ -80,14 +80,21 @@ bool Exclusion::covers_path(std::string_view src_site, std::string_view dst_site
   return is_an_end(site) && is_an_end(far_site);
 }
 
-bool Exclusion::covers_entrance(std::string_view from, std::string_view its_carrier) const {
-  return carrier.empty() || carrier == its_carrier || std::ranges::count(probes, from) > 0;
+bool Exclusion::covers_entrance(Segment segment, std::string_view from, std::string_view its_carrier) const {
+  const auto names_it = [&](const std::string& name) {
+    return name.starts_with(from) && (name == from || name == entrance_name(segment, from));
+  };
+  return carrier.empty() || carrier == its_carrier || std::ranges::any_of(probes, names_it);
+}
+
+std::string entrance_name(Segment segment, std::string_view from) {
+  return fmt::format("{}/{}", from, name_of(segment));
 }
 
 RangeSet excluded_seconds(std::span<const Exclusion> exclusions, const Row& row) {
   RangeSet seconds;
   for (const Exclusion& one : exclusions) {
-    if (one.covers_path(row.src_site, row.dst_site) && one.covers_entrance(row.from, row.carrier) &&
+    if (one.covers_path(row.src_site, row.dst_site) && one.covers_entrance(row.segment, row.from, row.carrier) &&
         !(one.is_in_doubt && row.is_in_doubt))
       seconds |= SlotRange{one.start, one.end};
   }

@@ -48,13 +48,17 @@ struct Exclusion {
   Second end = 0;
   std::string site;
   std::string carrier;
-  std::vector<std::string> probes;  ///< What enters at these is taken too, whatever its carrier.
-  std::string far_site;             ///< If set, only the paths between `site` and this.
-  bool is_in_doubt = false;         ///< What it takes, and no other surely does, is summed in rows of its own.
+  /// What enters at these is taken too, whatever its carrier. One that entrance_name() gave takes a single segment.
+  std::vector<std::string> probes;
+  std::string far_site;      ///< If set, only the paths between `site` and this.
+  bool is_in_doubt = false;  ///< What it takes, and no other surely does, is summed in rows of its own.
 
   [[nodiscard]] bool covers_path(std::string_view src_site, std::string_view dst_site) const;
-  [[nodiscard]] bool covers_entrance(std::string_view from, std::string_view its_carrier) const;
+  [[nodiscard]] bool covers_entrance(Segment segment, std::string_view from, std::string_view its_carrier) const;
 };
+
+/// A path's `wan` and its first leg enter at the same probe, and this tells them apart. No probe has such a name.
+[[nodiscard]] std::string entrance_name(Segment segment, std::string_view from);
 
 /// Those that a row with these names lacks.
 [[nodiscard]] RangeSet excluded_seconds(std::span<const Exclusion> exclusions, const Row& row);

@@ -20,16 +20,24 @@ struct Evidence {
   ReportInput input;  ///< With no rows.
 };
 
-/// Prefixes tell that a site was renamed, so each is replaced by its number.
-config::Network what_reports_need(const config::Network& whole, std::map<Prefix, uint32_t>& numbers) {
+/// Stands for `secret`, and shows only which others are equal to it.
+template <typename T>
+Prefix stand_in_for(const T& secret, std::map<T, uint32_t>& numbers) {
+  Prefix prefix{{}, 128};
+  boost::endian::store_big_u32(&prefix.address[12], numbers.try_emplace(secret, numbers.size()).first->second);
+  return prefix;
+}
+
+/// Prefixes tell that a site was renamed, and filters that a watch was, so each is replaced by its number.
+config::Network what_reports_need(const config::Network& whole, std::map<Prefix, uint32_t>& prefixes,
+                                  std::map<config::FlowFilter, uint32_t>& filters) {
   config::Network network{.slas = whole.slas};
   for (const config::Site& site : whole.sites) {
     network.sites.push_back({.name = site.name, .id = site.id, .probes = site.probes, .via = site.via});
-    for (const Prefix& prefix : site.prefixes) {
-      const uint32_t number = numbers.try_emplace(prefix, numbers.size()).first->second;
-      boost::endian::store_big_u32(&network.sites.back().prefixes.emplace_back(Prefix{{}, 128}).address[12], number);
-    }
+    for (const Prefix& prefix : site.prefixes) network.sites.back().prefixes.push_back(stand_in_for(prefix, prefixes));
   }
+  for (const config::Watch& watch : whole.watches)
+    network.watches.emplace_back(watch).flows = {.src = stand_in_for(watch.flows, filters)};
   for (const config::Probe& probe : whole.probes) network.probes.emplace_back(probe).clock = {};
   return network;
 }
@@ -93,9 +101,10 @@ results::Hash hash_of(const ReportInput& input, const SlaReport& report) {
 
 Bytes encode_report_evidence(const ReportRequest& request, const ReportInput& input) {
   Evidence evidence{request.query, request.carrier, {}, request.maintenance, request.now, request.crossings, input};
-  std::map<Prefix, uint32_t> numbers;
+  std::map<Prefix, uint32_t> prefixes;
+  std::map<config::FlowFilter, uint32_t> filters;
   for (const auto& [since, network] : request.history)
-    evidence.history.emplace_back(since, what_reports_need(*network, numbers));
+    evidence.history.emplace_back(since, what_reports_need(*network, prefixes, filters));
   evidence.input.paths.rows.clear();
   for (auto& [watch, answer] : evidence.input.watches) answer.rows.clear();
   for (auto& [watch, readings] : evidence.input.readings) {

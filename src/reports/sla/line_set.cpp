@@ -5,6 +5,7 @@
 #include "config/history.h"
 #include "config/routes.h"
 #include "match/carriers.h"
+#include "reports/leg_sites.h"
 #include "reports/sla/report_queries.h"
 
 namespace sojourn::reports {
@@ -33,8 +34,23 @@ LineSet::LineSet(const ReportRequest& request, const ReportInput& input)
 
 results::Missed LineSet::unseen_of(const LineKey& key) const {
   const auto& all_unseen = unseen_.at(key.watch);
-  const auto unseen = key.hub != 0 ? all_unseen.end() : all_unseen.find({key.src_site, key.dst_site});
-  return unseen == all_unseen.end() ? results::Missed() : unseen->second;
+  const auto unseen = all_unseen.find({key.src_site, key.dst_site});
+  if (unseen == all_unseen.end()) return {};
+  if (key.hub == 0) return unseen->second;
+  // A hub sees what a blind hand-off at the source missed. It sees into a tunnel only if that ends there, and it then
+  // sends on more than the source was seen to send.
+  uint64_t at_source = 0;
+  uint64_t at_hub = 0;
+  for (const auto& [other, rows] : lines_of(unseen->first)) {
+    for (const results::Row* row : rows) {
+      if (other.watch != key.watch || row->segment != results::Segment::leg) continue;
+      at_source += other.hub == 0 ? row->estimates().sent() : 0;
+      at_hub += other.hub == key.hub ? row->estimates().sent() : 0;
+    }
+  }
+  const uint64_t bypassing = unseen->second.bypassing;
+  const uint64_t hidden = bypassing - std::min(bypassing, at_hub - std::min(at_hub, at_source));
+  return {hidden, hidden};
 }
 
 Rows LineSet::open_egress_of(const LineKey& key) const {
@@ -187,6 +203,10 @@ void LineSet::add_carriers_lines(const results::Direction& direction, const std:
     if (!own.empty()) keys.insert({src_site, dst_site, std::move(own), std::move(others), watch});
   }
   if (keys.empty()) keys.insert({src_site, dst_site, "", {}, watch});
+  if (query_.segment == results::Segment::wan) {
+    for (const config::Probe* exit : exits_of_hubs(then, id_of(src_site), id_of(dst_site)))
+      keys.insert({src_site, dst_site, exit->carrier, {}, watch, exit->site});
+  }
   for (const LineKey& key : keys) {
     const auto is_its_line = [&](const auto& group) {
       return group.first.watch == watch && (key.carrier.empty() || group.first.carrier == key.carrier);

@@ -48,18 +48,6 @@ void add_edges_behind(const std::string& carrier, const config::Network& network
   }
 }
 
-/// The probe, and its site's edges too if it is the only hand-off there.
-Names probes_behind(const std::string& name, const config::Network& network) {
-  const config::Probe* handoff = network.probe(config::id_of(name));
-  if (handoff == nullptr || handoff->position != config::Position::handoff) return {name};
-  Names probes;
-  for (const config::ProbeId id : network.site(handoff->site)->probes) {
-    if (id != handoff->id && network.probe(id)->position == config::Position::handoff) return {name};
-    probes.push_back(network.probe(id)->name);
-  }
-  return probes;
-}
-
 /// A window takes all the paths of such a site, by whichever carrier they left. Empty if no path can leave by another.
 std::set<std::string> sites_served_only_by(const std::string& carrier, const config::Network& network) {
   std::set<std::string> sites;
@@ -94,6 +82,17 @@ SlotRange indivisible_around(Second time, const results::Expiry& expired) {
 }
 
 }  // namespace
+
+Names probes_behind(const std::string& name, const config::Network& network) {
+  const config::Probe* handoff = network.probe(config::id_of(name));
+  if (handoff == nullptr || handoff->position != config::Position::handoff) return {name};
+  Names probes;
+  for (const config::ProbeId id : network.site(handoff->site)->probes) {
+    if (id != handoff->id && network.probe(id)->position == config::Position::handoff) return {name};
+    probes.push_back(network.probe(id)->name);
+  }
+  return probes;
+}
 
 std::vector<config::Maintenance> windows_for(const results::Query& query, const config::Network& network) {
   std::vector<config::Maintenance> windows;

@@ -8,6 +8,9 @@
 
 namespace sojourn::reports {
 
+/// The probe, and its site's edges too if it is the only hand-off there.
+[[nodiscard]] std::vector<std::string> probes_behind(const std::string& name, const config::Network& network);
+
 /// The windows that bear on the period and segment.
 [[nodiscard]] std::vector<config::Maintenance> windows_for(const results::Query& query, const config::Network& network);
 

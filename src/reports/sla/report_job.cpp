@@ -7,8 +7,10 @@
 #include "config/history.h"
 #include "packet/unmeasured.h"
 #include "reports/incidents/crossings.h"
+#include "reports/sla/hub_windows.h"
 #include "reports/sla/maintenance.h"
 #include "reports/sla/report_queries.h"
+#include "reports/undeclared_groups.h"
 
 namespace sojourn::reports {
 namespace {
@@ -47,6 +49,7 @@ class Job : public std::enable_shared_from_this<Job> {
     const results::Query& query = request_.query;
     const config::Network& network = *request_.history.back().network;
     request_.maintenance = windows_for(query, network);
+    input_.sees_multicast = has_later_groups(request_.history, {query.start, query.end});
     if (!query.sums) request_.query.focus = request_.carrier.value_or("");
     for (const config::Version& version : config::versions_during(request_.history, query.start, INT64_MAX)) {
       const config::Network& then = *version.network;
@@ -83,6 +86,8 @@ class Job : public std::enable_shared_from_this<Job> {
     std::function<void(Reading&)> done;
     results::Answer answer;
     size_t windows_placed = 0;
+    size_t windows_placed_at_hubs = 0;
+    results::Omissions unread_ways;         ///< What was out of reach as they were placed.
     std::vector<results::Exclusion> found;  ///< Not yet in the query.
   };
 
@@ -117,20 +122,43 @@ class Job : public std::enable_shared_from_this<Job> {
       }
       if (!rows.empty()) return place_window(reading, window, std::move(rows));
     }
+    while (reading->windows_placed_at_hubs < request_.maintenance.size()) {
+      const config::Maintenance& window = request_.maintenance[reading->windows_placed_at_hubs++];
+      std::vector<const results::Row*> rows;
+      for (const results::Row& row : reading->answer.rows) {
+        if (may_cross_at_a_hub(window, row, request_.history, reading->query.exclusions)) rows.push_back(&row);
+      }
+      if (!rows.empty()) return place_window_at_hubs(reading, window, std::move(rows));
+    }
+    add_omissions(reading->answer.unavailable, reading->unread_ways);
     if (reading->found.empty()) return reading->done(*reading);
     std::ranges::move(std::exchange(reading->found, {}), std::back_inserter(reading->query.exclusions));
     read(reading);
   }
 
-  void place_window(const std::shared_ptr<Reading>& reading, const config::Maintenance& window,
-                    std::map<Paths::key_type, const results::Row*> rows) {
+  /// Gives `place` the sums of a segment of `paths` around the window, and then goes on to the next window.
+  void read_ways(const std::shared_ptr<Reading>& reading, const config::Maintenance& window, results::Segment segment,
+                 const Paths& paths, std::function<void(const results::Answer&)> place) {
     results::Query query = reading->query;
+    query.segment = segment;
     const SlotRange time = telling_time(window, request_.query);
     query.start = time.begin;
     query.end = time.end;
-    query.directions = directions_of(std::views::keys(rows));
+    query.directions = directions_of(paths);
     query.with_egress = query.sums = false;
     query.exclusions.clear();
+    read_all_(query, errand_.part(0, 0),
+              [self = shared_from_this(), reading, place = std::move(place)](const results::Answer& answer) {
+                if (is_out_of_reach(answer)) add_omissions(reading->unread_ways, answer.unavailable);
+                place(answer);
+                self->place_windows(reading);
+              });
+  }
+
+  void place_window(const std::shared_ptr<Reading>& reading, const config::Maintenance& window,
+                    std::map<Paths::key_type, const results::Row*> rows) {
+    Paths paths;
+    for (const auto& [path, row] : rows) paths.insert(path);
     auto place = [self = shared_from_this(), reading, window, rows = std::move(rows)](const results::Answer& answer) {
       std::map<Paths::key_type, const results::Row*> telling;
       for (const results::Row& row : answer.rows) telling[crossing_key(row)] = &row;
@@ -138,20 +166,35 @@ class Job : public std::enable_shared_from_this<Job> {
         if (auto exclusion = exclusion_for(window, *row, telling[path], self->request_.history))
           reading->found.push_back(std::move(*exclusion));
       }
-      self->place_windows(reading);
     };
-    read_all_(query, errand_.part(0, 0), std::move(place));
+    read_ways(reading, window, request_.query.segment.value(), paths, std::move(place));
   }
 
-  /// Notes the carriers that each path crossed in the least time around the period in which any of its packets arrived.
+  void place_window_at_hubs(const std::shared_ptr<Reading>& reading, const config::Maintenance& window,
+                            std::vector<const results::Row*> rows) {
+    Paths paths;
+    for (const results::Row* row : rows) paths.insert(crossing_key(*row));
+    auto place = [self = shared_from_this(), reading, window, rows = std::move(rows)](const results::Answer& answer) {
+      std::map<results::Direction, std::vector<const results::Row*>> legs;
+      for (const results::Row& leg : answer.rows) legs[{leg.src_site, leg.dst_site}].push_back(&leg);
+      for (const results::Row* row : rows) {
+        if (auto taken = exclusion_by_legs(window, *row, legs[{row->src_site, row->dst_site}], self->request_.history))
+          reading->found.push_back(std::move(*taken));
+      }
+    };
+    read_ways(reading, window, results::Segment::leg, paths, std::move(place));
+  }
+
+  /// Notes the carriers that each path crossed in the least time before the period in which any of its packets arrived.
+  /// A final line must not change, so this reads nothing later, and for a period of whole hours only hours.
   void look_around(Paths paths, Second reach = results::longest_silence) {
     constexpr Second hour = 3600;
     if (paths.empty() || reach > 48 * hour) return ask_for_watches();
     const Second more = reach - results::longest_silence;
-    const SlotRange around = time_around(
-        {request_.query.start - more, std::min(request_.query.end, request_.now) + more}, reach > hour ? hour : 60);
-    const results::Query query{.start = around.begin,
-                               .end = around.end,
+    const results::Query& period = request_.query;
+    const Second unit = reach > hour || (period.start % hour == 0 && period.end % hour == 0) ? hour : 60;
+    const results::Query query{.start = time_around({period.start - more, period.end}, unit).begin,
+                               .end = period.end,
                                .step = 0,
                                .segment = request_.query.segment,
                                .limit = results::no_limit,
@@ -160,6 +203,7 @@ class Job : public std::enable_shared_from_this<Job> {
                                .with_legs = true};
     auto note = [self = shared_from_this(), paths = std::move(paths), reach](const results::Answer& answer) mutable {
       for (const results::Row& row : answer.rows) {
+        if (!row.waiting_for.empty() && paths.contains(crossing_key(row))) self->note_unknown_ways({crossing_key(row)});
         if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0 && !row.other_carriers.empty())
           self->request_.crossings[crossing_key(row)] = row.other_carriers;
       }

@@ -10,11 +10,22 @@
 #include "reports/sla/maintenance.h"
 #include "reports/sla/report_line.h"
 #include "reports/sla/report_queries.h"
+#include "reports/sla/watch_record.h"
+#include "reports/source.h"
 
 namespace sojourn::reports {
 namespace {
 
 using config::id_of;
+
+/// Whether the same question may have had, or may yet get, other rows. What is lost stays as it is.
+bool may_change(const results::Answer& answer) {
+  using enum results::Omission::Kind;
+  return std::ranges::any_of(answer.unavailable, [](const results::Omission& one) {
+    return !one.is_silence() && one.kind != lost && one.kind != former_cluster;
+  });
+}
+
 /// Leaves out the incidents that lie wholly in maintenance. Incidents are made from a longer time than the period, so
 /// the period's own lines say which paths are the carrier's.
 void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions) {
@@ -26,11 +37,12 @@ void add_incidents(SlaReport& report, const ReportInput& input, std::span<const 
         return line.src_site == path.src_site && line.dst_site == path.dst_site && has(line.from, path.from);
       };
       if (incident.carrier.empty() && std::ranges::none_of(report.lines, is_its_line)) continue;
-      const RangeSet period =
-          RangeSet(SlotRange{report.start, report.end}) -
-          excluded_seconds(
-              exclusions,
-              {.src_site = path.src_site, .dst_site = path.dst_site, .from = path.from, .carrier = incident.carrier});
+      const RangeSet period = RangeSet(SlotRange{report.start, report.end}) -
+                              excluded_seconds(exclusions, {.src_site = path.src_site,
+                                                            .dst_site = path.dst_site,
+                                                            .segment = incident.segment.value_or(report.segment),
+                                                            .from = path.from,
+                                                            .carrier = incident.carrier});
       counts |= !(path.troubled & period).empty();
     }
     if (!counts) continue;
@@ -50,6 +62,9 @@ class Reporter {
         sure_exclusions_(exclusions_),
         lines_(request, input) {
     std::erase_if(sure_exclusions_, std::mem_fn(&results::Exclusion::is_in_doubt));
+    const SlotRange period{query_.start, query_.end};
+    records_.try_emplace("", request.history, "", period);
+    for (const auto& [watch, answer] : input.watches) records_.try_emplace(watch, request.history, watch, period);
   }
 
   SlaReport run() && {
@@ -114,10 +129,12 @@ class Reporter {
     const auto found = input_.paths.silences.find({id_of(key.src_site), id_of(key.dst_site)});
     if (found == input_.paths.silences.end()) return {};
     results::Silence silence = found->second;
-    silence -= excluded_seconds(sure_exclusions_, {.src_site = key.src_site,
-                                                   .dst_site = key.dst_site,
-                                                   .from = rows.size() == 1 ? rows.front()->from : "",
-                                                   .carrier = key.carrier});
+    silence -=
+        excluded_seconds(sure_exclusions_, {.src_site = key.src_site,
+                                            .dst_site = key.dst_site,
+                                            .segment = rows.empty() ? query_.segment.value() : rows.front()->segment,
+                                            .from = rows.size() == 1 ? rows.front()->from : "",
+                                            .carrier = key.carrier});
     return silence;
   }
 
@@ -131,8 +148,12 @@ class Reporter {
     return path;
   }
 
+  [[nodiscard]] results::WatchTime time_of(const results::Row& path, const std::string& watch) const {
+    return records_.at(watch).time_on(path, excluded_seconds(exclusions_, path));
+  }
+
   /// How much of the rows' outages is one of another row again, as where two taps watch one circuit.
-  [[nodiscard]] results::Availability repeated_outages(const Rows& rows, std::string_view watch) const {
+  [[nodiscard]] results::Availability repeated_outages(const Rows& rows, const std::string& watch) const {
     if (rows.size() < 2) return {};
     std::vector<SlotRange> outages;
     RangeSet down;
@@ -192,18 +213,17 @@ class Reporter {
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    // The newest seconds have no row yet, and are not named either.
-    constexpr Second youngest = 3;
-    const bool is_young = query_.end - 1 <= request_.now && query_.end > request_.now - youngest;
+    const bool is_young = query_.end - 1 <= request_.now && query_.end > request_.now - youngest_seconds;
     // What passed no hand-off is known only once the edges have reported.
     const Rows edges = lines_.open_egress_of(key);
     line.provisional |= !edges.empty();
     const bool awaits_edges = std::ranges::any_of(edges, is_awaited);
     line.provisional |= path.empty() && ((!rows.empty() && is_young) || !silence.awaited.empty());
     const bool has_just_ended = line.provisional && is_young;
-    const bool is_whole = !has_just_ended && !lacks_rows(answer) && silence.awaited.empty() &&
-                          std::ranges::none_of(rows, is_awaited) && std::ranges::none_of(path, is_awaited) &&
-                          !has_forgotten(line);
+    line.provisional |= may_change(answer) || may_change(input_.paths);
+    const bool is_whole = !has_just_ended && !lacks_rows(answer) && !lacks_rows(input_.paths) &&
+                          silence.awaited.empty() && std::ranges::none_of(rows, is_awaited) &&
+                          std::ranges::none_of(path, is_awaited) && !has_forgotten(line);
     judge(line, is_whole && !awaits_edges ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
@@ -247,6 +267,8 @@ class Reporter {
                                     const Rows& rows) const {
     // A path whose every probe is late has no line yet.
     ReportLine total{.carrier = request_.carrier.value(), .provisional = input_.has_unfinished_seconds};
+    total.provisional |= may_change(input_.paths);
+    for (const auto& [watch, answer] : input_.watches) total.provisional |= may_change(answer);
     for (const ReportLine& line : shared) {
       total.provisional |= line.provisional;
       for (const auto check : line_outcomes)
@@ -285,6 +307,7 @@ class Reporter {
   std::vector<results::Exclusion> exclusions_;
   std::vector<results::Exclusion> sure_exclusions_;
   LineSet lines_;
+  std::map<std::string, WatchRecord> records_;  // By watch.
 };
 
 }  // namespace

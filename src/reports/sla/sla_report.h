@@ -100,7 +100,7 @@ struct ReportInput {
   /// What the rows of `paths` leave out. Unset if that is just what the network file shows.
   std::optional<std::vector<results::Exclusion>> exclusions;
   bool has_unfinished_seconds = false;  ///< On any path, up to the period's end, before the rows were read.
-  bool sees_multicast = false;          ///< Some probe warns of it now.
+  bool sees_multicast = false;          ///< Some probe warns of it now, or it was declared too late.
   /// If the query asks for sums: what the rows were made from, by watch, and under "" for the paths.
   std::map<std::string, std::vector<SummedReading>> readings;
 };

@@ -560,6 +560,20 @@ TEST(SlaReport, TapsThatSampleDifferentlyShowNoTunnelByChance) {
   EXPECT_EQ(unseen(2000), 18'000);
 }
 
+TEST(SlaReport, NothingIsFinalWhileRowsAreOutOfReachOrHaveExpired) {
+  using enum results::Omission::Kind;
+  ReportRequest request = request_for("Blue");
+  request.history = {{0, two_sites(on_blue, on_blue, watched)}};
+  for (const auto kind : {unreachable, cut_off, expired, lost}) {
+    const SlaReport report =
+        make_report(request, {{.rows = {blue_row()}, .unavailable = {{"some", kind}}}, {{"w", {{blue_row()}}}}});
+    EXPECT_EQ(report.total.value().provisional, kind != lost);
+    ASSERT_EQ(report.lines.size(), 2);
+    for (const ReportLine& line : report.lines) EXPECT_EQ(line.provisional, kind != lost);
+    EXPECT_EQ(report.lines.back().outcome, Outcome::inconclusive);
+  }
+}
+
 TEST(SlaReport, AWatchAddsNothingToItsCarriersTotal) {
   ReportRequest request = request_for("Blue");
   std::string text = request.history.back().network->text + "\nwatch = [{name = 'w', dst_port = 1}]";

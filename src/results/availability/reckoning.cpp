@@ -8,8 +8,7 @@
 //   wait goes on by another carrier. A silence that chance explains does not count. Nor does that of a standby, which
 //   is a circuit that had no traffic for `longest_silence`, or since the row began, until it took over a flow.
 // - Other traffic does not show that a watch is back, if the watch tries again within `longest_silence`. Unless the
-//   watch keeps every packet, a second must lose three of its samples to prove anything. Before a watch was in the
-//   network file, it has its path's availability.
+//   watch keeps every packet, a second must lose three of its samples to prove anything.
 #include "results/availability/reckoning.h"
 
 #include <algorithm>

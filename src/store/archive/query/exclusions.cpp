@@ -32,10 +32,11 @@ bool Excluder::may_doubt(Second time) const {
 }
 
 Excluder::Taken Excluder::takes(const results::Figures& row, Second time) const {
+  const results::Label& label = labels_[row.terms.label];
   Taken taken = Taken::no;
   for (const results::Exclusion* one : exclusions_) {
     if (one->start <= time && time < one->end &&
-        one->covers_entrance(labels_.probe(labels_[row.terms.label].from), labels_.carrier_of(row.terms.label)))
+        one->covers_entrance(label.segment, labels_.probe(label.from), labels_.carrier_of(row.terms.label)))
       taken = std::max(taken, one->is_in_doubt ? Taken::in_doubt : Taken::surely);
   }
   return taken;

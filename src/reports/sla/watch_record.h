@@ -1,0 +1,25 @@
+// Under which names a watch's seconds were recorded in a period.
+//
+// A watch's counts are summed from flows, so they exist for any time. Its availability was recorded as each second was
+// judged, under the name that its flows had then, and not at all if they had none.
+#pragma once
+
+#include "config/network.h"
+#include "results/row.h"
+
+namespace sojourn::reports {
+
+class WatchRecord {
+ public:
+  /// An empty `watch` stands for the whole path.
+  WatchRecord(const config::History& history, const std::string& watch, SlotRange period);
+
+  /// `path` is a report's row of the period, which lacks `left_out`. Time that was not recorded is never available.
+  [[nodiscard]] results::WatchTime time_on(const results::Row& path, const RangeSet& left_out) const;
+
+ private:
+  std::map<std::string, RangeSet> recorded_;  // By name.
+  RangeSet unrecorded_;
+};
+
+}  // namespace sojourn::reports

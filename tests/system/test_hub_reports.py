@@ -1,0 +1,94 @@
+"""Reports and incidents take a leg to run between its own two sites, on its own carrier."""
+
+from dataclasses import replace
+
+import pytest
+from frames import Packet
+from harness import sojourn
+from known_traffic import START
+from players import final_rows, replay
+from taps import MS, S, World
+from test_report import MINUTE, apply, window
+
+CHAIN = {"a": "e1 h-red", "x": "h-red h-green", "y": "h-green h-blue", "z": "h-blue e1"}
+WAY = "a-e1 a-h-red x-h-red x-h-green y-h-green y-h-blue z-h-blue z-e1".split()
+
+
+def send(world, at, way, reach=None, sealed=False):
+    """One packet of the flow between the way's ends. If `sealed`, hand-offs see only a tunnel."""
+    packet = world.packet(way[0][0], way[-1][0], src_port=7000)
+    outer = Packet("198.51.100.1", "203.0.113.1", 17, 51820, 51820, b"\4\0\0\0" + 7 * packet.payload + b"four")
+    for hop, name in enumerate(way[:reach]):
+        tap = world.taps[name]
+        seen = outer if sealed and tap.position == "handoff" else packet
+        tap.hear(START * S + round(at * S) + hop * 2 * MS, tap.wire(replace(seen, ttl=60 - hop)))
+
+
+def network_of(world, hubs, head=""):
+    text = f"sla = [{{max_loss_percent = 1}}]\n{head}\n{world.network()}"
+    for name in world.taps:
+        if "-h-" in name:
+            text = text.replace(f'name = "{name}"', f'name = "{name}"\ncarrier = "{name[4:].title()}"')
+    return text.replace('name = "a"', f'name = "a"\nvia = {hubs}') if hubs else text
+
+
+def play(start_cluster, world, hubs):
+    world.chatter((START - 3) * S, (START + 66) * S)
+    cluster = start_cluster(network_of(world, hubs), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 60) * S)
+    return cluster
+
+
+def test_a_window_takes_its_own_leg_and_the_whole_way_but_no_other_leg(start_cluster):
+    world = World(CHAIN, wait_ms=500)
+    for tick in range(600):
+        send(world, tick / 10, WAY, 4 if 200 <= tick < 300 else 2 if 350 <= tick < 380 else None)
+    cluster = play(start_cluster, world, ["x", "y"])
+    for names, whole, red, green in (
+        ('carrier = "Green"', 0, 30, 0),
+        ('carrier = "Green", site = "y"', 0, 30, 0),
+        ('carrier = "Red", site = "x"', 0, 0, 100),
+        ('carrier = "Red", site = "y"', 130, 30, 100),
+        ('site = "x"', 0, 0, 0),
+    ):
+        apply(cluster, network_of(world, ["x", "y"], f"maintenance = [{window(15, 45, ', ' + names)}]"))
+        lost = {line["carrier"] or "": line["lost"] for line in cluster.get("report", src_site="a", **MINUTE)["lines"]}
+        assert lost == {"": whole, "Red": red, "Green": green, "Blue": 0}, names
+        (line,) = cluster.get("report", src_site="a", segment="end_to_end", **MINUTE)["lines"]
+        assert line["lost"] == whole, names
+    report = sojourn("report", "--dir", cluster.dir, "--start", START, "--end", START + 60).stdout
+    sojourn("verify", "-", "--dir", cluster.dir, input=report)
+
+
+def test_a_tunnel_is_unseen_on_every_carrier_that_it_may_cross(start_cluster):
+    world = World(CHAIN, wait_ms=500)
+    for tick in range(600):
+        send(world, tick / 10, WAY, sealed=True)
+        send(world, tick / 10 + 0.05, WAY[3:])
+    cluster = play(start_cluster, world, ["x", "y"])
+    for carrier in "Red", "Green", "Blue":
+        (line,) = cluster.get("report", carrier=carrier, src_site="a", dst_site="z", **MINUTE)["lines"]
+        assert (line["unseen_percent"], line["outcome"]) == (100, "inconclusive")
+
+
+@pytest.mark.parametrize("has_own_traffic", [True, False])
+def test_an_outage_before_one_of_two_hubs_is_not_placed_at_the_paths_end(start_cluster, has_own_traffic):
+    world = World(dict.fromkeys("axyz", "h-red"), wait_ms=500)
+    for tick in range(1200):
+        hub = "y-h-red" if tick >= 600 else "x-h-red"
+        reach = 1 if 400 <= tick < 600 else None
+        send(world, tick / 20, ["a-h-red", hub, hub, "z-h-red"], reach)
+        if has_own_traffic and tick % 5 == 0:
+            send(world, tick / 20 + 0.02, ["a-h-red", "x-h-red"], 1 if 400 <= tick < 1100 else None)
+    (outage,) = play(start_cluster, world, ["x", "y"]).get("incidents", kind="outage", **MINUTE)["incidents"]
+    assert outage["summary"].startswith(f"Outage from a to {'x' if has_own_traffic else 'x or y'},")
+
+
+def test_a_move_to_another_carrier_ends_an_outage(start_cluster):
+    world = World(dict.fromkeys("az", "h-red h-green"), wait_ms=500)
+    for tick in range(1200):
+        carrier = "green" if 300 <= tick < 1000 else "red"
+        send(world, tick / 20, [f"a-h-{carrier}", f"z-h-{carrier}"], 1 if 200 <= tick < 300 else None)
+    (outage,) = play(start_cluster, world, []).get("incidents", kind="outage", **MINUTE)["incidents"]
+    assert (outage["start"], outage["end"]) == (START + 10, START + 15)
