@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
 #include "batch/shared_cores.h"
@@ -40,13 +41,13 @@ int endurance(const Slice& slice, const FlowRun& run, const Record& record) {
   const int zeros = goes_by_id(slice, run, record) ? zeros_by_id(record.digest) : std::countl_zero(record.digest);
   return std::min(zeros, most_shed_bits);
 }
-/// It names only a core, so it stays if that does not decide.
-int endurance(const Slice& slice, const Incomplete& record) {
-  if (std::ranges::binary_search(slice.shared_cores, record.digest_lead)) return most_shed_bits;
-  return std::min(std::countl_zero(record.digest_lead), most_shed_bits);
-}
 
-/// What one slice's base or watch-only records cost at each number of shed bits.
+/// What ties the note of an incomplete datagram to its record: the core and the offset.
+using NoteKey = std::pair<uint32_t, uint32_t>;
+NoteKey key_of(const Incomplete& note) { return {note.digest_lead, note.offset_us}; }
+NoteKey key_of(const Record& record) { return {packet::core_of(record.digest), record.offset_us}; }
+
+/// What some of one slice's records cost at each number of shed bits.
 struct Load {
   std::array<size_t, most_shed_bits + 1> cost_at{};
   uint8_t shed_bits = 0;
@@ -54,10 +55,22 @@ struct Load {
   [[nodiscard]] size_t cost() const { return cost_at[shed_bits]; }
 };
 
-void weigh(const Draft& draft, Load& base, Load& watch) {
+/// `watch` is of the watch-only records, and `base` of the others. `both` is of those among the latter that are
+/// watched.
+void weigh(const Draft& draft, Load& base, Load& watch, Load& both) {
   const Slice& slice = draft.slice;
   base.shed_bits = slice.shed_bits;
-  watch.shed_bits = slice.watch_shed_bits;
+  watch.shed_bits = both.shed_bits = slice.watch_shed_bits;
+  // A record's notes stay as long as it does, and so do those of its copies.
+  boost::unordered_flat_map<uint32_t, size_t> costs_by_name;
+  for (const Incomplete& note : slice.evidence.incomplete) costs_by_name[note.own_name] += incomplete_bits;
+  boost::unordered_flat_map<NoteKey, size_t> note_costs;
+  for (const Incomplete& note : slice.evidence.incomplete)
+    note_costs[key_of(note)] += std::exchange(costs_by_name[note.own_name], 0);
+  const auto take_note_cost = [&](const Record& record) {
+    const auto found = note_costs.find(key_of(record));
+    return found == note_costs.end() ? 0 : std::exchange(found->second, 0);
+  };
   for (size_t index = 0; index < slice.runs.size(); ++index) {
     const FlowRun& run = slice.runs[index];
     const size_t record_cost = record_bits + 8 * draft.spill_bytes + (run.has_checks ? 16 : 0);
@@ -66,11 +79,14 @@ void weigh(const Draft& draft, Load& base, Load& watch) {
     int watch_endurance = -1;
     for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
       const int bits = endurance(slice, run, record);
-      (record.watch_only ? watch : base).cost_at[bits] += record_cost;
+      const size_t cost = record_cost + take_note_cost(record);
+      (record.watch_only ? watch : base).cost_at[bits] += cost;
+      if (run.is_watched && !record.watch_only) both.cost_at[bits] += cost;
       int& longest = record.watch_only ? watch_endurance : base_endurance;
       longest = std::max(longest, bits);
     }
     if (base_endurance >= 0) base.cost_at[base_endurance] += run_cost;
+    if (base_endurance >= 0 && run.is_watched) both.cost_at[base_endurance] += run_cost;
     if (watch_endurance > base_endurance) watch.cost_at[watch_endurance] += run_cost;
   }
   for (const Flood& flood : slice.floods) {
@@ -78,9 +94,7 @@ void weigh(const Draft& draft, Load& base, Load& watch) {
     const FlowRun& run = std::ranges::upper_bound(slice.runs, flood.record, {}, &FlowRun::first)[-1];
     (record.watch_only ? watch : base).cost_at[endurance(slice, run, record)] += flood_bits;
   }
-  for (const Incomplete& incomplete : slice.evidence.incomplete)
-    base.cost_at[endurance(slice, incomplete)] += incomplete_bits;
-  for (Load* load : {&base, &watch})
+  for (Load* load : {&base, &watch, &both})
     std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
 }
 
@@ -128,14 +142,17 @@ void remove_shed_evidence(Slice& slice) {
   evidence.witnesses.clear();
   evidence.witness_zero_bits.reset();
   evidence.sizes.clear();
-  std::vector<uint32_t> shed;
-  std::erase_if(evidence.incomplete, [&](const Incomplete& record) {
-    const bool goes = endurance(slice, record) < slice.shed_bits;
-    if (goes) shed.push_back(record.own_name);
-    return goes;
-  });
-  std::ranges::sort(shed);
-  std::erase_if(evidence.pieces, [&](const Piece& piece) { return std::ranges::binary_search(shed, piece.datagram); });
+  if (evidence.incomplete.empty()) return;
+  boost::unordered_flat_set<NoteKey> kept;
+  for (const Record& record : slice.records) kept.insert(key_of(record));
+  // A copy's note has no record of its own, and shares its pieces with the first's.
+  boost::unordered_flat_set<uint32_t> shed;
+  for (const Incomplete& note : evidence.incomplete) shed.insert(note.own_name);
+  for (const Incomplete& note : evidence.incomplete) {
+    if (kept.contains(key_of(note))) shed.erase(note.own_name);
+  }
+  std::erase_if(evidence.incomplete, [&](const Incomplete& note) { return shed.contains(note.own_name); });
+  std::erase_if(evidence.pieces, [&](const Piece& piece) { return shed.contains(piece.datagram); });
 }
 
 }  // namespace
@@ -171,6 +188,7 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   size_t fixed_bits = 0;
   for (const Draft& draft : drafts) {
     const Evidence& evidence = draft.slice.evidence;
+    fixed_bits += packet::core_bits * draft.slice.shared_cores.size();
     fixed_bits += slice_bits + piece_bits * (evidence.pieces.size() -
                                              std::min(evidence.pieces.size(), 2 * evidence.incomplete.size()));
   }
@@ -181,13 +199,19 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
       std::clamp(least_reduced_bits, part_of_room(part_when_shedding), part_of_room(part_when_very_thin));
   std::vector<Load> base(drafts.size());
   std::vector<Load> watch(drafts.size());
-  for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], base[i], watch[i]);
+  std::vector<Load> both(drafts.size());
+  for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], base[i], watch[i], both[i]);
 
   const size_t spare = budget - std::min(budget, total_cost(base));
   if (!lighten(watch, std::max(spare, budget / watch_share))) return false;
-  if (!lighten(base, budget - total_cost(watch))) return false;
-  for (size_t i = 0; i < drafts.size(); ++i)
-    shed_to(drafts[i].slice, base[i].shed_bits, std::max(base[i].shed_bits, watch[i].shed_bits));
+  // A watch that costs little is not shed along with its direction. If no direction is, `base` has paid for it.
+  if (!lighten(both, budget / watch_share)) return false;
+  const size_t rest = budget - total_cost(watch);
+  if (total_cost(base) > rest && !lighten(base, rest - total_cost(both))) return false;
+  for (size_t i = 0; i < drafts.size(); ++i) {
+    shed_to(drafts[i].slice, base[i].shed_bits,
+            std::max(std::min(base[i].shed_bits, both[i].shed_bits), watch[i].shed_bits));
+  }
   return true;
 }
 

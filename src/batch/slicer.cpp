@@ -316,6 +316,17 @@ struct Slicer::State {
     }
   }
 
+  /// Under a fixed rate, only a batch that is thinned needs them. Automatic rates keep their own lists.
+  void list_shared_cores(std::span<const Kept> records) {
+    std::vector<SharedCores::Streak> streaks(cursors.size());
+    for (const Kept& kept : records) {
+      if (has_id_outside_core(kept.sample->flow)) shared_cores.note(*kept.sample, streaks[kept.flow]);
+    }
+    for (auto& [way, cores] : shared_cores.lists()) {
+      if (Draft* draft = find_draft(way.first, way.second, 0)) draft->slice.shared_cores = std::move(cores);
+    }
+  }
+
   void shed(Batch& batch, Nanos loss_wait, size_t budget_bytes) {
     widths.choose(drafts, loss_wait, 0);
     const bool fits = shed_to_fit(drafts, budget_bytes);
@@ -343,6 +354,7 @@ struct Slicer::State {
   Thinning thinning;
   config::NetworkPtr network;
   AutoRates auto_rates;
+  SharedCores shared_cores;
   const AutoRates::Choice* choice = nullptr;  ///< This slot's, if rates are automatic.
   size_t overdrawn_bytes = 0;
   std::vector<Kept> hop_candidates;
@@ -391,9 +403,11 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (header.frames > 0)
     header.tunnels = state.tunnels.count(sidelights.tunnel_frames, wire_budget_bytes / evidence_share / tunnel_bytes);
 
+  if (!is_auto) state.shared_cores.begin_slot(wire_budget_bytes, loss_wait);
   if (is_auto) {
     state.state_rates(header);
   } else if (state.thinning.steps > 0) {
+    state.list_shared_cores(records);
     for (Draft& draft : state.drafts) thin_slice(draft.slice, state.thinning);
     state.forget_unsent_keys(true);
   }
@@ -413,6 +427,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (overdrawn <= wire_budget_bytes || state.drafts.empty()) {
     state.overdrawn_bytes = std::min(overdrawn, wire_budget_bytes);
   } else {
+    if (!is_auto && state.thinning.steps == 0) state.list_shared_cores(records);
     state.shed(batch, loss_wait, wire_budget_bytes - std::min(header_bytes, wire_budget_bytes));
   }
   state.widths.note(state.drafts);

@@ -24,10 +24,11 @@ bool falls_short(uint64_t samples, uint64_t packets, uint8_t bits, double clump)
 
 void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
                          Entry& entry) {
-  if (even_bits == 0 || !entry.traffic || !window.route.network->is_auto) return;
+  if (even_bits == 0 || !entry.traffic) return;
+  const auto rate_bits = static_cast<uint8_t>(even_bits + window.one_in_log2(from));
   const Counts& counts = entry.path.counts;
   const double clump = 1 + counts.companions / std::max(static_cast<double>(counts.sent()), 1.0);
-  if (!falls_short(counts.sent(), entry.traffic->packets, even_bits, clump)) return;
+  if (!falls_short(counts.sent(), entry.traffic->packets, rate_bits, clump)) return;
 
   // The row leaves out copies, and packets that entered by another probe first. The probe counted those too.
   Shedding shedding(track, {stage}, window.slots);
@@ -39,13 +40,13 @@ void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, 
     packets += block.evidence.traffic->packets;
     for (const Group* group : block.groups) {
       for (const Sighting& one : group->within(stage, {block.slot, block.slot + 1})) {
-        if (shedding.zeros_of(*group, one) < even_bits) continue;
+        if (one.watch_only || shedding.zeros_of(*group, one) < even_bits) continue;
         if (one.flooded) return;
         if (block.holds(one)) samples += 1 + one.copies;
       }
     }
   }
-  if (!falls_short(samples, packets, even_bits, clump)) return;
+  if (!falls_short(samples, packets, rate_bits, clump)) return;
 
   // Flows may share the path's circumstances, and their rows lack nothing.
   Circumstances own = entry.circumstances[entry.path.circumstances];

@@ -1,4 +1,4 @@
-// Automatic rates mostly leave out the whole of a fast flow whose packets are identical (docs/rates.md).
+// Thinning mostly leaves out the whole of a fast flow whose packets are identical (docs/rates.md).
 // The path's samples then say nothing of it. But probes count every packet, so the row can tell that it has too few.
 #pragma once
 
