@@ -75,6 +75,7 @@ class Shedding {
     return is_sample(group, sighting) && (!lists_cores_ || !is_thinned_unlike(group, sighting));
   }
 
+  [[nodiscard]] bool thins_unlisted_flows() const { return unwatched_bits_ > 0 || watched_bits_ > 0; }
   [[nodiscard]] bool keeps_all() const { return base_bits == 0 && watched_bits_ == 0; }
 
   uint8_t base_bits = 0;  ///< Those of the even sample: the most that any flow has.

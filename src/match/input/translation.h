@@ -69,8 +69,10 @@ class Translation {
 /// Both directions of a route. Packets that come back bound the clocks, and show which hosts answer.
 class Translations {
  public:
+  /// In an outage, only the way back shows which addresses are one host's.
   explicit Translations(const Window& window) : forth_(window, *window.route.track) {
-    if (!forth_.empty()) back_.emplace(window, *window.route.reverse);
+    if (records_in(window.route.track->blocks(window.from, window.slots)) > 0)
+      back_.emplace(window, *window.route.reverse);
   }
 
  private:

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "match/fate/loss/volumes.h"
+#include "match/fate/loss/far_names.h"
 
 namespace sojourn::match {
 namespace {
@@ -27,11 +27,20 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
     by_tags.emplace(tags_of(reversed(account.flow)), account.flow.dst);
     askers.emplace(account.flow.src, account.flow.dst);
   }
+  boost::unordered_flat_map<const Account*, Time> last_traced;
+  for (const Loose& one : back.strangers()) {
+    if (one.is_traced) last_traced[one.account] = one.at;
+  }
+  // A witness leaves no trace, and the traces of a window's first strangers lie before it.
+  const auto passed_off_the_lane = [&](const Loose& one) {
+    const auto traced = last_traced.find(one.account);
+    return traced != last_traced.end() && (one.is_extra || one.at <= traced->second);
+  };
   const bool edits_tcp = shows_tcp_edited(back);
   boost::unordered_flat_map<Address, Host> hosts;
   for (const Loose& one : back.strangers()) {
     const Account& answer = *one.account;
-    if (one.hidden_by != nullptr || (edits_tcp && answer.is_tcp())) continue;
+    if (one.hidden_by != nullptr || passed_off_the_lane(one) || (edits_tcp && answer.is_tcp())) continue;
     if (answer.has_addresses) {
       if (askers.contains({answer.flow.dst, answer.flow.src})) hosts[answer.flow.src].strangers.push_back(one);
     } else if (const auto host = by_tags.find(answer.name); host != by_tags.end()) {
@@ -142,7 +151,7 @@ void excuse_polls(Window& window, const std::function<Ledger&()>& forth, std::sp
            packet::may_be_a_routers(window.route.track->flow(packet.group->flow).dst_port);
   };
   if (std::ranges::none_of(packets, is_poll) || !Volumes::are_reported(back, opposite(window.to), window.slots)) return;
-  const Volumes left(back, opposite(window.to), window.slots, false);
+  const Volumes left = far_volumes(window, back, window.slots, false);
   // An answer that is lost on its way back has still passed the stages in between.
   for (Stage stage = window.from; stage < window.to && left.all().peak() > 0 && window.require(stage); ++stage) {
     const Volumes heard(back, opposite(stage), window.slots, false);

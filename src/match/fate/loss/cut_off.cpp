@@ -4,11 +4,12 @@
 
 #include "config/routes.h"
 #include "match/fate/loss/cut_off_signs.h"
+#include "match/fate/loss/partners.h"
 
 namespace sojourn::match {
 namespace {
 
-/// When the first and the last packet to a subnet left, of the sampled ones that arrived.
+/// When the first and the last packet to a subnet left, of the sampled ones that arrived, on the lane or off it.
 struct Matches {
   Time first = INT64_MAX;
   Time last = INT64_MIN;
@@ -19,15 +20,19 @@ using MatchesBySubnet = boost::unordered_flat_map<packet::Place, Matches>;
 void note_matches(const Window& window, auto blocks, Time Matches::*end, MatchesBySubnet& subnets) {
   const Track& track = *window.route.track;
   const bool wants_first = end == &Matches::first;
+  const StageTraces traces(window.route, window.route.stages[window.to], window.slots);
   size_t unmatched = subnets.size();
   for (const Block& block : blocks) {
     for (const Group* group : block.groups) {
       if (unmatched == 0 && !window.own_slots.contains(block.slot)) return;
       // Of twins, the first may be the one that arrived.
       const Sighting& sent = group->within(window.from, window.slots).front();
-      if (sent.slot != block.slot || group->within(window.to, window.slots).empty()) continue;
+      if (sent.slot != block.slot) continue;
       const auto found = subnets.find(to_subnet(track.flow(group->flow).dst));
       if (found == subnets.end()) continue;
+      if (group->within(window.to, window.slots).empty() &&
+          !traces.find(track, *group, sent, {slot_holding(sent.at() - window.slack) - 1, window.slots.end}).is_sure)
+        continue;
       Time& time = found->second.*end;
       unmatched -= time == Matches().*end ? 1 : 0;
       time = wants_first ? std::min(time, sent.at()) : std::max(time, sent.at());

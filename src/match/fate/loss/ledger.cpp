@@ -317,10 +317,15 @@ void Ledger::enter_records() {
   const StageTraces near_traces = traces_at(stretch_.from);
   for (const auto& [group, sighting] : strangers) {
     if (partners.was_found({group, sighting})) continue;
-    // Its sender may have been thinned under another name.
-    if (shows_rewriting_ && group->leading_zeros < stretch_.shedding.base_bits) continue;
+    // Its sender was thinned under the flow's first name. If that is not known, it may have had any rate.
+    const FlowId origin = track.origin_of(group->flow);
+    const Shedding& rates = stretch_.shedding;
+    const int bits = by_flow[origin] == nullptr ? rates.base_bits
+                     : sighting->is_watched     ? std::min(rates.watched_bits_of(origin), rates.base_bits)
+                                                : rates.bits_of(origin);
+    if (shows_rewriting_ && group->leading_zeros < bits) continue;
     strangers_.push_back({.at = sighting->at(),
-                          .account = &open(track.origin_of(group->flow)),
+                          .account = &open(origin),
                           .node = static_cast<Node>(sighting->node),
                           .is_repeat = sighting != &group->within(stretch_.to, slots).front(),
                           .is_traced = near_traces.find(track, *group, *sighting, slots).node != 0});

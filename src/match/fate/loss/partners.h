@@ -54,6 +54,7 @@ class StageTraces {
   [[nodiscard]] bool may_show_proxy(const FlowKey& flow) const {
     return std::ranges::any_of(batches_, [&](const auto& one) { return one.second->traces->may_show_proxy(flow); });
   }
+  [[nodiscard]] bool empty() const { return batches_.empty(); }
   /// Whether it would have left a trace, wherever it went.
   [[nodiscard]] bool would_list(const Group& group, const Sighting& sent) const {
     return were_kept_ && !sent.watch_only && group.leading_zeros >= most_shed_bits_;

@@ -6,6 +6,8 @@
 #include "match/fate/loss/partners.h"
 #include "match/fate/loss/proxied.h"
 #include "match/fate/loss/suspects.h"
+#include "match/fate/loss/translated_errors.h"
+#include "match/fate/loss/unknown_names.h"
 
 namespace sojourn::match {
 namespace {
@@ -63,6 +65,20 @@ SlotRange slots_due(const Window& window, DelayRange wait, Time sent) {
   return {std::max(slot_holding(sent + wait.least) - 1, window.slots.begin), slot_holding(sent + wait.most) + 2};
 }
 
+/// A packet that the far stage may have thinned under another name is lost only if its flow's name there is known:
+/// it crossed both before and after.
+void excuse_thinned_elsewhere(const Window& window, const Shedding& far_rates, SlotRange due,
+                              const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  std::optional<uint8_t> bits;
+  for (Packet& packet : packets) {
+    if (!may_be_disguised(window, packet) || far_rates.is_even(*packet.group, *packet.sent)) continue;
+    if (!bits) bits = shed_bits_of_unknown_names(window, due);
+    if (far_rates.zeros_of(*packet.group, *packet.sent) >= *bits) continue;
+    const auto [before, after] = ledger().account_of(packet.group->flow).trail.matches_around(packet.sent->at());
+    if (!before || !after) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
+}
+
 using GroupsByFlow = boost::unordered_flat_map<FlowId, std::vector<const Group*>>;
 
 GroupsByFlow missing_by_flow(const Window& window, std::span<const Packet> packets) {
@@ -95,7 +111,8 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   const Track& track = *window.route.track;
   const NodeSet far = window.route.stages[window.to];
   const SlotRange seen_in{slots_due(window, wait, time_of(window.own_slots.begin)).begin, window.slots.end};
-  const Strangers strangers(window, forward_stretch(window, window.from, window.to), seen_in, -wait.least);
+  const Stretch forth = forward_stretch(window, window.from, window.to);
+  const Strangers strangers(window, forth, seen_in, -wait.least);
   const auto core_of = [&](const Group* group, const Sighting* sighting) {
     return packet::core_of(track.groups().digest_of(*group, *sighting));
   };
@@ -169,7 +186,10 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
       packet.give_up(Reason::inconclusive, far);
     }
   }
-  excuse_proxied(window, traces, strangers, packets);
+  excuse_thinned_elsewhere(window, far_rates, seen_in, ledger, packets);
+  excuse_translated_errors(window, ledger, packets);
+  // A pair from any part of the window gives its flow a match in the ledger, so any must be able to show new IDs.
+  excuse_proxied(window, traces, Strangers(window, forth, window.slots, -wait.least), packets);
 }
 
 }  // namespace sojourn::match

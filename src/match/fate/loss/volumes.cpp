@@ -1,7 +1,5 @@
 #include "match/fate/loss/volumes.h"
 
-#include "packet/outside.h"
-
 namespace sojourn::match {
 namespace {
 
@@ -24,15 +22,7 @@ std::span<const batch::PlaceCount> places_of_samples(const Track& track, const B
     }
     ++counts[position].packets;
   };
-  for_each_group(block.groups, [&](const Group& group) {
-    const FlowKey& flow = track.flow(group.flow);
-    const bool is_esp = flow.proto == packet::protocol::esp;
-    // A record does not say whether it is of an echo reply.
-    if (is_esp || packet::is_icmp(flow)) count(packet::place_of(flow.src, packet::host_place));
-    if (is_esp) return;
-    count(packet::place_of(flow.dst, packet::destination_place));
-    count(packet::place_of(flow.src, packet::source_place));
-  });
+  for_each_group(block.groups, [&](const Group& group) { for_each_place(track.flow(group.flow), count); });
   return counts;
 }
 
@@ -49,15 +39,15 @@ bool Volumes::are_reported(const Track& track, Stage stage, SlotRange slots) {
 Volumes::Volumes(const Track& track, Stage stage, SlotRange slots, bool by_samples) : slots_(slots), all_(slots) {
   for (const Block& block : track.blocks(stage, slots)) {
     for (const batch::PlaceCount count : by_samples ? places_of_samples(track, block) : block.places())
-      add(block.slot, count);
+      add(block.slot, count.place, count.packets);
   }
 }
 
-void Volumes::add(Slot slot, batch::PlaceCount count) {
-  if (count.place == packet::tunnel_place) return;
-  by_place_.try_emplace(count.place, slots_).first->second.add(slot, count.packets);
+void Volumes::add(Slot slot, packet::Place place, int64_t packets) {
+  if (place == packet::tunnel_place) return;
+  by_place_.try_emplace(place, slots_).first->second.add(slot, packets);
   // All but ESP have one destination each. An echo reply counts twice, which is within the rounding.
-  if (count.place / packet::places_of_a_kind != 1) all_.add(slot, count.packets);
+  if (place / packet::places_of_a_kind != 1) all_.add(slot, packets);
 }
 
 const Series& Volumes::operator[](packet::Place place) const {

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "match/input/track.h"
+#include "packet/outside.h"
 
 namespace sojourn::match {
 
@@ -32,6 +33,16 @@ class Series {
   std::vector<int64_t> counts_;
 };
 
+/// Visits the places under which a probe counts a packet of this flow.
+void for_each_place(const FlowKey& flow, auto visit) {
+  const bool is_esp = flow.proto == packet::protocol::esp;
+  // A record does not say whether it is of an echo reply.
+  if (is_esp || packet::is_icmp(flow)) visit(packet::place_of(flow.src, packet::host_place));
+  if (is_esp) return;
+  visit(packet::place_of(flow.dst, packet::destination_place));
+  visit(packet::place_of(flow.src, packet::source_place));
+}
+
 /// A destination's count may be half the truth and a source's a quarter, or either may hold a tap's copies.
 class Volumes {
  public:
@@ -46,9 +57,13 @@ class Volumes {
   /// Of all packets: no subnet's count can exceed it.
   [[nodiscard]] const Series& all() const { return all_; }
 
- private:
-  void add(Slot slot, batch::PlaceCount count);
+  void add(Slot slot, packet::Place place, int64_t packets);
+  /// For packets that all() has already, under another place.
+  void count_again(packet::Place place, const Series& packets) {
+    by_place_.try_emplace(place, slots_).first->second.add(packets);
+  }
 
+ private:
   SlotRange slots_;
   boost::unordered_flat_map<packet::Place, Series> by_place_;
   Series all_;

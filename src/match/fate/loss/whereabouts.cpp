@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "match/fate/loss/far_names.h"
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
@@ -28,8 +29,8 @@ Whereabouts::Whereabouts(const Window& window, SlotRange slots, bool everywhere)
       trip_((usual_longest_delay + window.slack) / slot_time + 1),
       by_samples_(lack_places(window, slots, everywhere)),
       sent_(*window.route.track, window.from, slots, by_samples_),
-      arrived_(*window.route.track, window.to, slots, by_samples_),
-      left_(*window.route.reverse, opposite(window.to), slots, by_samples_),
+      arrived_(far_volumes(window, *window.route.track, slots, by_samples_)),
+      left_(far_volumes(window, *window.route.reverse, slots, by_samples_)),
       far_blind_(window.blindness(window.to, slots)) {
   for (Stage stage = window.from; stage <= last_listener(window, everywhere); ++stage)
     heard_.emplace_back(*window.route.reverse, opposite(stage), slots, by_samples_);

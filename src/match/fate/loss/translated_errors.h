@@ -1,0 +1,13 @@
+// A NAT also translates the header that an ICMP error quotes, which is part of its core. So the error arrives as
+// another packet, and sampling draws for it afresh. A record does not tell an error from an echo
+// (journal/bugs/rates-1.md).
+#pragma once
+
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+
+/// Makes unknown the missing ICMP packets that may have arrived so.
+void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
+
+}  // namespace sojourn::match

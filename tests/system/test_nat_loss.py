@@ -1,0 +1,87 @@
+"""Across a NAT, what is dropped is lost, and what arrives is not."""
+
+import struct
+from dataclasses import replace
+
+import pytest
+from frames import Packet, checksum, ethernet, ip
+from players import analyze
+from taps import MS, S, T0
+from test_cover_limits import answer_to
+from translated import Translated, fates
+
+
+@pytest.mark.parametrize("one_in", [1, 16])
+@pytest.mark.parametrize("nat", ["far-site", "carrier"])
+def test_an_outage_is_loss_while_the_way_back_goes_on_through_a_nat(tmp_path, nat, one_in):
+    world = Translated(one_in)
+    for n in range(5600):
+        time, packet = T0 + n * S // 400, world.packet("a", "b", src_port=7000)
+        near = replace(packet, dst="198.51.2.1") if nat == "far-site" else packet
+        far = replace(packet, src="192.0.2.7") if nat == "carrier" else packet
+        world.carry(time, *[("a-h1", near), ("b-h1", far)][: 1 if 1600 <= n < 4000 else 2])
+        world.carry(time, ("b-h1", answer_to(far)), ("a-h1", answer_to(near)))
+    world.chatter(T0 - S, T0 + 18 * S)
+    found = fates(analyze(world, tmp_path))
+    assert set(found) <= {"delivered", "lost", "unknown", "packets_rewritten"}
+    assert found["lost"] == 2400 if one_in == 1 else found["lost"] > 100
+
+
+def test_a_client_behind_a_carriers_nat_hides_no_outage_of_its_servers_neighbour(tmp_path):
+    world = Translated()
+    world.background(14)
+    for n in range(1400):
+        time, question = T0 + n * 10 * MS, world.packet("a", "b", src_port=41000, dst_port=6001)
+        public = replace(question, src="192.0.2.7")
+        world.carry(time, ("a-h1", question), ("b-h1", public))
+        world.carry(time + 11 * MS, ("b-h1", answer_to(public)), ("a-h1", answer_to(question)))
+        other = replace(world.packet("a", "b", src_port=42000, dst_port=5004), src="10.1.3.3", dst="10.2.0.2")
+        world.send(time, "a", "b", other, reach=1 if 400 <= n < 1000 else 2)
+    assert fates(analyze(world, tmp_path), dst_port=5004) == {"delivered": 800, "lost": 600}
+
+
+@pytest.mark.parametrize("fields", [{"proto": 1}, {"dst_port": 161}], ids=["pings", "polls"])
+def test_questions_that_are_dropped_before_a_nat_are_lost(tmp_path, fields):
+    world = Translated()
+    world.background(10)
+    for n in range(200):
+        time, far = T0 + n * 50 * MS, world.packet("a", "b", ip_id=n + 1, **fields)
+        near = replace(far, dst="198.51.2.1")
+        world.carry(time, *[("a-h1", near), ("b-h1", far)][: 1 if n % 20 == 10 else 2])
+        for tap, question, delay in (("b-h1", far, 11), ("a-h1", near, 21)) if n % 20 != 10 else ():
+            answer = answer_to(question)
+            body = icmp(0, 0, answer.payload) if answer.proto == 1 else None
+            world.taps[tap].hear(time + delay * MS, [ethernet(ip(answer, body))])
+    assert fates(analyze(world, tmp_path), **fields) == {"delivered": 190, "lost": 10}
+
+
+def icmp(kind, code, data):
+    rest = bytes(4) + data
+    return struct.pack("!2BH", kind, code, checksum(bytes([kind, code, 0, 0]) + rest)) + rest
+
+
+@pytest.mark.parametrize("one_in, per_second", [(1, 100), (4, 20), (4, 2000)])
+def test_icmp_errors_whose_quotes_a_nat_translates_are_not_lost(tmp_path, one_in, per_second):
+    world = Translated(one_in)
+    world.background(16, per_second)
+    for n in range(320):
+        time, inside = T0 + n * 50 * MS, world.packet("b", "a", src_port=5140, ip_id=n + 1)
+        outside = replace(inside, dst="198.51.1.1")
+        world.carry(time, ("b-h1", outside), ("a-h1", inside))
+        for tap, quoted, delay in (("a-h1", inside, 11), ("b-h1", outside, 31)) if n % 10 == 0 else ():
+            error = ip(Packet(quoted.dst, quoted.src, 1, ip_id=n + 1), icmp(3, 3, ip(quoted)))
+            world.taps[tap].hear(time + delay * MS, [ethernet(error)])
+    found = fates(analyze(world, tmp_path), proto=1)
+    assert found["unknown"] > 0 and found["lost"] == 0
+
+
+def test_calls_through_a_nat_that_changes_ip_ids_are_not_lost(tmp_path):
+    world = Translated(16)
+    for n in range(120_000):
+        call = world.random.randrange(40)
+        packet = world.packet("a", "b", src_port=30000 + call, dst_port=16384 + 2 * call, ip_id=n % 65535 + 1)
+        public = replace(packet, src="198.51.1.1", src_port=40000 + call, ip_id=world.random.randrange(1, 65536))
+        world.carry(T0 + n * MS // 2, ("a-h1", replace(packet, src=world.host("a", number=1 + call))), ("b-h1", public))
+    world.chatter(T0 - S, T0 + 64 * S)
+    found = fates(analyze(world, tmp_path))
+    assert found["unknown"] > 5000 and found["lost"] == 0

@@ -1,0 +1,55 @@
+"""Thinning gives no false loss across a NAT, and hides no flow's real loss."""
+
+from dataclasses import replace
+
+import pytest
+from frames import plain
+from players import analyze
+from taps import MS, S, T0, US
+from translated import Translated, fates
+
+
+def beside_a_busy_far_site():
+    """The far probe has so many flows from a third site that it keeps under a sample a second of each."""
+    world = Translated("auto", {"a": "h1", "b": "h1", "c": ""}, {"b": "link_mbps = 50"})
+    for n in range(150_000):
+        packet = world.packet("c", "b", src_port=1024 + world.random.randrange(3000))
+        world.taps["b-h1"].hear(T0 + n * 100 * US, plain(packet))
+        if n % 2:
+            world.send(T0 + n * 100 * US, "a", "b", world.packet("a", "b", src_port=6000), wan=10 * MS)
+    world.chatter(T0 - S, T0 + 19 * S)
+    return world
+
+
+@pytest.mark.parametrize("translated_flows", [1, 100])
+def test_a_flow_that_the_far_probe_thins_under_a_name_that_no_pair_shows_is_not_lost(tmp_path, translated_flows):
+    world = beside_a_busy_far_site()
+    for n in range(37_500):
+        time, flow = n * 400 * US, n % 100
+        packet = world.packet("a", "b", src_port=30000 + flow, dst_port=5000)
+        binding = (time + flow * 50 * MS) // (5 * S)
+        public = replace(packet, src="198.51.1.1", src_port=2000 + 100 * binding + flow)
+        world.carry(T0 + time, ("a-h1", packet), ("b-h1", public if flow < translated_flows else packet))
+    found = fates(analyze(world, tmp_path), dst_port=5000)
+    assert found["delivered"] > 0 and found["lost"] == 0
+
+
+def test_a_dead_flow_is_lost_where_the_far_probe_thins_only_known_names(tmp_path):
+    world = beside_a_busy_far_site()
+    for n in range(250):
+        world.send(T0 + 2 * S + n * 40 * MS, "a", "b", world.packet("a", "b", src_port=7000, dst_port=5000), reach=1)
+    assert set(fates(analyze(world, tmp_path), dst_port=5000)) == {"lost"}
+
+
+def test_segments_that_a_nats_helper_edits_are_not_lost_beside_thinned_flows(tmp_path):
+    world = Translated("auto", keys={"a": "link_mbps = 10", "b": "link_mbps = 10"})
+    for n in range(30_000):
+        packet = world.packet("a", "b", src_port=30000 + n % 20)
+        world.carry(T0 + n * 500 * US, ("a-h1", packet), ("b-h1", replace(packet, src="198.51.1.1")))
+    for n in range(75):
+        command = world.packet("a", "b", proto=6, src_port=40000, dst_port=21, seq=100 * n, ip_id=n + 1)
+        public = replace(command, src="198.51.1.1", payload=b"PORT %d" % n if n % 5 == 2 else command.payload)
+        world.carry(T0 + n * 200 * MS, ("a-h1", command), ("b-h1", public))
+    world.chatter(T0 - S, T0 + 19 * S)
+    found = fates(analyze(world, tmp_path), dst_port=21)
+    assert (found["delivered"], found["lost"], found["unknown"]) == (60, 0, 15)
