@@ -6,8 +6,10 @@ A model tester found it. 17 of 17 rows were 400 ms off within 62 µs, and a heal
 
 **Cause.** The check ran after the solver, on the pair's own two probes, and needed the other one to say `agrees`. The solver's lab had no way to state a probe's concord.
 
-**Fix.** `disputed_sources` now names every source that no bound may rest on, before anything is solved. A source is among them if it differs from the collectors while any other source in the solution does not dispute them. The check on the pair is deleted. Bounds then rest on traffic, as the manual always said.
+**Fix.** `disputed_sources` now names every source that no bound may rest on, before anything is solved. A source is among them if it differs from the collectors while any other source in the solution confirms them. The check on the pair is deleted. Bounds then rest on traffic, as the manual always said.
 
-**Cost.** If all collectors are wrong, a path is degraded while one end knows so and the other has yet to hear them.
+**A wrong guess.** At first any source that did not dispute the collectors outvoted one that did. With all collectors wrong, that degraded good clocks beside a probe that had yet to hear them (`skewed` seeds 8 and 12).
 
-**Test.** `Suspects.ASourceFarFromTheCollectorsIsDroppedThoughTheFarProbeOnlyBorrowsItsTime`, `Suspects.OnlySourcesThatAllDisputeTheCollectorsStayTrusted`, and `tests/finds/delays/delays-12.py`.
+**Cost.** One pass over the window's headers for each solution.
+
+**Test.** `Suspects.ASourceFarFromTheCollectorsIsDroppedThoughTheFarProbeOnlyBorrowsItsTime`, `Suspects.CollectorsThatNoSourceConfirmsOutvoteNone`, and `tests/finds/delays/delays-12.py`.

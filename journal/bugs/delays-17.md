@@ -4,12 +4,12 @@ State: fixed.
 
 A model tester found it. 15 final rows were 400 ms off within 15 µs.
 
-**Cause.** The probe said `differs` only while the collectors' time was fresh, and only 5 s after a start.
+**Cause.** The probe said `differs` only while the collectors' time was fresh.
 
-**Fix.** A difference stands until fresh word from the collectors ends it. After a start, their first confirmed time is enough to begin one.
+**Fix.** A difference stands until fresh word from the collectors ends it. So does an agreement, or cutting off the good probe would have the same effect.
 
-**Left.** The difference is not on the probe's disk, so a probe that restarts out of reach trusts its source until it hears a collector. `tests/finds/delays/delays-18.py` shows that.
+**Tried and undone.** Letting the first confirmed time after a start begin a difference degraded good clocks at a collector's passing mistake (`mixed` seed 117). So a restart still clears a difference: see [delays-18](delays-18.md).
 
-**Cost.** If collectors are put right while a probe is cut off, its paths stay degraded until it is back.
+**Cost.** If all collectors' clocks are set while a probe is cut off, its paths are degraded until it is back.
 
-**Test.** `AxisTest.ADifferenceFromTheCollectorsStandsFromTheStartUntilTheyEndIt`, and `tests/finds/delays/delays-17.py`.
+**Test.** `AxisTest.ADifferenceFromTheCollectorsStandsUntilTheyEndIt`, and `tests/finds/delays/delays-17.py`.

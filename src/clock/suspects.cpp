@@ -59,13 +59,8 @@ Doubts choose_doubts(std::span<const Timeline> timelines, bool has_min_delays, c
   return {.anchors = anchored, .rates = everyone};
 }
 
-bool differs(const batch::Header* header) {
-  return header != nullptr && header->clock.concord == batch::Concord::differs;
-}
-
-/// With an anchor, `axis_assumed` marks a dispute that may be too new to count as a difference.
-bool has_undisputed_source(const batch::Header* header) {
-  return header != nullptr && header->clock.anchor && !header->clock.axis_assumed && !differs(header);
+bool says(const batch::Header* header, batch::Concord concord) {
+  return header != nullptr && header->clock.concord == concord;
 }
 
 }  // namespace
@@ -75,8 +70,9 @@ NodeSet outvoted_sources(std::span<const Timeline> timelines) {
   for (size_t node = 0; node < timelines.size(); ++node) {
     const Timeline& one = timelines[node];
     for (Slot slot = one.slots().begin; slot < one.slots().end; ++slot) {
-      const auto outvotes = [&](const Timeline& other) { return has_undisputed_source(other.header(slot)); };
-      if (differs(one.header(slot)) && std::ranges::any_of(timelines, outvotes)) outvoted.set(node);
+      const auto outvotes = [&](const Timeline& other) { return says(other.header(slot), batch::Concord::agrees); };
+      if (says(one.header(slot), batch::Concord::differs) && std::ranges::any_of(timelines, outvotes))
+        outvoted.set(node);
     }
   }
   return outvoted;

@@ -10,8 +10,8 @@ struct Consistent {
   Us contradiction = 0;  ///< What it was before the graph's doubts were left out.
 };
 
-/// The probes whose sources dispute the collectors' time while another probe's source does not. If all sources dispute
-/// it, the collectors are wrong.
+/// The probes whose sources dispute the collectors' time while another probe's source confirms it. If all sources
+/// dispute it, the collectors are wrong.
 [[nodiscard]] NodeSet outvoted_sources(std::span<const Timeline> timelines);
 
 /// The probes whose sources no bound may rest on, whatever the packets at hand show: those that are outvoted, and those

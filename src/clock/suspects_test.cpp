@@ -36,14 +36,14 @@ TEST(Suspects, AHubsSourceFarFromTheCollectorsIsDroppedOnBothLegs) {
   }
 }
 
-TEST(Suspects, OnlySourcesThatAllDisputeTheCollectorsStayTrusted) {
+TEST(Suspects, CollectorsThatNoSourceConfirmsOutvoteNone) {
   for (const Concord other : {Concord::differs, Concord::unknown, Concord::agrees}) {
     Lab lab(1);
     lab.add({.site = 1, .source = sourced, .concord = Concord::differs});
     lab.add({.site = 2, .source = sourced, .concord = other});
     lab.link({.from = 0, .to = 1, .delay = 10'000});
     lab.run();
-    EXPECT_EQ(lab.score(0, 1).error < 200, other == Concord::differs);
+    EXPECT_EQ(lab.score(0, 1).error < 200, other != Concord::agrees);
   }
 }
 

@@ -128,16 +128,11 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
 
 batch::Concord Axis::update_concord() {
   const bool is_fresh = collectors_.is_fresh(now_.steady);
-  if (collectors_miss_ > tolerated_miss) {
-    // A source that has agreed outweighs the collectors' passing mistake. After a start, nothing speaks for it.
-    differs_ |= collectors_.is_lasting() || (!has_agreed_ && !collectors_.is_unconfirmed());
-  } else if (is_fresh) {
-    differs_ = false;
-  }
+  const bool is_lasting = collectors_.is_lasting();
+  const bool are_silent = is_lasting && !is_fresh;
+  differs_ = collectors_miss_ > tolerated_miss ? differs_ || is_lasting : differs_ && are_silent;
   if (differs_) return batch::Concord::differs;
-  if (collectors_miss_ > 0ns || !is_fresh) return batch::Concord::unknown;
-  has_agreed_ = true;
-  return batch::Concord::agrees;
+  return collectors_miss_ <= 0ns && (is_fresh || is_lasting) ? batch::Concord::agrees : batch::Concord::unknown;
 }
 
 void Axis::describe_source(batch::ClockEvidence& clock) const {

@@ -42,7 +42,7 @@ class Axis {
   [[nodiscard]] bool declaration_holds() const { return declared() && !declaration_changed_; }
   /// Carries a clock file's line to the time when it was read, at the rate that the lines before it show.
   [[nodiscard]] SourceReading brought_up_to_date(const SourceReading& reading);
-  /// A difference from the collectors stands until they are heard to bear the source out. Their silence ends none.
+  /// What a lasting time of the collectors' says of the source stands until they give another. Silence ends nothing.
   [[nodiscard]] batch::Concord update_concord();
   void describe_source(batch::ClockEvidence& clock) const;
   /// By how much the collectors' time surely misses the anchor's, beyond what every probe allows for.
@@ -62,7 +62,6 @@ class Axis {
   std::optional<Nanos> source_answered_;  ///< On the steady clock.
   Nanos collectors_miss_{};               ///< As of the last batch.
   bool differs_ = false;
-  bool has_agreed_ = false;
 };
 
 }  // namespace sojourn::probe

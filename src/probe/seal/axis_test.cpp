@@ -31,13 +31,18 @@ class AxisTest : public testing::Test {
   Axis axis_{{.source = config::ClockSource::file}, packet::CaptureKind::stream};
 };
 
-TEST_F(AxisTest, ADifferenceFromTheCollectorsStandsFromTheStartUntilTheyEndIt) {
-  EXPECT_EQ(concord_after(1s, 400ms), Concord::differs);
+TEST_F(AxisTest, ADifferenceFromTheCollectorsStandsUntilTheyEndIt) {
+  EXPECT_EQ(concord_after(6s, 400ms), Concord::differs);
   EXPECT_EQ(concord_after(20s, std::nullopt), Concord::differs);
   // By then, drift alone could explain it.
   now_ += 2h;
   EXPECT_EQ(concord_after(1s, std::nullopt), Concord::differs);
   EXPECT_EQ(concord_after(1s, 0ms), Concord::agrees);
+}
+
+TEST_F(AxisTest, AnAgreementOutlastsACutToo) {
+  EXPECT_EQ(concord_after(6s, 0ms), Concord::agrees);
+  EXPECT_EQ(concord_after(20s, std::nullopt), Concord::agrees);
 }
 
 TEST_F(AxisTest, TheCollectorsPassingMistakeIsNoDifference) {
