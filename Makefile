@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q -ra -p no:cacheprovider
 
-.PHONY: build deb demo test known-issues everything lint clean
+.PHONY: build deb demo test known-issues finds everything lint clean
 
 build: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) sojourn
@@ -25,6 +25,10 @@ test: everything
 known-issues: everything
 	scripts/install-packages scripts/test-packages.txt
 	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/known
+
+finds: build
+	scripts/install-packages scripts/test-packages.txt
+	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/finds
 
 lint: everything
 	scripts/lint $(BUILD)

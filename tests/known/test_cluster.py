@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import ROOT, SOJOURN, wait_for
+from harness import ROOT, SOJOURN
 from players import final_rows, replay, stream_all
 from taps import MS, S, T0, World
 from test_odd_captures import totals
@@ -23,7 +23,8 @@ def test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s(start_cluster):
         world.send(start + n * 10 * MS, "a", "b", reach=1)
     world.taps["b-h1"].hear(start + 20 * S, world.taps["a-h1"].frames[0][1:])
     stream_all(cluster, world)
-    wait_for(lambda: cluster.rows(start=start // S, end=start // S + 1, state="final"), 14)
+    time.sleep(14)
+    assert cluster.rows(start=start // S, end=start // S + 1, state="final")
 
 
 def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another(start_cluster):
@@ -42,7 +43,7 @@ def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another(start_cluste
 
 
 @pytest.mark.skipif("REHEARSE" not in os.environ, reason="set REHEARSE=1: each takes 32 idle cores for minutes")
-@pytest.mark.parametrize("case", ["blackout", "overload", "ten-sites", "second-fault", "no-etcd"])
+@pytest.mark.parametrize("case", ["kill", "blackout", "overload", "ten-sites", "second-fault", "no-etcd"])
 def test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib(case, tmp_path):
     command = [ROOT / "bench" / "machines" / "rehearse", tmp_path / "out", case]
     assert subprocess.run(command, env={**os.environ, "SOJOURN": SOJOURN}).returncode == 0

@@ -55,6 +55,7 @@ def test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent(
     assert busiest_window(segments(capture)) <= window_bytes(200)
 
 
+@pytest.mark.shows_by_chance
 def test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent(
     own_namespace, start_cluster, tmp_path  # noqa: F811
 ):
@@ -84,6 +85,7 @@ def move_behind_a_tunnel():
     return old, open_tunnel("10.9.0.2", redirect + "chain on { type nat hook postrouting priority 100; masquerade; };")
 
 
+@pytest.mark.shows_by_chance
 def test_probes_10_losses_during_a_repair_are_resent_apart(own_namespace, start_cluster):  # noqa: F811
     """A way of 600 ms loses a chunk, its resend and the next chunk. This passes unless the machine holds things up."""
     cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 10\nprefixes"), collectors=1)
@@ -110,6 +112,7 @@ def test_probes_10_losses_during_a_repair_are_resent_apart(own_namespace, start_
 
 
 @pytest.mark.parametrize("link_mbps", [5, 10])
+@pytest.mark.shows_by_chance
 def test_thin_8_brief_cuts_keep_every_segment_within_1_percent(
     own_namespace, start_cluster, tmp_path, link_mbps  # noqa: F811
 ):
@@ -144,4 +147,5 @@ def test_thin_2_a_hold_up_of_7_s_leaves_no_seconds_behind(own_namespace, start_c
     drop_one_in(1, f"dport {port_of(cluster, 'c1')}")
     time.sleep(7)
     drop()
-    wait_for(lambda: metric(address, "unacknowledged_batches") <= 4, 10)
+    time.sleep(10)
+    assert metric(address, "unacknowledged_batches") <= 4

@@ -9,6 +9,7 @@ from harness import SOJOURN
 SIMULATE = Path(SOJOURN).with_name("simulate")
 
 
+@pytest.mark.shows_by_chance
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
 @pytest.mark.parametrize(
     "mode, seed",
@@ -38,4 +39,4 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):
-    assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=300).returncode == 0
+    assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=900).returncode == 0

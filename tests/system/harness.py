@@ -16,9 +16,14 @@ ROOT = Path(__file__).resolve().parents[2]
 SOJOURN = os.environ.get("SOJOURN", str(ROOT / "build" / "bin" / "sojourn"))
 
 
+class HarnessError(Exception):
+    """No AssertionError, which a test of an open bug is expected to raise."""
+
+
 def sojourn(*arguments, check=True, timeout=120, **options):
     done = subprocess.run([SOJOURN, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
-    assert not check or done.returncode == 0, done.stderr
+    if check and done.returncode != 0:
+        raise HarnessError(done.stderr)
     return done
 
 
@@ -26,7 +31,8 @@ def wait_for(condition, seconds=60):
     """Returns the condition's first true value."""
     deadline = time.monotonic() + seconds
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"still false after {seconds} s"
+        if time.monotonic() >= deadline:
+            raise HarnessError(f"still false after {seconds} s")
         time.sleep(0.05)
     return value
 
@@ -56,7 +62,8 @@ class Cluster:
         size = ["--collectors", self.size, *(["--zones", self.zones] if self.zones else [])]
         self.up = self.spawn([SOJOURN, "up", "--config", self.config, "--dir", self.dir, *size])
         wait_for(lambda: cluster_file.exists() or self.up.poll() is not None, 120)
-        assert self.up.poll() is None, "up failed"
+        if self.up.poll() is not None:
+            raise HarnessError("up failed")
         described = json.loads(cluster_file.read_text())
         self.collectors, self.etcd, self.probes = described["collectors"], described["etcd"], described["probes"]
 
