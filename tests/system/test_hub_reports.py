@@ -14,9 +14,9 @@ CHAIN = {"a": "e1 h-red", "x": "h-red h-green", "y": "h-green h-blue", "z": "h-b
 WAY = "a-e1 a-h-red x-h-red x-h-green y-h-green y-h-blue z-h-blue z-e1".split()
 
 
-def send(world, at, way, reach=None, sealed=False):
+def send(world, at, way, reach=None, sealed=False, port=7000):
     """One packet of the flow between the way's ends. If `sealed`, hand-offs see only a tunnel."""
-    packet = world.packet(way[0][0], way[-1][0], src_port=7000)
+    packet = world.packet(way[0][0], way[-1][0], src_port=port)
     outer = Packet("198.51.100.1", "203.0.113.1", 17, 51820, 51820, b"\4\0\0\0" + 7 * packet.payload + b"four")
     for hop, name in enumerate(way[:reach]):
         tap = world.taps[name]
@@ -92,3 +92,14 @@ def test_a_move_to_another_carrier_ends_an_outage(start_cluster):
         send(world, tick / 20, [f"a-h-{carrier}", f"z-h-{carrier}"], 1 if 200 <= tick < 300 else None)
     (outage,) = play(start_cluster, world, []).get("incidents", kind="outage", **MINUTE)["incidents"]
     assert (outage["start"], outage["end"]) == (START + 10, START + 15)
+
+
+def test_a_carriers_outage_is_not_listed_again_for_the_watch_that_it_carried(start_cluster):
+    world = World(dict.fromkeys("az", "e1 h-red h-blue"), wait_ms=500)
+    world.extra_settings = '[[watch]]\nname = "command"\nsrc_port = 7001\n'
+    for tick in range(1200):
+        send(world, tick / 20, "a-e1 a-h-blue z-h-blue z-e1".split())
+        if tick % 2:
+            send(world, tick / 20, "a-e1 a-h-red z-h-red z-e1".split(), 2 if 400 <= tick < 600 else None, port=7001)
+    (outage,) = play(start_cluster, world, []).get("incidents", kind="outage", **MINUTE)["incidents"]
+    assert outage["carrier"] == "Red"

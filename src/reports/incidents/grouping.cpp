@@ -458,6 +458,18 @@ std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row
   return incidents;
 }
 
+/// Where one of two carriers fails, `end_to_end` has an outage only for the watches that it carried.
+bool repeats_an_outage_of_its_path(const Item& item, std::span<const Incident> incidents) {
+  if (item.row->segment != Segment::end_to_end) return false;
+  RangeSet down;
+  for (const Incident& incident : incidents) {
+    if (incident.kind == Trouble::outage && !incident.suspected && incident.watch.empty() &&
+        overlap(incident, *item.episode) && lists_its_sites(incident.paths, *item.row))
+      down |= time_of(incident);
+  }
+  return !down.empty() && down.contains(SlotRange{item.episode->start, item.episode->end});
+}
+
 std::string name_of_watch(uint32_t id, const config::History& history) {
   for (const config::Version& version : history) {
     for (const config::Watch& watch : version.network->watches) {
@@ -615,7 +627,9 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
   for (Item* item : those([](const Item& one) { return one.episode->trouble <= Trouble::delay; }))
     by_watch[item->episode->watch].push_back(item);
   std::vector<Incident> incidents;
-  for (const auto& [watch, items] : by_watch) {
+  for (auto& [watch, items] : by_watch) {
+    // Whole paths come first.
+    std::erase_if(items, [&](const Item* item) { return repeats_an_outage_of_its_path(*item, incidents); });
     for (Incident& incident : incidents_on_paths(items, rows, history))
       incidents.emplace_back(std::move(incident)).watch = watch == 0 ? "" : name_of_watch(watch, history);
   }
