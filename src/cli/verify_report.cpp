@@ -56,6 +56,8 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
   }
   write_out(fmt::format("All {} lines match the sums that have this hash:\n{}\n", claims->lines(),
                         results::to_hex(proven.hash)));
+  for (const auto& [filter, value] : proven.report.total ? proven.report.filters : reports::ReportFilters())
+    write_out(fmt::format("The total covers only the paths whose {} is {}.\n", filter, value));
   if (const size_t all = proven.report.lines.size() + (proven.report.total ? 1 : 0); all > claims->lines())
     write_out(fmt::format("The file leaves out {} of the lines that they give.\n", all - claims->lines()));
   if (const size_t open = claims->provisional_lines(); open > 0)

@@ -53,6 +53,15 @@ def test_a_report_verifies_with_its_watches_and_an_edited_one_does_not(start_clu
             assert refused.returncode == 1 and finding in refused.stdout, refused
     assert verify(as_csv.replace("breached", "met"), *live).returncode == 1
 
+    narrow = report("--format", "json", "--src-site", "works-a", *options)
+    for text in narrow, report("--src-site", "works-a", *options):
+        assert "covers only the paths whose src_site is works-a" in verify(text, *live).stdout
+    assert "for other sites" in verify(narrow, "--evidence", evidence).stdout
+    assert verify(report("--src-site", "plain-b"), *live).returncode == 0
+    without_total = {name: value for name, value in json.loads(as_json).items() if name != "total"}
+    assert "but not the total" in verify(json.dumps(without_total), *live).stderr
+    assert "names a column twice" in verify(as_csv.replace("\n", ",lost\n"), *live).stderr
+
     version = json.loads(as_json)["network_version"]
     as_of_old = json.dumps({name: value for name, value in json.loads(as_json).items() if name != "network_version"})
     refused = verify(as_of_old, *live)
@@ -67,3 +76,17 @@ def test_a_report_verifies_with_its_watches_and_an_edited_one_does_not(start_clu
 
     evidence.write_bytes(evidence.read_bytes()[:-9])
     assert "damaged" in verify(as_json, "--evidence", evidence).stderr
+
+
+def test_one_sites_total_does_not_pass_for_the_carriers(start_cluster):
+    cases = {"good": CASES["idle"], "bad": CASES["idle"]}
+    cluster = start_cluster(network_of(cases, "sla = [{max_loss_percent = 5}]\n"), 1)
+    traffic = Traffic(cases)
+    for tick in range(200):
+        for case in cases:
+            traffic.send(case, tick / 10 + 0.005, lost=case == "bad" and tick % 5 == 0)
+    traffic.play(cluster, 0, 20)
+    report = cluster.get("report", carrier="Blue", src_site="good-a", start=START, end=START + 20)
+    report.pop("only_src_site", None)
+    refused = sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report), check=False)
+    assert refused.returncode == 1 and "the total" in refused.stdout, refused

@@ -1,6 +1,7 @@
 #include "reports/proof/claims.h"
 
 #include <ctime>
+#include <set>
 
 #include "results/evidence.h"
 
@@ -39,6 +40,15 @@ std::string field_of(const json::object& line, const char* name) {
   return value->is_string() ? std::string(value->get_string()) : write_json(*value);
 }
 
+ReportFilters filters_in(const json::object& fields) {
+  ReportFilters filters;
+  for (const std::string name : {"src_site", "dst_site", "from"}) {
+    if (std::string value = field_of(fields, ("only_" + name).c_str()); !value.empty())
+      filters[name] = std::move(value);
+  }
+  return filters;
+}
+
 bool is_a_total(const json::object& line) { return field_of(line, "src_site").empty(); }
 
 std::string describe(const json::object& line) {
@@ -64,6 +74,7 @@ Result<> Claims::read_csv(std::string_view text) {
   is_csv_ = true;
   const auto rows = cells_in(text);
   const std::vector<std::string>& names = rows.front();
+  if (std::set(names.begin(), names.end()).size() < names.size()) return fail("the heading names a column twice");
   for (size_t number = 2; const std::vector<std::string>& cells : std::span(rows).subspan(1)) {
     if (cells.size() != names.size())
       return fail("line {} has {} cells, and the heading {}", number, cells.size(), names.size());
@@ -79,7 +90,12 @@ Result<> Claims::read_csv(std::string_view text) {
     if (number > 2 && field_of(line, "network_version") != network_version_)
       return fail("line {} has another network_version than those before it", number);
     network_version_ = field_of(line, "network_version");
-    for (const char* note : {"unmeasured", "unavailable", "network_version"}) line.erase(note);
+    if (number > 2 && filters_in(line) != filters_)
+      return fail("line {} has other filters than those before it", number);
+    filters_ = filters_in(line);
+    for (const char* note :
+         {"unmeasured", "unavailable", "network_version", "only_src_site", "only_dst_site", "only_from"})
+      line.erase(note);
     // It only carried those notes.
     if (std::ranges::count(line, "", [](const auto& field) { return field.value(); }) + 3 == std::ssize(line))
       lines_.pop_back();
@@ -104,7 +120,13 @@ Result<> Claims::read_json(std::string_view text) {
   };
   for (const json::value& line : report->at("lines").get_array())
     SOJOURN_TRY(add(line, {"start", "end", "segment", "maintenance"}));
-  if (!report->contains("total")) return {};
+  filters_ = filters_in(*report);
+  if (!report->contains("total")) {
+    for (const char* name : {"shared_paths", "outage_minutes", "outage_high_minutes"}) {
+      if (report->contains(name)) return fail("the report has {}, but not the total that it belongs to", name);
+    }
+    return {};
+  }
   return add(report->at("total"),
              {"start", "end", "segment", "maintenance", "shared_paths", "outage_minutes", "outage_high_minutes"});
 }
@@ -123,10 +145,11 @@ size_t Claims::provisional_lines() const {
 }
 
 std::vector<Claims::Parameters> Claims::possible_requests() const {
-  std::vector<Parameters> requests(1);
+  std::vector<Parameters> requests{filters_};
   for (const char* name : {"start", "end", "segment"}) requests.front()[name] = field_of(lines_.front(), name);
   requests.front()["network_version"] = network_version_;
   if (is_a_total(lines_.back())) requests.front()["carrier"] = field_of(lines_.back(), "carrier");
+  if (!filters_.empty() || std::ranges::any_of(lines_, is_a_total)) return requests;
   for (const char* name : {"src_site", "dst_site", "from"}) {
     const std::string value = field_of(lines_.front(), name);
     const auto agrees = [&](const json::object& line) { return is_a_total(line) || field_of(line, name) == value; };
@@ -145,6 +168,8 @@ std::vector<std::string> Claims::findings(const SlaReport& truth) const {
   for (json::object& line : read(is_csv_ ? report_csv(truth) : report_json(truth)).value_or(Claims()).lines_)
     unmatched.emplace(describe(line), line);
   std::vector<std::string> findings;
+  if (!filters_.empty() && filters_ != truth.filters)
+    findings.emplace_back("the report is for other sites or another probe than its evidence");
   for (const json::object& line : lines_) {
     const auto [first, last] = unmatched.equal_range(describe(line));
     const auto problem = [&](const auto& own) { return results::first_difference(own.second, line, "the evidence"); };

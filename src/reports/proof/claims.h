@@ -16,8 +16,8 @@ class Claims {
   [[nodiscard]] size_t lines() const { return lines_.size(); }
   [[nodiscard]] size_t provisional_lines() const;
 
-  /// A report does not say which sites or probe it was asked for. These are the API's parameters for each report that
-  /// it may be, the likeliest first.
+  /// The API's parameters for each report that it may be, the likeliest first. Those of 0.7.0 do not state their
+  /// filters, which are guessed only if there is no total: a narrower one must not pass for the carrier's.
   using Parameters = std::map<std::string, std::string>;
   [[nodiscard]] std::vector<Parameters> possible_requests() const;
 
@@ -30,6 +30,7 @@ class Claims {
   Result<> read_csv(std::string_view text);
   Result<> read_json(std::string_view text);
 
+  ReportFilters filters_;
   bool is_csv_ = false;
   std::string network_version_;
   std::vector<json::object> lines_;  ///< Never empty. Each has the report's period and segment.

@@ -254,6 +254,7 @@ std::string report_json(const SlaReport& report) {
                      {"lines", std::move(lines)},
                      {"unmeasured", json::value_from(report.unmeasured)}};
   write_omissions(whole, report.unavailable);
+  for (const auto& [name, value] : report.filters) whole["only_" + name] = value;
   json::array& windows = whole["maintenance"].emplace_array();
   for (const config::Maintenance& window : report.maintenance) windows.emplace_back(maintenance_json(window));
   if (!report.total) return write_json(whole);
@@ -272,12 +273,18 @@ std::string report_json(const SlaReport& report) {
 std::string report_csv(const SlaReport& report) {
   std::string text = "start,end,segment";
   for (const auto& [name, value] : fields_of({})) text += fmt::format(",{}", std::string_view(name));
-  text += ",network_version,unmeasured,unavailable\n";
+  text += ",network_version,unmeasured,unavailable";
+  std::string filters;
+  for (const auto& [name, value] : report.filters) {
+    text += ",only_" + name;
+    filters += ',' + results::csv_cell(value);
+  }
+  text += '\n';
   const std::string unmeasured = fmt::to_string(fmt::join(report.unmeasured, " "));
   const std::string unavailable = results::csv_cell(fmt::to_string(fmt::join(texts_of(report.unavailable), "; ")));
   const std::string period =
       fmt::format("{},{},{}", utc(report.start), utc(report.end), results::name_of(report.segment));
-  const std::string notes = fmt::format(",{},{},{}\n", report.network_version, unmeasured, unavailable);
+  const std::string notes = fmt::format(",{},{},{}{}\n", report.network_version, unmeasured, unavailable, filters);
   // A heading alone would say that there was no traffic.
   if (report.lines.empty() && !report.total && !unavailable.empty())
     text += period + std::string(fields_of({}).size(), ',') + notes;

@@ -72,6 +72,9 @@ class Reporter {
                      .end = query_.end,
                      .segment = query_.segment.value(),
                      .maintenance = request_.maintenance};
+    if (query_.src_site) report.filters["src_site"] = *query_.src_site;
+    if (query_.dst_site) report.filters["dst_site"] = *query_.dst_site;
+    if (query_.from) report.filters["from"] = *query_.from;
     const auto add_notes = [&](const results::Omissions& notes, const std::string& about) {
       for (results::Omission note : notes) {
         if (std::ranges::count(report.unavailable, note.text, &results::Omission::text) == 0)

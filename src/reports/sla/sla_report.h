@@ -58,6 +58,9 @@ struct ReportLine {
 inline constexpr std::array line_outcomes{&ReportLine::loss, &ReportLine::delay, &ReportLine::variation,
                                           &ReportLine::availability, &ReportLine::outcome};
 
+/// The API's `src_site`, `dst_site` and `from`, where they were given.
+using ReportFilters = std::map<std::string, std::string>;
+
 struct SlaReport {
   Second start = 0;
   Second end = 0;
@@ -74,6 +77,7 @@ struct SlaReport {
   std::vector<std::string> unmeasured;  ///< Kinds of traffic that the network has, and that are in no line.
   std::vector<config::Maintenance> maintenance;
   uint64_t network_version = 0;  ///< Of the newest file in the request's history. make_report() cannot tell it.
+  ReportFilters filters;
 };
 
 struct ReportRequest {

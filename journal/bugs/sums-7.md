@@ -1,0 +1,15 @@
+# sums-7: `verify` passed altered reports
+
+State: fixed.
+
+A model tester found it, on real processes of 0.7.0. Outage minutes with no total, a column given twice, and one site's total as the carrier's (also outlets-11) all passed.
+
+**Cause.** The first two were never compared, and the third matched a guessed filter.
+
+**Fix.** The first two are refused. A total is checked only under the filters that its report states, and `verify` prints them.
+
+**Test.** `test_one_sites_total_does_not_pass_for_the_carriers`, and that of sums-6.
+
+**Cost.** A carrier's report that 0.7.0 made for one site or probe no longer verifies against the cluster. Make it again with its `--network-version`, or use its saved evidence.
+
+**Left.** `unmeasured` and `unavailable` can be blanked, and a JSON key can be given twice.
