@@ -62,6 +62,12 @@ std::vector<config::ProbeId> probes_on_the_way(Window& window, Node from, const 
     for (const batch::Via& via : vias) {
       if (std::ranges::binary_search(via.peers, peer)) probes = via.probes;
     }
+    // A probe remembers a third site for a while after a `via` has declared it.
+    std::erase_if(probes, [&](config::ProbeId id) {
+      const config::Probe* third = route.network->probe(id);
+      const auto hubs = config::sites_on_the_way(*route.network, config::Lane::between(tap.probe->site, peer));
+      return third != nullptr && std::ranges::binary_search(hubs, third->site);
+    });
   };
   // A loss is not final before the loss wait is over, which gives the word from the third site time to go round.
   bool was_out_of_touch = false;
