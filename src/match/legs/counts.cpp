@@ -1,5 +1,7 @@
 #include "match/legs/counts.h"
 
+#include "match/rows/moves.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -80,6 +82,22 @@ NodeSet PassingCounts::entrances_in_use(Segment segment) const {
   return nodes;
 }
 
+/// The probes by which packets left a site on the way, in the second or just before it. One that has fallen silent may
+/// have no known role, and is an exit if its packets had passed more routers than another's of its site.
+NodeSet PassingCounts::recent_exits() const {
+  ByNode<uint8_t> hops;
+  for (const Block& block : route_.through->blocks(passing_stage, {window_.slots.begin, window_.own_slots.begin}))
+    hops[block.node] = std::max(hops[block.node], block.evidence.most_hops.value_or(0));
+  NodeSet exits = 0;
+  for_each_node(route_.on_the_way, [&](Node node) {
+    bool is_later = false;
+    for_each_node(route_.taps[node].site, [&](Node other) { is_later |= hops[other] > 0 && hops[other] < hops[node]; });
+    const std::optional<Role> role = itinerary_.customs().role_of(node);
+    if (role ? role == Role::goes : is_later && !carrying_.contains(node)) exits |= only(node);
+  });
+  return exits;
+}
+
 UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) const {
   UnsampledByNode placed;
   uint64_t sent = 0;
@@ -111,6 +129,12 @@ UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) con
       const Unsampled there = step(node == furthest && (segment == Segment::leg || !going.contains(node)));
       if (there.shows_anything()) placed[node] = there;
     });
+  }
+  NodeSet exits = segment == Segment::leg ? recent_exits() : NodeSet(0);
+  while (exits != 0) {
+    const NodeSet hub = route_.taps[first_of(exits)].site;
+    note_moves(window_, {*route_.through, passing_stage, exits & hub}, placed);
+    exits &= ~hub;
   }
   return placed;
 }

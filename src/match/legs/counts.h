@@ -19,6 +19,7 @@ class PassingCounts {
 
  private:
   [[nodiscard]] NodeSet entrances(Role role, uint64_t packets_sent) const;
+  [[nodiscard]] NodeSet recent_exits() const;
   [[nodiscard]] bool has_unsampled_ways(NodeSet site) const;
 
   const Route& route_;

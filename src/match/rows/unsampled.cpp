@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "match/input/own_traffic.h"
+#include "match/rows/moves.h"
 #include "match/rows/tally.h"
 
 namespace sojourn::match {
@@ -206,30 +207,6 @@ class Search {
   uint64_t known_arrivals_ = 0;
 };
 
-bool has_packets(const Block& block) {
-  return !block.groups.empty() || block.evidence.traffic.value_or(batch::Traffic()).packets > 0;
-}
-
-/// The tags of the flows that these probes of the near stage sampled or listed, in order.
-std::vector<uint16_t> flows_at(const Window& window, NodeSet nodes, SlotRange slots) {
-  const Track& track = *window.route.track;
-  std::vector<uint16_t> tags;
-  for (const Block& block : track.blocks(window.from, slots)) {
-    if ((nodes & only(block.node)) == 0) continue;
-    for (const Group* group : block.groups) tags.push_back(batch::flow_tag(track.flow(group->flow)));
-    for (const batch::Witness& witness : block.evidence.witnesses) tags.push_back(witness.flow);
-  }
-  std::ranges::sort(tags);
-  return tags;
-}
-
-NodeSet carrying(const Window& window, SlotRange slots) {
-  NodeSet nodes = 0;
-  for (const Block& block : window.route.track->blocks(window.from, slots))
-    nodes |= has_packets(block) ? only(block.node) : 0;
-  return nodes;
-}
-
 /// Whether a path that was in use may only seem silent, since the probe's budget had no room to count its packets.
 bool may_be_uncounted(const Window& window, Node entry) {
   const auto counts_all = [](const Held& held) { return held.header->counts_every_direction; };
@@ -238,22 +215,6 @@ bool may_be_uncounted(const Window& window, Node entry) {
          std::ranges::any_of(window.route.track->blocks(window.from, window.slots), [&](const Block& block) {
            return block.node == entry && block.evidence.traffic.value_or(batch::Traffic()).packets > 0;
          });
-}
-
-/// Whether a flow that passed `entry` in the `busy` slots went by another carrier or circuit in the `silent` ones.
-bool changes_carrier(const Window& window, Node entry, SlotRange busy, SlotRange silent) {
-  const Route& route = window.route;
-  if (window.segment != Segment::wan) return false;
-  NodeSet others = 0;
-  for_each_node(route.stages[window.from] & ~only(entry), [&](Node node) {
-    const config::Probe& own = *route.taps[entry].probe;
-    const config::Probe& other = *route.taps[node].probe;
-    others |= other.carrier != own.carrier || other.circuit != own.circuit ? only(node) : 0;
-  });
-  if (others == 0 || (carrying(window, busy) & ~carrying(window, silent) & only(entry)) == 0) return false;
-  const std::vector<uint16_t> elsewhere = flows_at(window, others, silent);
-  return std::ranges::any_of(flows_at(window, only(entry), busy),
-                             [&](uint16_t flow) { return std::ranges::binary_search(elsewhere, flow); });
 }
 
 Unsampled follow_at(Window& window, Node node, const Followed& followed) {
@@ -293,18 +254,9 @@ void Unsampled::add_to(Entry& entry, bool has_row) const {
 
 UnsampledByNode follow_unsampled(Window& window, const Followed& followed) {
   UnsampledByNode all;
-  bool is_one_deserted = false;
-  const SlotRange before{window.slots.begin, window.own_slots.begin};
-  for_each_node(window.route.stages[window.from], [&](Node node) {
-    all[node] = follow_at(window, node, followed);
-    all[node].deserted = changes_carrier(window, node, before, window.own_slots);
-    all[node].relieves = changes_carrier(window, node, window.own_slots, before);
-    is_one_deserted |= all[node].deserted;
-  });
-  if (is_one_deserted) {
-    for_each_node(carrying(window, before) & carrying(window, window.own_slots),
-                  [&](Node node) { all[node].relieves = true; });
-  }
+  const NodeSet near = window.route.stages[window.from];
+  for_each_node(near, [&](Node node) { all[node] = follow_at(window, node, followed); });
+  if (window.segment == Segment::wan) note_moves(window, {*window.route.track, window.from, near}, all);
   return window.lacking() == 0 ? all : UnsampledByNode();
 }
 
