@@ -62,7 +62,9 @@ Result<std::unique_ptr<Server>> Server::start(io::EventLoop& loop, cluster::Serv
   state->port = state->listener->port();
   const auto has_room = [listener = state->listener.get(), gauge = settings.gauge,
                          ceiling = cluster::memory_ceiling(cluster::Work::stream, settings.memory)] {
-    return listener->has_room() && (gauge == nullptr || gauge->resident_bytes() <= ceiling);
+    // Readers must not wait for memory that live work is going to keep.
+    return listener->has_room() &&
+           (gauge == nullptr || gauge->saving != Saving::joins || gauge->resident_bytes() <= ceiling);
   };
   state->routes.emplace(state->loop, loop, service, has_room);
   state->thread = std::thread([&own = state->loop] { own.run(); });

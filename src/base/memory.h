@@ -1,7 +1,9 @@
 // A collector's one memory budget, and the share of it that each queue and cache may hold (docs/load.md#memory).
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 
 namespace sojourn {
 
@@ -35,6 +37,13 @@ struct MemoryBudget {
   [[nodiscard]] constexpr size_t share(size_t parts) const { return bytes / 1024 * parts; }
 };
 
+/// Saving memory takes time from live work. These are the ways of it that there is time for, each with those before it.
+enum class Saving : uint8_t {
+  none,
+  pages,  ///< Returning freed pages, and doing without huge ones.
+  joins,  ///< Dropping live joins. Only then does room come to whoever waits for it.
+};
+
 /// The memory of the whole process, with all that its allocator keeps. Any thread may call.
 class MemoryGauge {
  public:
@@ -43,6 +52,9 @@ class MemoryGauge {
   [[nodiscard]] virtual size_t resident_bytes() const = 0;
   /// Returns freed pages to the kernel. It may take some milliseconds.
   virtual void give_back() = 0;
+
+  /// The scheduler sets it, for all who read the gauge.
+  std::atomic<Saving> saving = Saving::joins;
 };
 
 }  // namespace sojourn

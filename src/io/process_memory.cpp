@@ -86,7 +86,7 @@ class ProcessMemory final : public MemoryGauge {
     size_t pages = 0;
     std::from_chars(resident.begin(), resident.end(), pages);
     const size_t bytes = pages * getpagesize();
-    const bool has_room = bytes + room_for_huge_pages < tight_bytes_;
+    const bool has_room = bytes + room_for_huge_pages < tight_bytes_ || saving == Saving::none;
     if (has_room) set_tight(false);
     spare_pages_.review(now_(), bytes, has_room);
     return bytes;

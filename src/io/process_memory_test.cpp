@@ -52,6 +52,13 @@ TEST_F(ProcessMemoryTest, KeepsFreedPagesOnlyWhileThereIsRoom) {
   EXPECT_TRUE(keeps_freed_pages_after(30s));
 }
 
+TEST_F(ProcessMemoryTest, KeepsFreedPagesWithNoRoomWhileTimeIsShort) {
+  gauge = or_throw(open_memory_gauge(0, [this] { return now; }));
+  EXPECT_FALSE(keeps_freed_pages_after(30s));
+  gauge->saving = Saving::none;
+  EXPECT_TRUE(keeps_freed_pages_after(30s));
+}
+
 TEST_F(ProcessMemoryTest, LetsGoOfWhatAPeakLeftBehind) {
   EXPECT_TRUE(keeps_freed_pages_after(0s));
   std::vector<Bytes> held(128, Bytes(1 << 20, 1));

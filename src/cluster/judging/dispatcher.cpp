@@ -143,6 +143,7 @@ void Dispatcher::hand_out_turns() {
 }
 
 /// Live shards go before the last run of the backlog, since they keep time by taking turns, and it would only crawl.
+/// Both would read their input again, so both stay unless there is time for that.
 size_t Dispatcher::drop_joins(size_t bytes) {
   size_t dropped = 0;
   const auto drop_backlog = [&](ptrdiff_t spared) {
@@ -152,6 +153,7 @@ size_t Dispatcher::drop_joins(size_t bytes) {
     }
   };
   drop_backlog(1);
+  if (context_.scheduler.saving() != Saving::joins) return dropped;
   std::vector<Worker*> keeping;
   for (Worker& worker : workers_) {
     if (!worker.takes_turns() && worker.live_bytes() > 0) keeping.push_back(&worker);
@@ -167,6 +169,11 @@ size_t Dispatcher::drop_joins(size_t bytes) {
 }
 
 void Dispatcher::keep_joins_again() {
+  if (context_.scheduler.saving() == Saving::none) {
+    for (Worker& worker : workers_) {
+      if (worker.takes_turns()) worker.set_taking_turns(false);
+    }
+  }
   if (context_.loop.steady_now() < next_keeping_) return;
   for (Worker& worker : workers_) {
     if (!worker.takes_turns() || !context_.scheduler.has_lasting_room_for(worker.live_bytes())) continue;
@@ -206,10 +213,8 @@ void Dispatcher::hand_out_backlog() {
     if (!context_.scheduler.has_thread_for(Work::backlog) && !context_.scheduler.owes_the_backlog_a_job()) return;
     if (!worker.is_in_backlog() && runs++ >= most_runs) continue;
     // A run holds about as much as the shard's live seconds do.
-    if (!worker.is_in_backlog() && !context_.scheduler.has_bytes_for(Work::backlog, worker.live_bytes())) {
-      if (runs > 1) continue;
-      std::ignore = drop_joins(worker.live_bytes());
-    }
+    if (!worker.is_in_backlog() && runs > 1 && !context_.scheduler.has_bytes_for(Work::backlog, worker.live_bytes()))
+      continue;
     worker.judge_backlog();
   }
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 namespace sojourn::cluster {
 namespace {
 
@@ -58,6 +60,12 @@ constexpr size_t most_with_spare_pages = 840;
 constexpr size_t most_after_taking_back = 800;
 
 constexpr Nanos calm_before_taking_back = 10s;
+/// After live seconds were late, no time goes to saving memory for this long, since that may have been the cause.
+constexpr Nanos calm_before_saving = 30s;
+/// Turns can double the work of matching.
+constexpr double most_use_for_turns = 0.45;
+/// A peer that comes or goes moves shards, and the time in use takes this long to settle.
+constexpr Nanos use_settles = 5s;
 /// Thinning shrinks a shard's live joins, but not those of its backlog.
 constexpr Nanos large_backlog_lasts = 5min;
 
@@ -104,6 +112,7 @@ void Scheduler::note_matching(int late_shards, Second lag, bool has_backlog) {
   worst_lag_ = std::max(worst_lag_, lag);
   if (!is_late_) return;
   note_strain(fmt::format("live seconds are waiting in {} shards", late_shards));
+  short_of_time_until_ = now() + calm_before_saving;
   trio_late_until_ = now() + strain_lasts;
 }
 
@@ -114,7 +123,10 @@ void Scheduler::note_joins(uint32_t shards_without_memory, size_t largest_bytes)
 }
 
 void Scheduler::note_others(const Others& others) {
-  if (std::exchange(others_, others).count != others.count) overload_.note_upheaval();
+  if (std::exchange(others_, others).count != others.count) {
+    overload_.note_upheaval();
+    busy_until_ = now() + use_settles;
+  }
   worst_lag_ = std::max(worst_lag_, others.lag);
   if (others.late) trio_late_until_ = now() + strain_lasts;
 }
@@ -133,9 +145,17 @@ void Scheduler::note_strain(const std::string& why) {
   spdlog::info("slowing backlogs and repairs, because {}", why);
 }
 
+Saving Scheduler::saving() const {
+  if (now() < short_of_time_until_) return Saving::none;
+  return now() < busy_until_ ? Saving::pages : Saving::joins;
+}
+
 void Scheduler::watch_memory() {
   if (resources_.gauge == nullptr) return;
+  resources_.gauge->saving = saving();
   resident_bytes_ = resources_.gauge->resident_bytes();
+  // Whether probes must thin for a large shard shows only once freed pages are gone.
+  if (saving() == Saving::none && !(is_large(largest_join_bytes_) && now() - gave_back_at_ >= 500ms)) return;
   // Turns free pages all the time, and those must not hide the room that would end them.
   const bool seeks_room = shards_without_memory_ > 0 && now() - gave_back_at_ >= 1s;
   if (resident_bytes_ <= bytes_at(most_with_spare_pages, budget()) && !seeks_room) return;
@@ -149,12 +169,10 @@ void Scheduler::watch_memory() {
       },
       [this](size_t in_use) {
         giving_back_ = false;
-        can_make_room_ = true;
         if (in_use <= bytes_at(most_kept, budget())) return;
         made_room_at_ = now();
         free_scratch();
         const size_t dropped = make_room(in_use - bytes_at(most_after_dropping, budget()));
-        can_make_room_ = in_use <= bytes_at(most_kept, budget()) + dropped;
         // No reader and no backlog may cost the probes their samples.
         lacked_memory_ |= is_large(largest_join_bytes_) &&
                           in_use > memory_ceiling(Work::receipts, budget()) + dropped + bytes_promised_to_queries();
@@ -179,7 +197,8 @@ size_t Scheduler::bytes_promised_to_queries() const {
 }
 
 MemoryBudget Scheduler::budget_for_caches() const {
-  return {has_bytes_for(Work::queries) && shards_without_memory_ == 0 ? budget().bytes : budget().bytes / 4};
+  const bool has_room = has_bytes_for(Work::queries) && shards_without_memory_ == 0;
+  return {has_room || saving() == Saving::none ? budget().bytes : budget().bytes / 4};
 }
 
 bool Scheduler::has_lasting_room_for(size_t bytes) const {
@@ -189,6 +208,8 @@ bool Scheduler::has_lasting_room_for(size_t bytes) const {
 
 void Scheduler::weigh_overload() {
   const Nanos period = now() - std::exchange(weighed_at_, now());
+  const double threads_in_use = share(std::reduce(line_times_.begin(), line_times_.end()), period);
+  if (threads_in_use > most_use_for_turns * static_cast<double>(matching_threads())) busy_until_ = now() + use_settles;
   Nanos matching_time = all_threads_live_.take(now());
   for (const Nanos time : std::exchange(line_times_, {})) matching_time = std::max(matching_time, time);
   if (std::exchange(unbroken_live_jobs_, live_jobs_) > 0) matching_time = std::max(matching_time, period);
@@ -222,9 +243,7 @@ bool Scheduler::has_thread_for(Work work) const {
   if (work == Work::backlog && streams_ > 0 && stream_needs_the_threads() &&
       now() - backlog_job_began_ < longest_wait_for_streams)
     return false;
-  // Jobs can take memory faster than joins are dropped. With none left to drop, waiting gains nothing.
-  const bool awaits_room = can_make_room_ && !has_bytes_for(Work::live);
-  return jobs_ < (awaits_room ? 1 : resources_.matching_threads) && (work == Work::live || !is_late_);
+  return jobs_ < resources_.matching_threads && (work == Work::live || !is_late_);
 }
 
 bool Scheduler::can_delay_live_work() const { return is_late_ && lag_ <= most_safe_lag && has_thread_for(Work::live); }
@@ -303,7 +322,7 @@ bool Scheduler::has_place_for(Work work, QueryWeight weight, Nanos waited) const
   if (gives_way(work) && waited < longest_giving_way) return places.taken == 0 && now() >= places.rested_at;
   const size_t bytes = bytes_promised_to_queries() + query_bytes.at(static_cast<size_t>(weight));
   const size_t most = places_of_a_weight + (weight == QueryWeight::survey ? resources_.survey_threads : 0);
-  return places.taken < (has_bytes_for(work, bytes) ? most : 1);
+  return places.taken < (weight == QueryWeight::path_stream || has_bytes_for(work, bytes) ? most : 1);
 }
 
 size_t Scheduler::threads_for_surveys() const {
@@ -349,6 +368,8 @@ std::vector<std::string> Scheduler::problems() const {
     problems.push_back(fmt::format(
         "is at its memory budget, so the rows of {} shards come some seconds later and cost more; raise --memory-gib",
         shards_without_memory_));
+  } else if (resident_bytes_ > budget().bytes && saving() != Saving::joins) {
+    problems.emplace_back("is over its memory budget, since saving memory would make rows late; raise --memory-gib");
   }
   return problems;
 }

@@ -108,7 +108,9 @@ class Scheduler {
   // Memory.
 
   [[nodiscard]] const MemoryBudget& budget() const { return resources_.memory; }
-  /// Less while memory is short.
+  /// What live work has the time for. The process passes its budget rather than do more.
+  [[nodiscard]] Saving saving() const;
+  /// Less while memory is short, unless time is too.
   [[nodiscard]] MemoryBudget budget_for_caches() const;
   [[nodiscard]] size_t resident_bytes() const { return resident_bytes_; }
   /// Whether `work` may take this much more.
@@ -169,7 +171,8 @@ class Scheduler {
   size_t resident_bytes_ = 0;
   size_t largest_join_bytes_ = 0;
   bool giving_back_ = false;
-  bool can_make_room_ = true;
+  Nanos short_of_time_until_{};
+  Nanos busy_until_{};
   Nanos gave_back_at_{};
   Nanos made_room_at_{};
   Nanos freed_scratch_at_{};

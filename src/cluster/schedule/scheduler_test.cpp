@@ -213,6 +213,37 @@ TEST_F(SchedulerTest, NothingGivesWayAtNineTenthsOfTheDefaultBudgetButASmallOneL
   EXPECT_EQ(memory_ceiling(Work::live, {MemoryBudget::least_bytes}) >> 20, 232);
 }
 
+TEST_F(SchedulerTest, ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWork) {
+  used_mib = 1100;
+  freed_mib = 50;
+  scheduler.note_matching(1, 1);
+  scheduler.begin_job(Work::live);
+  scheduler.begin_query(QueryWeight::path_stream, Work::stream);
+  run_for(200ms);
+  EXPECT_EQ(freed_mib, 50);
+  EXPECT_EQ(saving, Saving::none);
+  EXPECT_TRUE(scheduler.has_thread_for(Work::live));
+  EXPECT_TRUE(scheduler.has_place_for(Work::stream, QueryWeight::path_stream, 0s));
+  EXPECT_EQ(scheduler.backlog_runs(), 1);
+  EXPECT_THAT(scheduler.problems(), ElementsAre(HasSubstr("over its memory budget")));
+}
+
+TEST_F(SchedulerTest, LiveJoinsStayWhileThreadsAreBusyOrShardsChangeHands) {
+  EXPECT_EQ(scheduler.saving(), Saving::joins);
+  scheduler.note_others({.count = 1});
+  EXPECT_EQ(scheduler.saving(), Saving::pages);
+  for (int second = 0; second < 10; ++second) {
+    for (size_t line = 0; line < 8; ++line) {
+      scheduler.begin_job(Work::live);
+      scheduler.end_job(Work::live, line, 300ms);
+    }
+    run_for(1s);
+  }
+  EXPECT_EQ(scheduler.saving(), Saving::pages);
+  run_for(6s);
+  EXPECT_EQ(scheduler.saving(), Saving::joins);
+}
+
 TEST_F(SchedulerTest, FreedPagesDoNotKeepShardsTakingTurns) {
   used_mib = 800;
   freed_mib = 125;
