@@ -139,5 +139,38 @@ TEST(SeveralInterfaces, HellosKeepAQuietOneHealthy) {
   EXPECT_TRUE(fibres.tap.vouches(start, start + 18s));
 }
 
+TEST(SeveralInterfaces, ASteadyOneLearnsNoHabitFromGoingDark) {
+  for (const std::vector<Nanos>& spells :
+       {std::vector<Nanos>{270ms, 500ms, 900ms, 1700ms}, std::vector<Nanos>(8, 600ms), std::vector<Nanos>(8, 100ms)}) {
+    Fibres fibres;
+    fibres.run(5s, 2ms);
+    for (const Nanos dark : spells) {
+      fibres.run(dark, 0ns);
+      const Nanos back = fibres.now;
+      fibres.run(2500ms, 2ms);
+      EXPECT_EQ(fibres.tap.health_at(back - dark / 2), "tap_silent") << (back - start) / 1ms;
+      EXPECT_TRUE(fibres.tap.vouches(back + 10ms, back + 1s));
+    }
+  }
+}
+
+TEST(SeveralInterfaces, ASteadyOneThatTurnsBurstyIsHealthyAfterAMinute) {
+  Fibres fibres;
+  fibres.run(5s, 2ms);
+  for (int burst = 0; burst < 68; ++burst) {
+    fibres.run(600ms, 0ns);
+    fibres.run(400ms, 2ms);
+  }
+  EXPECT_TRUE(fibres.tap.vouches(start + 68s, start + 72s));
+}
+
+TEST(SeveralInterfaces, AStrayFrameLetsADeadOneVouchForNoWholeLossWait) {
+  Fibres fibres;
+  fibres.run(5s, 0ns);
+  fibres.run(10ms, 10ms);
+  fibres.run(20s, 0ns);
+  for (Nanos time = 6100ms; time < 24s; time += 50ms) ASSERT_EQ(fibres.tap.health_at(start + time), "tap_silent");
+}
+
 }  // namespace
 }  // namespace sojourn::probe

@@ -47,9 +47,8 @@ constexpr Nanos least_brief_pause = 2ms;
 constexpr Nanos least_overdue = 4s;
 constexpr Nanos rhythm_window = 60s;
 constexpr size_t ticks_in_a_rhythm = 4;
-/// Before the first frame, and between those that begin a rhythm.
+/// Before the first frame.
 constexpr Nanos longest_start = 1s;
-constexpr Nanos longest_first_gap = 30s;
 
 Nanos tolerance_at(Nanos spacing) {
   return std::min(std::max(long_silence, frames_missing_in_long * spacing),
@@ -60,6 +59,13 @@ Nanos tolerance_at(Nanos spacing) {
 
 void SilenceWatch::Habit::forget_before(Nanos time) {
   while (!pauses_.empty() && pauses_.front().ended < time) pauses_.pop_front();
+}
+
+void SilenceWatch::Habit::distrust(Nanos ended, bool may_recur) {
+  const auto pause = std::ranges::find(pauses_, ended, &Pause::ended);
+  if (pause == pauses_.end()) return;
+  pause->suspect = true;
+  if (!may_recur) pauses_.erase(pause);
 }
 
 Nanos SilenceWatch::Habit::usual_pause() const {
@@ -102,7 +108,8 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   const bool would_show = recent_new_senders_ == 0 && would_miss_many(recent_answers_, 2 * usual);
   const bool is_known = pauses_.is_settled() && !would_show;
   const Nanos by_habit = std::clamp(2 * usual, by_rate, most_tolerance);
-  const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
+  const Nanos hiccup = std::max(usual, reported_blinks_.usual_pause());
+  const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * hiccup, longest_short_pause);
   // A timeout stills both directions. A dark fibre leaves the other one whole, so nothing else would show it.
   return if_timeout <= by_habit || others_go_on(by_habit) ? by_habit : if_timeout;
 }
@@ -134,9 +141,8 @@ double SilenceWatch::clumps_in(Nanos time) const {
 
 Nanos SilenceWatch::overdue_after() const {
   if (!first_frame_) return longest_start;
-  // A busy tap whose writer stalls just after its start has shown no more than one burst.
-  const bool may_be_busy = kind_.is_stream && std::cmp_greater_equal(recent_frames_, frames_in_a_burst);
-  if ((ticks_seen_ < ticks_in_a_rhythm || recent_time() < rate_window) && !may_be_busy) return longest_first_gap;
+  // A dead port gets the odd stray frame.
+  if (ticks_seen_ < ticks_in_a_rhythm) return least_overdue;
   // The beats may be the measured packets, of which two in a row may be lost. But a stream's writer may be stalled.
   const Nanos usual = sparse_gaps_.usual_pause();
   return std::max(least_overdue, kind_.is_stream ? 2 * usual : 3 * usual + usual / 2);
@@ -156,19 +162,30 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   const Nanos silence = until - last_frame_;
   const bool was_overdue = reported_until_ > last_frame_ || silence > overdue_after();
   const bool is_flapping = silence > least_overdue / 2 && !busy_spacing() && resumed_spacing();
-  if (silence > least_overdue / 2 && !is_flapping) sparse_gaps_.add(until, silence, was_overdue);
   const std::optional<Nanos> tolerated = silence >= least_pause ? tolerance() : std::nullopt;
   const bool suspect = tolerated && silence > *tolerated;
+  if (silence > least_overdue / 2 && !is_flapping) sparse_gaps_.add(until, silence, suspect || was_overdue);
   if (suspect || was_overdue) report(until, out);
   if (suspect) return_ = {until, busy_spacing().value_or(return_ ? return_->spacing_before : 0ns)};
   const bool after_burst =
       std::cmp_greater_equal(recent_frames_, frames_in_a_burst) && silence >= frames_in_a_burst * recent_spacing();
   // An idle spell says nothing about the rhythm of the traffic that follows it.
-  if (!after_burst || silence > most_tolerance) return;
-  if (silence >= least_pause) pauses_.add(until, silence, suspect);
-  const bool blink = !suspect && silence <= long_silence && is_blink(silence);
-  if (blink) blinks_.push_back(blink_until(until));
-  brief_pauses_.add(until, silence, suspect || blink);
+  if (after_burst && silence <= most_tolerance) {
+    if (silence >= least_pause) pauses_.add(until, silence, suspect);
+    const bool blink = !suspect && silence <= long_silence && is_blink(silence);
+    if (blink) blinks_.push_back(blink_until(until));
+    brief_pauses_.add(until, silence, suspect || blink);
+  }
+  if (suspect) distrust_pause(last_frame_, until);
+  if (silence > long_silence) flowing_since_ = until;
+}
+
+void SilenceWatch::distrust_pause(Nanos begin, Nanos end) {
+  if (begin - flowing_since_ > most_tolerance) steady_until_ = begin;
+  flowing_since_ = std::max(flowing_since_, end);
+  // A bursty tap's first pauses are reported too, and it has no other way to show its habit.
+  const bool may_be_bursty = steady_until_ < end - rhythm_window;
+  for (Habit* habit : {&pauses_, &brief_pauses_}) habit->distrust(end, may_be_bursty);
 }
 
 SilenceWatch::Blink SilenceWatch::blink_until(Nanos end) const {
@@ -202,6 +219,8 @@ void SilenceWatch::judge_blinks(Nanos now, std::vector<packet::Impairment>& out)
     const bool is_dark_again = now - last_frame_ > std::max(least_pause, blink.wait / 4);
     if ((blink.awaited[0] || blink.awaited[1]) && !is_dark_again) return last_frame_ > blink.end + blink.wait;
     out.push_back({blink.begin + 1ns, blink.end - 1ns, Reason::tap_silent});
+    distrust_pause(blink.begin, blink.end);
+    if (blink.end - blink.begin >= least_pause) reported_blinks_.add(blink.end, blink.end - blink.begin, false);
     return true;
   });
 }
@@ -211,7 +230,7 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   if (tick.frames == 0) return;
   if (!first_frame_) {
     if (tick.stamp - last_frame_ > longest_start) report(tick.stamp, out);
-    first_frame_ = last_frame_ = tick.stamp;
+    first_frame_ = flowing_since_ = last_frame_ = tick.stamp;
   }
   judge_blinks(tick.stamp, out);
   if (tick.stamp - last_frame_ >= least_brief_pause) judge_pause(tick.stamp, out);
@@ -243,6 +262,7 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   }
   pauses_.forget_before(last_frame_ - habit_window);
   brief_pauses_.forget_before(last_frame_ - habit_window);
+  reported_blinks_.forget_before(last_frame_ - habit_window);
   sparse_gaps_.forget_before(last_frame_ - rhythm_window);
 }
 

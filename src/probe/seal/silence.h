@@ -49,6 +49,8 @@ class SilenceWatch {
   class Habit {
    public:
     void add(Nanos ended, Nanos length, bool suspect) { pauses_.push_back({ended, length, suspect}); }
+    /// The pause that ended then has been reported. It counts as suspect if it `may_recur`, and else not at all.
+    void distrust(Nanos ended, bool may_recur);
     void forget_before(Nanos time);
     [[nodiscard]] Nanos usual_pause() const;
     /// Whether pauses of about the usual length have come so often that they show how long one can be.
@@ -87,6 +89,8 @@ class SilenceWatch {
   void add(const Tick& tick, std::vector<packet::Impairment>& out);
   void judge_pause(Nanos until, std::vector<packet::Impairment>& out);
   void judge_blinks(Nanos now, std::vector<packet::Impairment>& out);
+  /// Call it for each pause that is reported, so that blind time does not make a steady tap seem bursty.
+  void distrust_pause(Nanos begin, Nanos end);
   [[nodiscard]] Blink blink_until(Nanos end) const;
   [[nodiscard]] bool goes_on_as_before(const Blink& blink) const;
   /// The time between frames lately, if the tap was busy.
@@ -114,6 +118,8 @@ class SilenceWatch {
   bool is_watching_ = false;
   Nanos last_frame_{};  // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
+  Nanos flowing_since_{};              // The end of the last silence that was long, or was reported.
+  Nanos steady_until_ = Nanos::min();  // When the last flow of frames ended that was too long for a burst.
   std::deque<Tick> recent_;
   std::vector<Tick> others_;  // Those early in the present silence.
   uint64_t recent_frames_ = 0;
@@ -124,6 +130,7 @@ class SilenceWatch {
   int64_t recent_new_senders_ = 0;
   Habit pauses_;
   Habit brief_pauses_;
+  Habit reported_blinks_;  // They show no habit, but a timeout may follow one.
   Habit sparse_gaps_;
   size_t ticks_seen_ = 0;
   std::deque<Blink> blinks_;
