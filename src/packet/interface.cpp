@@ -59,6 +59,7 @@ LinkState read_link(const nlmsghdr* header) {
   // These name the other end of their cable there.
   const bool is_paired = kind == "veth" || kind == "netkit";
   const int parent_index = is_paired ? 0 : value_of<int>(parent);
+  const rtattr* elsewhere = find(IFLA_LINK_NETNSID);
   const auto counts = value_of<rtnl_link_stats64>(find(IFLA_STATS64));
   return {.name = text_of(find(IFLA_IFNAME)),
           .index = link->ifi_index,
@@ -69,12 +70,15 @@ LinkState read_link(const nlmsghdr* header) {
           .drops = {counts.rx_dropped, counts.rx_missed_errors, counts.rx_fifo_errors, counts.rx_over_errors,
                     counts.rx_errors},
           .parent_index = parent_index,
-          .parent_is_elsewhere = parent_index != 0 && find(IFLA_LINK_NETNSID) != nullptr,
+          .parent_is_elsewhere = parent_index != 0 && elsewhere != nullptr,
           .master_index = value_of<int>(find(IFLA_MASTER)),
           .kind = kind,
           .address = value_of<std::array<uint8_t, 6>>(find(IFLA_ADDRESS)),
           .frames_sent = counts.tx_packets,
-          .has_xdp = value_of<uint8_t>(find_within(find(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE};
+          .has_xdp = value_of<uint8_t>(find_within(find(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
+          .frames_refused = counts.tx_dropped,
+          .peer_index = kind == "veth" ? value_of<int>(parent) : 0,
+          .peer_namespace = elsewhere != nullptr ? std::optional(value_of<int>(elsewhere)) : std::nullopt};
 }
 
 /// Sends the request that begins with `request`, and visits each answer of one type.
@@ -132,12 +136,23 @@ std::vector<LinkState> Interface::ask_links(uint16_t flags, int index, uint16_t 
   return links;
 }
 
+std::optional<LinkState> Interface::with_peers_drops(std::optional<LinkState> link) const {
+  if (!link || link->peer_index == 0) return link;
+  const int place = link->peer_namespace.value_or(0);
+  const auto peer = only_one(ask_links(0, link->peer_index, link->peer_namespace ? IFLA_TARGET_NETNSID : IFLA_UNSPEC,
+                                       {reinterpret_cast<const uint8_t*>(&place), sizeof place}));
+  link->hides_drops = !peer;
+  if (peer) link->drops.back() = peer->frames_refused;
+  return link;
+}
+
 std::optional<LinkState> Interface::link_state() const {
-  return only_one(ask_links(0, 0, IFLA_IFNAME, {reinterpret_cast<const uint8_t*>(name_.c_str()), name_.size() + 1}));
+  return with_peers_drops(
+      only_one(ask_links(0, 0, IFLA_IFNAME, {reinterpret_cast<const uint8_t*>(name_.c_str()), name_.size() + 1})));
 }
 
 std::optional<LinkState> Interface::link_state_of(int index) const {
-  return only_one(ask_links(0, index, IFLA_UNSPEC, {}));
+  return with_peers_drops(only_one(ask_links(0, index, IFLA_UNSPEC, {})));
 }
 
 Beneath Interface::beneath() const {

@@ -15,8 +15,8 @@
 namespace sojourn::packet {
 
 struct LinkState {
-  static constexpr std::array drop_counters{"rx_dropped", "rx_missed_errors", "rx_fifo_errors", "rx_over_errors",
-                                            "rx_errors"};
+  static constexpr std::array drop_counters{"rx_dropped",     "rx_missed_errors", "rx_fifo_errors",
+                                            "rx_over_errors", "rx_errors",        "its peer's tx_dropped"};
 
   std::string name;
   int index = 0;
@@ -32,6 +32,10 @@ struct LinkState {
   std::array<uint8_t, 6> address{};
   uint64_t frames_sent = 0;
   bool has_xdp = false;
+  uint64_t frames_refused = 0;        ///< Of those that it was to send.
+  int peer_index = 0;                 ///< Of a veth's other end, or 0.
+  std::optional<int> peer_namespace;  ///< By this namespace's number for it, if it is another.
+  bool hides_drops = false;           ///< Only its peer counts what its receive ring refuses, and that cannot be asked.
 
   [[nodiscard]] bool has_stayed_up_since(const LinkState& before) const {
     return up && before.up && carrier_changes == before.carrier_changes;
@@ -84,6 +88,7 @@ class Interface {
 
   /// Sends an RTM_GETLINK request with one attribute.
   [[nodiscard]] std::vector<LinkState> ask_links(uint16_t flags, int index, uint16_t attribute, ByteView value) const;
+  [[nodiscard]] std::optional<LinkState> with_peers_drops(std::optional<LinkState> link) const;
   [[nodiscard]] std::vector<Offload> own_offloads() const;
   /// Those that are switched on, by the kernel's names.
   [[nodiscard]] std::set<std::string> features() const;

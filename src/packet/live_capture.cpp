@@ -152,6 +152,8 @@ class InterfaceRing final : public TapRing {
     const Nanos since = std::exchange(link_checked_, now);
     const std::optional<LinkState> link = interface_.link_state();
     const bool same_device = link && link->index == ring_->interface_index();
+    // A port that was renamed would go on filling the ring.
+    if (!same_device) ring_->stop();
     if (!same_device || !link->has_stayed_up_since(link_)) {
       up_since_ = now;
       impair(since, Reason::link_down);

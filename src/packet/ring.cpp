@@ -81,6 +81,14 @@ class PacketRing final : public Ring {
   [[nodiscard]] bool is_empty() const override;
   uint64_t take_drops() override;
   [[nodiscard]] size_t sinks() const override { return sinks_.size(); }
+  void stop() override {
+    std::array<sock_filter, 1> take_none{{BPF_STMT(BPF_RET | BPF_K, 0)}};
+    is_stopped_ = is_stopped_ || set_filter(bound_socket(), take_none);
+  }
+  Result<> review(const Interface& /*interface*/, const LinkState& /*link*/, bool /*thoroughly*/) override {
+    if (is_stopped_) return fail(Error{stopped_ring_reason});
+    return {};
+  }
 
  private:
   [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;
@@ -95,6 +103,7 @@ class PacketRing final : public Ring {
   uint64_t released_ = 0;
   uint64_t taken_ = 0;
   bool was_drained_ = true;
+  bool is_stopped_ = false;
 };
 
 }  // namespace

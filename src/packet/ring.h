@@ -10,6 +10,8 @@
 
 namespace sojourn::packet {
 
+inline constexpr const char* stopped_ring_reason = "it was gone for a while";
+
 class Ring {
  public:
   virtual ~Ring() = default;
@@ -37,16 +39,16 @@ class Ring {
   /// How many sockets it has that each take one protocol (sinks.h).
   [[nodiscard]] virtual size_t sinks() const { return 0; }
 
+  /// It gets no more frames, and leaves them all to the host. Every review() fails from then on.
+  virtual void stop() = 0;
   /// Fails, with the reason, once this way of capturing no longer suits the interface. The ring then gets no more
   /// frames. A thorough review costs some questions to the kernel.
-  [[nodiscard]] virtual Result<> review(const Interface& /*interface*/, const LinkState& /*link*/,
-                                        bool /*thoroughly*/) {
-    return {};
-  }
+  [[nodiscard]] virtual Result<> review(const Interface& interface, const LinkState& link, bool thoroughly) = 0;
 
  protected:
   /// An AF_PACKET socket that is bound to the interface.
   explicit Ring(Descriptor socket) : socket_(std::move(socket)) {}
+  [[nodiscard]] const Descriptor& bound_socket() const { return socket_; }
 
  private:
   Descriptor socket_;

@@ -68,15 +68,22 @@ Result<> check_unused_by_host(const Interface& interface, const LinkState& link)
   return {};
 }
 
+/// What rules XDP out both at the start and later.
+Result<> check_suitable(const Interface& interface, const LinkState& link, bool has_other_listener) {
+  SOJOURN_TRY(check_unused_by_host(interface, link));
+  if (has_other_listener) return fail("another program listens on it");
+  if (interface.stamping_clock()) return fail("its NIC stamps frames, and XDP would lose those stamps");
+  if (link.hides_drops) return fail("only its peer would count XDP's drops, and that cannot be asked");
+  return {};
+}
+
 Result<> check_fit(const Interface& interface, const LinkState& link, size_t own_sinks) {
   if (link.has_xdp) return fail("it has an XDP program already, such as a running probe's");
   if (link.hardware_type != ARPHRD_ETHER) return fail("it is not an Ethernet port");
   // Those run XDP on merged frames, or count what it takes as dropped, or hand it to ports that are not checked here.
   if (!link.kind.empty() && link.kind != "veth") return fail("it is a {} device, and not a NIC", link.kind);
-  SOJOURN_TRY(check_unused_by_host(interface, link));
+  SOJOURN_TRY(check_suitable(interface, link, listeners_on(link.index).for_one_protocol > own_sinks));
   if (link.frames_sent > most_greetings) return fail("the host has sent {} frames on it", link.frames_sent);
-  if (listeners_on(link.index).for_one_protocol > own_sinks) return fail("another program listens on it");
-  if (interface.stamping_clock()) return fail("its NIC stamps frames, and XDP would lose those stamps");
   if (Interface::has_route(link)) return fail("the host has a route through it");
   if (!link.up) return fail("it is down, and the host may yet set it up");
   return {};
@@ -129,20 +136,31 @@ class XdpRing final : public Ring {
     if (objection_) return fail(*objection_);
     const Result<> fit = check_still_fit(interface, link, thoroughly);
     if (!fit) {
-      objection_ = fit.error();
-      program_.detach();
-      is_drained_ = false;
+      give_up(fit.error());
     } else if (thoroughly) {
       share_with_other_captures();
     }
     return fit;
   }
 
+  void stop() override {
+    if (!objection_) give_up(Error{stopped_ring_reason});
+  }
+
  private:
+  void give_up(Error objection) {
+    objection_ = std::move(objection);
+    program_.detach();
+    is_drained_ = false;
+  }
+
   [[nodiscard]] Result<> check_still_fit(const Interface& interface, const LinkState& link, bool thoroughly) const {
     if (link.frames_sent > link_.frames_sent) return fail("the host has begun to send on it");
     if (is_addressed_) return fail("frames come that are addressed to it");
-    return thoroughly ? check_unused_by_host(interface, link) : Result<>();
+    if (!thoroughly) return {};
+    // One socket is the ring's own. Another capture has sinks, and while it runs the host gets every frame anyway.
+    const Listeners listeners = listeners_on(link_.index);
+    return check_suitable(interface, link, !sinks_ && listeners.for_all == 0 && listeners.for_one_protocol > 1);
   }
 
   /// Such as tcpdump, or `sojourn doctor`. The sinks have one such socket themselves.

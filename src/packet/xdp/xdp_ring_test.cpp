@@ -1,4 +1,5 @@
 // Each test runs in a network namespace of its own. Frames sent on "wire0" or "wire1" arrive on "tap0" or "tap1".
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -283,6 +284,42 @@ TEST_F(Xdp, APortThatIsDownGetsItOnlyIfTheHostThenLeavesItAlone) {
   send(frame);
   listener.await_frames(1);
   EXPECT_EQ(listener.frames.size(), 1);
+}
+
+TEST_F(Xdp, WhatOnlyAVethsPeerCountsIsADropToo) {
+  const LinkState before = link_of("tap0");
+  // A frame that is too long is refused as surely as one that finds the ring full.
+  ASSERT_TRUE(ip("link set tap0 mtu 1000"));
+  const Bytes frame = ethernet(ipv4(17, udp(Bytes(1400))));
+  const sockaddr_ll link{.sll_family = AF_PACKET, .sll_ifindex = link_of("wire0").index};
+  sendto(sender.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&link), sizeof link);
+  EXPECT_EQ(link_of("tap0").drops.back(), before.drops.back() + 1);
+  EXPECT_FALSE(before.hides_drops);
+}
+
+TEST_F(Xdp, APortOnWhichAProgramBeginsToListenIsGivenBack) {
+  Listener listener(one_port);
+  const Descriptor ptp(socket(AF_PACKET, SOCK_RAW, 0));
+  ASSERT_TRUE(listen_promiscuously(ptp, link_of("tap0").index, htons(0x88f7)));
+  listener.await_warning("AF_PACKET, since another program listens");
+  EXPECT_FALSE(link_of("tap0").has_xdp);
+}
+
+TEST_F(Xdp, ARenamedPortIsLetGoEitherWayUntilItHasItsNameAgain) {
+  for (const bool avoids_xdp : {false, true}) {
+    Listener listener({{"tap0"}, avoids_xdp});
+    ASSERT_TRUE(ip("link set tap0 down\nlink set tap0 name other\nlink set other up"));
+    listener.await_warning("the interface is gone");
+    EXPECT_FALSE(link_of("other").has_xdp);
+    send(datagram);
+    listener.read_through(now());
+    EXPECT_TRUE(listener.frames.empty());
+    ASSERT_TRUE(ip("link set other down\nlink set other name tap0\nlink set tap0 up"));
+    listener.await_warning("tap0 is read by");
+    send(datagram);
+    listener.await_frames(1);
+    EXPECT_EQ(listener.frames.size(), 1);
+  }
 }
 
 }  // namespace
