@@ -92,7 +92,8 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   }
   const bool is_the_hosts =
       !layers_.is_tunnel() && blind_spots_.may_bypass_mirror(frame) && blind_spots_.is_the_hosts(frame, packet);
-  if (is_the_hosts || (!layers_.is_tunnel() && blind_spots_.is_fed())) note_if_hollow(frame, &carrier, out);
+  if (is_the_hosts || (!layers_.is_tunnel() && blind_spots_.is_fed(frame.interface)))
+    note_if_hollow(frame, &carrier, out);
   // A router may join and prune through a tunnel between two sites.
   if (&packet != &carrier && route.src == home_) group_watch_.note_message(packet, frame.stamp, out.group_signs);
   if (is_mirror_protocol(packet)) {
@@ -100,7 +101,7 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   } else if (packet.fragment != Fragment::later && !is_the_hosts) {
     const bool between_sites = std::ranges::any_of(
         layers_.tunnels(), [&](const IpPacket& tunnel) { return blind_spots_.is_mirror_between_sites(tunnel); });
-    blind_spots_.note_lane_packet({is_mirrored, between_sites});
+    blind_spots_.note_lane_packet(frame, {is_mirrored, between_sites});
   }
   const bool is_merged =
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
@@ -246,7 +247,8 @@ void Admission::note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out)
 void Admission::note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out) {
   // GRE is a mirror's, with a frame that is not IP inside.
   if (packet != nullptr && (packet->proto == protocol::gre || is_mirror_protocol(*packet))) return;
-  if (blind_spots_.is_fed() || hollow_.is_hollow(frame, packet)) out.hollow_frames.push_back(frame.stamp);
+  if (blind_spots_.is_fed(frame.interface) || hollow_.is_hollow(frame, packet))
+    out.hollow_frames.push_back(frame.stamp);
 }
 
 Fate Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {

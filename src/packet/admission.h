@@ -4,6 +4,7 @@
 
 #include "packet/blind_spots.h"
 #include "packet/census.h"
+#include "packet/cut_copies.h"
 #include "packet/extra_traces.h"
 #include "packet/flow_rates.h"
 #include "packet/fragment_finder.h"
@@ -108,6 +109,8 @@ class Admission {
     const uint32_t data_bytes = sighting.packet->fragment == Fragment::whole ? tcp_data_of(*sighting.packet) : 0;
     sample.size = std::min<uint32_t>((data_bytes + step - 1) / step, UINT8_MAX);
   }
+
+  [[nodiscard]] CheckBasis check_basis(const IpPacket& packet) const { return basis_of(packet, checked_udp_bytes_); }
 
   /// For a frame on no lane.
   void describe(const Sighting& sighting, Trace& trace) const;

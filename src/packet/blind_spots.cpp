@@ -126,6 +126,7 @@ BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const conf
       session_patience_(network.loss_wait / 2),
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
   mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
+  mirrors_->ports.fill({.feed = mirrors_->feed, .is_presumed_fed = feeds.is_fed});
   mirrors_->feed.between = feeds.has_plain_port ? 1 : 0;
   mirrors_->feed.alone = feeds.sessions.empty() || feeds.has_plain_port ? 0 : most_alone;
   for (const uint64_t key : feeds.sessions)
@@ -134,8 +135,12 @@ BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const conf
 
 Feeds BlindSpots::feeds() const {
   // A young run allows for a plain port, but only one that has shown itself is remembered.
-  Feeds feeds{.is_fed = is_fed(), .has_plain_port = shares_with_plain_port() && mirrors_->feed.between > 0};
-  if (!feeds.is_fed && !feeds.has_plain_port) return feeds;
+  Feeds feeds{.is_fed = mirrors_->feed.is_all(!mirrors_->hosts.empty()),
+              .has_plain_port = shares_with_plain_port() && mirrors_->feed.between > 0};
+  const bool needs_sessions = feeds.is_fed || feeds.has_plain_port;
+  for (size_t interface = 0; interface < most_interfaces; ++interface)
+    feeds.is_fed |= is_fed(interface) && !mirrors_->ports[interface].is_presumed_fed;
+  if (!needs_sessions) return feeds;
   for (const auto& [key, session] : mirrors_->sessions) {
     if (brings_lanes(session)) feeds.sessions.push_back(key);
   }
@@ -354,7 +359,8 @@ bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel, const
   }
   way.is_mirror = way.frames == unanswered_frames && (frame.own || (way.has_outbound && way.has_inbound));
   if (!way.is_mirror) return false;
-  if (frame.own && !mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
+  const Port& port = mirrors_->ports[frame.interface];
+  if (frame.own && !port.has_host && port.feed.lead >= telling_lead) note_host(frame, tunnel);
   return true;
 }
 
@@ -425,7 +431,7 @@ std::optional<Mirrored> BlindSpots::lanes_packet_in(const Frame& frame) const {
 }
 
 void BlindSpots::note_shut_mirror(const Frame& frame) {
-  if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(*mirrored);
+  if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(frame, *mirrored);
 }
 
 PassingMirrors::Ruling BlindSpots::rule_on_copy(const Layers& layers, Nanos stamp, Sampled& out) {
@@ -453,16 +459,19 @@ PassingMirrors::Ruling BlindSpots::rule_on_copy(const Layers& layers, Nanos stam
   return ruling;
 }
 
-void BlindSpots::note_host(const IpPacket& mirror) {
-  mirrors_->host = mirror.flow().dst;
+void BlindSpots::note_host(const Frame& frame, const IpPacket& mirror) {
+  Port& port = mirrors_->ports[frame.interface];
+  port.has_host = true;
+  mirrors_->hosts.push_back(mirror.flow().dst);
   // Those so far may all have been its own.
-  for (Share* share : {&mirrors_->feed, &mirrors_->crossing}) share->others = share->stale = 0;
+  for (Share* share : {&mirrors_->feed, &mirrors_->crossing, &port.feed}) share->others = share->stale = 0;
 }
 
 bool BlindSpots::is_the_hosts(const Frame& frame, const IpPacket& packet) const {
-  if (!frame.own || !mirrors_->host || is_mirror_protocol(packet)) return false;
+  if (!frame.own || mirrors_->hosts.empty() || is_mirror_protocol(packet)) return false;
   const FlowKey flow = packet.flow();
-  return flow.src == mirrors_->host || flow.dst == mirrors_->host;
+  return std::ranges::any_of(mirrors_->hosts,
+                             [&](const Address& host) { return flow.src == host || flow.dst == host; });
 }
 
 bool BlindSpots::is_fed_in_chunk(const Frame& asking) {

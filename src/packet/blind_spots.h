@@ -57,7 +57,10 @@ class BlindSpots {
   /// Call after them. A session's gap shows only with its next frame, and a plain port may keep the tap busy till then.
   void end_chunk(Sampled& out);
   /// Call with each packet of a lane that is not the host's own, nor a mirror that is shut.
-  void note_lane_packet(Mirrored mirrored) {
+  void note_lane_packet(const Frame& frame, Mirrored mirrored) {
+    Port& port = mirrors_->ports[frame.interface];
+    port.feed.note(mirrored.outermost);
+    if (mirrored.outermost) port.is_presumed_fed = false;
     mirrors_->feed.note(mirrored.outermost);
     mirrors_->crossing.note(mirrored.between_sites);
   }
@@ -77,15 +80,16 @@ class BlindSpots {
   }
   /// Call with each outermost packet that may be a tunnel's, before it is opened.
   void note_outermost(const Frame& frame, const IpPacket& packet) {
-    if (frame.own && !mirrors_->host && is_mirror_protocol(packet)) note_host(packet);
+    if (frame.own && !mirrors_->ports[frame.interface].has_host && is_mirror_protocol(packet)) note_host(frame, packet);
   }
   /// Whether the packet is to or from the capturing host, which is sent a mirror. All that a router forwards is `own`
   /// too, but has other addresses.
   [[nodiscard]] bool is_the_hosts(const Frame& frame, const IpPacket& packet) const;
   /// False if neither that nor is_fed() can matter for a frame in no tunnel.
   [[nodiscard]] bool may_bypass_mirror(const Frame& frame) const {
-    const Share& feed = mirrors_->feed;
-    return is_fed() || (frame.own && mirrors_->host && feed.lead >= 0 && feed.others < others_of_a_router);
+    const Share& feed = mirrors_->ports[frame.interface].feed;
+    return is_fed(frame.interface) ||
+           (frame.own && !mirrors_->hosts.empty() && feed.lead >= 0 && feed.others < others_of_a_router);
   }
   /// Whether a mirror runs beside unmirrored packets of the lanes, so that all must be given to rule_on_copy().
   [[nodiscard]] bool has_mirror_beside() const {
@@ -93,10 +97,10 @@ class BlindSpots {
   }
   /// For a frame that holds a lane's packet. It is left out if it is of a mirror that only passes the tap.
   [[nodiscard]] PassingMirrors::Ruling rule_on_copy(const Layers& layers, Nanos stamp, Sampled& out);
-  /// Whether the tap has its frames from a mirror, so that those in no tunnel would have come without it.
-  [[nodiscard]] bool is_fed() const {
-    const Share& feed = mirrors_->feed;
-    return feed.others < feed.lead * others_that_end_a_feed || (mirrors_->host && feed.lead == 0 && feed.others == 0);
+  /// Whether an interface has its frames from a mirror, so that those in no tunnel would have come without it.
+  [[nodiscard]] bool is_fed(size_t interface) const {
+    const Port& port = mirrors_->ports[interface];
+    return port.feed.is_all(port.has_host);
   }
 
   [[nodiscard]] Feeds feeds() const;
@@ -147,10 +151,22 @@ class BlindSpots {
       ++others;
     }
     void note_mirrored();
+    /// A mirror that is sent to the capturing host counts even before it has brought a lane's packet.
+    [[nodiscard]] bool is_all(bool is_sent_here) const {
+      return others < lead * others_that_end_a_feed || (is_sent_here && lead == 0 && others == 0);
+    }
+  };
+
+  /// Whether a frame vouches for its interface depends on that interface alone.
+  struct Port {
+    Share feed;
+    bool has_host = false;         ///< A mirror has come to it that is bound for the capturing host.
+    bool is_presumed_fed = false;  ///< An earlier run did not say which were fed, and no mirror has come since.
   };
 
   struct Mirrors {
-    std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
+    std::vector<Address> hosts;  ///< Where the first mirror that came to each live interface was bound.
+    std::array<Port, most_interfaces> ports;
     bool has_begun = false;
     Nanos aged_at{};  ///< When Share::stale was last set.
     Share feed;       ///< Of the mirrors that are outermost.
@@ -177,7 +193,7 @@ class BlindSpots {
   [[nodiscard]] std::optional<Mirrored> lanes_packet_in(const Frame& frame) const;
   /// Call with each packet that goes against `way`.
   void note_answer(Way& way, const IpPacket& inner, Nanos stamp) const;
-  void note_host(const IpPacket& mirror);
+  void note_host(const Frame& frame, const IpPacket& mirror);
   bool is_fed_in_chunk(const Frame& asking);
   bool may_warn(uint32_t topic, Nanos stamp);
   void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);

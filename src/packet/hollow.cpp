@@ -42,7 +42,7 @@ bool HollowFrames::is_hollow(const Frame& frame, const IpPacket* packet) {
   // time.
   constexpr Nanos longest_gap = 1s;
   const auto stamp = static_cast<uint64_t>(frame.stamp.count());
-  return stamp - std::exchange(last_broadcast_, stamp) > longest_gap.count();
+  return stamp - std::exchange(last_broadcasts_[frame.interface], stamp) > longest_gap.count();
 }
 
 }  // namespace sojourn::packet

@@ -21,7 +21,7 @@ class HollowFrames {
   [[nodiscard]] bool is_hollow(const Frame& frame, const IpPacket* packet);
 
  private:
-  uint64_t last_broadcast_ = 0;
+  std::array<uint64_t, most_interfaces> last_broadcasts_{};
 };
 
 }  // namespace sojourn::packet

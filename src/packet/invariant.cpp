@@ -32,12 +32,21 @@ uint64_t pseudo_header_sum(const IpPacket& packet) {
   return addresses + __builtin_bswap16(packet.proto) + __builtin_bswap16(packet.length);
 }
 
+std::optional<uint16_t> checksum_field(const IpPacket& packet) {
+  const auto position = checksum_position(packet.proto);
+  if (!position || packet.held < *position + 2) return std::nullopt;
+  return load<uint16_t>(packet.transport + *position);
+}
+
 }  // namespace
 
-bool has_unfinished_checksum(const IpPacket& datagram) {
-  const uint32_t position = *checksum_position(protocol::udp);
-  return datagram.held >= position + 2 &&
-         load<uint16_t>(datagram.transport + position) % modulus == pseudo_header_sum(datagram) % modulus;
+bool has_unfinished_checksum(const IpPacket& packet) {
+  const auto field = checksum_field(packet);
+  return field && *field % modulus == pseudo_header_sum(packet) % modulus;
+}
+
+bool has_finished_checksum(const IpPacket& packet) {
+  return checksum_field(packet).value_or(0) != 0 && !has_unfinished_checksum(packet);
 }
 
 uint16_t check_of(const IpPacket& packet, uint32_t udp_bytes) {

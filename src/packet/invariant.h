@@ -114,7 +114,9 @@ inline constexpr std::array<TransportShape, 256> shapes = [] {
 /// is the transport checksum: computed if the capture holds it all, since the field may be unfinished or unused.
 /// An unfinished field in a frame that is cut tells nothing, so UDP's may be taken of the first `udp_bytes` alone.
 [[nodiscard]] uint16_t check_of(const IpPacket& packet, uint32_t udp_bytes = UINT16_MAX);
-/// Whether the field of a UDP datagram holds only the sum that a sender leaves for its NIC to finish.
-[[nodiscard]] bool has_unfinished_checksum(const IpPacket& datagram);
+/// Whether the field holds only the sum that a sender leaves for its NIC to finish.
+[[nodiscard]] bool has_unfinished_checksum(const IpPacket& packet);
+/// False if there is no such field, or it is unused or unfinished.
+[[nodiscard]] bool has_finished_checksum(const IpPacket& packet);
 
 }  // namespace sojourn::packet

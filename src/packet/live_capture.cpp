@@ -156,6 +156,8 @@ class InterfaceRing final : public TapRing {
     if (!same_device) ring_->stop();
     if (!same_device || !link->has_stayed_up_since(link_)) {
       up_since_ = now;
+      // A veth's peer refuses every frame while the link is down.
+      if (link) link_.drops.back() = link->drops.back();
       impair(since, Reason::link_down);
       warn(link ? "the link is or was down" : "the interface is gone; waiting for it to return");
     }

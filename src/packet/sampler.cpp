@@ -33,6 +33,7 @@ struct Sampler::State {
   struct Pending {
     Trimmings trimmings;
     bool is_trace = false;
+    CheckBasis check_basis = CheckBasis::field;
     Trace trace;
     std::optional<Trimmings> as_tunnelled;  ///< For a second trace, in case a tunnel on a lane was its flow.
   };
@@ -128,7 +129,7 @@ struct Sampler::State {
           note_outside<Ipv6>(frame, start.header, start.held, route, out);
         });
     if (fate == Fate::hashed) [[likely]] {
-      admission.blind_spots().note_lane_packet({});
+      admission.blind_spots().note_lane_packet(frame, {});
     } else if (fate != Fate::traced) {
       return fate;
     }
@@ -205,7 +206,8 @@ struct Sampler::State {
     const bool is_mirrored =
         (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
         is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel, packet, out);
-    if (fate == Fate::hashed) blind_spots.note_lane_packet({is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
+    if (fate == Fate::hashed)
+      blind_spots.note_lane_packet(frame, {is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
     if (fate != Fate::skipped) [[likely]]
       set_quickly<Ipv6>(frame, fate, row, start, recipe);
     return fate;
@@ -239,6 +241,7 @@ struct Sampler::State {
       if (passes(hashes[row], 1U << sighting.one_in_log2)) continue;
       Sample& sample = out.unsampled.emplace_back(Sample{frame->stamp, static_cast<uint64_t>(hashes[row] >> 64)});
       admission.describe(sighting, sample);
+      cut_copies->reconcile(sample, admission.check_basis(*sighting.packet));
     }
     frames.clear();
   }
@@ -331,6 +334,7 @@ struct Sampler::State {
       } else {
         Sample& sample = out.samples[next_sample++];
         sample.digest = digests[i] ^= flow_mark(sample.flow);
+        cut_copies->reconcile(sample, one.check_basis);
       }
     }
     for (const auto& [row, fragment] : first_fragments) {
@@ -364,6 +368,7 @@ struct Sampler::State {
     if (admission.rates().may_apply_rule(packet)) return false;
     shortcut.set<Ipv6, false>(digest, row, start, recipe);
     pending[row].trimmings = read_trimmings(packet, admission.hashed_limit());
+    pending[row].check_basis = admission.check_basis(packet);
     admission.describe({&packet, &packet, admission.route_of(packet), admission.rates().base_log2()}, kept);
     return true;
   }
@@ -372,6 +377,7 @@ struct Sampler::State {
   [[gnu::noinline]] void keep_any(const Frame& frame, size_t row, Kept& kept) {
     const Sighting sighting = admission.recall(frame);
     admission.describe(sighting, kept);
+    pending[row].check_basis = admission.check_basis(*sighting.packet);
     prepare_digest(sighting, row);
   }
 
@@ -388,6 +394,7 @@ struct Sampler::State {
   bool takes_shortcut;
   KeyedHash selection;
   KeyedHash digest;
+  std::shared_ptr<CutCopies> cut_copies = std::make_shared<CutCopies>();
   uint64_t fingerprint = 0;
   /// The frame of each row.
   std::array<const Frame*, KeyedHash::most_rows> candidates{};
@@ -412,7 +419,10 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
   }
 }
 
-void Sampler::go_on_from(const Sampler& earlier) { state_->admission.go_on_from(earlier.state_->admission); }
+void Sampler::go_on_from(const Sampler& earlier) {
+  state_->admission.go_on_from(earlier.state_->admission);
+  state_->cut_copies = earlier.state_->cut_copies;
+}
 
 void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.sum_up(stamp, out); }
 void Sampler::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {

@@ -126,7 +126,7 @@ TEST(HeadCheck, WholeFramesAreKeptOnlyWhileHeadsAreTooShort) {
   EXPECT_TRUE(needs_whole([&](uint32_t) { return in_tunnels(3); }));
 
   EXPECT_FALSE(needs_whole([](uint32_t number) { return ipv4(17, udp(be32(number) + Bytes(900))); }));
-  EXPECT_FALSE(needs_whole([](uint32_t number) { return ipv4(17, udp(be32(number / 2) + Bytes(900))); }));
+  EXPECT_TRUE(needs_whole([](uint32_t number) { return ipv4(17, udp(be32(number / 2) + Bytes(900) + be32(number))); }));
   EXPECT_TRUE(needs_whole([](uint32_t number) { return ipv4(17, udp(Bytes(900) + be32(number))); }));
 }
 

@@ -13,8 +13,6 @@ constexpr Nanos look_period = 20us;
 constexpr Nanos longest_saving = 20ms;
 /// As long as a flow goes on carrying checks.
 constexpr Nanos need_lasts = 10min;
-/// A mirror may show one packet this often.
-constexpr uint32_t most_copies = 2;
 
 }  // namespace
 
@@ -37,15 +35,15 @@ bool HeadCheck::is_too_short(const Frame& head) {
   if (packet.fragment == Fragment::later || packet.held == packet.length) return false;
   if (packet.held < most_hashed_bytes) return true;
 
-  // Datagrams with equal heads are told apart by their checksums. Where they have none, one must be computed.
-  if (packet.proto != protocol::udp || packet.fragment != Fragment::whole || head.wire_length > xdp_whole_bytes ||
-      (load<uint16_t>(packet.transport + 6) != 0 && !has_unfinished_checksum(packet)))
+  // Packets with equal heads are told apart by their checksums. Where they have none, one must be computed. TCP's
+  // heads are equal only if its data is.
+  if (packet.proto == protocol::tcp || packet.fragment != Fragment::whole || head.wire_length > xdp_whole_bytes ||
+      has_finished_checksum(packet))
     return false;
   const std::string_view hashed(reinterpret_cast<const char*>(packet.transport), most_hashed_bytes);
   const uint64_t hash = std::hash<std::string_view>()(hashed) ^ (hash_value(packet.flow()) + packet.id);
-  Head& known = heads_[hash % heads_.size()];
-  if (known.hash != hash) known = {hash};
-  return ++known.times_seen > most_copies;
+  // It may be a mirror's copy, but only the rest of the frame can show that.
+  return std::exchange(heads_[hash % heads_.size()], hash) == hash;
 }
 
 }  // namespace sojourn::packet

@@ -1,7 +1,7 @@
 // XDP keeps only the head of each frame. This notices traffic for which that is too little.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "packet/layers.h"
 
@@ -14,15 +14,11 @@ class HeadCheck {
   [[nodiscard]] bool needs_whole(std::span<const Frame> frames, Nanos now);
 
  private:
-  struct Head {
-    uint64_t hash = 0;
-    uint32_t times_seen = 0;
-  };
-
   [[nodiscard]] bool is_too_short(const Frame& head);
 
   Layers layers_;
-  std::array<Head, 256> heads_{};
+  /// Hashes, with room for more than are looked at in a second.
+  std::vector<uint64_t> heads_ = std::vector<uint64_t>(1 << 16);
   Nanos spent_until_{};
   Nanos needed_until_{};
 };
