@@ -8,4 +8,4 @@ A model tester found it, on real processes of 0.7.0. 14 busy seconds had no row 
 
 **Fix.** For readers of flows, an outdated draft that waits for its sender is named as `awaited`. Withdrawing it was the other choice, but that would take the path row away, and is not done while a shard is late.
 
-**Test.** `Board.TellsWhichDraftsLackTheirSendersFlows`.
+**Test.** `NamedTime.FlowsOfABacklogAreAwaitedUntilItIsMatched` and `Board.TellsWhichDraftsLackTheirSendersFlows`.

@@ -22,6 +22,27 @@ TEST(NamedTime, FlowsIntoALateReceiverAreAwaited) {
   }
 }
 
+TEST(NamedTime, FlowsOfABacklogAreAwaitedUntilItIsMatched) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s0-h"].cut = true;
+  const Second cut = rig.now() + 1;
+  rig.world.run_for(16s);
+  rig.probes["s0-h"].cut = false;
+  results::Answer answer;
+  for (int poll = 0; poll < 300; ++poll) {
+    rig.world.run_for(10ms);
+    answer = rig.ask("c1", {.kind = results::RowKind::flow,
+                            .start = cut,
+                            .end = cut + 1,
+                            .src_site = "s0",
+                            .segment = match::Segment::wan});
+    ASSERT_FALSE(answer.rows.empty() && answer.unavailable.empty()) << poll;
+  }
+  EXPECT_FALSE(answer.rows.empty());
+}
+
 TEST(NamedTime, ASiteThatTheFileAfterALossLacksMayHaveLivedThroughIt) {
   const std::vector<LostTime> lost{{.seconds = {0, 200}, .kept_until = 100}};
   for (const Second removed : {50, 100}) {
