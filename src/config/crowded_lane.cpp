@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "config/routes.h"
 
@@ -24,22 +24,42 @@ class UsableProbes {
 
  private:
   using Handoffs = std::bitset<most_probes_per_site>;
+  using BySites = boost::unordered_flat_map<std::pair<SiteId, SiteId>, Handoffs>;
 
+  /// Those that may_carry() a lane of `end`.
   Handoffs serving(SiteId site, SiteId end) {
+    return remember(serving_, site, end, [&] {
+      Handoffs handoffs = reaching(site, end);
+      for (const SiteId hub : network_.site(end)->via) handoffs |= reaching(site, hub);
+      return handoffs;
+    });
+  }
+
+  Handoffs reaching(SiteId site, SiteId other) {
+    return remember(reaching_, site, other, [&] {
+      const std::vector<ProbeId>& all = network_.site(site)->probes;
+      Handoffs handoffs;
+      for (size_t index = 0; index < all.size(); ++index) {
+        const Probe& probe = *network_.probe(all[index]);
+        handoffs[index] = probe.position == Position::handoff && may_lead_to(network_, probe, other);
+      }
+      return handoffs;
+    });
+  }
+
+  Handoffs remember(BySites& known, SiteId site, SiteId other, const auto& work_out) const {
     constexpr size_t worth_remembering = 8;
-    if (const auto known = known_.find({site, end}); known != known_.end()) return known->second;
-    const std::vector<ProbeId>& all = network_.site(site)->probes;
-    Handoffs handoffs;
-    for (size_t index = 0; index < all.size(); ++index) {
-      const Probe& probe = *network_.probe(all[index]);
-      handoffs[index] = probe.position == Position::handoff && may_carry(network_, probe, {end, end});
-    }
-    if (all.size() >= worth_remembering) known_[{site, end}] = handoffs;
+    if (const auto found = known.find({site, other}); found != known.end()) return found->second;
+    const Handoffs handoffs = work_out();
+    if (site == other ||
+        std::max(network_.site(site)->probes.size(), network_.site(other)->probes.size()) >= worth_remembering)
+      known[{site, other}] = handoffs;
     return handoffs;
   }
 
   const Network& network_;
-  std::map<std::pair<SiteId, SiteId>, Handoffs> known_;
+  BySites serving_;
+  BySites reaching_;
 };
 
 }  // namespace

@@ -407,7 +407,8 @@ class NetworkReader {
 };
 
 /// toml++ recurses once for each part of a dotted key, with no limit of its own. Commas part the dots of a long list
-/// of prefixes. A key can hold a comma only in quotes, so dots that follow a quote are counted apart.
+/// of prefixes. A key can hold a comma only in quotes, so dots that follow a quote are counted apart. The keys of
+/// nested tables and lists add up, so the dots that lead to an opening bracket are counted for the whole file.
 void refuse_endless_keys(std::string_view text) {
   // Past the start of a string of several lines, it takes a parser to tell a comment.
   const size_t plain_until = std::min(text.find(R"(""")"), text.find("'''"));
@@ -416,6 +417,8 @@ void refuse_endless_keys(std::string_view text) {
   size_t line = 1;
   size_t dots = 0;
   size_t dots_after_quotes = 0;
+  size_t unquoted_dots = 0;
+  size_t dots_before_brackets = 0;
   bool after_quote = false;
   char quote = 0;
   for (size_t at = 0; at < text.size(); ++at) {
@@ -427,7 +430,11 @@ void refuse_endless_keys(std::string_view text) {
     if (c == '\n') ++line;
     if (c == '\n') dots_after_quotes = 0;
     if (c == '\n' || c == ',') dots = 0;
-    if (c == '.' && (++dots > most_dots || (after_quote && ++dots_after_quotes > most_quoted_parts))) {
+    if (c == '\n' || (quote == 0 && c == ',')) unquoted_dots = 0;
+    if (c == '.' && (quote == 0 || at >= plain_until)) ++unquoted_dots;
+    if (c == '{' || c == '[') dots_before_brackets += std::exchange(unquoted_dots, 0);
+    if (dots_before_brackets > most_dots ||
+        (c == '.' && (++dots > most_dots || (after_quote && ++dots_after_quotes > most_quoted_parts)))) {
       throw Mistake{line, "this key has too many parts; is this the right file?"};
     }
     if (c != ' ' && c != '\t') after_quote = c == '"' || c == '\'';

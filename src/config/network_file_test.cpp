@@ -200,6 +200,9 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   EXPECT_TRUE(parse_with("# " + deep + "\n"));
   for (const std::string start : {R"("#".)", R"("\"#".)", R"('"#'.)"})
     EXPECT_THAT(parse_with(start + deep + " = 1").error().message, HasSubstr("too many parts")) << start;
+  std::string nested = "x = ";
+  for (int level = 0; level < 200; ++level) nested += "{ b = 1, " + deep.substr(0, 1979) + " = ";
+  EXPECT_THAT(parse_with(nested + "1" + std::string(200, '}')).error().message, HasSubstr("too many parts"));
   std::string quoted = "a";
   while (quoted.size() < 1'000'000) quoted += ".',' ";
   EXPECT_THAT(parse_with(quoted + " = 1").error().message, HasSubstr("this key has too many parts"));

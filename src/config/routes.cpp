@@ -37,12 +37,16 @@ bool may_exchange(const Probe& one, const Probe& other) {
   return one.site != other.site && (one.circuit.empty() || other.circuit.empty() || one.circuit == other.circuit);
 }
 
+bool may_lead_to(const Network& network, const Probe& handoff, SiteId site) {
+  return handoff.circuit.empty() || (site != handoff.site && may_reach(network, handoff, site));
+}
+
 bool may_carry(const Network& network, const Probe& handoff, Lane lane) {
-  const auto is_in_reach = [&](SiteId other) { return other != handoff.site && may_reach(network, handoff, other); };
+  const auto is_in_reach = [&](SiteId other) { return may_lead_to(network, handoff, other); };
   const auto leads_to_or_via = [&](SiteId end) {
     return is_in_reach(end) || std::ranges::any_of(network.site(end)->via, is_in_reach);
   };
-  return handoff.circuit.empty() || leads_to_or_via(lane.low) || leads_to_or_via(lane.high);
+  return leads_to_or_via(lane.low) || leads_to_or_via(lane.high);
 }
 
 std::vector<ProbeId> probes_of(const Network& network, Lane lane, SiteId site) {

@@ -12,6 +12,8 @@ namespace sojourn::config {
 
 /// Whether what leaves a site by one may arrive at another site by the other.
 [[nodiscard]] bool may_exchange(const Probe& one, const Probe& other);
+/// Whether a hand-off's circuit may end at that site.
+[[nodiscard]] bool may_lead_to(const Network& network, const Probe& handoff, SiteId site);
 /// Whether a hand-off can exchange traffic with another of the lane's ends, or of the sites on its way.
 [[nodiscard]] bool may_carry(const Network& network, const Probe& handoff, Lane lane);
 /// The probes of an end, or the hand-offs of a site on the way, that the lane can use, in the site's order. If the

@@ -1,0 +1,11 @@
+# roles-1: A valid file with several hubs stalled the cluster
+
+State: fixed.
+
+Found by a model tester. With 4 hubs and 480 spokes, `apply` failed after 33 s, and other paths' rows came late.
+
+**Cause.** For each spoke, the check for crowded lanes searched all probes of all its hubs again.
+
+**Fix.** What one site's hand-offs reach of another is worked out once.
+
+**Test.** `CrowdedLane.IsSoonRuledOutWithManyHubsInEachVia`.
