@@ -7,6 +7,7 @@
 
 #include <fstream>
 #include <map>
+#include <optional>
 
 #include "base/descriptor.h"
 #include "io/certificate.h"
@@ -53,6 +54,24 @@ std::string lines_of(const Keys& keys) {
   return text;
 }
 
+/// None if the list is empty or damaged.
+std::optional<Keys> read_checked_keys(std::istream& lines) {
+  bool is_whole = false;
+  Keys keys;
+  std::string first_line;
+  for (std::string holder, fingerprint; lines >> holder;) {
+    is_whole = lines >> fingerprint && fingerprint.size() == size_t{2} * SHA256_DIGEST_LENGTH;
+    if (!is_whole) break;
+    if (holder == digest_label) {
+      first_line = fmt::format("{} {}\n", holder, fingerprint);
+    } else {
+      keys[holder].push_back(fingerprint);
+    }
+  }
+  if (is_whole && (first_line.empty() || first_line == first_line_for(lines_of(keys)))) return keys;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::filesystem::path issued_keys_file(const std::filesystem::path& secrets) { return secrets / "keys.txt"; }
@@ -67,19 +86,7 @@ Result<> check_issued_keys(const std::filesystem::path& secrets) {
         file.string());
   }
   if (!lines) return fail("cannot read {}: {}", file.string(), errno_text());
-  bool is_whole = false;
-  Keys keys;
-  std::string first_line;
-  for (std::string holder, fingerprint; lines >> holder;) {
-    is_whole = lines >> fingerprint && fingerprint.size() == size_t{2} * SHA256_DIGEST_LENGTH;
-    if (!is_whole) break;
-    if (holder == digest_label) {
-      first_line = fmt::format("{} {}\n", holder, fingerprint);
-    } else {
-      keys[holder].push_back(fingerprint);
-    }
-  }
-  if (is_whole && (first_line.empty() || first_line == first_line_for(lines_of(keys)))) return {};
+  if (read_checked_keys(lines)) return {};
   return fail("{} is empty or damaged, and would let replaced keys in; copy it again from the newest bundles",
               file.string());
 }
@@ -135,8 +142,8 @@ bool ReplacedKeys::contains(const X509& certificate) {
     // A list that cannot be read yet, as before chown, leaves the old one in use and is tried again.
     if (std::ifstream lines(file_); lines) {
       written_ = written;
-      // The list only grows, so one that was copied badly takes nothing off it.
-      for (const auto& [holder, fingerprints] : read_keys(std::move(lines)))
+      // The list only grows, and one that was copied badly changes nothing.
+      for (const auto& [holder, fingerprints] : read_checked_keys(lines).value_or(Keys()))
         fingerprints_.insert(fingerprints.begin(), std::prev(fingerprints.end()));
     }
   }

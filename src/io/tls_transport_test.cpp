@@ -326,6 +326,15 @@ TEST_F(TlsTransportTest, ShutsOutAReplacedKeyButNotARenewedOne) {
   EXPECT_NE(try_echo(*thief), std::nullopt);
 }
 
+TEST_F(TlsTransportTest, ADamagedListOfKeysShutsNobodyOut) {
+  const auto client = open_probe();
+  const fs::path list = issued_keys_file(secrets);
+  std::ifstream whole(list);
+  const std::string text(std::istreambuf_iterator<char>(whole), {});
+  std::ofstream(list) << text << text;
+  EXPECT_EQ(try_echo(*client), std::nullopt);
+}
+
 TEST_F(TlsTransportTest, KeepsTheOldCertificateWhenTheNewIsDamaged) {
   std::ofstream(credentials_of(secrets, collector).certificate) << "not a certificate";
   EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
