@@ -32,9 +32,10 @@ std::string describe(const cluster::BackupSummary& summary) {
 
 /// Results hold the addresses of flows.
 std::unique_ptr<Disk> open_private_folder(const fs::path& folder) {
-  const bool is_new = !exists(folder);
   auto disk = or_throw(io::open_folder(folder));
-  if (is_new) permissions(folder, fs::perms::owner_all);
+  std::error_code error;
+  if (or_throw(disk->list("")).empty()) permissions(folder, fs::perms::owner_all, error);
+  if (error) spdlog::warn("cannot make {} private: {}", folder.string(), error.message());
   return disk;
 }
 

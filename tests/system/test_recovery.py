@@ -39,6 +39,11 @@ def test_the_whole_cluster_comes_back_from_its_backup(start_cluster, tmp_path):
     play(cluster)
     sojourn("backup", "--to", backup, "--dir", cluster.dir, "--reread")
     assert stat.S_IMODE(backup.stat().st_mode) == 0o700
+    prepared = tmp_path / "prepared"
+    prepared.mkdir()
+    prepared.chmod(0o755)
+    sojourn("backup", "--to", prepared, "--dir", cluster.dir)
+    assert stat.S_IMODE(prepared.stat().st_mode) == 0o700
     saved = export(cluster, START - 7200) + export(cluster)
     assert len(saved) > 6 * SECONDS
     cluster.stop()
