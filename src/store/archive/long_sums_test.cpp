@@ -233,6 +233,16 @@ TEST_F(UnpooledMinutes, StillGiveWayToTheCap) {
   EXPECT_LT(files_named(replica_, "minutes"), before);
 }
 
+TEST_F(UnpooledMinutes, ExpireOverTheCapThoughTheyKeepToTheirShareOfIt) {
+  const size_t before = files_named(replica_, "minutes");
+  const uint64_t packed = replica_.archive->stored_bytes();
+  add_second(midnight + 60 * hour, 60'000);
+  ASSERT_GT(replica_.archive->stored_bytes(), 3 * packed);
+  replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() - packed / 2;
+  settle(replica_);
+  EXPECT_LT(files_named(replica_, "minutes"), before);
+}
+
 TEST_F(UnpooledMinutes, ThatGaveWayLeaveNoShortSumAndAreNamed) {
   replica_.retention.flow_minutes = 720h;
   replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() / 10 * 8;

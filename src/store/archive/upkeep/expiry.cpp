@@ -111,7 +111,8 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
       const bool makes_way = tier == Tier::seconds && std::exchange(minutes_are_held, false);
       const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
       if (!too_old && !too_much) break;
-      if (tier == Tier::minutes && !too_much && is_unpooled(candidate)) continue;
+      // Over the cap no pools are made, so they are not waited for.
+      if (tier == Tier::minutes && stored_bytes <= cap && is_unpooled(candidate)) continue;
       Expired& expired = expiring[candidate.shard][index_of(tier)];
       expired.heights |= candidate.heights;
       expired.times |= times_in(library.reader(), candidate.holder);
