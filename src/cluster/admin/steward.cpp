@@ -120,7 +120,10 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
       },
       [this, refused, outcome = std::move(outcome), reply](const Result<>& amended) {
         if (!amended) return reply({*refused ? Kind::refused : Kind::try_another, amended.error().message});
-        reply_once_saved(agreement_.charter().version, outcome(), reply, loop_.steady_now() + saving_patience);
+        // Only then does a peer whose address has changed count as out of reach.
+        loop_.post([this, outcome, reply] {
+          reply_once_saved(agreement_.charter().version, outcome(), reply, loop_.steady_now() + saving_patience);
+        });
       },
       premise);
 }
@@ -352,8 +355,12 @@ Outcome Steward::progress_of(const order::ChangeMembers& order) const {
     }
     return {Kind::under_way, "Copying shards."};
   }
-  ShardSet copying = agreement_.held() & ~peers_.condition().settled();
-  for (const Peer* peer : peers_.all()) copying |= peer->reachable ? peer->shards & ~peer->condition.settled() : 0;
+  ShardSet copying = 0;
+  for (const Candidate& one : candidates()) {
+    if (one.takes_copies()) copying |= agreement_.shards_of(one.name) & ~one.settled;
+    if (one.disk_fails && order.add && one.name == order.add->name)
+      return {Kind::under_way, fmt::format("Waiting for {}, whose disk is full or failing.", one.name)};
+  }
   for (const auto& [shard, placement] : plan_moves(agreement_.records(), candidates())) copying |= only(shard);
   if (copying != 0) return {Kind::under_way, "Copying shards."};
   return with_layout_flaws(fmt::format("The collectors are {}.", fmt::join(names, ", ")), agreement_.charter());
@@ -431,6 +438,7 @@ std::vector<Candidate> Steward::candidates() const {
       candidates.push_back({peer->name, seat.leaving, peer->reachable, absent, peer->condition.settled()});
       candidates.back().gone = is_gone(*peer, peers_, agreement_.charter(), loop_.steady_now());
     }
+    candidates.back().disk_fails = (peer != nullptr ? peer->condition : peers_.condition()).disk_fails;
     candidates.back().zone = seat.zone;
     candidates.back().awaited = zone_watch_.awaits(seat.zone, loop_.steady_now());
   }

@@ -26,15 +26,16 @@ class Planner {
     for (Shard shard = 0; shard < shard_count; ++shard) {
       second_the_survivor(shard);
       if (!moves_.contains(shard)) replace_the_gone(shard);
+      if (!moves_.contains(shard)) hasten_spreading(shard);
     }
     if (!moves_.empty()) return std::move(moves_);
     size_t moving = 0;
     for (Shard shard = 0; shard < shard_count; ++shard) {
       const auto& replicas = records_[shard].placement.replicas;
-      moving +=
-          std::ranges::any_of(replicas, [&](const auto& name) { return of(name).reachable && !settled(name, shard); })
-              ? 1
-              : 0;
+      moving += std::ranges::any_of(replicas,
+                                    [&](const auto& name) { return of(name).takes_copies() && !settled(name, shard); })
+                    ? 1
+                    : 0;
     }
     const auto share_out = trios_.empty() ? &Planner::even_out_copies : &Planner::join_trio;
     for (const auto step : {&Planner::mend, &Planner::spread_out, share_out, &Planner::even_out_proposers}) {
@@ -100,6 +101,19 @@ class Planner {
     move(shard, std::move(replicas));
   }
 
+  /// A shard that has yet to spread over three zones cannot save without the replica that is alone in its zone, and
+  /// then no shard can. It needs a copy in the third zone anyway, so that one takes the place at once.
+  void hasten_spreading(Shard shard) {
+    const Replicas& replicas = records_[shard].placement.replicas;
+    Replicas next = replicas;
+    const size_t away = std::erase_if(next, [this](const auto& name) { return !of(name).reachable; });
+    if (away != 1 || next.size() != Quorum::copies || adds_a_zone(next.front(), {next.back()})) return;
+    const auto newcomer = best_newcomer(replicas);
+    if (!newcomer || !adds_a_zone(*newcomer, replicas)) return;
+    next.push_back(*newcomer);
+    if (is_safe(shard, next)) move(shard, std::move(next));
+  }
+
   bool is_safe(Shard shard, const Replicas& next) {
     size_t stayers = 0;
     for (const std::string& name : records_[shard].placement.replicas) {
@@ -128,7 +142,7 @@ class Planner {
     };
     std::optional<std::string> best;
     for (const auto& [name, load] : loads_) {
-      if (load.candidate.leaving || !load.candidate.reachable || std::ranges::count(replicas, name) > 0) continue;
+      if (load.candidate.leaving || !load.candidate.takes_copies() || std::ranges::count(replicas, name) > 0) continue;
       if (!best || cost(name) < cost(*best)) best = name;
     }
     return best;
@@ -175,10 +189,11 @@ class Planner {
     }
   }
 
-  /// Replaces the heaviest replica whose stand-in `is_better`.
+  /// Replaces the heaviest replica whose stand-in `is_better`. One whose disk fails goes first, since no other can.
   void replace_heaviest(Replicas& replicas, const auto& is_better) {
     Replicas heaviest_first = replicas;
-    std::ranges::stable_sort(heaviest_first, std::greater(), [&](const auto& name) { return loads_[name].copies; });
+    std::ranges::stable_sort(heaviest_first, std::greater(),
+                             [&](const auto& name) { return std::pair(of(name).disk_fails, loads_[name].copies); });
     for (const std::string& going : heaviest_first) {
       const auto newcomer = stand_in_for(replicas, going);
       if (!newcomer || replicas.size() < Quorum::copies || !is_better(going, *newcomer)) continue;
@@ -202,7 +217,7 @@ class Planner {
   void join_trio(Replicas& replicas) {
     const auto leader = std::ranges::find_if(replicas, [this](const auto& name) { return trios_.contains(name); });
     for (const std::string& partner : trios_.at(*leader)) {
-      if (std::ranges::count(replicas, partner) > 0) continue;
+      if (std::ranges::count(replicas, partner) > 0 || of(partner).disk_fails) continue;
       std::erase_if(replicas, [&](const std::string& name) { return of(name).zone == of(partner).zone; });
       return replicas.push_back(partner);
     }

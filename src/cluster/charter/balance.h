@@ -18,6 +18,9 @@ struct Candidate {
   bool gone = false;     ///< The administrator has given its disk up.
   std::string zone;
   bool awaited = false;  ///< It went with its whole zone, so it keeps its shards even if it is absent.
+  bool disk_fails = false;
+
+  [[nodiscard]] bool takes_copies() const { return reachable && !disk_fails; }
 };
 
 /// The next step for some shards. A step swaps, adds or drops one replica, or reorders them, and only if every replica

@@ -171,5 +171,27 @@ TEST(Balance, ALeaverWaitsForItsZonesNewcomerToStart) {
   EXPECT_EQ(copies_on(records, "c5"), 48);
 }
 
+TEST(Balance, ShardsLeaveAFailingDiskAndNoneMovesToIt) {
+  for (const bool is_replaced : {true, false}) {
+    std::vector<Candidate> candidates = candidates_of(4);
+    candidates[0] = {.name = "c0", .leaving = is_replaced, .reachable = true, .disk_fails = true};
+    ShardRecords records = founded_by(3);
+    settle(records, candidates);
+    EXPECT_EQ(copies_on(records, "c0") == 0, is_replaced);
+    EXPECT_LE(copies_on(records, "c0"), 24);
+  }
+}
+
+TEST(Balance, AShardThatHangsOnOneReplicaSpreadsAsSoonAsThatIsOutOfReach) {
+  for (const int count : {4, 6}) {
+    std::vector<Candidate> candidates = candidates_of(count, 3);
+    candidates[1].reachable = false;
+    ShardRecords records = founded_by(count);
+    for (const auto& [shard, next] : plan_moves(records, candidates)) records[shard].placement = next;
+    for (ShardRecord& record : records) std::erase(record.placement.replicas, "c1");
+    EXPECT_EQ(fewest_zones(records, candidates), 2) << count;
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::cluster
