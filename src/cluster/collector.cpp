@@ -51,7 +51,7 @@ class Node final : public Collector {
         peers_(loop, transport, *agreement_, settings.memory),
         chains_(loop, scheduler_, *agreement_, peers_, *archive_),
         ledger_(loop, disk, *agreement_, peers_),
-        roll_(loop, *agreement_, ledger_),
+        roll_(loop, *agreement_, peers_, ledger_),
         intake_(loop, scheduler_, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory),
                 std::move(opened.input.unsure)),
         puller_(loop, scheduler_, *agreement_, peers_, intake_, chains_, *store_),
@@ -60,7 +60,7 @@ class Node final : public Collector {
         roles_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_,
                chains_, ledger_, puller_),
         upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_},
-                opened.recalled.memory),
+                opened.recalled.memory, settings.network->retention.disk_cap_bytes),
         answerer_(loop, scheduler_, *agreement_, peers_, chains_, roles_, *store_, *archive_),
         gatherer_(loop, scheduler_, *agreement_, peers_, answerer_),
         succession_({loop, *agreement_, peers_, intake_, ledger_, roll_}, opened.recalled.memory.generation > 0),
@@ -248,6 +248,8 @@ class Node final : public Collector {
   /// Only a gap lets a second turn final without a probe's batch, and a gap closes all its lanes, so one lane tells.
   [[nodiscard]] bool is_too_late(const Arrival& arrival) const {
     const store::BatchId& id = arrival.parcel.id;
+    // Time before the oldest version that is kept is never judged.
+    if (second_of(id.slot) < agreement_->atlas()->eras().front().seconds.begin) return true;
     for (const auto& [shard, record] : arrival.parcel.records) {
       if (!has(agreement_->held(), shard)) continue;
       std::vector<batch::EncodedSlice> slices;

@@ -896,6 +896,62 @@ TEST(Backup, OfAClusterThatWasPutBackAndAwaitsItsWitnessesKeepsTheNewerRows) {
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
 }
 
+TEST(Restore, ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone) {
+  Saved rig(2);
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  rig.world.run_for(290s);
+  ASSERT_TRUE(rig.save());
+  const std::string capped = network_text(3) + "[retention]\ndisk_cap_gib = 0.001\n";
+  ASSERT_TRUE(rig.order(order::Apply{"capped.toml", capped}));
+  rig.world.run_for(300s);
+  ASSERT_THAT(rig.final_rows(results::RowKind::path, end), IsEmpty());
+  ASSERT_TRUE(rig.save());
+  rig.lose_all(2, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(10s);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+  ASSERT_TRUE(rig.order(order::Apply{"capped.toml", capped + "# again\n"}));
+  rig.world.run_for(10s);
+  EXPECT_THAT(rig.final_rows(results::RowKind::path, end), IsEmpty());
+}
+
+TEST(Restore, CanBeRepeatedFromABackupThatIsNotWhole) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  rig.flip_a_bit(rig.first_file("page"));
+  fakes::FakeDisk disk;
+  const std::vector<std::string> warnings = or_throw(restore(rig.folder, disk)).warnings;
+  ASSERT_FALSE(warnings.empty());
+  EXPECT_EQ(or_throw(restore(rig.folder, disk)).warnings, warnings);
+}
+
+TEST(Restore, ADeadProbeThatIsTakenOutOfTheFileHoldsNothingUp) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  rig.probes["s2-e"].cut = rig.probes["s2-h"].cut = true;
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  ASSERT_TRUE(rig.order(order::Apply{"two.toml", network_text(2)}));
+  rig.world.run_for(50s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 10);
+}
+
+TEST(Restore, LegsDoNotWaitForWhatAHubSentToTheLostCluster) {
+  Saved rig;
+  ASSERT_TRUE(rig.order(
+      order::Apply{"hub.toml", boost::replace_first_copy(network_text(3), "prefixes", "via = ['s2']\nprefixes")}));
+  rig.world.run_for(5s);
+  ASSERT_TRUE(rig.save());
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site != 2;
+  rig.world.run_for(40s);
+  rig.lose_all(3, true);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(30s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 10);
+}
+
 TEST(Restore, RetentionCountsFromItForRollUpsThatWereOldWhenCopied) {
   Saved rig(2);
   const Second end = rig.now() + 50;

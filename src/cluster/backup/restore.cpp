@@ -80,6 +80,7 @@ Result<BackupSummary> restore(Disk& backup, Disk& data_folder, bool is_drill) {
   // One command may fill several folders, and must be safe to repeat when a later one has failed.
   if (is_just_restored(data_folder, *charter)) {
     if (auto summary = check_copy(data_folder, *manifest); summary && summary->warnings.empty()) return summary;
+    SOJOURN_TRY(data_folder.create(restoring_file));  // The backup may read better this time.
   }
   SOJOURN_TRY(clear(data_folder));
   std::vector<std::string> unread;

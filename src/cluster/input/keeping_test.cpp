@@ -332,5 +332,31 @@ TEST(Keeping, BatchesUnderASiteThatNoVersionHasAreSavedAndReadAsUnknown) {
   for (const results::Row& row : rows) EXPECT_EQ(row.lost, 0);
 }
 
+TEST(Keeping, AVersionThatIsTakenBackInTimeGivesUpNoProbe) {
+  Rig rig(1, 1, 3);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s2-h"].cut = true;
+  const Second begin = rig.now();
+  rig.world.run_for(35s);
+  ASSERT_TRUE(rig.order(order::Apply{"less.toml", network_text(2) + "[matching]\nloss_wait_ms = 60000\n"}));
+  rig.world.run_for(5s);
+  ASSERT_TRUE(rig.order(order::Apply{"same.toml", network_text(3)}));
+  rig.probes["s2-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", begin, begin + 30, 20s), "");
+}
+
+TEST(Keeping, AReplayFromBeforeTheOldestVersionIsNamedAsTooLate) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  for (size_t edit = 0; edit <= most_revisions; ++edit) {
+    rig.world.run_for(1s);
+    ASSERT_TRUE(rig.order(order::Apply{"edited.toml", fmt::format("{}# {}\n", network_text(2), edit)}));
+  }
+  rig.replay("s0-h", rig_start - 7200, rig_start - 7199);
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.servers["c1"].collector->self().batches_too_late, slots_per_second);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -9,7 +9,6 @@ constexpr Nanos longest_wait = 6h;
 constexpr Nanos wait_granularity = 1min;
 /// Longer than a status takes to come round, so that retiring a live probe by mistake costs nothing.
 constexpr Nanos retired_silence = 2500ms;
-constexpr Nanos removed_silence = 30s;
 /// A status that was on its way when the probe died must not end its retirement.
 constexpr Nanos least_retirement = 1s;
 constexpr Nanos offer_lasts = 1min;
@@ -22,8 +21,13 @@ Slot offered_from(const Roll::Heard& heard) { return heard.status.oldest_unackno
 
 }  // namespace
 
-Roll::Roll(Loop& loop, Agreement& agreement, Ledger& ledger)
-    : loop_(loop), agreement_(agreement), ledger_(ledger), started_(loop.steady_now()) {
+bool is_removed(const Atlas& atlas, config::ProbeId probe, Second second) {
+  return std::none_of(atlas.eras().rbegin(), atlas.eras().rend(),
+                      [&](const Era& era) { return era.seconds.end > second && era.network->probe(probe) != nullptr; });
+}
+
+Roll::Roll(Loop& loop, Agreement& agreement, const Peers& peers, Ledger& ledger)
+    : loop_(loop), agreement_(agreement), peers_(peers), ledger_(ledger), started_(loop.steady_now()) {
   const Task follow = [this] {
     doubted_at_ = loop_.steady_now();
     const auto before = std::exchange(retired_, {});
@@ -147,8 +151,8 @@ std::optional<Nanos> Roll::retired_since(config::ProbeId probe) const {
   if (const auto retired = retired_.find(probe); retired != retired_.end() && !has_returned(probe)) {
     return std::max(retired->second.at, last_heard(probe) + retired_silence);
   }
-  if (agreement_.atlas()->eras().size() == 1 || agreement_.atlas()->newest()->probe(probe) != nullptr)
-    return std::nullopt;
+  const Atlas& atlas = *agreement_.atlas();
+  if (atlas.eras().size() == 1 || !is_removed(atlas, probe, second_of(slot_at(peers_.wall_now())))) return std::nullopt;
   return last_heard(probe) + removed_silence;
 }
 

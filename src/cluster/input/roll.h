@@ -5,6 +5,12 @@
 
 namespace sojourn::cluster {
 
+/// A probe that has been taken out of the network file is given up once it has been silent for this long.
+inline constexpr Nanos removed_silence = 30s;
+
+/// Whether neither the version in force at `second` nor a later one has the probe.
+[[nodiscard]] bool is_removed(const Atlas& atlas, config::ProbeId probe, Second second);
+
 class Roll {
  public:
   struct Heard {
@@ -19,7 +25,7 @@ class Roll {
     RangeSet slots;
   };
 
-  Roll(Loop& loop, Agreement& agreement, Ledger& ledger);
+  Roll(Loop& loop, Agreement& agreement, const Peers& peers, Ledger& ledger);
 
   /// Tells the ledger of the run. Hearing a retired probe ends its retirement. `wall` is the cluster's time.
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status, Nanos wall);
@@ -63,6 +69,7 @@ class Roll {
 
   Loop& loop_;
   Agreement& agreement_;
+  const Peers& peers_;
   Ledger& ledger_;
   Nanos started_;
   Nanos doubted_at_ = started_;  // The charter changed then, or its reign did not take a status.

@@ -16,7 +16,7 @@ TEST(Roll, GivesUpASlotAfterSixHoursOfWaitingUnlessItIsOffered) {
   Peers peers(host, host, agreement, {});
   Ledger ledger(host, disk, agreement, peers);
   ledger.on_page = [](config::ProbeId) {};
-  Roll roll(host, agreement, ledger);
+  Roll roll(host, agreement, peers, ledger);
   const config::ProbeId probe = config::id_of("s0-h");
   world.run_for(61s);
 

@@ -4,6 +4,7 @@
 #include "cluster/recovery/floors.h"
 
 #include "cluster/charter/counters.h"
+#include "cluster/input/roll.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -120,8 +121,11 @@ bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> 
     floor = std::max(floor, floor_of(claimant));
   }
   const bool is_overdue = second_of(slot_at(now)) > newest.seconds.end + longest_wait_seconds;
+  const Second silent_since = second_of(slot_at(now - removed_silence));
   for (const config::ProbeId probe : atlas.floorless()) {
-    const bool is_dead = charter.retired.contains(probe) && std::ranges::count(heard, probe, &Claimant::probe) == 0;
+    const bool is_given_up = charter.retired.contains(probe) ||
+                             (silent_since >= newest.seconds.end && is_removed(atlas, probe, silent_since));
+    const bool is_dead = is_given_up && std::ranges::count(heard, probe, &Claimant::probe) == 0;
     if (is_dead || is_overdue) floors.try_emplace(probe, newest.highest_floor());
   }
   for (LostTime& lost : charter.lost) {

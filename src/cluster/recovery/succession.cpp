@@ -36,6 +36,25 @@ Charter outline_of(const Charter& charter) {
   return {.retired = charter.retired, .reign = charter.reign, .lost = charter.lost};
 }
 
+/// For each probe with a sent mark, the slots below it that seconds above their lanes' floors read. A lane's floor is
+/// that of its ends, so a hub's slots may be read from the lowest floor on.
+std::map<config::ProbeId, SlotRange> slots_read_below_marks(const Atlas& atlas, const LostTime& lost) {
+  std::set<config::ProbeId> at_hubs;
+  for (const auto& [end, probes] : atlas.sites()) {
+    for (const config::SiteId site : atlas.sites_of({end, end})) {
+      if (site != end) at_hubs.insert(atlas.sites().at(site).begin(), atlas.sites().at(site).end());
+    }
+  }
+  Slot lowest = latest_slot;
+  for (const auto& [probe, floor] : lost.floors) lowest = std::min(lowest, floor.slot);
+  std::map<config::ProbeId, SlotRange> read;
+  for (const auto& [probe, floor] : lost.floors) {
+    const Second first = second_of(at_hubs.contains(probe) ? lowest : floor.slot);
+    if (floor.is_mark) read[probe] = {atlas.era_at(first).reach(first, Reach::widest).begin, floor.slot};
+  }
+  return read;
+}
+
 }  // namespace
 
 Succession::Succession(const Parts& parts, bool is_veteran)
@@ -44,8 +63,8 @@ Succession::Succession(const Parts& parts, bool is_veteran)
     const Charter& charter = the_.agreement.charter();
     welcome_ = std::make_shared<const Welcome>(Welcome{charter.reign, the_.agreement.atlas()->floorless()});
     if (charter.lost.empty()) return;
-    for (const auto& [probe, floor] : charter.lost.back().floors) {
-      if (floor.is_mark && marks_noted_.emplace(probe, floor.slot).second) marks_to_clear_[probe] = floor.slot;
+    for (const auto& [probe, slots] : slots_read_below_marks(*the_.agreement.atlas(), charter.lost.back())) {
+      if (marks_noted_.emplace(probe, slots).second) marks_to_clear_[probe] = slots;
     }
   };
   follow();
@@ -231,13 +250,12 @@ void Succession::set_floors_unasked() {
 /// The first seconds above a floor read some slots below it. Those that the probe no longer owes will never come.
 void Succession::give_up_slots_below_marks() {
   std::erase_if(marks_to_clear_, [this](const auto& marked) {
-    const auto [probe, mark] = marked;
+    const auto [probe, slots] = marked;
     const Roll::Heard* heard = the_.roll.heard(probe);
     if (heard == nullptr || heard->status.pin.reign != the_.agreement.charter().reign.id ||
-        heard->status.oldest_unacknowledged.value_or(latest_slot) < mark)
+        heard->status.oldest_unacknowledged.value_or(latest_slot) < slots.end)
       return false;
-    const Slot first_read = the_.agreement.atlas()->era_at(second_of(mark)).reach(second_of(mark), Reach::widest).begin;
-    the_.ledger.add({probe, {first_read, mark}, earlier_runs, Reason::never_reported});
+    the_.ledger.add({probe, slots, earlier_runs, Reason::never_reported});
     return true;
   });
 }

@@ -55,8 +55,8 @@ class Succession {
   Nanos started_;
   std::shared_ptr<const Welcome> welcome_;
   bool amending_ = false;
-  std::map<config::ProbeId, Slot> marks_to_clear_;
-  std::set<std::pair<config::ProbeId, Slot>> marks_noted_;
+  std::map<config::ProbeId, SlotRange> marks_to_clear_;  // The slots below each mark that open seconds read.
+  std::set<std::pair<config::ProbeId, SlotRange>> marks_noted_;
 };
 
 }  // namespace sojourn::cluster

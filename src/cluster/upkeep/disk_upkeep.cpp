@@ -83,10 +83,17 @@ Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<S
   return Recalled{std::move(*recalled), **charter};
 }
 
-DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory)
-    : the_(parts), memory_(std::move(memory)), kept_at_(parts.loop.steady_now()), free_bytes_(parts.disk.free_bytes()) {
+DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory, std::optional<uint64_t> own_cap_bytes)
+    : the_(parts),
+      memory_(std::move(memory)),
+      own_cap_bytes_(own_cap_bytes),
+      kept_at_(parts.loop.steady_now()),
+      free_bytes_(parts.disk.free_bytes()) {
   marked_ = !the_.disk.list(from_backup_file).value_or(std::vector<FileInfo>()).empty();
-  if (marked_) the_.agreement.note_restored();
+  if (marked_) {
+    the_.agreement.note_restored();
+    restored_version_ = the_.agreement.charter().revisions.back().version;
+  }
   the_.roles.loss_mark().show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
   for (Signal* signal : {&the_.agreement.on_charter, &the_.agreement.on_placement}) signal->listen([this] { hurry(); });
@@ -217,17 +224,27 @@ void DiskUpkeep::drop_moved_shards() {
   });
 }
 
+/// Expiry cannot be undone, so it goes by no version that may still be taken back.
+config::Retention DiskUpkeep::retention() const {
+  const Era& era = the_.agreement.atlas()->era_at(second_of(slot_at(the_.peers.wall_now())));
+  config::Retention retention = era.network->retention;
+  // A backup outgrows its own cap, which would take effect before any `apply` could raise it.
+  if (era.version <= restored_version_ &&
+      own_cap_bytes_.value_or(UINT64_MAX) > retention.disk_cap_bytes.value_or(UINT64_MAX))
+    retention.disk_cap_bytes = own_cap_bytes_;
+  return retention;
+}
+
 void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
-      [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(),
+      [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(), retention = retention(),
        history = history_of(*the_.agreement.atlas()),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
        budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);
         the_.archive.set_watches(history);
-        return the_.archive.maintain(now, history.back().network->retention, {followed.data(), followed.size()},
-                                     input_bytes);
+        return the_.archive.maintain(now, retention, {followed.data(), followed.size()}, input_bytes);
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

@@ -54,7 +54,8 @@ class DiskUpkeep {
     ShardRoles& roles;
   };
 
-  DiskUpkeep(const Parts& parts, Memory memory);
+  /// `own_cap_bytes` is the cap on results in the network file with which this collector was started.
+  DiskUpkeep(const Parts& parts, Memory memory, std::optional<uint64_t> own_cap_bytes);
 
   [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
@@ -68,11 +69,14 @@ class DiskUpkeep {
   /// Those that are no longer held here, and whose replicas have caught up.
   [[nodiscard]] ShardSet moved_shards() const;
   void drop_moved_shards();
+  [[nodiscard]] config::Retention retention() const;
   void maintain_archive();
 
   Parts the_;
   Memory memory_;
-  Timer next_;  // Unset while a save is under way.
+  std::optional<uint64_t> own_cap_bytes_;
+  uint64_t restored_version_ = 0;  // The newest network file in the backup that this process started on, if any.
+  Timer next_;                     // Unset while a save is under way.
   bool hurried_ = false;
   bool checked_ = false;
   bool put_back_ = false;

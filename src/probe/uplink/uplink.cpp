@@ -296,8 +296,10 @@ void Uplink::warn_of_late_batches() {
   if (too_late_.empty()) return;
   late_warning_due_ = loop_.steady_now() + least_time_between_warnings;
   const RangeSet slots = std::exchange(too_late_, {});
-  spdlog::warn("{} batches from {:%F %T} to {:%F %T} UTC came after their seconds were final, so they count in no row",
-               slots.size(), fmt::gmtime(second_of(slots.hull().begin)), fmt::gmtime(second_of(slots.hull().end - 1)));
+  spdlog::warn(
+      "{} batches from {:%F %T} to {:%F %T} UTC came after their seconds were final or their network file was "
+      "forgotten, so they count in no row",
+      slots.size(), fmt::gmtime(second_of(slots.hull().begin)), fmt::gmtime(second_of(slots.hull().end - 1)));
 }
 
 void Uplink::warn(const std::string& message) {

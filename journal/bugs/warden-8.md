@@ -1,0 +1,13 @@
+# warden-8: The backup's old disk cap expired restored rows at once
+
+State: fixed.
+
+Found by a model tester. None of 60 rows came back, though every process was given a file with no cap.
+
+**Cause.** Expiry went by the backup's file before any order could change it.
+
+**Fix.** A collector that starts on a restored folder takes the larger of that cap and its own `--config`'s, until a later version is in force.
+
+**What stays.** If it is restarted after `recover` and before that `apply`, the backup's cap holds again.
+
+**Test.** `Restore.ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone`.
