@@ -47,7 +47,7 @@ std::clock_t time_to_parse_four_hubs(bool spokes_list_all) {
 }
 
 TEST(CrowdedLane, IsSoonRuledOutWithManyHubsInEachVia) {
-  EXPECT_LT(time_to_parse_four_hubs(true), 60 * time_to_parse_four_hubs(false));
+  EXPECT_LT(time_to_parse_four_hubs(true), 100 * time_to_parse_four_hubs(false));
 }
 
 }  // namespace

@@ -1,21 +1,45 @@
 #include "config/routes.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace sojourn::config {
 namespace {
 
-/// A site with no tapped hand-off may be at the end of any circuit.
-bool may_reach(const Network& network, const Probe& handoff, SiteId site) {
-  bool has_handoff = false;
-  for (const ProbeId id : network.site(site)->probes) {
-    const Probe& other = *network.probe(id);
-    if (other.position != Position::handoff) continue;
-    if (may_exchange(handoff, other)) return true;
-    has_handoff = true;
+/// The circuits that end at the sites which are added, other than `own`. It answers may_exchange() for all of their
+/// hand-offs at once, since hubs have hundreds.
+class FarEnds {
+ public:
+  FarEnds(const Network& network, SiteId own) : network_(network), own_(own) {}
+
+  FarEnds& add(SiteId site) {
+    if (site == own_) return *this;
+    bool has_handoff = false;
+    for (const ProbeId id : network_.site(site)->probes) {
+      const Probe& probe = *network_.probe(id);
+      if (probe.position != Position::handoff) continue;
+      circuits_.insert(probe.circuit);
+      has_handoff = true;
+    }
+    // A site with no tapped hand-off may be at the end of any circuit.
+    if (!has_handoff) circuits_.insert("");
+    return *this;
   }
-  return !has_handoff;
-}
+
+  FarEnds& add_route(Lane lane) {
+    for (const SiteId hub : sites_on_the_way(network_, lane)) add(hub);
+    return add(lane.low).add(lane.high);
+  }
+
+  [[nodiscard]] bool may_meet(const Probe& handoff) const {
+    return handoff.circuit.empty() || circuits_.contains("") || circuits_.contains(handoff.circuit);
+  }
+
+ private:
+  const Network& network_;
+  SiteId own_;
+  boost::unordered_flat_set<std::string_view> circuits_;  // An empty name stands for any.
+};
 
 }  // namespace
 
@@ -38,26 +62,24 @@ bool may_exchange(const Probe& one, const Probe& other) {
 }
 
 bool may_lead_to(const Network& network, const Probe& handoff, SiteId site) {
-  return handoff.circuit.empty() || (site != handoff.site && may_reach(network, handoff, site));
+  return FarEnds(network, handoff.site).add(site).may_meet(handoff);
 }
 
 bool may_carry(const Network& network, const Probe& handoff, Lane lane) {
-  const auto is_in_reach = [&](SiteId other) { return may_lead_to(network, handoff, other); };
-  const auto leads_to_or_via = [&](SiteId end) {
-    return is_in_reach(end) || std::ranges::any_of(network.site(end)->via, is_in_reach);
-  };
-  return leads_to_or_via(lane.low) || leads_to_or_via(lane.high);
+  return FarEnds(network, handoff.site).add_route(lane).may_meet(handoff);
 }
 
 std::vector<ProbeId> probes_of(const Network& network, Lane lane, SiteId site) {
   const bool is_end = site == lane.low || site == lane.high;
   const std::vector<ProbeId>& all = network.site(site)->probes;
+  FarEnds far_ends(network, site);
+  far_ends.add_route(lane);
   std::vector<ProbeId> usable;
   bool has_handoff = false;
   for (const ProbeId id : all) {
     const Probe& probe = *network.probe(id);
     const bool is_handoff = probe.position == Position::handoff;
-    if (is_handoff ? !may_carry(network, probe, lane) : !is_end) continue;
+    if (is_handoff ? !far_ends.may_meet(probe) : !is_end) continue;
     usable.push_back(id);
     has_handoff |= is_handoff;
   }

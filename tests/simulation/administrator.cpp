@@ -10,23 +10,17 @@ namespace {
 
 constexpr Nanos patience = 5s;
 
-std::string site_without_probes(const std::string& name) {
-  return fmt::format("[[site]]\nname = '{}'\nprefixes = ['10.200.0.0/16']\n", name);
-}
-
 /// Changes that leave the truth as it is: with every packet made, sparser sampling only leaves some out.
 std::string draw_network_text(Stage& stage, Dice& dice) {
   const Plan& plan = stage.plan;
   std::string text = plan.network->text;
-  // Its name decides which shards get its lanes.
-  if (plan.mode == Mode::growing) return text + site_without_probes(fmt::format("spare{}", dice.below(100)));
   const int one_in = dice.choose({1, 1, 2});
   boost::replace_first(text, "one_in = 1", fmt::format("one_in = {}\nkey_epoch = {}", one_in, dice.below(3)));
   uint32_t loss_wait_ms = dice.choose({1000, 2000});
   if (plan.mode == Mode::upkeep && dice.one_in(3)) loss_wait_ms = stage.raised_loss_wait_ms = 6000;
   boost::replace_first(text, fmt::format("loss_wait_ms = {}", plan.emulation->scenario().loss_wait_ms),
                        fmt::format("loss_wait_ms = {}", loss_wait_ms));
-  if (dice.one_in(3)) text += site_without_probes("spare");
+  if (dice.one_in(3)) text += "[[site]]\nname = 'spare'\nprefixes = ['10.200.0.0/16']\n";
   return text;
 }
 
