@@ -12,4 +12,6 @@ Found by a model tester. Six collectors measured two sites. After two more were 
 
 **Cost.** A collector with no lane keeps batches' headers for as long as the others do.
 
-**Tests.** `Keeping.CollectorsWithNoLaneKeepWhatANewSitesFirstSecondsRead`, and the simulation's mode `growing`. No other mode adds a site to a small network on six collectors under a long loss wait.
+**Test.** `Keeping.CollectorsWithNoLaneKeepWhatANewSitesFirstSecondsRead`, on six simulated collectors.
+
+**Failed attempt.** The seeded simulation adds only sites with no probes, whose lanes carry nothing. A mode that did so on six collectors passed 9 of 9 seeds without the fix, so it was dropped. Its checker cannot yet follow a site whose traffic is measured from the middle of a run.

@@ -237,21 +237,12 @@ Plan draw_wide(Dice& dice) {
 
 /// The wait outlasts the age at which collectors rewrite their input without the lanes that are final.
 Plan draw_waiting(Dice& dice) {
-  Plan plan{.mode = Mode::waiting, .founders = dice.choose({3, 6}), .zones = 3, .armed = {Trouble::ends_away}};
-  if (dice.one_in(2)) plan.armed.push_back(dice.choose({Trouble::empty_disk, Trouble::member_change}));
+  Plan plan{.mode = Mode::waiting, .founders = 6, .zones = 3, .armed = {Trouble::ends_away}};
+  plan.armed.push_back(dice.choose({Trouble::empty_disk, Trouble::member_change, Trouble::network_change}));
   plan.mean_gap = 10s;
   plan.longest_spell = 8s;
   plan.faults_begin = fakes::World::start + 5s;
   plan.faults_end = plan.faults_begin + dice.between(100s, 150s);
-  return plan;
-}
-
-/// Three of the collectors have no lane, until a version gives them one.
-Plan draw_growing(Dice& dice) {
-  Plan plan{.mode = Mode::growing, .founders = 6, .zones = 3, .armed = {Trouble::network_change}};
-  plan.mean_gap = 8s;
-  plan.faults_begin = fakes::World::start + 20s;
-  plan.faults_end = plan.faults_begin + dice.between(15s, 30s);
   return plan;
 }
 
@@ -322,7 +313,6 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::uneven   ? draw_uneven_zones(dice)
               : mode == Mode::routes   ? (dice.one_in(3) ? draw_single_faults : draw_mixed_faults)(dice)
               : mode == Mode::waiting  ? draw_waiting(dice)
-              : mode == Mode::growing  ? draw_growing(dice)
               : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
@@ -337,7 +327,6 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   if (mode == Mode::overload) make_busy(scenario);
   if (mode == Mode::routes) add_routes(dice, scenario);
   if (mode == Mode::waiting) add_busy_hub(scenario);
-  if (mode == Mode::growing) std::tie(scenario.sites.count, scenario.loss_wait_ms) = std::pair(2U, 6000U);
   if (mode == Mode::wide) add_spokes(dice, scenario);
   if (mode == Mode::aged || mode == Mode::expiring) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.

@@ -36,9 +36,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `upgrade`: each process in turn gets a release with one more level, some go back, and the level is raised.
 /// `routes`: hubs, a standby circuit and multicast, under the faults of `single` or of `mixed`.
 /// `waiting`: both ends of a path are cut off for minutes, while its hub reports and has traffic of its own.
-/// `growing`: six collectors measure two sites with a long loss wait, and a third site comes and goes.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing)
+                              expiring, zones, uneven, wide, upgrade, routes, waiting)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

@@ -72,8 +72,6 @@ TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
 
 TEST_F(Simulation, KeepsAHubsInputWhileBothEndsAreAway) { expect_promises_kept(seeds / 100 + 1, {}, Mode::waiting); }
 
-TEST_F(Simulation, KeepsWhatANewSitesLanesRead) { expect_promises_kept(seeds / 25 + 1, {}, Mode::growing); }
-
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 
 TEST_F(Simulation, KeepsEveryPromiseThroughAnUpgrade) {
