@@ -160,7 +160,8 @@ class Admission {
                                     Sampled& out) {
     if (!route.is_lane_of(home_)) {
       transit_census_.count(route, 1, bytes_of(carrier), hop_limit_of(carrier));
-      if (!declared_.receives(route.dst)) return;
+      if (!declared_.is_table(route.dst)) return;
+      if (!declared_.receives(route.dst)) return group_watch_.note_arrival(carrier, frame.stamp, out.group_signs);
       route.dst = home_;
     }
     count(way_of(route, home_), carrier, innermost, frame, out);

@@ -146,6 +146,10 @@ struct GroupSign {
   Nanos stamp{};
   Address group{};
   Kind kind = left;
+  /// Set if it is instead a sign of whether this tap carries what that site sends to the group. 0 is any site.
+  std::optional<config::SiteId> source;
+  uint8_t hop_limit = 0;            ///< Of such an arrival.
+  bool is_for_shared_tree = false;  ///< Such a leave does not undo a join that named the source.
 };
 
 struct Sampled {
