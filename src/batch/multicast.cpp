@@ -129,6 +129,13 @@ uint32_t group_tag(const Address& group) {
   return std::max(config::id_of({reinterpret_cast<const char*>(group.data()), group.size()}), 1U);
 }
 
+uint32_t channel_tag(const Address& group, config::SiteId source) {
+  std::string bytes;
+  for (size_t byte = 0; byte < sizeof source; ++byte) bytes.push_back(static_cast<char>(source >> 8 * byte));
+  bytes.append(group.begin(), group.end());
+  return std::max(config::id_of(bytes) & ~hop_limit_bits, hop_limit_bits + 1);
+}
+
 void name_audiences(Batch& batch, const config::Network& network) {
   for (const EncodedSlice& slice : batch.slices) {
     if (is_multicast(slice))

@@ -13,6 +13,13 @@ inline constexpr Nanos time_to_leave = 5500ms;
 /// Never 0. It is stored, so it must never change.
 [[nodiscard]] uint32_t group_tag(const Address& group);
 
+/// A channel is what one site sends to a group, or for site 0 what any does. Its Membership has this tag, with the
+/// highest hop limit of its last arrivals in `hop_limit_bits`. It is stored too.
+[[nodiscard]] uint32_t channel_tag(const Address& group, config::SiteId source);
+inline constexpr uint32_t hop_limit_bits = 0xff;
+/// A lower hop limit replaces one that has not been seen for this long.
+inline constexpr Nanos life_of_a_hop_limit = 1s;
+
 /// Lists in the header the paths that each multicast slice is for.
 void name_audiences(Batch& batch, const config::Network& network);
 

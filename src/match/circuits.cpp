@@ -129,7 +129,16 @@ RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second,
   if (at_source(to) || (from == departure && route.on_the_way == 0)) return {usable};
   Standbys standbys(route, second, horizon);
   NodeSet idle = standbys.among(usable.arrivals(), to == route.arrival_stage());
-  if (from != departure) idle |= standbys.among(usable.departures(), false);
+  if (from != departure) {
+    idle |= standbys.among(usable.departures(), false);
+  } else if (idle != 0) {
+    // A circuit is not idle while the source sends towards it, and towards no other.
+    const SlotRange slots{full_window(second, in_micros(route.network->loss_wait), 0).begin, horizon};
+    for_each_node(usable.departures() & with_slices(route, slots), [&](Node node) {
+      const NodeSet ends = reached_from(route, only(node)) & usable.arrivals();
+      if ((ends & ~idle) == 0) idle &= ~ends;
+    });
+  }
   return {without(usable, idle), standbys.awaited()};
 }
 
@@ -137,6 +146,20 @@ bool may_be_merely_idle(const batch::Header& header) {
   return std::ranges::all_of(header.unhealthy, [](const batch::Unhealthy& span) {
     return span.reason == Reason::tap_silent || span.reason == Reason::link_down;
   });
+}
+
+std::vector<NodeSet> strands_of(const Route& route, NodeSet departures) {
+  if ((departures & ~route.on_circuits) != 0) return {};
+  std::vector<NodeSet> strands;
+  NodeSet taken = 0;
+  bool are_apart = true;
+  for_each_node(departures, [&](Node node) {
+    const NodeSet reached = reached_from(route, only(node)) & (route.on_the_way | route.arrivals());
+    are_apart &= (reached & taken) == 0;
+    taken |= reached;
+    strands.push_back(reached | only(node));
+  });
+  return are_apart ? strands : std::vector<NodeSet>();
 }
 
 NodeSet reach_of(const Route& route, Node from) {

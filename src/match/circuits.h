@@ -26,4 +26,7 @@ struct RouteInUse {
 /// The probes that can see a packet after `from` has.
 [[nodiscard]] NodeSet reach_of(const Route& route, Node from);
 
+/// For each of these departures, itself and the hand-offs that it leads to. Empty if any two of them can meet.
+[[nodiscard]] std::vector<NodeSet> strands_of(const Route& route, NodeSet departures);
+
 }  // namespace sojourn::match

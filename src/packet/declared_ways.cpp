@@ -38,6 +38,7 @@ DeclaredWays::DeclaredWays(config::NetworkPtr network, SiteTable::Index home)
       const bool is_owed = table.is_received && source.id != home_id;
       Part part = is_owed ? Part::receives : Part::none;
       if (lists_home(source.id) ? owed > (is_owed ? 1 : 0) : served > 0) part = Part::passes_on;
+      table.is_passed_on |= part == Part::passes_on;
       table.parts.push_back(owed == 0 ? Part::owed_to_nobody : part);
     }
   }

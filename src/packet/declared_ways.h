@@ -31,6 +31,11 @@ class DeclaredWays {
   [[nodiscard]] bool receives(SiteTable::Index table) const {
     return is_table(table) && tables_[table - sites_].is_received;
   }
+  /// Whether the home site receives the table's groups, or may pass them on.
+  [[nodiscard]] bool carries(SiteTable::Index table) const {
+    return receives(table) || (is_table(table) && tables_[table - sites_].is_passed_on);
+  }
+  [[nodiscard]] config::SiteId id_of(SiteTable::Index site) const { return network_->sites[site].id; }
   /// Whether a receiver lists the home site in `via`.
   [[nodiscard]] bool serves_receivers(SiteTable::Index table) const { return tables_[table - sites_].is_served; }
 
@@ -47,6 +52,7 @@ class DeclaredWays {
   struct Table {
     bool is_received = false;
     bool is_served = false;
+    bool is_passed_on = false;
     std::vector<Part> parts;  ///< By source.
   };
 

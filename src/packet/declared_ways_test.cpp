@@ -86,12 +86,14 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
       {router(103, pim + hex("0000 0001") + source), GroupSign::left},
       {router(103, pim + hex("0001 0001") + source + source), GroupSign::joined},
       {router(103, pim + hex("0001 0001") + own_source + source), GroupSign::left},
+      {router(103, pim + hex("0001 0001 01010420 0a020001 0002ffff 4002ffff") + source), GroupSign::left},
       {router(103, pim + hex("0001 0000") + own_rendezvous_point), GroupSign::joined},
       {host6(103, pim6 + hex("0000 0001 02000480") + address("2001:db8:1::1")), GroupSign::left},
   };
   for (size_t index = 0; const auto& [packet, kind] : cases) {
     const Sampled sampled = seen_at("b", packet);
-    ASSERT_EQ(sampled.group_signs.size(), 1) << index;
+    ASSERT_EQ(std::ranges::count_if(sampled.group_signs, [](const GroupSign& one) { return !one.source; }), 1) << index;
+    ASSERT_FALSE(sampled.group_signs[0].source) << index;
     EXPECT_EQ(sampled.group_signs[0].kind, kind) << index;
     EXPECT_THAT(format_address(sampled.group_signs[0].group), AnyOf("239.1.1.1", "ff3e::7"));
     EXPECT_THAT(sampled.samples, IsEmpty()) << "a message is not the group's traffic";
@@ -99,6 +101,9 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
   }
   for (const char* join_or_prune : {"0001 0000", "0000 0001"})
     EXPECT_THAT(seen_at("b", router(103, pim + hex(join_or_prune) + own_source)).group_signs, IsEmpty());
+  // With attributes, which must not be read as the next source.
+  const Bytes two_of_its_own = pim + hex("0001 0001 01010420 0a020001 0002ffff 4002ffff") + own_source;
+  EXPECT_THAT(seen_at("b", router(103, two_of_its_own)).group_signs, IsEmpty());
   EXPECT_THAT(seen_at("a", cases[1].first).group_signs, IsEmpty());
   EXPECT_THAT(seen_at("b", host(2, hex("22000000 0000ffff 03000000 ef01"))).group_signs, IsEmpty());
 }

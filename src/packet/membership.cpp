@@ -1,6 +1,7 @@
 #include "packet/membership.h"
 
 #include "base/codec.h"
+#include "packet/ip_header.h"
 
 namespace sojourn::packet {
 namespace {
@@ -23,8 +24,14 @@ enum MessageType : uint8_t {
 
 class MessageReader {
  public:
-  MessageReader(const IpPacket& packet, Nanos stamp, const SiteTable& sites, SiteTable::Index home)
-      : in_(ByteView(packet.transport, packet.held)), stamp_(stamp), ipv6_(packet.ipv6), sites_(sites), home_(home) {}
+  MessageReader(const IpPacket& packet, Nanos stamp, const DeclaredWays& ways, const SiteTable& sites,
+                SiteTable::Index home)
+      : in_(ByteView(packet.transport, packet.held)),
+        stamp_(stamp),
+        ipv6_(packet.ipv6),
+        ways_(ways),
+        sites_(sites),
+        home_(home) {}
 
   std::vector<GroupSign> read(bool is_pim) && {
     const auto type = in_.fixed<uint8_t>();
@@ -56,33 +63,55 @@ class MessageReader {
       const bool includes = type == is_include || type == to_include;
       if (includes && sources == 0) note_if_read(group, false);
       for (size_t source = 0; source < sources && !in_.failed(); ++source) {
-        if (!reads_own_source() && (includes || type == allow || type == block)) note(group, type != block);
+        const SiteTable::Index site = site_of(address());
+        if (site != home_ && (includes || type == allow || type == block)) note_source(group, site, type != block);
       }
       in_.raw(4 * extra_words);
     }
   }
 
   void read_joins_and_prunes() {
-    in_.raw(2 + address_bytes_ + 1);  // The upstream neighbour, and a reserved byte.
+    encoded_address(0);  // The upstream neighbour.
+    in_.raw(1);
     const size_t groups = in_.fixed<uint8_t>();
     in_.raw(2);
-    constexpr uint32_t any_source = 0x200;  // The address is then the rendezvous point's.
+    constexpr uint8_t any_source = 2;  // The address is then the rendezvous point's.
+    constexpr uint8_t shared_tree = 1;
     for (size_t left = groups; left > 0 && !in_.failed(); --left) {
-      in_.raw(4);  // Each address follows its family, encoding, flags and length.
-      const Address group = address();
+      const Address group = encoded_address(2).first;
       const size_t joins = number();
       const size_t prunes = number();
       for (size_t source = 0; source < joins + prunes && !in_.failed(); ++source) {
-        const bool is_for_all = (__builtin_bswap32(in_.fixed<uint32_t>()) & any_source) != 0;
-        if (!reads_own_source() || is_for_all) note(group, source < joins);
+        const auto [host, flags] = encoded_address(2);
+        const SiteTable::Index site = site_of(host);
+        if ((flags & any_source) != 0) {
+          note_all_sources(group, source < joins);
+        } else if (site != home_) {
+          note_source(group, site, source < joins, (flags & shared_tree) != 0);
+        }
       }
     }
   }
 
-  /// Other sites join and prune what this one sends, which says nothing of what it wants.
-  bool reads_own_source() {
-    const ByteView source = in_.raw(address_bytes_);
-    return !in_.failed() && sites_.find(source.data(), ipv6_) == home_;
+  /// An address of PIM's, and its flags. It follows its family, its encoding and `flag_bytes` more. Attributes may come
+  /// after it (RFC 5384).
+  std::pair<Address, uint8_t> encoded_address(size_t flag_bytes) {
+    constexpr uint8_t with_attributes = 1;
+    constexpr uint8_t last_attribute = 0x40;
+    in_.raw(1);
+    const auto encoding = in_.fixed<uint8_t>();
+    const ByteView flags = in_.raw(flag_bytes);
+    const std::pair read(address(), flags.empty() ? uint8_t{0} : flags[0]);
+    for (bool has_more = encoding == with_attributes; has_more && !in_.failed();) {
+      has_more = (in_.fixed<uint8_t>() & last_attribute) == 0;
+      in_.raw(in_.fixed<uint8_t>());
+    }
+    return read;
+  }
+
+  /// Other sites join and prune what the home site sends, which says nothing of what it wants.
+  [[nodiscard]] SiteTable::Index site_of(const Address& source) const {
+    return in_.failed() ? SiteTable::no_site : sites_.find(&source[source.size() - address_bytes_], ipv6_);
   }
 
   size_t number() { return __builtin_bswap16(in_.fixed<uint16_t>()); }
@@ -94,13 +123,28 @@ class MessageReader {
   }
 
   void note_if_read(const Address& group, bool is_wanted) {
-    if (!in_.failed()) note(group, is_wanted);
+    if (!in_.failed()) note_all_sources(group, is_wanted);
+  }
+
+  void note_all_sources(const Address& group, bool is_wanted) {
+    note({.group = group}, is_wanted);
+    note({.group = group, .source = 0}, is_wanted);
+  }
+
+  void note_source(const Address& group, SiteTable::Index site, bool is_wanted, bool is_for_shared_tree = false) {
+    note({.group = group}, is_wanted);
+    // Such a join only takes back a prune, and must not shield the source from the next.
+    if (site != SiteTable::no_site && !(is_wanted && is_for_shared_tree))
+      note({.group = group, .source = ways_.id_of(site), .is_for_shared_tree = is_for_shared_tree}, is_wanted);
   }
 
   /// A host that changes source, or a router that changes tree, joins and leaves in one message, and wants the group.
-  void note(const Address& group, bool is_wanted) {
-    auto sign = std::ranges::find(signs_, group, &GroupSign::group);
-    if (sign == signs_.end()) sign = signs_.insert(sign, {stamp_, group, GroupSign::left});
+  void note(const GroupSign& leave, bool is_wanted) {
+    auto sign = std::ranges::find_if(
+        signs_, [&](const GroupSign& one) { return one.group == leave.group && one.source == leave.source; });
+    if (sign == signs_.end()) sign = signs_.insert(sign, leave);
+    sign->stamp = stamp_;
+    sign->is_for_shared_tree &= leave.is_for_shared_tree;
     if (is_wanted) sign->kind = GroupSign::joined;
   }
 
@@ -108,6 +152,7 @@ class MessageReader {
   Nanos stamp_;
   bool ipv6_;
   size_t address_bytes_ = ipv6_ ? 16 : 4;
+  const DeclaredWays& ways_;
   const SiteTable& sites_;
   SiteTable::Index home_;
   std::vector<GroupSign> signs_;
@@ -124,11 +169,13 @@ bool is_about_membership(const IpPacket& packet) {
 void GroupWatch::note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const {
   if (!is_about_membership(packet) || packet.fragment == Fragment::later) return;
   const bool is_pim = packet.proto == pim;
-  for (const GroupSign& sign : MessageReader(packet, stamp, sites_, home_).read(is_pim)) {
+  for (const GroupSign& sign : MessageReader(packet, stamp, ways_, sites_, home_).read(is_pim)) {
     const SiteTable::Index table = ways_.table_of(sign.group);
     // A hub's routers join on behalf of its spokes.
-    if (ways_.receives(table) && !(is_pim && sign.kind == GroupSign::joined && ways_.serves_receivers(table)))
-      out.push_back(sign);
+    const auto is_for_spokes = [&] {
+      return is_pim && sign.kind == GroupSign::joined && ways_.serves_receivers(table);
+    };
+    if (sign.source ? ways_.carries(table) : ways_.receives(table) && !is_for_spokes()) out.push_back(sign);
   }
 }
 
@@ -136,12 +183,17 @@ void GroupWatch::note_arrival(IpPacket packet, Nanos stamp, std::vector<GroupSig
   constexpr size_t places = 1024;
   constexpr Nanos gap = 100ms;
   last_arrivals_.resize(places);
-  const Address group = packet.flow().dst;
-  GroupSign& last = last_arrivals_[hash_value(FlowKey{.dst = group}) % places];
+  const SiteTable::Index site = sites_.find(packet.src, packet.ipv6);
+  const config::SiteId source = site != SiteTable::no_site ? ways_.id_of(site) : 0;
+  const GroupSign sign{stamp, packet.flow().dst, GroupSign::arrived, source, hop_limit_of(packet)};
+  GroupSign& last = last_arrivals_[(hash_value(FlowKey{.dst = sign.group}) + source + sign.hop_limit) % places];
   // A stamp that runs backwards wraps round, and so is due too.
   const uint64_t since = static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(last.stamp.count());
-  if (last.group == group && since < gap.count()) return;
-  last = out.emplace_back(GroupSign{stamp, group, GroupSign::arrived});
+  if (last.group == sign.group && last.source == source && last.hop_limit == sign.hop_limit && since < gap.count())
+    return;
+  last = sign;
+  if (ways_.receives(ways_.table_of(sign.group))) out.push_back({stamp, sign.group, GroupSign::arrived});
+  if (source != 0) out.push_back(sign);
 }
 
 }  // namespace sojourn::packet

@@ -8,7 +8,7 @@ namespace sojourn::packet {
 /// Whether it is one of those messages. Some are addressed to the group, and yet are not its traffic.
 [[nodiscard]] bool is_about_membership(const IpPacket& packet);
 
-/// Notes the signs for the groups that the tap's site is declared to receive.
+/// Notes the signs for the groups that the tap's site is declared to receive, or may pass on.
 class GroupWatch {
  public:
   GroupWatch(const DeclaredWays& ways, const SiteTable& sites, SiteTable::Index home)
@@ -16,14 +16,14 @@ class GroupWatch {
 
   /// For any packet. It reads as much of a message as the capture holds.
   void note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const;
-  /// For a packet of a received group. Each group gives about ten signs a second.
+  /// For a packet of such a group. Each source site and hop limit gives about ten signs a second.
   void note_arrival(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out);
 
  private:
   const DeclaredWays& ways_;
   const SiteTable& sites_;
   SiteTable::Index home_;
-  std::vector<GroupSign> last_arrivals_;  // By a hash of the group. Empty until one arrives.
+  std::vector<GroupSign> last_arrivals_;  // By a hash of those three. Empty until one arrives.
 };
 
 }  // namespace sojourn::packet

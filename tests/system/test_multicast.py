@@ -141,7 +141,7 @@ def test_a_hub_is_not_owed_a_group_on_the_carrier_by_which_it_sends_it_on(tmp_pa
     assert fates(rows, "b", seconds=range(10)) == {"delivered": 180, "lost": 20}
     assert fates(rows, "b", "end_to_end") == {"delivered": 180, "lost": 220}
     assert "lost" not in fates(rows, "b", carrier="Green")
-    assert fates(rows, "b", seconds=range(15, 20), carrier="Red") == {"lost" if with_circuits else "unknown": 100}
+    assert fates(rows, "b", seconds=range(15, 20), carrier="Red") == {"lost": 100}
 
 
 def test_a_hand_off_names_traffic_that_its_circuit_cannot_carry(tmp_path):

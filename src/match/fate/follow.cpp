@@ -39,7 +39,9 @@ class Follower {
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     if ((blind || leaks) && !has_odd_copies && !fragments.may_be_torn()) pick_out_bystanders(blocks);
     followed_.packets.reserve(followed_.packets.size() + others_.size() + others_.size() / 2);
-    for (const Group* group : others_) follow(inbound(group));
+    for (const Group* group : others_) {
+      if (const Group* own = own_copies(group)) follow(*own);
+    }
     if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
@@ -50,8 +52,8 @@ class Follower {
   }
 
  private:
-  const Group& inbound(const Group* group) {
-    return window_.route.network->multicast.empty() ? *group : *followed_.onward.leave_out(window_, *group);
+  const Group* own_copies(const Group* group) {
+    return window_.route.network->multicast.empty() ? group : followed_.onward.leave_out(window_, *group);
   }
 
   void follow(const Group& group) {
@@ -180,7 +182,10 @@ class Follower {
     if (is_single(window_.route.stages[window_.from])) return;
     Carriers carriers(window_, followed_.onward);
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
-    const auto splits = [&](const Group* group) { return carriers.split(inbound(group), followed_.shares); };
+    const auto splits = [&](const Group* group) {
+      const Group* own = own_copies(group);
+      return own == nullptr || carriers.split(*own, followed_.shares);
+    };
     std::erase_if(others_, splits);
     if (carriers.finds_missed_copies(followed_.shares)) {
       followed_.shares.clear();

@@ -1,7 +1,10 @@
 #include "match/legs/itinerary.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "match/fate/lone.h"
 #include "match/fate/loss/ledger.h"
+#include "match/fate/twins/onward.h"
 #include "match/legs/copies.h"
 #include "match/legs/hop_limits.h"
 
@@ -67,19 +70,20 @@ bool is_seen_abreast_once(const Route& route, const Journey& on_the_way) {
 
 }  // namespace
 
-Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time slack)
+Itinerary::Itinerary(const Route& route, Window& window)
     : route_(route),
       way_(way_of(route)),
-      way_window_(way_, passing_stage, passing_stage, second, slots.end),
-      slots_(slots),
-      slack_(slack),
-      shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots) {
-  way_window_.slots = slots;
-  has_fragments_ = std::ranges::any_of(route.through->blocks(passing_stage, slots),
+      way_window_(way_, passing_stage, passing_stage, window.second, window.slots.end),
+      slots_(window.slots),
+      slack_(window.slack),
+      shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots_),
+      group_ways_(route, window) {
+  way_window_.slots = slots_;
+  has_fragments_ = std::ranges::any_of(route.through->blocks(passing_stage, slots_),
                                        [](const Block& block) { return block.remarks.most_later_fragments() > 0; });
   shedding_.include(*route.through, passing_stage);
   customs_ = Customs(Spells(find_blindness()), Feeders([this] { return trace_groups(); }));
-  if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack);
+  if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack_);
   survey();
 }
 
@@ -87,6 +91,9 @@ Itinerary::Itinerary(const Route& route, Second second, SlotRange slots, Time sl
 std::vector<Blindness> Itinerary::find_blindness() const {
   std::vector<Blindness> spans = way_window_.blindness(passing_stage, slots_);
   for_each_node(route_.on_the_way, [&](Node node) {
+    // No verdict is settled while it is late, so no row gives this reason.
+    if (const Slot late = route_.taps[node].holdings->first_lacking(slots_); late < slots_.end)
+      spans.push_back({time_of(late), time_of(slots_.end), Reason::not_capturing, only(node)});
     for (const Held& held : route_.taps[node].holdings->batches(slots_)) {
       const SlotRange before{std::max(held.slot - slots_per_second, slots_.begin), std::min(held.slot + 2, slots_.end)};
       bool differs = false;
@@ -138,8 +145,27 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
         other.later_fragments = std::max(other.later_fragments, remark->later_fragments);
     }
   }
-  if (!is_multicast(route_, burst.group->flow)) routed_mirrors_.drop_copies(route_, burst.on_the_way);
+  if (!is_multicast(route_, burst.group->flow)) {
+    routed_mirrors_.drop_copies(route_, burst.on_the_way);
+  } else if (!burst.sent.empty()) {
+    keep_own_copies(burst);
+  }
   return burst;
+}
+
+void Itinerary::keep_own_copies(Burst& burst) {
+  if (burst.arrived.size() > 1 && route_.arrival_stage() == destination_handoffs &&
+      may_pass_on(route_, burst.group->flow)) {
+    const NodeSet first = first_to_see(ends_window(), *burst.group);
+    const auto goes_on = [&](const Visit& one) { return !first.contains(one.node()); };
+    burst.arrived.erase(std::remove_if(burst.arrived.begin(), burst.arrived.end(), goes_on), burst.arrived.end());
+  }
+  keep_receivers_branch(route_, group_ways_, hubs_see_all(), burst);
+}
+
+bool Itinerary::places_the_loss(const Burst& burst, Journey& journey) {
+  return !burst.arrived.empty() || !is_multicast(route_, burst.group->flow) ||
+         ends_at_its_dead_ends(route_, group_ways_, customs_, burst, journey);
 }
 
 Feeders::Traces Itinerary::trace_groups() {
@@ -199,40 +225,46 @@ bool Itinerary::survey_plain(GroupPair groups) {
   return true;
 }
 
+void Itinerary::survey(const Burst& burst) {
+  // Copies that all ended in a hub would pass for one packet that it bridged.
+  if (burst.sent.size() > 1 && learn_from_copies(burst) && is_seen_abreast_once(route_, burst.on_the_way)) {
+    if (shedding_.keeps(*burst.group, *burst.sent.front().seen))
+      slowest_ = std::max(slowest_, burst.on_the_way.back().at() - burst.sent.back().at());
+    return;
+  }
+  const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
+  const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
+  if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;
+  if ((!sent && !arrival) || !shedding_.keeps(*burst.group, *(sent ? sent : arrival)->seen)) return;
+  const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
+  if (journey.empty() || !runs_forwards(journey, slack_)) return;
+  slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
+  if (sent && !is_seen_twice(burst)) {
+    for (const Journey* visits : {&burst.on_the_way, &burst.arrived}) {
+      for (const Visit& seen : *visits) timetable_.learn(*sent->seen, *seen.seen, !burst.on_the_way.empty());
+    }
+  }
+  // A group may reach another receiver long after this one.
+  if (!burst.on_the_way.empty() && is_multicast(route_, burst.group->flow) && !is_seen_twice(burst))
+    slowest_ = std::max(slowest_, burst.on_the_way.back().at() - journey.front().at());
+  for (size_t index = 0; index + 1 < journey.size(); ++index) {
+    const Visit& near = journey[index];
+    const Visit& far = journey[index + 1];
+    // They may be of different copies.
+    if (affinity(route_, near.node(), far.node()) < 0 && passes_abreast(route_, burst.on_the_way)) continue;
+    if (same_bytes(*near.seen, *far.seen) && !near.is_guess && !far.is_guess)
+      witnesses_.push_back({*near.seen, *far.seen});
+  }
+}
+
 /// Traces a sample of the packets that have no twin.
 void Itinerary::survey() {
   const auto look = [&](const Group* at_ends, const Group* passing) {
     if (survey_plain({at_ends, passing})) return;
-    Burst burst = gather(at_ends, passing);
-    // Copies that all ended in a hub would pass for one packet that it bridged.
-    if (burst.sent.size() > 1 && learn_from_copies(burst) && is_seen_abreast_once(route_, burst.on_the_way)) {
-      if (shedding_.keeps(*burst.group, *burst.sent.front().seen))
-        slowest_ = std::max(slowest_, burst.on_the_way.back().at() - burst.sent.back().at());
-      return;
-    }
-    const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
-    const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
-    if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;
-    if ((!sent && !arrival) || !shedding_.keeps(*burst.group, *(sent ? sent : arrival)->seen)) return;
-    const Journey journey = trace(burst, sent ? &*sent : nullptr, burst.on_the_way, arrival ? &*arrival : nullptr);
-    if (journey.empty() || !runs_forwards(journey, slack_)) return;
-    slowest_ = std::max(slowest_, journey.back().at() - journey.front().at());
-    if (sent && !is_seen_twice(burst)) {
-      for (const Journey* visits : {&burst.on_the_way, &burst.arrived}) {
-        for (const Visit& seen : *visits) timetable_.learn(*sent->seen, *seen.seen, !burst.on_the_way.empty());
-      }
-    }
-    // A group may reach another receiver long after this one.
-    if (!burst.on_the_way.empty() && is_multicast(route_, burst.group->flow) && !is_seen_twice(burst))
-      slowest_ = std::max(slowest_, burst.on_the_way.back().at() - journey.front().at());
-    for (size_t index = 0; index + 1 < journey.size(); ++index) {
-      const Visit& near = journey[index];
-      const Visit& far = journey[index + 1];
-      // They may be of different copies.
-      if (affinity(route_, near.node(), far.node()) < 0 && passes_abreast(route_, burst.on_the_way)) continue;
-      if (same_bytes(*near.seen, *far.seen) && !near.is_guess && !far.is_guess)
-        witnesses_.push_back({*near.seen, *far.seen});
-    }
+    const Burst burst = gather(at_ends, passing);
+    const std::vector<Burst> copies = copies_apart(route_, slack_, burst);
+    if (copies.empty()) survey(burst);
+    for (const Burst& copy : copies) survey(copy);
   };
   // A packet that seems alone in the window's first part may have had a twin just before.
   const SlotRange sampled = way_window_.witness_slots();
@@ -328,16 +360,28 @@ Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_w
       on_the_way.assign(1, *one_side);
   }
   Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
+  // Of a group's copies, the one that was passed on is the one that fits the next sighting.
+  if (sent != nullptr && journey.size() > 1 && is_multicast(route_, burst.group->flow)) {
+    const auto fit = [&](const Visit& one) { return best_affinity(route_, only(one.node()), journey[1].nodes); };
+    for (const Visit& copy : burst.sent) journey[0].seen = fit(copy) > fit(journey[0]) ? copy.seen : journey[0].seen;
+  }
   if (is_disputed(burst.group->flow)) return journey;
   if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
   customs_.learn(route_, burst.group->flow, journey);
-  note_gaps(journey);
+  if (!may_mix_branches(route_, burst)) note_gaps(journey);
   return journey;
+}
+
+const Window& Itinerary::ends_window() {
+  if (!ends_window_)
+    ends_window_.emplace(route_, route_.departure_stage(), route_.arrival_stage(), way_window_.second, slots_.end)
+        .slots = slots_;
+  return *ends_window_;
 }
 
 const std::array<Spells, 2>& Itinerary::ends_blind() {
   if (!ends_blind_) {
-    const Window ends(route_, route_.departure_stage(), route_.arrival_stage(), way_window_.second, slots_.end);
+    const Window& ends = ends_window();
     ends_blind_ = {Spells(ends.blindness(ends.from, slots_)), Spells(ends.blindness(ends.to, slots_))};
   }
   return *ends_blind_;
@@ -424,10 +468,17 @@ bool Itinerary::finds_renamed_among(std::span<const GroupPair> packets) {
 }
 
 void Itinerary::for_each_burst(std::span<const GroupPair> packets, const std::function<void(Burst&)>& visit) {
+  boost::unordered_flat_set<const Group*> listed;
+  for (const GroupPair& one : renamed_ ? packets : std::span<const GroupPair>()) listed.insert(one.at_ends);
   for (const auto [at_ends, passing] : packets) {
     const bool is_anothers = renamed_ && passing != nullptr && renamed_->has(*passing) &&
                              (at_ends == nullptr || at_ends->within(route_.departure_stage(), slots_).empty());
-    if (!is_anothers) split(gather(at_ends, passing), visit);
+    if (!is_anothers) {
+      split(gather(at_ends, passing), visit);
+    } else if (const Group* origin = renamed_->origin_of(*passing); listed.insert(origin).second) {
+      // It left in an earlier second.
+      split(gather(origin, route_.through->groups().find(origin->key)), visit);
+    }
   }
 }
 
@@ -452,7 +503,7 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
   for (const auto part : {&Burst::sent, &Burst::on_the_way, &Burst::arrived}) {
     for (const Visit& one : all.*part) left.emplace_back(&one, part);
   }
-  if (!shedding_.keeps(*all.group, *left.front().first->seen)) return;
+  if (left.empty() || !shedding_.keeps(*all.group, *left.front().first->seen)) return;
   std::ranges::sort(left, {}, [](const auto& one) { return std::pair(one.first->at(), one.first); });
   const Time apart = (witnesses_.empty() ? usual_longest_delay : 2 * slowest_) + slack_ + copy_spacing;
   boost::container::small_vector<Burst, 1> bursts;

@@ -7,6 +7,7 @@
 #include "match/fate/fragments.h"
 #include "match/fate/spells.h"
 #include "match/input/own_traffic.h"
+#include "match/legs/branches.h"
 #include "match/legs/plain_journey.h"
 #include "match/legs/renamed.h"
 #include "match/legs/residents.h"
@@ -17,8 +18,8 @@ namespace sojourn::match {
 
 class Itinerary {
  public:
-  /// `window` is on the route's `wan`, and both of its tracks must be joined.
-  Itinerary(const Route& route, Second second, SlotRange slots, Time slack);
+  /// `window` is the verdict's, in either direction of the route. Both of its tracks must be joined.
+  Itinerary(const Route& route, Window& window);
 
   void for_each_burst(std::span<const GroupPair> packets, const std::function<void(Burst&)>& visit);
   /// Whether some of them are the first sign of packets with other headers on the way. It then pairs those.
@@ -32,6 +33,8 @@ class Itinerary {
 
   /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
+  /// Whether the journey's last step may be blamed for a packet that `wan` calls lost, as by ends_at_its_dead_ends().
+  [[nodiscard]] bool places_the_loss(const Burst& burst, Journey& journey);
   /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.
   [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
   /// As Residents::was_to_cross(), for a journey that ends at a hub.
@@ -71,7 +74,10 @@ class Itinerary {
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
   [[nodiscard]] Feeders::Traces trace_groups();
   [[nodiscard]] const Residents& residents(Role role);
+  [[nodiscard]] const Window& ends_window();
+  void keep_own_copies(Burst& burst);
   void survey();
+  void survey(const Burst& burst);
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
   [[nodiscard]] bool learn_from_copies(const Burst& burst);
@@ -88,6 +94,8 @@ class Itinerary {
   Time slack_;
   DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
+  GroupWays group_ways_;
+  std::optional<Window> ends_window_;  // Once asked for.
   Customs customs_;
   PlainJourneys plain_{route_, slots_, customs_};
   Timetable timetable_;

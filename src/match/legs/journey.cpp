@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <climits>
 
-#include "config/routes.h"
-
 namespace sojourn::match {
 namespace {
 
@@ -271,8 +269,6 @@ class Tracer {
 };
 
 }  // namespace
-
-bool is_multicast(const Route& route, FlowId flow) { return config::is_multicast({route.track->flow(flow).dst, 128}); }
 
 void sort_by_hops(Journey& on_the_way) {
   std::ranges::sort(on_the_way, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });

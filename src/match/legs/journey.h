@@ -11,6 +11,7 @@
 #include "match/fate/spells.h"
 #include "match/input/affinity.h"
 #include "match/legs/feeders.h"
+#include "match/ways/chains.h"
 
 namespace sojourn::match {
 
@@ -41,8 +42,6 @@ struct Visit {
 
 /// In order. A whole one goes, comes, goes and so on, and ends by coming to the destination.
 using Journey = boost::container::small_vector<Visit, 6>;
-
-[[nodiscard]] bool is_multicast(const Route& route, FlowId flow);
 
 /// Those that have passed the fewest routers first, and then by time.
 void sort_by_hops(Journey& on_the_way);

@@ -44,7 +44,7 @@ class LegJudge {
     }
     const Slot first = std::max(first_horizon(second_), own != nullptr ? own->horizon : earliest_slot);
     for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
-      itinerary_.emplace(route_, second_, window_->slots, window_->slack);
+      itinerary_.emplace(route_, *window_);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
       if (const auto& renamed = itinerary_->renamed()) {
         for (Followed& followed : steps_.by_role) {
@@ -127,7 +127,7 @@ class LegJudge {
   std::span<const PlainPacket> witnesses() {
     if (!witnesses_.empty()) return witnesses_;
     const Route back = route_.reversed();
-    const Itinerary coming_back(back, second_, window_->slots, window_->slack);
+    const Itinerary coming_back(back, *window_);
     for (const Itinerary* some : {&std::as_const(*itinerary_), &coming_back})
       std::ranges::copy(some->witnesses(), std::back_inserter(witnesses_));
     return witnesses_;
@@ -147,7 +147,9 @@ class LegJudge {
     if (wan.blind.empty() && !has_traffic(*window_)) return blind;
     const Role role = role_in(segment);
     for (const Blindness& span : itinerary_->blindness().all()) {
-      if (span.touches(time_of(window_->own_slots.begin), time_of(window_->own_slots.end) - 1) &&
+      const Slot slot = slot_holding(span.begin);
+      const bool is_late = route_.taps[first_of(span.nodes)].holdings->first_lacking({slot, slot + 1}) == slot;
+      if (!is_late && span.touches(time_of(window_->own_slots.begin), time_of(window_->own_slots.end) - 1) &&
           may_have(first_of(span.nodes), role))
         blind.push_back(span);
     }

@@ -50,7 +50,7 @@ std::span<const Group> RenamedOnTheWay::of(const Group& at_ends) const {
 
 void RenamedOnTheWay::add(const Group& at_ends, const Group& passing) {
   const auto seen = passing.within(passing_stage, slots_);
-  if (seen.empty() || !taken_.insert(&passing).second) return;
+  if (seen.empty() || !origins_.emplace(&passing, &at_ends).second) return;
   const Sighting& sent = at_ends.within(route_.departure_stage(), slots_).front();
   const Group& copy = copies_[&at_ends].emplace_back(copy_alike(passing, passing_stage, sent));
 

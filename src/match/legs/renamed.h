@@ -1,7 +1,7 @@
 // Finds packets at the sites on the way under other headers than they left with, as behind a hub's NAT or firewall.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "match/fate/packet.h"
 
@@ -18,7 +18,9 @@ class RenamedOnTheWay {
   /// Copies of the groups on the way that are this packet's, with sightings that count as the same bytes as its own.
   [[nodiscard]] std::span<const Group> of(const Group& at_ends) const;
   /// Whether a group on the way is one of those.
-  [[nodiscard]] bool has(const Group& passing) const { return taken_.contains(&passing); }
+  [[nodiscard]] bool has(const Group& passing) const { return origins_.contains(&passing); }
+  /// For such a group: the one that it left in.
+  [[nodiscard]] const Group* origin_of(const Group& passing) const { return origins_.at(&passing); }
   /// For a group on the way: a copy of the one that it arrived in, if no departure was paired with that. Or else null.
   [[nodiscard]] const Group* arrival_of(const Group& passing) const;
   /// While an end is blind, a step goes by whether a flow gets across it. But pairing takes a sender, and may fail.
@@ -35,7 +37,7 @@ class RenamedOnTheWay {
   const Route& route_;
   SlotRange slots_;
   boost::unordered_flat_map<const Group*, boost::container::small_vector<Group, 1>> copies_;
-  boost::unordered_flat_set<const Group*> taken_;
+  boost::unordered_flat_map<const Group*, const Group*> origins_;
   boost::unordered_flat_map<const Group*, Group> arrivals_;
   std::forward_list<Crowd> crowds_;
   std::forward_list<Group> stand_ins_;  // With no sightings, and a flow of the ends' track.

@@ -13,6 +13,15 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
 }
 
 void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
+  if (ruling == nullptr || ruling->fate != Fate::lost || journey.empty()) return list_steps(burst, journey, ruling);
+  Journey placed = journey;
+  if (itinerary_.places_the_loss(burst, placed)) return list_steps(burst, placed, ruling);
+  Packet unsure = *ruling;
+  unsure.give_up(Reason::inconclusive, only(journey.front().node()));
+  list_steps(burst, {journey.front()}, &unsure);
+}
+
+void StepBook::list_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
   const bool is_in_order = runs_forwards(journey, window_.slack);
   for (size_t index = 0; index < journey.size(); ++index) {
     const Visit& from = journey[index];

@@ -15,6 +15,7 @@ class StepBook {
       : route_(route), window_(window), itinerary_(itinerary), steps_(steps) {}
 
   /// `ruling` decides a last step that has no end. It is null if `wan` did not see the packet leave.
+  /// A multicast packet that more than one carrier or hub may have lost is unknown on its first step.
   void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
   /// With no `to`, the ruling decides it.
   void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true);
@@ -39,6 +40,7 @@ class StepBook {
     std::optional<Packet> ruling;
   };
 
+  void list_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
   void add_to_both_segments(const Burst& burst, const Visit& from);
   void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order);
   bool await(Packet& packet, Time time);

@@ -35,6 +35,13 @@ struct Sender {
 };
 using Senders = boost::container::small_vector<Sender, 1>;
 
+/// Whether it left several times, and `wan` took each for one packet.
+bool counts_each_copy(const Burst& burst, const Senders& senders) {
+  const auto is_one = [](const Sender& one) { return one.ruling.count == 1 && !one.ruling.is_repeat; };
+  return senders.size() > 1 && senders.size() == burst.sent.size() && !burst.may_be_scattered &&
+         std::ranges::all_of(senders, is_one);
+}
+
 class StepFollower {
  public:
   StepFollower(const Route& route, Window& window, Itinerary& itinerary, const WanOutcomes& outcomes)
@@ -80,10 +87,38 @@ class StepFollower {
     return true;
   }
 
+  /// False unless they left by circuits that cannot meet, and `wan` counted each.
+  bool follow_copies_apart(const Burst& burst, const Senders& senders) {
+    if (!counts_each_copy(burst, senders)) return false;
+    std::vector<Burst> copies = copies_apart(route_, window_.slack, burst);
+    for (Burst& copy : copies) follow(copy);
+    return !copies.empty();
+  }
+
+  /// False unless a hub sent it back, so that the source's taps saw it go, come and go again by another hand-off.
+  bool follow_there_and_back(const Burst& burst, const Senders& senders) {
+    if (burst.sent.size() != 3 || burst.on_the_way.size() != 2 || burst.arrived.size() > 1 || senders.size() != 1 ||
+        burst.has_twins)
+      return false;
+    Journey there{burst.sent[0], burst.on_the_way[0], burst.on_the_way[1]};
+    const Visit& back = burst.sent[1];
+    Journey onward{burst.sent[2]};
+    if (back.node() != there[0].node() || onward[0].node() == back.node() || there[1].node() != there[2].node() ||
+        there[2].hop_limit >= there[1].hop_limit || there[2].at() + window_.slack >= back.at())
+      return false;
+    there[2].role = Role::goes;
+    book_.add_steps(burst, there, &got_across);
+    const Packet& ruling = senders.front().ruling;
+    if (ruling.fate == Fate::delivered && !burst.arrived.empty()) onward.push_back(burst.arrived.front());
+    book_.add_steps(burst, onward, &ruling);
+    return true;
+  }
+
   void follow(Burst& burst) {
     if (!begins_a_step(burst) || follow_one_by_one(burst)) return;
     Senders senders = senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
+    if (follow_copies_apart(burst, senders) || follow_there_and_back(burst, senders)) return;
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&
         (senders.size() > 1 || !senders.front().ruling.left_once)) {
       for (const Sender& sender : senders) follow_directly(burst, sender);
@@ -108,6 +143,10 @@ class StepFollower {
       if (wan == nullptr) continue;
       for (const Ruling& ruling : wan->on(*burst.group)) {
         const Visit* left = find_at(burst.sent, ruling.sent);
+        // `wan` reads no hub's records, so it may have ruled on another receiver's copy.
+        if (left == nullptr && wan->on(*burst.group).size() == 1 && !burst.has_twins &&
+            is_multicast(route_, burst.group->flow))
+          left = &sent;
         const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
         if (left != nullptr)
           senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
@@ -348,10 +387,7 @@ class StepFollower {
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
   bool follow_copies(const Burst& burst, const Senders& senders) {
-    const auto is_one = [](const Sender& one) { return one.ruling.count == 1 && !one.ruling.is_repeat; };
-    if (senders.size() < 2 || senders.size() != burst.sent.size() || burst.may_be_scattered ||
-        !std::ranges::all_of(senders, is_one))
-      return false;
+    if (!counts_each_copy(burst, senders)) return false;
     const std::vector<CopyStep> steps =
         trace_copies(route_, window_.slack, burst.sent, burst.on_the_way, burst.arrived);
     const auto fate_of = [](const Sender& one) { return one.ruling.fate; };

@@ -20,6 +20,20 @@ bool GroupMemory::Group::is_left() const {
   return left && left > last[GroupSign::joined] && last[GroupSign::arrived] <= *left + batch::time_to_leave;
 }
 
+void GroupMemory::Group::note(const GroupSign& sign) {
+  if (sign.kind == GroupSign::left) late_arrivals = 0;
+  const bool is_late =
+      sign.kind == GroupSign::arrived && is_left() && last[GroupSign::left] < sign.stamp - batch::time_to_leave;
+  if (!is_late || ++late_arrivals > most_stragglers) last[sign.kind] = sign.stamp;
+}
+
+batch::Membership GroupMemory::Group::as_of(Nanos end, uint32_t tag) const {
+  batch::Membership membership{tag};
+  std::ranges::transform(last, membership.ages_ms.begin(),
+                         [&](std::optional<Nanos> stamp) { return stamp ? std::max(end - *stamp, 0ns) / 1ms + 1 : 0; });
+  return membership;
+}
+
 std::vector<uint32_t> GroupMemory::left_groups() const {
   std::vector<uint32_t> tags = left_before_;
   for (const auto& [tag, group] : groups_) {
@@ -36,15 +50,23 @@ std::vector<uint32_t> GroupMemory::wanted_groups() const {
   return tags;
 }
 
-void GroupMemory::note(const GroupSign& sign) {
+void GroupMemory::note_group(const GroupSign& sign) {
   const uint32_t tag = batch::group_tag(sign.group);
   const bool has_room = groups_.size() < most_groups || groups_.contains(tag);
-  if (!has_room && sign.kind != GroupSign::left) return;
-  Group& group = groups_[has_room ? tag : 0];
-  if (sign.kind == GroupSign::left) group.late_arrivals = 0;
-  const bool is_late = sign.kind == GroupSign::arrived && group.is_left() &&
-                       group.last[GroupSign::left] < sign.stamp - batch::time_to_leave;
-  if (!is_late || ++group.late_arrivals > most_stragglers) group.last[sign.kind] = sign.stamp;
+  if (has_room || sign.kind == GroupSign::left) groups_[has_room ? tag : 0].note(sign);
+}
+
+void GroupMemory::note_channel(const GroupSign& sign, config::SiteId source) {
+  // Those that are in use are soon back.
+  if (channels_.size() > most_groups) channels_.clear();
+  Channel& channel = channels_[batch::channel_tag(sign.group, source)];
+  if (sign.is_for_shared_tree && channel.last[GroupSign::joined] > channel.last[GroupSign::left]) return;
+  channel.note(sign);
+  if (sign.kind == GroupSign::arrived &&
+      (sign.hop_limit >= channel.hop_limit || channel.hop_limit_seen < sign.stamp - batch::life_of_a_hop_limit)) {
+    channel.hop_limit = sign.hop_limit;
+    channel.hop_limit_seen = sign.stamp;
+  }
 }
 
 void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
@@ -53,15 +75,10 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
   // A file that is read again has signs from before its first batch, and a join among them must stand.
   const Nanos begin = signs.empty() ? header.clock.start : std::min(header.clock.start, signs.front().stamp - 1ms);
   for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = begin;
-  for (const GroupSign& sign : signs) note(sign);
+  for (const GroupSign& sign : signs) sign.source ? note_channel(sign, *sign.source) : note_group(sign);
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;
-  for (const auto& [tag, group] : groups_) {
-    batch::Membership& membership = (group.is_left() ? listed : wanted).emplace_back(batch::Membership{tag});
-    std::ranges::transform(group.last, membership.ages_ms.begin(), [&](std::optional<Nanos> stamp) {
-      return stamp ? std::max(end - *stamp, 0ns) / 1ms + 1 : 0;
-    });
-  }
+  for (const auto& [tag, group] : groups_) (group.is_left() ? listed : wanted).push_back(group.as_of(end, tag));
   const size_t room = std::clamp(budget_bytes / budget_bytes_per_group, fewest_listed, batch::most_memberships);
   if (const size_t most_left = room - room / 4; listed.size() > most_left) {
     // The entry for all the rest bears the latest of their times, so that the groups which still arrive outlive it.
@@ -69,8 +86,16 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
     listed.resize(most_left);
     listed.back() = {0, {listed.back().ages_ms[GroupSign::left]}};
   }
-  for (size_t left = std::min(wanted.size(), room - listed.size()); left > 0; --left)
+  // A batch ends in a channel if there is any, which lets a verdict tell whether it has heard of them all.
+  const size_t kept_free = channels_.empty() ? 0 : 1;
+  for (size_t left = std::min(wanted.size(), room - kept_free - listed.size()); left > 0; --left)
     listed.push_back(wanted[turn_++ % wanted.size()]);
+  for (size_t left = std::min(channels_.size(), room - listed.size()); left > 0; --left) {
+    auto next = channels_.upper_bound(last_channel_listed_);
+    if (next == channels_.end()) next = channels_.begin();
+    last_channel_listed_ = next->first;
+    listed.push_back(next->second.as_of(end, next->first | next->second.hop_limit));
+  }
 }
 
 }  // namespace sojourn::probe

@@ -21,7 +21,7 @@ class GroupMemory {
   [[nodiscard]] std::vector<packet::GroupSign>& signs() { return signs_.tail(); }
 
   /// Fills in the memberships as of the batch's end, in about a sixteenth of its budget. Groups that were left come
-  /// first, and the others take turns.
+  /// first, and the others take turns. So do the channels (batch::channel_tag), which come last.
   void write(batch::Header& header, size_t budget_bytes);
 
  private:
@@ -30,14 +30,23 @@ class GroupMemory {
     int late_arrivals = 0;                     ///< Since it was left, and routers had time to stop it.
 
     [[nodiscard]] bool is_left() const;
+    void note(const packet::GroupSign& sign);
+    [[nodiscard]] batch::Membership as_of(Nanos end, uint32_t tag) const;
+  };
+  struct Channel : Group {
+    uint8_t hop_limit = 0;
+    Nanos hop_limit_seen{};
   };
 
-  void note(const packet::GroupSign& sign);
+  void note_group(const packet::GroupSign& sign);
+  void note_channel(const packet::GroupSign& sign, config::SiteId source);
 
   StampQueue<packet::GroupSign> signs_;
   std::vector<uint32_t> left_before_;
   std::map<uint32_t, Group> groups_;  // By tag.
   size_t turn_ = 0;
+  std::map<uint32_t, Channel> channels_;  // By tag.
+  uint32_t last_channel_listed_ = 0;
 };
 
 }  // namespace sojourn::probe

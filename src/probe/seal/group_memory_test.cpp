@@ -36,5 +36,15 @@ TEST(GroupMemory, OneEntryStandsForTheLeavesThatDoNotFit) {
   EXPECT_THAT(listed_at(memory, 2s), AllOf(SizeIs(Le(8)), Contains(batch::Membership{0, {1001}})));
 }
 
+TEST(GroupMemory, ChannelsTakeTurnsInTheRoomThatGroupsLeave) {
+  GroupMemory memory({});
+  for (uint8_t number = 0; number < 50; ++number) memory.signs().push_back({1s, group(number), GroupSign::arrived});
+  for (const config::SiteId source : {1, 2}) memory.signs().push_back({1s, group(0), GroupSign::arrived, source, 60});
+  const std::array batches{listed_at(memory, 2s), listed_at(memory, 3s)};
+  EXPECT_THAT(batches, Each(SizeIs(8)));
+  EXPECT_THAT((std::array{batches[0].back().group, batches[1].back().group}),
+              UnorderedElementsAre(batch::channel_tag(group(0), 1) | 60, batch::channel_tag(group(0), 2) | 60));
+}
+
 }  // namespace
 }  // namespace sojourn::probe

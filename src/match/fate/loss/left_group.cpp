@@ -2,118 +2,81 @@
 
 #include <map>
 
-#include "batch/multicast.h"
 #include "config/routes.h"
+#include "match/ways/chains.h"
+#include "match/ways/signs.h"
 
 namespace sojourn::match {
 namespace {
 
-using packet::GroupSign;
-
-/// A join must travel towards the source before the group comes back.
-constexpr Time time_to_join = 1'000'000;
-/// A leave acts on packets that are already on their way, but by no more than a path's usual delay.
-constexpr Time longest_lead = 1'000'000;
-/// PIM forgets a join that is not repeated for this long.
-constexpr Time life_of_a_join = 210'000'000;
-
-/// When the receiver's taps saw signs of one group, on the axis, by packet::GroupSign::Kind.
-using Signs = std::array<std::vector<Time>, 3>;
-
-Signs signs_of(const Window& window, uint32_t group, NodeSet taps = ~NodeSet{0}) {
-  constexpr uint64_t oldest_ms = uint64_t{1} << 40;
-  Signs signs;
-  for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
-    for_each_node(window.route.stages[stage] & taps, [&](Node node) {
-      Slot heard_until = window.slots.begin;
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-        const Slot away_from = std::exchange(heard_until, held.slot + 1);
-        for (const batch::Membership& membership : held.header->memberships) {
-          if (membership.group != group && membership.group != 0) continue;
-          for (size_t kind = 0; kind < signs.size(); ++kind) {
-            // A router may go on taking a group that no host behind it wants.
-            if (membership.ages_ms[kind] == 0 || (kind == GroupSign::arrived && stage < window.to)) continue;
-            const auto age = static_cast<Time>(std::min(membership.ages_ms[kind], oldest_ms)) * 1000;
-            const Time seen = time_of(held.slot + 1) - age;
-            signs[kind].push_back(seen);
-            // A probe dates the leaves that it remembers to its restart, though they stood while it was away.
-            if (kind == GroupSign::left && away_from < held.slot)
-              signs[kind].push_back(std::min(seen, time_of(away_from)));
-          }
-        }
-      }
-    });
-  }
-  return signs;
-}
-
-/// 0 for never.
-Time last_wanted(const Signs& signs) {
-  const auto latest = [](const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); };
-  return std::max(latest(signs[GroupSign::joined]), latest(signs[GroupSign::arrived]));
-}
-
-bool had_left(const Signs& signs, Time sent, Time slack) {
-  const Time lead = longest_lead + slack;
-  return std::ranges::any_of(signs[GroupSign::left], [&](Time left) {
-    const auto joined_within = [&](Time until) {
-      return std::ranges::any_of(signs[GroupSign::joined],
-                                 [&](Time joined) { return left < joined && joined <= until; });
-    };
-    // An arrival that no join brought back shows that the group never stopped.
-    const auto goes_on = [&](Time arrived) {
-      return arrived > left + in_micros(batch::time_to_leave) && (arrived <= sent || !joined_within(arrived + lead));
-    };
-    return left <= sent + lead && !joined_within(sent - time_to_join - slack) &&
-           std::ranges::none_of(signs[GroupSign::arrived], goes_on);
-  });
-}
-
-/// A receiver's probe that has no batch in the window, and so cannot tell of a leave that it saw.
-std::optional<Blindness> absentee(const Window& window) {
+/// One of these probes that has no batch in the window, and so cannot tell of a leave that it saw.
+std::optional<Blindness> absentee(const Window& window, NodeSet taps) {
   std::optional<Blindness> found;
-  for (Stage stage = destination_handoffs; stage < stage_count; ++stage) {
-    for_each_node(window.route.stages[stage], [&](Node node) {
-      const Holdings& holdings = *window.route.taps[node].holdings;
-      const std::optional<Reason> reason = holdings.gap_reason(window.own_slots.begin);
-      if (reason && holdings.batches(window.slots).empty()) found = {.reason = *reason, .nodes = only(node)};
-    });
-  }
+  for_each_node(taps, [&](Node node) {
+    const Holdings& holdings = *window.route.taps[node].holdings;
+    const std::optional<Reason> reason = holdings.gap_reason(window.own_slots.begin);
+    if (reason && holdings.batches(window.slots).empty()) found = {.reason = *reason, .nodes = only(node)};
+  });
   return found;
 }
 
-/// Whether a receiver of the group lies behind the destination, whose hand-offs then see that one's prunes too.
-bool has_spokes(const Window& window, const Address& group) {
-  const config::Network& network = *window.route.network;
-  const config::SiteId hub = window.route.taps[first_of(window.route.stages[window.to])].probe->site;
-  const auto is_spoke = [&](config::SiteId id) { return std::ranges::count(network.site(id)->via, hub) > 0; };
-  std::pair<int, bool> longest{-1, false};
-  for (const config::Multicast& table : network.multicast) {
-    for (const Prefix& prefix : table.groups) {
-      if (prefix.contains(group) && prefix.length > longest.first)
-        longest = {prefix.length, std::ranges::any_of(table.receivers, is_spoke)};
-    }
+/// What some of the receiver's taps say of whether it wants one flow's group.
+class Interest {
+ public:
+  Interest(Window& window, FlowId flow, NodeSet taps) : slack_(window.slack), is_hub_(may_pass_on(window.route, flow)) {
+    const Route& route = window.route;
+    window.require(taps, window.slots);
+    // A hub's own prunes go towards the source, so those on any other circuit are its spokes'.
+    if (is_hub_) taps &= ~route.unusable;
+    const NodeSet edges = route.stages[destination_edges];
+    const Address& group = route.track->flow(flow).dst;
+    // A router may go on taking a group that no host behind it wants.
+    all_ = signs_of_group(window, group, taps, window.to == destination_edges ? edges : taps);
+    if (all_.leaves.empty()) return;
+    hosts_ = signs_of_group(window, group, edges);
+    hosts_.arrivals = all_.arrivals;
+    for_each_node(route.departures() != 0 ? taps & ~edges : 0, [&](Node tap) {
+      handoffs_.push_back(signs_of_channel(window, group, route.taps[first_of(route.departures())].probe->site, tap));
+    });
   }
-  return longest.second;
+
+  /// Why a missing packet that was sent then is not lost, if a leave may have stopped it.
+  [[nodiscard]] std::optional<Reason> excuse(Time sent) const {
+    // Hosts speak for the site. A join at a hand-off may be for another site, so it does not end their leave.
+    if (hosts_.had_left(sent, slack_)) return Reason::left_group;
+    if (!all_.had_left(sent, slack_)) return std::nullopt;
+    // A hand-off speaks only for its own circuit. Those by which a hub sends the group on hear from its spokes.
+    const auto brings_it = [&](const Signs& own) {
+      return own.hop_limit != 0 &&
+             own.hop_limit == std::ranges::max_element(handoffs_, {}, &Signs::hop_limit)->hop_limit;
+    };
+    const auto has_joined = [&](const Signs& own) {
+      return own.had_joined(sent, slack_) && (!is_hub_ || brings_it(own));
+    };
+    if (std::ranges::any_of(handoffs_, has_joined)) return std::nullopt;
+    return is_hub_ ? Reason::inconclusive : Reason::left_group;
+  }
+
+  [[nodiscard]] bool arrives_after(Time sent) const { return all_.last_arrival() > sent; }
+
+ private:
+  Time slack_;
+  bool is_hub_;
+  Signs all_;
+  Signs hosts_;
+  std::vector<Signs> handoffs_;
+};
+
+/// When the far stage last saw each flow.
+std::map<FlowId, Slot> last_slots_at_exit(const Window& window) {
+  std::map<FlowId, Slot> last;
+  for (const Block& block : window.route.track->blocks(window.to, window.slots)) {
+    for (const Group* group : block.groups) last[group->flow] = std::max(last[group->flow], block.slot);
+  }
+  return last;
 }
 
 }  // namespace
-
-NodeSet taps_that_take(const Window& window, FlowId flow) {
-  const Address& group = window.route.track->flow(flow).dst;
-  if (!config::is_multicast({group, 128})) return 0;
-  std::vector<std::pair<Time, Node>> last_signs;
-  for_each_node(window.route.stages[window.to], [&](Node node) {
-    const Signs signs = signs_of(window, batch::group_tag(group), only(node));
-    const Time last = last_wanted(signs);
-    if (last > 0 && !had_left(signs, time_of(window.own_slots.end), window.slack)) last_signs.emplace_back(last, node);
-  });
-  NodeSet taps = 0;
-  for (const auto& [last, node] : last_signs) {
-    if (last + life_of_a_join >= std::ranges::max(last_signs).first) taps |= only(node);
-  }
-  return taps;
-}
 
 void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vector<Suspect>& suspects) {
   if (window.route.network->multicast.empty()) return;
@@ -128,42 +91,35 @@ void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vec
     if (before && after && *after - *before < slot_time) return false;
     const auto [known, is_new] = is_plain.try_emplace(group);
     if (is_new) {
-      const Signs signs = signs_of(window, batch::group_tag(group), window.route.stages[window.to]);
-      known->second = last_wanted(signs) > since;
+      known->second = signs_of_group(window, group, window.route.stages[window.to]).last_wanted() > since;
     }
     return known->second;
   });
 }
 
 void excuse_left_groups(Window& window, std::span<Packet> packets) {
-  if (window.route.network->multicast.empty() || window.to < destination_handoffs) return;
-  std::map<Address, Signs> by_group;
-  std::map<Address, Signs> at_a_hubs_edges;
-  std::optional<Blindness> absent;
+  const Route& route = window.route;
+  if (route.network->multicast.empty()) return;
+  // Hosts leave at the edge, and routers at the hand-off.
+  const NodeSet in_use = route.stages[destination_handoffs] | route.stages[destination_edges];
+  std::map<std::pair<Address, NodeSet>, Interest> interests;
+  std::optional<std::map<FlowId, Slot>> last_sent_on;
   for (Packet& packet : packets) {
-    if (packet.fate != Fate::missing) continue;
-    const Address& group = window.route.track->flow(packet.group->flow).dst;
-    if (!config::is_multicast({group, 128})) continue;
-    if (by_group.empty()) {
-      // Hosts leave at the edge, and routers at the hand-off.
-      for (Stage stage = destination_handoffs; stage < stage_count; ++stage) window.require(stage);
-      absent = absentee(window);
-    }
-    const auto [signs, is_new] = by_group.try_emplace(group);
-    if (is_new) {
-      const bool is_hub = has_spokes(window, group);
-      const uint32_t tag = batch::group_tag(group);
-      // A hub's own prunes go towards the source, so those on any other circuit are its spokes'.
-      signs->second = signs_of(window, tag, ~(is_hub ? window.route.unusable : NodeSet{0}));
-      if (is_hub) at_a_hubs_edges[group] = signs_of(window, tag, window.route.stages[destination_edges]);
-    }
-    if (had_left(signs->second, packet.sent->at(), window.slack)) {
-      const auto own = at_a_hubs_edges.find(group);
-      const bool is_its_own = own == at_a_hubs_edges.end() || had_left(own->second, packet.sent->at(), window.slack);
-      packet.give_up(is_its_own ? Reason::left_group : Reason::inconclusive, window.route.stages[window.to]);
-    } else if (absent && std::ranges::none_of(signs->second[GroupSign::arrived],
-                                              [&](Time at) { return at > packet.sent->at(); })) {
-      packet.give_up(absent->reason, absent->nodes);
+    const FlowId flow = packet.group->flow;
+    if (packet.fate != Fate::missing || !is_multicast(route, flow)) continue;
+    const auto interest_at = [&](NodeSet taps) -> const Interest& {
+      return interests.try_emplace({route.track->flow(flow).dst, taps}, window, flow, taps).first->second;
+    };
+    const Time sent = packet.sent->at();
+    const bool has_stopped = !interest_at(in_use).arrives_after(sent);
+    // A prune may be the very reason why a circuit is idle.
+    const NodeSet heard = in_use | (has_stopped ? with_standbys(route, destination_handoffs) : 0);
+    if (const std::optional<Reason> reason = interest_at(heard).excuse(sent)) {
+      packet.give_up(*reason, route.stages[std::max(window.to, route.arrival_stage())]);
+    } else if (const std::optional<Blindness> absent = has_stopped ? absentee(window, in_use) : std::nullopt) {
+      // A source that goes on sending the flow out was not told to stop.
+      if (at_source(window.to) && !last_sent_on) last_sent_on = last_slots_at_exit(window);
+      if (!last_sent_on || (*last_sent_on)[flow] <= packet.sent->slot) packet.give_up(absent->reason, absent->nodes);
     }
   }
 }

@@ -1,8 +1,7 @@
 #include "match/fate/twins/carriers.h"
 
-#include "config/routes.h"
+#include "match/circuits.h"
 #include "match/fate/loss/caught.h"
-#include "match/fate/loss/left_group.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/twins/missed_witnesses.h"
@@ -161,6 +160,24 @@ Carriers::Carriers(Window& window, OnwardCopies& onward) : window_(window), onwa
     for_each_node(route.on_the_way,
                   [&](Node node) { at_one_hub_ |= route.taps[node].probe->carrier == name ? only(first) : 0; });
   });
+  go_by_circuits();
+}
+
+/// Circuits that cannot meet tell copies apart, whatever their carriers are called.
+void Carriers::go_by_circuits() {
+  const NodeSet near = window_.route.stages[window_.from];
+  const NodeSet far = window_.route.stages[window_.to];
+  const std::vector<NodeSet> strands = strands_of(window_.route, near);
+  if (strands.empty()) return;
+  const Set unmatched_names = std::exchange(unmatched_, 0);
+  const ByNode<Set> by_name = std::exchange(carrier_of_, {});
+  at_one_hub_ = 0;
+  for (const NodeSet strand : strands) {
+    const Set own = strand & near;
+    for_each_node(strand & (near | far), [&](Node node) { carrier_of_[node] = own; });
+    if ((strand & far) == 0) unmatched_ |= own;
+    if ((by_name[first_of(own)] & ~unmatched_names) == 0) changing_ |= own;
+  }
 }
 
 /// 0 if any of them is on none.
@@ -318,9 +335,11 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     return true;
   }
   if (is_single(left | came)) return false;
-  if (!window_.route.network->multicast.empty() && (came != 0 || far.empty()) &&
-      split_multicast(group, left, came, shares))
-    return true;
+  if (far.empty() && doubt_copies_to_a_hub(group, left, shares)) return true;
+  // A hub may have sent it back, so that it left again by another circuit.
+  if ((left & changing_) != 0 && window_.route.on_the_way != 0 && far.size() < 2 &&
+      lone_sighting(near, in_micros(batch::fold_window) + window_.slack) == nullptr)
+    return split_by_count(group, shares);
   if ((left & unmatched_) != 0 || (came == 0 && !far.empty())) return split_by_count(group, shares);
   if (meet_at_a_hub(left | came) && is_single(left) && is_single(came)) return false;
   if (!taps_) taps_ = survey();
@@ -367,29 +386,13 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   return true;
 }
 
-/// A source sends a group over every carrier by which some receiver has joined. Only this receiver's copies count.
-bool Carriers::split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares) {
-  if (!config::is_multicast({window_.route.track->flow(group.flow).dst, 128}) || (came & ~left) != 0) return false;
-  const auto [known, is_new] = joined_.try_emplace(group.flow, 0);
-  Set& joined = known->second;
-  const std::optional<NodeSet> into_hub = onward_.ways_in(window_, group.flow);
-  if (is_new) {
-    NodeSet takers = into_hub.value_or(0);
-    if (takers == 0) {
-      for_each_node(window_.route.stages[window_.from],
-                    [&](Node node) { takers |= window_.route.taps[node].partners; });
-      takers &= taps_that_take(window_, group.flow);
-    }
-    for_each_node(takers, [&](Node node) { joined |= carrier_of_[node]; });
-  }
-  const Set owed = left & ((joined | came) != 0 ? joined | came : ~unmatched_);
-  // Once nothing comes, a hub's signs do not tell the hand-off that brought the group from one that took it on.
-  const bool is_guess = into_hub && *into_hub == 0 && !is_single(owed);
-  if (owed == 0 || (owed == left && !is_guess)) return false;
-  for_each_node(owed, [&](Node first) {
+/// Once nothing comes to a hub, its signs may not tell the hand-off that brought a group from one that took it on.
+bool Carriers::doubt_copies_to_a_hub(const Group& group, Set left, std::list<Share>& shares) {
+  if (!is_multicast(window_.route, group.flow) || onward_.ways_in(window_, group.flow) != NodeSet{0}) return false;
+  for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
-    shares.back().may_have_strayed = is_guess;
-    if (is_guess) shares.back().hidden_by = {.reason = Reason::inconclusive, .nodes = window_.route.stages[window_.to]};
+    shares.back().may_have_strayed = true;
+    shares.back().hidden_by = {.reason = Reason::inconclusive, .nodes = window_.route.stages[window_.to]};
   });
   return true;
 }

@@ -57,7 +57,8 @@ class Carriers {
   [[nodiscard]] const Blindness* missing_a_copy(const Group& group, const Sighting& sent) const;
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
-  bool split_multicast(const Group& group, Set left, Set came, std::list<Share>& shares);
+  void go_by_circuits();
+  bool doubt_copies_to_a_hub(const Group& group, Set left, std::list<Share>& shares);
   bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, SlotRange sent_in, Votes& votes) const;
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
@@ -67,8 +68,8 @@ class Carriers {
   ByNode<Set> carrier_of_;        // 0 for a probe that is on none of them.
   Set at_one_hub_ = 0;            // A site on the way may pass a packet from one of these to another.
   Set unmatched_ = 0;             // No far probe has their names.
+  Set changing_ = 0;              // Only their circuits lead them to a far probe.
   std::vector<Blindness> blind_;  // The near taps, by their own word.
-  std::map<FlowId, Set> joined_;  // For multicast: the carriers over which the receiver takes the group.
   std::vector<Blindness> missing_copies_;
   std::set<Address> copying_hosts_;  // Only if there are such spells.
   std::optional<Taps> taps_;

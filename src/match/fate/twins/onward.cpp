@@ -1,6 +1,5 @@
 #include "match/fate/twins/onward.h"
 
-#include "config/routes.h"
 #include "match/fate/spells.h"
 #include "match/input/affinity.h"
 
@@ -9,8 +8,31 @@ namespace {
 
 constexpr Stage handoffs = destination_handoffs;
 
-bool is_multicast(const Window& window, const Group& group) {
-  return config::is_multicast({window.route.track->flow(group.flow).dst, 128});
+bool is_multicast(const Window& window, const Group& group) { return match::is_multicast(window.route, group.flow); }
+
+NodeSet nodes_of(std::span<const Sighting> sightings) {
+  NodeSet nodes = 0;
+  for (const Sighting& seen : sightings) nodes |= only(seen.node);
+  return nodes;
+}
+
+/// A tree has one branch to each entry. `wan` reads no hub's records, so of the copies that may lead there it takes the
+/// one that fits best, with the other taps of that circuit.
+NodeSet one_copy_for_each(const Route& route, GroupWays& ways, FlowId flow, NodeSet entries, Passed passed) {
+  NodeSet chosen = 0;
+  for_each_node(entries, [&](Node entry) {
+    const NodeSet way = ways.way(flow, only(entry), {only(entry), passed.went}, false);
+    if (way == 0 || way == ~NodeSet{0}) return;
+    const auto fit = [&](Node exit) { return std::pair(affinity(route, exit, entry), !chosen.contains(exit)); };
+    Node best = first_of(way & passed.went);
+    for_each_node(way & passed.went, [&](Node exit) { best = fit(exit) > fit(best) ? exit : best; });
+    const config::Probe& model = *route.taps[best].probe;
+    for_each_node(passed.went, [&](Node exit) {
+      const config::Probe& probe = *route.taps[exit].probe;
+      chosen |= probe.carrier == model.carrier && probe.circuit == model.circuit ? only(exit) : 0;
+    });
+  });
+  return chosen;
 }
 
 struct Seers {
@@ -32,21 +54,6 @@ Seers seers_of(const Window& window, const Group& group) {
     seers.all |= only(seen.node);
   }
   return seers;
-}
-
-/// Whether the file lets the route's destination pass the group on to some other receiver.
-bool may_pass_on(const Route& route, FlowId flow) {
-  const config::SiteId source = route.taps[first_of(route.departures())].probe->site;
-  const config::SiteId hub = route.taps[first_of(route.arrivals())].probe->site;
-  const auto lies_beyond = [&](config::SiteId receiver) {
-    return receiver != source &&
-           std::ranges::count(config::sites_on_the_way(*route.network, config::Lane::between(source, receiver)), hub) >
-               0;
-  };
-  const auto has_it = [&](const Prefix& groups) { return groups.contains(route.track->flow(flow).dst); };
-  return std::ranges::any_of(route.network->multicast, [&](const config::Multicast& table) {
-    return std::ranges::any_of(table.groups, has_it) && std::ranges::any_of(table.receivers, lies_beyond);
-  });
 }
 
 /// A blind hand-off by which a packet may have come, so that those that saw it were its way out.
@@ -110,6 +117,8 @@ class SourceCarriers {
 
 }  // namespace
 
+NodeSet first_to_see(const Window& window, const Group& group) { return seers_of(window, group).first; }
+
 bool OnwardCopies::ends_at_a_hub(const Window& window) {
   const Route& route = window.route;
   if (route.network->multicast.empty() || (window.from != handoffs && window.to != handoffs)) return false;
@@ -121,19 +130,46 @@ bool OnwardCopies::ends_at_a_hub(const Window& window) {
   return *ends_at_a_hub_;
 }
 
-const Group* OnwardCopies::leave_out(const Window& window, const Group& group) {
-  if (!ends_at_a_hub(window) || !is_multicast(window, group)) return &group;
-  const Seers seers = seers_of(window, group);
-  if (seers.first == seers.all) return &group;
+const Group* OnwardCopies::with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes) {
+  if ((nodes_of(group.within(stage, window.slots)) & ~nodes) == 0) return &group;
   auto& [trimmed, crowd] = trimmed_.emplace_back(group, Crowd());
-  std::ranges::copy_if(group.within(handoffs, window.deep_slots()), std::back_inserter(crowd),
-                       [&](const Sighting& seen) { return seers.first.contains(seen.node); });
-  trimmed.cells[handoffs].crowd = &crowd;
+  std::ranges::copy_if(group.within(stage, window.deep_slots()), std::back_inserter(crowd),
+                       [&](const Sighting& seen) { return nodes.contains(seen.node); });
+  trimmed.cells[stage].crowd = &crowd;
   return &trimmed;
+}
+
+const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
+  if (!is_multicast(window, whole)) return &whole;
+  const Route& route = window.route;
+  const Group* group = ends_at_a_hub(window) ? with_only(window, whole, handoffs, first_to_see(window, whole)) : &whole;
+  if (window.from != source_handoffs || is_single(route.departures())) return group;
+
+  Passed passed{.went = nodes_of(group->within(window.from, window.slots))};
+  const bool is_wan = window.segment == Segment::wan;
+  if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
+  passed.came = nodes_of(group->within(route.arrival_stage(), window.slots));
+  if (passed.came != 0 && is_single(passed.went)) return group;
+  if (!group_ways_) group_ways_.emplace(route, window);
+  const NodeSet shown = ways_in(window, group->flow).value_or(0);
+  NodeSet entries = group_ways_->entries(group->flow, passed);
+  if (shown != 0) entries = passed.came | ((shown & entries) != 0 ? shown & entries : shown);
+  NodeSet owed = group_ways_->way(group->flow, entries, passed, false) & passed.went;
+  // The receiver lacks it all the same, which `end_to_end` must show.
+  if (owed == 0) return is_wan ? nullptr : group;
+  if (route.on_the_way != 0 && !is_single(owed) &&
+      std::ssize(group->within(route.arrival_stage(), window.slots)) <= size_of(entries)) {
+    if (const NodeSet chosen = one_copy_for_each(route, *group_ways_, group->flow, entries, passed)) owed = chosen;
+  }
+  group = with_only(window, *group, window.from, owed);
+  return group->within(window.from, window.own_slots).empty() ? nullptr : group;
 }
 
 std::optional<NodeSet> OnwardCopies::ways_in(const Window& window, FlowId flow) {
   if (!ends_at_a_hub(window)) return std::nullopt;
+  const auto [passes_on, is_new] = passes_on_.try_emplace(flow);
+  if (is_new) passes_on->second = may_pass_on(window.route, flow);
+  if (!passes_on->second) return std::nullopt;
   if (ways_.empty()) {
     for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
       for (const Group* group : block.groups) {

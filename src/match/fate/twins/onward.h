@@ -1,18 +1,25 @@
-// A hub that receives a multicast group may also send it on, so a second hand-off sees each packet. That sighting is
-// on its way out, as its lower hop limit shows. It is no copy, and no arrival by that hand-off's carrier.
+// A multicast packet's sightings at a path's ends that are of copies for other receivers.
+//
+// The source may send such copies by its other hand-offs. And a hub that receives a group may also send it on, so a
+// second hand-off sees each packet. That sighting is on its way out, as its lower hop limit shows. It is no copy, and
+// no arrival by that hand-off's carrier.
 #pragma once
 
 #include <list>
 #include <set>
 
 #include "match/fate/packet.h"
+#include "match/ways/group_ways.h"
 
 namespace sojourn::match {
 
+/// The destination's hand-offs that saw the packet with the highest hop limit.
+[[nodiscard]] NodeSet first_to_see(const Window& window, const Group& group);
+
 class OnwardCopies {
  public:
-  /// The group, or one without those sightings that lasts as long as this.
-  [[nodiscard]] const Group* leave_out(const Window& window, const Group& group);
+  /// The group, or one without those sightings that lasts as long as this. Null if no copy of the second is left.
+  [[nodiscard]] const Group* leave_out(Window& window, const Group& whole);
   /// The hand-offs by which the window shows this multicast flow to come. Nothing unless the destination is a hub.
   [[nodiscard]] std::optional<NodeSet> ways_in(const Window& window, FlowId flow);
   /// Whether the hand-off that brought some packet missed it, so that only its way out was seen.
@@ -27,10 +34,13 @@ class OnwardCopies {
     NodeSet out = 0;
   };
 
+  const Group* with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes);
   void find_halves(const Window& window);
   bool ends_at_a_hub(const Window& window);
 
   std::optional<bool> ends_at_a_hub_;
+  std::optional<GroupWays> group_ways_;
+  std::map<FlowId, bool> passes_on_;
   std::map<FlowId, Ways> ways_;
   std::set<const Sighting*> lone_;
   std::set<const Sighting*> halves_;             // Goings whose comings were missed at the same probe.

@@ -1,0 +1,13 @@
+# hubs-3: After the last receiver leaves, `egress` loses every packet
+
+State: fixed.
+
+Found by a model tester. 7,572 of 7,572 were lost.
+
+**Cause.** Leaves were not read for segments inside the source.
+
+**Fix.** A leave excuses every segment. The emulator's checker had the same mistake, and now allows `left_group` in `egress` near a true leave.
+
+**Test.** `test_the_last_receivers_leave_is_no_loss_inside_the_source`.
+
+**Cost.** A second in which `egress` misses a group's packet waits for the receiver's probes.

@@ -1,0 +1,42 @@
+# A receiver's way through a multicast tree
+
+## The problem
+
+Model testers found some 25 wrong answers with hubs, circuits and multicast in 0.7.0, such as [hubs-11](bugs/hubs-11.md) and [hubs-23](bugs/hubs-23.md). Most had one cause.
+The code guessed a receiver's branch from the packets that arrived in the window, and after 3 s of outage there are none.
+
+The project's checks missed them because the emulator shares that model. Its groups leave by one carrier for all receivers, and pass one hub at most, and it has no PIM.
+`tests/system/random_ways.py` draws a graph of circuits and a tree over it instead.
+
+## The design
+
+| Rule | Where |
+|---|---|
+| Each tap at a receiver or a hub remembers, for each group and source site, the last leave, join and arrival, with its hop limit | `probe/seal/group_memory`, `match/ways/signs` |
+| A path counts only the sightings on a chain of circuits or carriers from the source to a hand-off that takes the group | `match/ways/group_ways` |
+| A step loses a packet only if every dead end is one carrier's or one hub's. A dead end is a last sighting from which the packet could still have arrived. | `match/legs/branches`, called by `StepBook::add_steps` |
+| Copies that leave together by circuits that cannot meet are packets of their own | `strands_of` in `match/circuits` |
+
+The new signs are further entries in `Header::memberships`, under tags of their own, and use only the room that the groups leave, or one entry.
+New fields were the other choice. They would have had no effect until the level was raised, and would have changed the files in which a probe keeps its leaves.
+The price is a hash of 24 bits. Batches with no such entries, as from 0.7.0, are read by group.
+
+## What failed
+
+- **Signs by group alone.** Two sites that send to one group by different ways gave false loss with no fault.
+- **A gate that ignored the packets around the missing one.** It left 218 of 339 losses unknown on a leg of `multicast-through-a-hub`, and failed at least 5 of the first 40 `routes` seeds. Sites that arriving packets did not pass are now no dead ends, nor is a leg that was seen to deliver the packet.
+- **Taking any hub that passes the group on for the place of the loss.** It may do so only for another receiver (seeds 219 and 223). Its way out must lead to this one.
+- **Owing a copy to a hand-off from the second in which it joins.** That counted another receiver's copies (seed 264).
+- **Leaving out every missing packet that is off the way.** That would hide loss where two carriers meet, the file is wrong, or no tap saw a join. `GroupWays::is_for_others` lists what must hold first.
+
+## What is left
+
+- **Unsampled packets and counts do not use the way** (hubs-8, hubs-12, chaos-13). A witness needs to bear its group, so that `follow_unsampled` can find its way and its leave. A count that cannot be split should be null.
+- **A hub that sends a group on under a NAT's address** still has false loss in `ingress` (chaos-14). Its signs now say which hand-off is the way out.
+- **A low TTL** still hides an outage (public-4). `Signs::hop_limit` has the fact, and `loss/expired.cpp` does not read it.
+- **Several copies at one source tap** are timed from the first (public-3).
+- **Leaves excuse by group, not by source** (B23, guards-2). The signs by source choose only the way, and are not kept across a restart.
+- **The old guesses remain** in `legs/journey.cpp`, `legs/feeders.cpp`, `follow_past_a_receiver` and `twins/onward.cpp`. They now see only the sightings on the way, and the gate checks their losses. `follow_copies` goes round the gate.
+- **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
+- **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.
+- **The generator** lacks copies on two carriers, loops, NAT and tunnels, low TTL, sampling, thin or many groups, faults over 210 s, and late, blind or restarted probes. It checks rows and warnings, but not reports, incidents or the order of batches, and it compares no two networks.

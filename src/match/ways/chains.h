@@ -1,0 +1,25 @@
+// The chains of hand-offs by which the network file lets a packet go from a path's source to its destination.
+#pragma once
+
+#include "match/input/route.h"
+
+namespace sojourn::match {
+
+[[nodiscard]] bool is_multicast(const Route& route, FlowId flow);
+
+/// Whether the file lets the route's destination pass the flow's group on to some other receiver.
+[[nodiscard]] bool may_pass_on(const Route& route, FlowId flow);
+/// Whether the flow's group has a receiver that is neither end of the route.
+[[nodiscard]] bool has_other_receivers(const Route& route, FlowId flow);
+
+/// A stage's probes, with those of idle circuits that the path could use.
+[[nodiscard]] NodeSet with_standbys(const Route& route, Stage stage);
+
+/// The source's and the hubs' hand-offs from which a packet can come to one of `entries`: by circuit or by carrier. If
+/// an entry has none such, two carriers must meet on the way, and any may feed it.
+[[nodiscard]] NodeSet feeders_of(const Route& route, NodeSet entries);
+
+/// The destination's hand-offs on a circuit that leads from `exit` to no other site.
+[[nodiscard]] NodeSet sole_ends_of(const Route& route, Node exit);
+
+}  // namespace sojourn::match

@@ -1,0 +1,177 @@
+#include "match/ways/group_ways.h"
+
+#include "batch/multicast.h"
+#include "match/input/affinity.h"
+#include "match/ways/signs.h"
+
+namespace sojourn::match {
+namespace {
+
+using SignsByTap = std::map<Node, Signs>;
+
+NodeSet preferring(NodeSet nodes, NodeSet better) { return (nodes & better) != 0 ? nodes & better : nodes; }
+
+NodeSet taps_where(const SignsByTap& by_tap, NodeSet among, const auto& holds) {
+  NodeSet taps = 0;
+  for_each_node(among, [&](Node tap) { taps |= holds(by_tap.at(tap)) ? only(tap) : 0; });
+  return taps;
+}
+
+/// Those for which no other of them is a `better(other, own)`.
+NodeSet unbeaten(const SignsByTap& by_tap, NodeSet among, const auto& better) {
+  return taps_where(by_tap, among, [&](const Signs& own) {
+    return taps_where(by_tap, among, [&](const Signs& other) { return better(other, own); }) == 0;
+  });
+}
+
+/// Whether a hub had the group from the first tap for as long as it sent it on by the second.
+bool feeds(const Signs& in, const Signs& out) {
+  return out.hop_limit != 0 && in.hop_limit > out.hop_limit &&
+         in.last_arrival() + in_micros(batch::life_of_a_hop_limit) >= out.last_arrival();
+}
+
+bool outlives(const Signs& one, const Signs& other) { return one.last_wanted() > other.last_wanted() + life_of_a_join; }
+
+}  // namespace
+
+const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
+  const Address& group = route_->track->flow(flow).dst;
+  const auto [known, is_new] = takers_.try_emplace({group, taps});
+  Takers& takers = known->second;
+  if (!is_new) return takers;
+  window_->require(taps, window_->slots);
+  const Time now = time_of(window_->own_slots.end);
+  const config::SiteId source = route_->taps[first_of(route_->departures())].probe->site;
+  SignsByTap by_tap;
+  takers.is_sure = true;
+  for_each_node(taps, [&](Node tap) {
+    by_tap[tap] = signs_of_channel(*window_, group, source, tap);
+    takers.is_sure &= lists_every_channel(*window_, tap);
+  });
+  const auto wanted_since = [&](Time since) {
+    return taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_wanted() > since; });
+  };
+  NodeSet took = wanted_since(takers.is_sure ? 0 : now - life_of_a_join);
+  if (took == 0) {
+    takers.is_sure = false;
+    for (auto& [tap, signs] : by_tap) signs = signs_of_group(*window_, group, only(tap));
+    took = wanted_since(0);
+  }
+  NodeSet take = taps_where(by_tap, took, [&](const Signs& signs) { return !signs.had_left(now, window_->slack); });
+  if (take == 0 && takers.is_sure) take = took;
+  if ((taps & route_->on_the_way) != 0 || may_pass_on(*route_, flow)) take = unbeaten(by_tap, take, feeds);
+  takers.taps = unbeaten(by_tap, take, outlives);
+  takers.newcomers = taps_where(by_tap, takers.taps, [&](const Signs& signs) {
+    const Time begin = time_of(window_->own_slots.begin);
+    const bool has_come = !signs.arrivals.empty() && std::ranges::min(signs.arrivals) <= begin;
+    return has_come ? signs.had_left(begin, window_->slack)
+                    : !signs.joins.empty() && !signs.had_joined(begin, window_->slack);
+  });
+  takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
+  return takers;
+}
+
+/// An idle circuit's tap matters only once the group has stopped, so scattered loss does not wait for it.
+const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missing) {
+  const Takers& in_use = takers_among(flow, route_->arrivals());
+  return !is_missing || in_use.goes_on ? in_use : takers_among(flow, with_standbys(*route_, route_->arrival_stage()));
+}
+
+NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub) {
+  const Takers& takers = takers_among(flow, hub);
+  return takers.is_sure ? takers.taps : hub;
+}
+
+NodeSet GroupWays::entries(FlowId flow, Passed passed) {
+  const NodeSet came = passed.came & route_->arrivals();
+  const Takers& takers = receivers_takers(flow, came == 0);
+  if (came != 0) return came | (takers.taps & ~takers.newcomers);
+  NodeSet entries = takers.taps;
+  // What entered a circuit to this receiver alone was for it, even if no tap saw the join.
+  for_each_node(passed.went, [&](Node exit) {
+    const auto [known, is_new] = sole_ends_.try_emplace(exit, 0);
+    if (is_new) known->second = sole_ends_of(*route_, exit);
+    entries |= known->second;
+  });
+  return entries != 0 ? entries : route_->arrivals();
+}
+
+NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs) {
+  NodeSet way = 0;
+  NodeSet hubs = 0;
+  while (entries != 0) {
+    const Node entry = first_of(entries);
+    entries &= ~only(entry);
+    const auto [feeders, is_new] = feeders_.try_emplace(entry, 0);
+    if (is_new) feeders->second = feeders_of(*route_, only(entry));
+    const NodeSet exits = preferring(feeders->second, passed.came.contains(entry) ? passed.went : 0);
+    way |= only(entry) | exits;
+    for_each_node(exits & route_->on_the_way, [&](Node exit) {
+      const NodeSet hub = route_->taps[exit].site & route_->on_the_way & ~hubs;
+      hubs |= hub;
+      if ((hub & passed.came) != 0) {
+        entries |= hub & passed.came;
+      } else if (hub != 0) {
+        entries |= reads_hubs ? entries_of_hub(flow, hub) : hub;
+      }
+    });
+  }
+  return way;
+}
+
+NodeSet GroupWays::way(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs) {
+  const NodeSet left = passed.went & route_->departures();
+  NodeSet way = reads_hubs ? chains_to(flow, entries, passed, true) : 0;
+  if ((way & left) == 0) way = chains_to(flow, entries, {}, false);
+  if ((way & left) != 0) return way;
+  return (passed.came & route_->arrivals()) == 0 && is_for_others(flow, left, way) ? 0 : ~NodeSet{0};
+}
+
+/// For a missing packet that left by no hand-off of the way. To leave it out wrongly would hide its loss.
+bool GroupWays::is_for_others(FlowId flow, NodeSet left, NodeSet way) {
+  if (!receivers_takers(flow, true).is_sure || !has_other_receivers(*route_, flow)) return false;
+  // A carrier that has no hand-off of its own further on may hand the packet to another.
+  const NodeSet ahead = route_->on_the_way | with_standbys(*route_, route_->arrival_stage());
+  bool may_be_handed_on = false;
+  for_each_node(left, [&](Node exit) {
+    may_be_handed_on |= (route_->taps[exit].partners & way) != 0 && best_affinity(*route_, only(exit), ahead) < 0;
+  });
+  if (may_be_handed_on) return false;
+  // And the network file may be wrong.
+  if (!proven_exits_) {
+    proven_exits_.emplace();
+    for (const Block& block : route_->track->blocks(route_->arrival_stage(), window_->slots)) {
+      for (const Group* group : block.groups) {
+        const auto sent = group->within(route_->departure_stage(), window_->slots);
+        NodeSet exits = 0;
+        for (const Sighting& seen : sent) exits |= only(seen.node);
+        if (exits != 0) (*proven_exits_)[group->flow].insert(exits);
+      }
+    }
+  }
+  return !(*proven_exits_)[flow].contains(left);
+}
+
+Passed GroupWays::dead_ends_before(FlowId flow, NodeSet entries, Passed passed) {
+  Passed ends;
+  NodeSet unreached = 0;
+  while (entries != 0) {
+    const NodeSet exits = feeders_of(*route_, std::exchange(entries, 0));
+    ends.went |= exits & passed.went;
+    for_each_node(exits & route_->on_the_way, [&](Node exit) {
+      const NodeSet hub = route_->taps[exit].site & route_->on_the_way;
+      if ((hub & exits & passed.went) == 0) ends.came |= hub & passed.came;
+      if ((hub & (passed.came | unreached)) != 0) return;
+      unreached |= hub;
+      entries |= entries_of_hub(flow, hub);
+    });
+  }
+  return ends;
+}
+
+Passed GroupWays::dead_ends(FlowId flow, Passed passed) {
+  const Passed ends = dead_ends_before(flow, entries(flow, passed), passed);
+  return (ends.came | ends.went) != 0 ? ends : dead_ends_before(flow, route_->arrivals(), passed);
+}
+
+}  // namespace sojourn::match

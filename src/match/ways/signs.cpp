@@ -1,0 +1,111 @@
+#include "match/ways/signs.h"
+
+#include "batch/multicast.h"
+
+namespace sojourn::match {
+namespace {
+
+using packet::GroupSign;
+
+/// A join must travel towards the source before the group comes back.
+constexpr Time time_to_join = 1'000'000;
+/// A leave acts on packets that are already on their way, but by no more than a path's usual delay.
+constexpr Time longest_lead = 1'000'000;
+
+Time latest(const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); }
+
+/// Adds the entries whose tags are wanted. Gives the tag of the last one that has an arrival, or 0.
+uint32_t add_signs(const Window& window, Node tap, const auto& is_wanted, Signs& signs) {
+  constexpr uint64_t oldest_ms = uint64_t{1} << 40;
+  uint32_t last_tag = 0;
+  Slot heard_until = window.slots.begin;
+  for (const Held& held : window.route.taps[tap].holdings->batches(window.slots)) {
+    const Slot away_from = std::exchange(heard_until, held.slot + 1);
+    for (const batch::Membership& entry : held.header->memberships) {
+      if (!is_wanted(entry.group, held.slot)) continue;
+      const auto add = [&](GroupSign::Kind kind, std::vector<Time>& times) {
+        const auto age = static_cast<Time>(std::min(entry.ages_ms[kind], oldest_ms)) * 1000;
+        if (age > 0) times.push_back(time_of(held.slot + 1) - age);
+        return age > 0;
+      };
+      add(GroupSign::joined, signs.joins);
+      if (add(GroupSign::arrived, signs.arrivals)) last_tag = entry.group;
+      // A probe dates the leaves that it remembers to its restart, though they stood while it was away.
+      if (add(GroupSign::left, signs.leaves) && away_from < held.slot)
+        signs.leaves.push_back(std::min(signs.leaves.back(), time_of(away_from)));
+    }
+  }
+  return last_tag;
+}
+
+}  // namespace
+
+Time Signs::last_arrival() const { return latest(arrivals); }
+
+Time Signs::last_wanted() const { return std::max(latest(joins), latest(arrivals)); }
+
+bool Signs::had_left(Time sent, Time slack) const {
+  const Time lead = longest_lead + slack;
+  return std::ranges::any_of(leaves, [&](Time left) {
+    const auto joined_within = [&](Time until) {
+      return std::ranges::any_of(joins, [&](Time joined) { return left < joined && joined <= until; });
+    };
+    // An arrival that no join brought back shows that the group never stopped.
+    const auto goes_on = [&](Time arrived) {
+      return arrived > left + in_micros(batch::time_to_leave) && (arrived <= sent || !joined_within(arrived + lead));
+    };
+    return left <= sent + lead && !joined_within(sent - time_to_join - slack) &&
+           std::ranges::none_of(arrivals, goes_on);
+  });
+}
+
+bool Signs::had_joined(Time sent, Time slack) const {
+  const auto stands = [&](Time joined) {
+    return joined <= sent - time_to_join - slack && sent < joined + life_of_a_join;
+  };
+  return std::ranges::any_of(joins, stands) && !had_left(sent, slack);
+}
+
+Signs signs_of_group(const Window& window, const Address& group, NodeSet taps, NodeSet arrivals_at) {
+  const uint32_t own = batch::group_tag(group);
+  Signs signs;
+  const auto read = [&](Node tap) {
+    // Tag 0 stands only for groups that have no entry of their own.
+    Slot last_listed = earliest_slot;
+    for (const Held& held : window.route.taps[tap].holdings->batches(window.slots)) {
+      if (std::ranges::count(held.header->memberships, own, &batch::Membership::group) > 0) last_listed = held.slot;
+    }
+    add_signs(
+        window, tap, [&](uint32_t tag, Slot slot) { return tag == own || (tag == 0 && slot > last_listed); }, signs);
+  };
+  for_each_node(taps & ~arrivals_at, read);
+  signs.arrivals.clear();
+  for_each_node(taps & arrivals_at, read);
+  return signs;
+}
+
+Signs signs_of_channel(const Window& window, const Address& group, config::SiteId source, Node tap) {
+  const std::array wanted{batch::channel_tag(group, source), batch::channel_tag(group, 0)};
+  const auto is_wanted = [&](uint32_t tag, Slot) {
+    return std::ranges::count(wanted, tag & ~batch::hop_limit_bits) > 0;
+  };
+  Signs signs;
+  const uint32_t last_tag = add_signs(window, tap, is_wanted, signs);
+  signs.hop_limit = static_cast<uint8_t>(last_tag & batch::hop_limit_bits);
+  return signs;
+}
+
+bool lists_every_channel(const Window& window, Node tap) {
+  const std::span<const Held> batches = window.route.taps[tap].holdings->batches(window.slots);
+  if (batches.empty()) return false;
+  const std::vector<batch::Membership>& first = batches.front().header->memberships;
+  // Channels come last. Once one has had a second turn, all have had theirs.
+  const auto is_that_one = [&](const batch::Membership& entry) {
+    return ((entry.group ^ first.back().group) & ~batch::hop_limit_bits) == 0;
+  };
+  return first.empty() || std::ranges::any_of(batches.subspan(1), [&](const Held& held) {
+           return std::ranges::any_of(held.header->memberships, is_that_one);
+         });
+}
+
+}  // namespace sojourn::match

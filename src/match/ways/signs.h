@@ -1,0 +1,39 @@
+// Reads what taps remember of a multicast group: its last leave, join and arrival (batch::Membership).
+//
+// The verdict must have required every tap that it names here.
+#pragma once
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+/// PIM forgets a join that is not repeated for this long.
+inline constexpr Time life_of_a_join = 210'000'000;
+
+/// Times are on the axis.
+struct Signs {
+  std::vector<Time> leaves;
+  std::vector<Time> joins;
+  std::vector<Time> arrivals;
+  uint8_t hop_limit = 0;  ///< Of a channel's last arrival, or else 0.
+
+  /// 0 for never.
+  [[nodiscard]] Time last_arrival() const;
+  [[nodiscard]] Time last_wanted() const;
+  /// Whether a leave applies to a packet that was sent then.
+  [[nodiscard]] bool had_left(Time sent, Time slack) const;
+  /// Whether a join does.
+  [[nodiscard]] bool had_joined(Time sent, Time slack) const;
+};
+
+/// Those of all its sources together. Arrivals count only at the taps of `arrivals_at`.
+[[nodiscard]] Signs signs_of_group(const Window& window, const Address& group, NodeSet taps,
+                                   NodeSet arrivals_at = ~NodeSet{0});
+
+/// A channel is what one site sends to a group. Messages about all sources count for each.
+[[nodiscard]] Signs signs_of_channel(const Window& window, const Address& group, config::SiteId source, Node tap);
+
+/// Channels take turns where a batch has no room for all. Unless this holds, one that has no sign may yet be wanted.
+[[nodiscard]] bool lists_every_channel(const Window& window, Node tap);
+
+}  // namespace sojourn::match

@@ -1,0 +1,150 @@
+"""A loss is on the leg, carrier or hub that dropped the packet, or on none."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+from random_ways import FAILS, GROUP, MENDS, Graph, counts_of, outcome_of
+
+# The later ones each showed a fault that the first twelve do not.
+CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506]
+
+
+def graph_of(taps, receivers="", **via):
+    """A tap is written NAME, or NAME:CIRCUIT. Site a is the source."""
+    circuits = dict(tap.partition(":")[::2] for tap in taps.split())
+    sites = sorted({tap[0] for tap in circuits})
+    return Graph({site: list(via.get(site, "")) for site in sites}, circuits, list(receivers or "b"))
+
+
+def send(graph, usual, faulty, to=GROUP, until=MENDS):
+    """Branches are parted by commas. Gives how many packets took the faulty ones."""
+    taken = Counter()
+
+    def branches_at(second):
+        branches = faulty if FAILS < second < until else usual
+        taken[branches] += 1
+        return [branch.split() for branch in branches.split(",")]
+
+    graph.flow("a", to, 30, branches_at)
+    return taken[faulty]
+
+
+def counts(rows, name, to="b"):
+    """By segment and first probe."""
+    total = Counter()
+    for row in rows:
+        total[row["segment"], row["from"]] += counts_of(row)[name] * (row["dst_site"] == to)
+    return dict(+total)
+
+
+@pytest.mark.parametrize("seed", CHECKED_SEEDS)
+def test_a_random_network_has_no_wrong_row(seed):
+    outcome = outcome_of(seed)
+    assert outcome.faults == {}, outcome.story
+
+
+def test_a_copy_for_another_receiver_is_not_lost_when_the_receivers_own_stops():
+    graph = graph_of("a-edge a-red a-blue b-red b-blue c-blue", "bc")
+    stopped = send(graph, "a-edge a-red b-red, a-edge a-blue c-blue", "a-edge a-blue c-blue")
+    assert counts(graph.analyze()[0], "lost") == {("end_to_end", "a-edge"): stopped}
+
+
+@pytest.mark.parametrize(
+    "taps, receivers, usual",
+    [
+        ("a-red a-blue b-red b-blue", "b", "a-red b-red"),
+        ("a-red:1 a-blue:2 b-red:1 b-blue:2 c-red:1", "bc", "a-red b-red"),
+        ("a-red a-blue b-red c-blue", "bc", "a-blue b-red"),
+    ],
+    ids=["the-only-receiver", "its-own-circuit", "carriers-meet"],
+)
+def test_a_copy_that_may_be_the_receivers_is_lost_though_no_tap_saw_it_joined(taps, receivers, usual):
+    graph = graph_of(taps, receivers)
+    dropped = send(graph, usual, "a-blue")
+    assert counts(graph.analyze()[0], "lost")["wan", "a-blue"] == dropped
+
+
+@pytest.mark.parametrize("last_leg, transit", [("h-blue b-blue", "lost"), ("h-red b-red", None)])
+def test_a_carrier_does_not_lose_what_a_hub_may_have_dropped(last_leg, transit):
+    graph = graph_of("a-red h-red h-blue b-red b-blue", b="h")
+    dropped = send(graph, f"a-red h-red {last_leg}", "a-red h-red")
+    lost = counts(graph.analyze()[0], "lost")
+    assert lost["wan", "a-red"] == dropped and ("leg", "a-red") not in lost
+    assert not transit or lost["transit", "h-red"] == dropped
+
+
+@pytest.mark.parametrize("is_multicast", [False, True])
+def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast):
+    graph = graph_of("a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4", b="gh")
+    blue = "a-blue h-blue1 h-blue2 b-blue"
+    to = GROUP if is_multicast else graph.host("b")
+    dropped = send(graph, f"a-red g-red1 g-red2 b-red, {blue}", f"a-red, {blue}", to)
+    # Traffic on each circuit alone shows that the source's taps do not see each other's frames.
+    for back in ("b-red g-red2 g-red1 a-red", "b-blue h-blue2 h-blue1 a-blue"):
+        graph.flow("b", graph.host("a"), 30, lambda _: [back.split()])
+    rows, _ = graph.analyze()
+    assert counts(rows, "lost") == {("wan", "a-red"): dropped, ("leg", "a-red"): dropped}
+    assert counts(rows, "tap_missed_packets") == {}
+
+
+def test_a_packet_that_a_hub_sends_back_is_lost_on_the_circuit_that_it_then_takes():
+    graph = graph_of("a-edge a-red:1 h-red:1 h-blue:2 b-blue:2 a-green:3 b-green:3", a="h")
+    detour = "a-edge a-red h-red h-red a-red a-green"
+    dropped = send(graph, f"{detour} b-green", detour, graph.host("b"), until=FAILS + 0.5)
+    rows, warnings = graph.analyze()
+    assert {key: lost for key, lost in counts(rows, "lost").items() if key[0] == "leg"} == {("leg", "a-green"): dropped}
+    assert "though their circuits" not in warnings
+
+
+def test_the_last_receivers_leave_is_no_loss_inside_the_source():
+    graph = graph_of("a-edge a-red b-red b-edge")
+    unwanted = send(graph, "a-edge a-red b-red b-edge", "a-edge", until=99)
+    graph.hosts_leave(FAILS - 1, "b")
+    rows, _ = graph.analyze()
+    assert counts(rows, "lost") == {}
+    assert counts(rows, "left_group")["egress", "a-edge"] == unwanted
+
+
+def test_many_other_groups_leaves_hide_no_outage():
+    graph = graph_of("a-red b-red b-edge")
+    dropped = send(graph, "a-red b-red b-edge", "a-red", until=99)
+    for number in range(800):
+        graph.hosts_leave(FAILS - 1, "b", f"239.1.{100 + number // 250}.{number % 250}")
+    assert counts(graph.analyze()[0], "lost")["wan", "a-red"] == dropped
+
+
+def test_a_prune_stands_once_its_circuit_is_idle():
+    graph = graph_of("a-edge a-red:1 a-blue:2 b-red:1 b-blue:2 c-red:1", "bc")
+    send(graph, "a-edge a-blue b-blue, a-edge a-red c-red", "a-edge a-red c-red", until=99)
+    graph.router_says(FAILS, ["b-blue"], "a", joins=False)
+    assert counts(graph.analyze()[0], "lost") == {}
+
+
+def test_a_routers_join_does_not_end_the_hosts_leave():
+    graph = graph_of("a-red b-red b-edge")
+    unwanted = send(graph, "a-red b-red b-edge", "a-red b-red", until=99)
+    graph.hosts_leave(FAILS - 1, "b")
+    graph.router_says(FAILS + 2, ["b-red"], "a", joins=True)
+    rows, _ = graph.analyze()
+    assert counts(rows, "lost") == {}
+    assert counts(rows, "left_group")["ingress", "b-red"] == unwanted
+
+
+@pytest.mark.parametrize("carrier, flags", [("blue", 4), ("red", 5)], ids=["another-circuit", "the-shared-tree"])
+def test_a_prune_elsewhere_does_not_undo_a_join(carrier, flags):
+    graph = graph_of("a-red a-blue b-red b-blue")
+    dropped = send(graph, "a-red b-red", f"a-{carrier}", until=99)
+    graph.router_says(FAILS - 2, [f"b-{carrier}"], "a", joins=True)
+    graph.router_says(FAILS - 1.9, ["b-red"], "a", joins=False, flags=flags)
+    assert counts(graph.analyze()[0], "lost")["wan", f"a-{carrier}"] == dropped
+
+
+def test_behind_a_nat_a_packet_that_reaches_the_hub_in_the_next_second_has_its_steps():
+    graph = graph_of("a-red h-red h-blue b-blue", b="h")
+    for tap in ("h-red", "h-blue", "b-blue"):
+        graph.taps[tap].rewrite = lambda packet: replace(packet, src="10.1.9.9")
+    for _ in range(10):
+        send(graph, "a-red h-red h-blue b-blue", "", graph.host("b"), until=0)
+    sent = counts(graph.analyze()[0], "sent")
+    assert sent["transit", "h-red"] == sent["leg", "h-blue"] == sent["wan", "a-red"]
