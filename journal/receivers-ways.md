@@ -21,6 +21,18 @@ The new signs are further entries in `Header::memberships`, under tags of their 
 New fields were the other choice. They would have had no effect until the level was raised, and would have changed the files in which a probe keeps its leaves.
 The price is a hash of 24 bits. Batches with no such entries, as from 0.7.0, are read by group.
 
+These are from `tests/system/random_ways.py 3000 400`, on seeds that the code was not tuned to:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Wrong networks, of 400 | 135 | 2 |
+| With false or misplaced loss | 78 | 2 |
+| Wrong, of 260 with named circuits | 105 | 0 |
+| Drops on their own step | 82.4% | 92.9% |
+| The same with named two-ended circuits | 79.9% | 99.5% |
+
+Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-offs on one carrier and stops sending on one, so 347 drops are on that carrier's leg. Seed 3001 has one loss too many on a leg.
+
 ## What failed
 
 - **Signs by group alone.** Two sites that send to one group by different ways gave false loss with no fault.
