@@ -12,6 +12,6 @@ Found by a model tester. With both ends cut off for 100 s, or replayed 50 s afte
 
 **Cost.** A hub's input stays on disk while both ends are away, as it did while one was.
 
-**Why the simulation missed it.** With hubs its cuts mostly lasted seconds, and hit one site at a time. And a rewrite must halve a segment, which takes a hub with much traffic of its own. The mode `waiting` has all three.
+**Why the simulation missed it.** With hubs its cuts mostly lasted seconds, and hit one site at a time. And a rewrite must halve a segment, which takes a hub with much traffic of its own. The mode `waiting` has all three. Without the fix, one of the test's three seeds fails.
 
 **Tests.** `Simulation.KeepsAHubsInputWhileBothEndsAreAway`, `Keeping.AHubsInputGoesOnceBothEndsOfAPathAreRetired`.

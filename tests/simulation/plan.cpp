@@ -237,7 +237,7 @@ Plan draw_wide(Dice& dice) {
 
 /// The wait outlasts the age at which collectors rewrite their input without the lanes that are final.
 Plan draw_waiting(Dice& dice) {
-  Plan plan{.mode = Mode::waiting, .founders = 6, .zones = 3, .armed = {Trouble::ends_away}};
+  Plan plan{.mode = Mode::waiting, .founders = dice.choose({3, 6}), .zones = 3, .armed = {Trouble::ends_away}};
   plan.armed.push_back(dice.choose({Trouble::empty_disk, Trouble::member_change, Trouble::network_change}));
   plan.mean_gap = 10s;
   plan.longest_spell = 8s;

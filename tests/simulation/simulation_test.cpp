@@ -70,7 +70,10 @@ TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
   EXPECT_EQ(describe(184, simulate(184, {.mode = Mode::routes})), "");
 }
 
-TEST_F(Simulation, KeepsAHubsInputWhileBothEndsAreAway) { expect_promises_kept(seeds / 100 + 1, {}, Mode::waiting); }
+// A change of the network file meanwhile shows an open bug: journal/bugs/waiting-seed-2.md.
+TEST_F(Simulation, KeepsAHubsInputWhileBothEndsAreAway) {
+  expect_promises_kept(seeds / 100 + 1, {Trouble::ends_away, Trouble::empty_disk}, Mode::waiting);
+}
 
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 

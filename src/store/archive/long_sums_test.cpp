@@ -234,18 +234,12 @@ TEST_F(UnpooledMinutes, StillGiveWayToTheCap) {
 }
 
 TEST_F(UnpooledMinutes, ExpireOverTheCapThoughTheyKeepToTheirShareOfIt) {
-  const size_t before = files_named(replica_, "minutes");
   const uint64_t packed = replica_.archive->stored_bytes();
-  add_second(midnight + 60 * hour, 60'000);
-  ASSERT_GT(replica_.archive->stored_bytes(), 3 * packed);
-  replica_.archive->set_watches(watching({}));
-  replica_.retention = {.disk_cap_bytes = replica_.archive->stored_bytes() - packed / 2};
+  add_second(midnight + 60 * hour, 60'000);  // It lies in an open page, which cannot expire.
+  ASSERT_GT(replica_.archive->stored_bytes(), 4 * packed);
+  replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() - packed;
   replica_.maintain();
-  ASSERT_EQ(files_named(replica_, "minutes"), before);
-  replica_.archive->set_watches(watching({{"voice", watched}}));
-  replica_.retention.flow_minutes = -1s;
-  settle(replica_);
-  EXPECT_LT(files_named(replica_, "minutes"), before);
+  EXPECT_TRUE(has_any(replica_.read(whole(RowKind::flow)).unavailable, {results::Omission::Kind::expired}));
 }
 
 TEST_F(UnpooledMinutes, ThatGaveWayLeaveNoShortSumAndAreNamed) {
