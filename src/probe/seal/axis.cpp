@@ -129,8 +129,10 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
 batch::Concord Axis::update_concord() {
   const bool is_fresh = collectors_.is_fresh(now_.steady);
   const bool is_lasting = collectors_.is_lasting();
-  const bool are_silent = is_lasting && !is_fresh;
-  differs_ = collectors_miss_ > tolerated_miss ? differs_ || is_lasting : differs_ && are_silent;
+  // In their silence, the error of their time grows until it covers any source. Only a source that moves is cleared.
+  const bool is_only_blurred =
+      is_lasting && !is_fresh && collectors_miss_ + collectors_.from_steady(now_.steady)->error > tolerated_miss;
+  differs_ = collectors_miss_ > tolerated_miss ? differs_ || is_lasting : differs_ && is_only_blurred;
   if (differs_) return batch::Concord::differs;
   return collectors_miss_ <= 0ns && (is_fresh || is_lasting) ? batch::Concord::agrees : batch::Concord::unknown;
 }

@@ -40,6 +40,12 @@ TEST_F(AxisTest, ADifferenceFromTheCollectorsStandsUntilTheyEndIt) {
   EXPECT_EQ(concord_after(1s, 0ms), Concord::agrees);
 }
 
+TEST_F(AxisTest, ASourceThatIsMendedDuringACutAgreesAgain) {
+  EXPECT_EQ(concord_after(6s, 400ms), Concord::differs);
+  for (const Nanos end = now_ + 70s; now_ < end;) pass_slot({now_, 400ms, 3us}, std::nullopt);
+  EXPECT_EQ(pass_slot({now_, 400ms, 3us}, std::nullopt).concord, Concord::agrees);
+}
+
 TEST_F(AxisTest, AnAgreementOutlastsACutToo) {
   EXPECT_EQ(concord_after(6s, 0ms), Concord::agrees);
   EXPECT_EQ(concord_after(20s, std::nullopt), Concord::agrees);
