@@ -26,8 +26,8 @@ constexpr Nanos answer_patience = 1500ms;
 Axis::Axis(const config::ClockSettings& settings, packet::CaptureKind capture)
     : settings_(settings),
       capture_(capture),
-      source_(settings),
-      file_lines_(settings),
+      source_(settings, capture == packet::CaptureKind::interface ? Holdover::Of::crystal : Holdover::Of::system_clock),
+      file_lines_(settings, Holdover::Of::system_clock),
       collectors_(settings.max_drift_ppm) {}
 
 void Axis::observe(HostTime now) {
@@ -123,6 +123,9 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
   clock.axis_assumed = clock.anchor ? disputed : is_assumed();
   if (clock.anchor && capture_ != packet::CaptureKind::file) clock.concord = update_concord();
+  // A looser source would also bear out collectors that a true one differs from.
+  if (clock.concord == batch::Concord::agrees && 2 * clock.anchor->error > tolerated_miss)
+    clock.concord = batch::Concord::unknown;
   if (!disputed) clock.axis_error += room;
 }
 

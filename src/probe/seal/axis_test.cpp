@@ -46,6 +46,20 @@ TEST_F(AxisTest, ASourceThatIsMendedDuringACutAgreesAgain) {
   EXPECT_EQ(pass_slot({now_, 400ms, 3us}, std::nullopt).concord, Concord::agrees);
 }
 
+TEST_F(AxisTest, ASourceTooLooseToTellConfirmsNothing) {
+  EXPECT_EQ(pass_slot({now_, 0ms, 500ms}, 400ms).concord, Concord::unknown);
+}
+
+TEST_F(AxisTest, AStepBetweenTwoLinesIsNotTakenForARate) {
+  SourceReading line{now_, 400us, 3us};
+  while (now_ < line.as_of + 8s) pass_slot(line, 0ms);
+  line = {now_, 0us, 3us};
+  while (now_ < line.as_of + 8s) pass_slot(line, 0ms);
+  const batch::ClockEvidence clock = pass_slot(line, 0ms);
+  ASSERT_TRUE(clock.anchor);
+  EXPECT_LE(std::chrono::abs(clock.anchor->offset_at_end), clock.anchor->error);
+}
+
 TEST_F(AxisTest, AnAgreementOutlastsACutToo) {
   EXPECT_EQ(concord_after(6s, 0ms), Concord::agrees);
   EXPECT_EQ(concord_after(20s, std::nullopt), Concord::agrees);
@@ -68,7 +82,7 @@ TEST_F(AxisTest, AClockFilesLineIsCarriedForwardFromItsOwnTime) {
     ASSERT_TRUE(clock.anchor) << axis_.problem();
     EXPECT_LE(std::chrono::abs(clock.anchor->offset_at_end - truth(now_)), clock.anchor->error) << slot;
     // The first lines show no rate yet.
-    EXPECT_TRUE(slot < 10 || clock.anchor->error < 100us) << slot;
+    EXPECT_TRUE(slot < 10 || now_ > line.as_of + 3s || clock.anchor->error < 100us) << slot;
   }
 }
 

@@ -16,7 +16,7 @@ constexpr Nanos fresh_for = 3s;
 
 void Holdover::reconfigure(const config::ClockSettings& settings) {
   if (settings == settings_) return;
-  if (settings.source != settings_.source || settings.path != settings_.path) *this = Holdover(settings);
+  if (settings.source != settings_.source || settings.path != settings_.path) *this = Holdover(settings, clock_);
   settings_ = settings;
   forget();
 }
@@ -73,8 +73,12 @@ void Holdover::measure_rate() {
 
 SourceReading Holdover::carried(const SourceReading& reading, Nanos to) const {
   const Nanos age = to - reading.as_of;
-  return {to, reading.offset + std::chrono::round<Nanos>(age * (rate_ppm_ * 1e-6)),
-          reading.error + drift_over(age, rate_error_ppm_)};
+  const Nanos moved = std::chrono::round<Nanos>(age * (rate_ppm_ * 1e-6));
+  // A file's lines may be seconds apart, so a step between two looks like a rate. The offset may then have stayed put.
+  const bool may_be_a_step = clock_ == Of::system_clock && settings_.source == config::ClockSource::file;
+  const Nanos doubted = may_be_a_step ? moved / 2 : 0ns;
+  return {to, reading.offset + moved - doubted,
+          reading.error + std::chrono::abs(doubted) + drift_over(age, rate_error_ppm_)};
 }
 
 std::optional<batch::Anchor> Holdover::anchor(Nanos start, Nanos end) const {

@@ -14,7 +14,11 @@ namespace sojourn::probe {
 /// itself for a minute.
 class Holdover {
  public:
-  explicit Holdover(config::ClockSettings settings) : settings_(std::move(settings)) {}
+  /// The clock that the readings describe.
+  enum class Of : uint8_t { crystal, system_clock };
+
+  explicit Holdover(config::ClockSettings settings, Of clock = Of::crystal)
+      : settings_(std::move(settings)), clock_(clock) {}
 
   /// Forgets the readings if the settings differ, since their errors were worked out under the old ones.
   void reconfigure(const config::ClockSettings& settings);
@@ -35,6 +39,7 @@ class Holdover {
   void measure_rate();
 
   config::ClockSettings settings_;
+  Of clock_;
   std::deque<SourceReading> readings_;
   double rate_ppm_ = 0;
   double rate_error_ppm_ = settings_.max_drift_ppm;
