@@ -82,7 +82,7 @@ TEST_F(AxisTest, AClockFilesLineIsCarriedForwardFromItsOwnTime) {
     ASSERT_TRUE(clock.anchor) << axis_.problem();
     EXPECT_LE(std::chrono::abs(clock.anchor->offset_at_end - truth(now_)), clock.anchor->error) << slot;
     // The first lines show no rate yet.
-    EXPECT_TRUE(slot < 10 || now_ > line.as_of + 3s || clock.anchor->error < 100us) << slot;
+    EXPECT_TRUE(slot < 16 || now_ > line.as_of + 3s || clock.anchor->error < 100us) << slot;
   }
 }
 

@@ -74,9 +74,8 @@ void Holdover::measure_rate() {
 SourceReading Holdover::carried(const SourceReading& reading, Nanos to) const {
   const Nanos age = to - reading.as_of;
   const Nanos moved = std::chrono::round<Nanos>(age * (rate_ppm_ * 1e-6));
-  // A file's lines may be seconds apart, so a step between two looks like a rate. The offset may then have stayed put.
-  const bool may_be_a_step = clock_ == Of::system_clock && settings_.source == config::ClockSource::file;
-  const Nanos doubted = may_be_a_step ? moved / 2 : 0ns;
+  // After a step, the offset has stayed put.
+  const Nanos doubted = may_step_unseen() ? moved / 2 : 0ns;
   return {to, reading.offset + moved - doubted,
           reading.error + std::chrono::abs(doubted) + drift_over(age, rate_error_ppm_)};
 }
@@ -87,7 +86,19 @@ std::optional<batch::Anchor> Holdover::anchor(Nanos start, Nanos end) const {
   const SourceReading& nearest = *std::ranges::min_element(readings_, {}, distance);
   const SourceReading first = carried(nearest, start);
   const SourceReading last = carried(nearest, end);
-  return batch::Anchor{first.offset, last.offset, std::max(first.error, last.error),
+  Nanos error = std::max(first.error, last.error);
+  if (may_step_unseen()) {
+    // The slot may lie on either side of a step, so the readings on both sides of it count.
+    const auto after_start = std::ranges::upper_bound(readings_, start, {}, &SourceReading::as_of);
+    for (auto other = after_start - (after_start != readings_.begin() ? 1 : 0); other != readings_.end(); ++other) {
+      for (const SourceReading& own : {first, last}) {
+        const SourceReading theirs = carried(*other, own.as_of);
+        error = std::max(error, std::chrono::abs(theirs.offset - own.offset) + theirs.error);
+      }
+      if (other->as_of >= end) break;
+    }
+  }
+  return batch::Anchor{first.offset, last.offset, error,
                        distance(nearest) <= fresh_for ? batch::Basis::anchor : batch::Basis::holdover};
 }
 

@@ -36,6 +36,10 @@ class Holdover {
   [[nodiscard]] const std::string& problem() const { return failure_.empty() ? distrust_ : failure_; }
 
  private:
+  /// A file's lines may be so far apart that a step between two looks like a rate.
+  [[nodiscard]] bool may_step_unseen() const {
+    return clock_ == Of::system_clock && settings_.source == config::ClockSource::file;
+  }
   void measure_rate();
 
   config::ClockSettings settings_;
