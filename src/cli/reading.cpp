@@ -60,6 +60,14 @@ std::string load_cursor(const std::filesystem::path& file) {
   return cursor;
 }
 
+/// The cursor from which a stream's first page would come again. A stream with no start begins when a collector first
+/// answers, so if that `took` longer than a page may, it begins so much earlier.
+std::string cursor_before(const api::Page& first, Nanos took) {
+  const api::Cursor next = or_throw(api::parse_cursor(first.next.value_or("")));
+  const Second late = took > quick_page ? took / 1s + 1 : 0;
+  return api::format_cursor({std::max<Second>(next.start - late, 0), next.end, {}, results::Heights()});
+}
+
 /// Moves past rows only once they are sure to have arrived, so a failure may repeat some but never skips one.
 class Bookmark {
  public:
@@ -272,14 +280,17 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
 
   std::set<std::string> gaps;
   std::set<std::pair<std::string, std::string>> unseen;
+  const auto began = std::chrono::steady_clock::now();
   while (wanted > 0) {
     const api::Page page = collectors.get_page(target_of(route, parameters), wanted, ranked);
+    if (options.follow && !bookmark.can_go_back()) {
+      bookmark.pass(parameters["cursor"] = cursor_before(page, std::chrono::steady_clock::now() - began));
+      continue;
+    }
     // A cursor cannot stand inside one of the stream's pages.
     const auto rows =
         std::span(page.rows).first(std::min(options.cursor_file.empty() ? wanted : SIZE_MAX, page.rows.size()));
-    bool arrived = sink.take(rows);
-    while (!arrived && !bookmark.can_go_back()) arrived = sink.take(rows);
-    if (!arrived) {
+    if (!sink.take(rows)) {
       parameters["cursor"] = bookmark.go_back();
       continue;
     }

@@ -1,0 +1,13 @@
+# witness-7: a follower skipped the rows of the time in which it waited for a frozen collector
+
+State: fixed.
+
+A model tester found it, on real processes of 0.7.0. It skipped 37 of 40 seconds.
+
+**Cause.** The first collector that answered fixed its start.
+
+**Fix.** If the first answer takes over 5 s, the start is moved back by that time.
+
+**Test.** `test_the_wait_for_a_first_answer_skips_no_rows`.
+
+**Left.** A shorter wait is not made up for.
