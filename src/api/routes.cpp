@@ -6,8 +6,10 @@
 #include "config/history.h"
 #include "console/assets.h"
 #include "openapi.h"
+#include "reports/file_terms.h"
 #include "reports/proof/report_evidence.h"
 #include "reports/sla/report_job.h"
+#include "reports/sla/watch_record.h"
 #include "reports/undeclared_groups.h"
 #include "results/evidence.h"
 #include "results/omission_json.h"
@@ -103,8 +105,19 @@ std::optional<double> progress_of(const std::optional<Cursor>& next, Second now)
   return std::clamp(static_cast<double>(reached - next->start) / static_cast<double>(length), 0.0, 0.99);
 }
 
+/// Those of `period` in which the watch had other flows than in the newest file, by which rows are chosen.
+RangeSet seconds_with_other_flows(const std::string& watch, const config::History& history, SlotRange period) {
+  const auto newest = reports::watches_of(*history.back().network)[watch];
+  RangeSet others;
+  for (const auto& [network, seconds] : reports::terms_during(history, period)) {
+    if (const auto then = reports::watches_of(*network)[watch]; !then.empty() && then != newest) others.add(seconds);
+  }
+  return others;
+}
+
 /// What an answer cannot cover, as far as the question alone shows.
-results::Omissions foreseen_gaps(const results::Query& query, const config::History& history) {
+results::Omissions foreseen_gaps(const results::Query& query, const std::optional<std::string>& watch,
+                                 const config::History& history) {
   results::Omissions gaps = renamings(query, history);
   // Rolled-up rows are whole, so they reach past the query's ends.
   const Second step = std::max<Second>(query.step, 1);
@@ -115,6 +128,11 @@ results::Omissions foreseen_gaps(const results::Query& query, const config::Hist
   }
   if (!undeclared.empty())
     gaps.push_back({"multicast, which is not measured", results::Omission::Kind::unmeasured, std::move(undeclared)});
+  if (RangeSet others = watch ? seconds_with_other_flows(*watch, history, period) : RangeSet(); !others.empty()) {
+    std::string text = fmt::format("the flows that watch \"{}\" had until second {}; ask for them by address and port",
+                                   *watch, others.hull().end);
+    gaps.push_back({std::move(text), results::Omission::Kind::renamed, std::move(others)});
+  }
   return gaps;
 }
 
@@ -237,6 +255,7 @@ void Routes::with_window(Window window, results::Query query, std::function<void
 Result<> Routes::rows(const Call& call, results::RowKind kind) {
   Parameters& parameters = call.parameters;
   results::Query query = read_filters(parameters, kind, *call.network);
+  const auto watch = kind == results::RowKind::flow ? parameters.text("watch") : std::nullopt;
   if (kind == results::RowKind::path) read_grouping(parameters, query);
   Window window = read_window(parameters, usual_rows_window);
   // With no window at all, a reader expects the seconds that are still provisional too.
@@ -261,14 +280,15 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   const Result<> names = resumed ? Result<>() : check_names(query, *call.history);
   with_window(
       window, std::move(query),
-      [this, open_ended, resumed, names, may_miss, history = call.history, reply = call.reply](results::Query query) {
+      [this, open_ended, resumed, names, may_miss, watch, history = call.history,
+       reply = call.reply](results::Query query) {
         if (open_ended && !resumed && query.step != 0) query.end = last_second;
         const Cursor place{query.start, query.end};
         const bool may_be_renamed =
             !resumed && (query.src_site || query.dst_site) && !is_remembered(*history, query.start);
         auto respond = [this, names, place, may_be_renamed, has_steps = query.step != 0,
-                        notes = foreseen_gaps(query, *history)](results::Answer answer,
-                                                                std::function<void(Response)> send) {
+                        notes = foreseen_gaps(query, watch, *history)](results::Answer answer,
+                                                                       std::function<void(Response)> send) {
           answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
           if (!names && answer.rows.empty() && answer.next.empty())
             return send(error_response(400, names.error().message));
@@ -313,6 +333,7 @@ Result<> Routes::stream(const Call& call) {
   Parameters& parameters = call.parameters;
   results::Query query = read_filters(parameters, read_kind(parameters), *call.network);
   read_grouping(parameters, query);
+  const auto watch = query.kind == results::RowKind::flow ? parameters.text("watch") : std::nullopt;
   Window window = read_window(parameters, 0);
   const Nanos wait = parameters.integer("wait", 0, 30).value_or(10) * 1s;
   read_limit(parameters, query);
@@ -322,9 +343,9 @@ Result<> Routes::stream(const Call& call) {
   if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
   const bool may_miss = may_miss_traffic(query, *call.network);
   with_window(window, std::move(query),
-              [this, window, wait, may_miss, history = call.history, reply = call.reply](results::Query query) {
+              [this, window, wait, may_miss, watch, history = call.history, reply = call.reply](results::Query query) {
                 if (window.last) query.end = last_second;
-                const results::Omissions gaps = foreseen_gaps(query, *history);
+                const results::Omissions gaps = foreseen_gaps(query, watch, *history);
                 if (!may_miss) return stream_.read(std::move(query), wait, std::nullopt, gaps, reply);
                 lately_unseen_.get([this, query, wait, gaps, reply](const Unseen& all) {
                   stream_.read(query, wait, part_for(query, all), gaps, reply);

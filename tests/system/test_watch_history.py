@@ -1,6 +1,6 @@
 """A watch's availability in time when it had another name, or none."""
 
-from harness import sojourn
+from harness import sojourn, wait_for
 from known_traffic import START
 from test_report import CASES, MINUTE, Traffic, apply, network_of
 
@@ -38,3 +38,16 @@ def test_a_renamed_watch_keeps_its_outages_and_a_new_one_claims_no_earlier_time(
     assert proven_line(cluster, MINUTE["end"])[:3] == ("breached", 20, 2)
     apply(cluster, network_with("wider", '"7002-7003"'))
     assert proven_line(cluster, START + 30) == ("inconclusive", 0, 0, 0)
+
+
+def test_the_flows_of_an_edited_watch_name_the_time_before_the_edit(start_cluster):
+    cluster = start_cluster(network_with("command"), 1)
+    play(cluster, 0)
+    assert not cluster.get("flows", watch="command", **MINUTE)["omissions"]
+    apply(cluster, network_with("command", 7003))
+    wait_for(lambda: not cluster.get("flows", watch="command", **MINUTE)["rows"])
+    for page in (
+        cluster.get("flows", watch="command", **MINUTE),
+        cluster.get("stream", kind="flow", watch="command", wait=0, **MINUTE),
+    ):
+        assert [omission["kind"] for omission in page["omissions"]] == ["renamed"]

@@ -2,44 +2,41 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "reports/file_terms.h"
 
 namespace sojourn::reports {
 namespace {
 
-using Definition = std::set<std::pair<config::FlowFilter, std::optional<uint8_t>>>;
-
-std::map<std::string, Definition> watches_of(const config::Network& network) {
-  std::map<std::string, Definition> watches;
-  for (const config::Watch& one : network.watches) watches[one.name].emplace(one.flows, one.dscp);
-  return watches;
-}
-
 /// The flows that rows_for() sums until the watch's first version in the period.
-Definition first_definition(const config::History& history, std::span<const FileTerm> terms, const std::string& watch) {
+WatchFlows first_definition(const config::History& history, std::span<const FileTerm> terms, const std::string& watch) {
   const auto has_it = [&](const auto& one) {
     return std::ranges::count(one.network->watches, watch, &config::Watch::name) > 0;
   };
   if (const auto first = std::ranges::find_if(terms, has_it); first != terms.end())
     return watches_of(*first->network).at(watch);
   const auto newest = std::find_if(history.rbegin(), history.rend(), has_it);
-  return newest == history.rend() ? Definition() : watches_of(*newest->network).at(watch);
+  return newest == history.rend() ? WatchFlows() : watches_of(*newest->network).at(watch);
 }
 
 }  // namespace
 
+std::map<std::string, WatchFlows> watches_of(const config::Network& network) {
+  std::map<std::string, WatchFlows> watches;
+  for (const config::Watch& one : network.watches) watches[one.name].emplace(one.flows, one.dscp);
+  return watches;
+}
+
 WatchRecord::WatchRecord(const config::History& history, const std::string& watch, SlotRange period) {
   const std::vector<FileTerm> terms = terms_during(history, period);
-  Definition flows = first_definition(history, terms, watch);
+  WatchFlows flows = first_definition(history, terms, watch);
   // That is so for a whole path, and in evidence from 0.7.0, which lists no watches.
   if (flows.empty()) {
     recorded_[watch] = period;
     return;
   }
   for (const auto& [network, seconds] : terms) {
-    const std::map<std::string, Definition> watches = watches_of(*network);
+    const std::map<std::string, WatchFlows> watches = watches_of(*network);
     auto then = watches.find(watch);
     if (then == watches.end())
       then = std::ranges::find_if(watches, [&](const auto& one) { return one.second == flows; });

@@ -4,10 +4,16 @@
 // judged, under the name that its flows had then, and not at all if they had none.
 #pragma once
 
+#include <set>
+
 #include "config/network.h"
 #include "results/row.h"
 
 namespace sojourn::reports {
+
+using WatchFlows = std::set<std::pair<config::FlowFilter, std::optional<uint8_t>>>;
+/// By name.
+[[nodiscard]] std::map<std::string, WatchFlows> watches_of(const config::Network& network);
 
 class WatchRecord {
  public:
