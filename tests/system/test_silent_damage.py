@@ -31,7 +31,7 @@ def test_files_that_are_removed_under_each_running_collector_in_turn_cost_no_row
         for path in list(folder.glob(removed)):
             shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
         cluster.signal(collector["name"], signal.SIGCONT)
-        wait_for(lambda: any(folder.glob("results/*/*")))
+        wait_for(lambda: any(folder.glob("results/*/page_*")))
         wait_for(lambda: is_whole(cluster))
     cluster.stop()
     cluster.start()
