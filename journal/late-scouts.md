@@ -41,3 +41,22 @@ Collectors now tell each other *which* seconds are unread, and not just the olde
 |---|---|
 | Waits as for a backlog | 8.7 to 10.3 s |
 | Waits only for late scouts, and the second try goes ahead of the backlog | 7.0 to 8.3 s |
+
+## Only input that came on time
+
+**Problem.** When sites returned, healthy paths waited a minute for the backlog to be scouted ([B102](bugs/B102.md)).
+
+In `src/cluster/notices/returning_sites_test.cpp`, eight sites of ten return after 30 s, and jobs then take up to 1.25 s. Times are of a healthy path's 12 seconds around the return, read once a second.
+
+| Change | Worst time to final, s |
+|---|---|
+| Neither | 10, 11, 11, 12 and 10, in five seeds |
+| Reviews wait only for input that came on time | 10 |
+| The outage's last seconds go after live ones | 8, but one second was not final when the minute ended |
+| **Both** | 8, 9, 9, 8 and 9 |
+
+All four already let no returning lane put a healthy tap under the backlog's rules. With jobs of up to 1.5 s, both took 11 s, and with neither three seconds were not final in the minute.
+
+We expected the first change to be enough, and alone it did nothing in this rig. A trace showed every shard 4 or 5 s behind within 2 s of the return, which led to the second.
+
+The owed seconds travel in the beat's one set, shifted beyond the end of time. A field of their own would be plainer, but would need a new level, and would do nothing until that was raised.

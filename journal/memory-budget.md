@@ -94,3 +94,14 @@ in calm at 14 sites, 0.6.0 took 1.13 cores, c1abcd0a 1.19 and b7819950 1.39.
 
 At 71679a4c, with these changes, three runs at the reference load had a p99 of 2.38 to 2.40 s after a kill, and peaks of 937 to 941 MiB. The survivors took 6.9 to 7.1 cores, against 5.0 to 5.2 for 0.6.0.
 Those runs lasted 45 s, with the kill at 20. Whether any shard took turns was not read.
+
+## Time goes before memory
+
+**Problem.** On 4 cores, `kill` took 25 to 55 s and peaked at 1,209 to 1,391 MiB. With a budget of 2 GiB it took under 5 s and peaked at 1,181 to 1,269. The budget saved nothing ([B103](bugs/B103.md)).
+
+| Option | Outcome |
+|---|---|
+| A default of 2 GiB | Not built. The same collapse would wait at a higher load. |
+| No turns at all | [Tried](idle-figures.md#the-causes): 10.6 s. A collector with idle cores would also lose its way of keeping a small budget. |
+| **Save only in the ways that there is time for** | Kept. Turns need over half of the threads' time to be spare. After any lateness, live work runs for 30 s as if there were room. Neither figure was tuned. |
+| Make a survivor 250 MiB smaller | Left to do. Only that keeps both promises. |

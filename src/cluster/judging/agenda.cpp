@@ -52,12 +52,16 @@ Agenda::Agenda(AtlasPtr atlas, Shard shard, SurveyMemo& memo)
 }
 
 void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Climate& climate) {
+  // No scouting is owed for seconds that were overdue at the last look, and had no input then.
+  const Second first_unseen =
+      std::min(std::max(overdue_before_, first_short_of(wait_slots_, slot_at(climate_.wall_now))), skim_owed_from_);
   const bool wants_more = climate.roll_ups > std::exchange(climate_, climate).roll_ups;
   final_ = final;
   survey_.update(coverage, climate.wall_now, climate.reader_waits);
   wait_slots_ = atlas_->era_at(second_of(survey_.front())).reach(0, Reach::usual).end - slots_per_second;
   overdue_before_ = first_short_of(wait_slots_, survey_.front());
   live_from_ = std::min(overdue_before_ - live_margin_seconds, first_awaited());
+  if (first_unseen < live_from_) passed_over_.add({first_unseen, overdue_before_});
 
   const Second shown_before = second_of(slot_at(climate.wall_now - first_shown_by));
   const bool sweeping = std::exchange(shown_before_, shown_before) != shown_before || wants_more;
@@ -172,10 +176,27 @@ void Agenda::review_lane(size_t index, bool sweeping) {
   if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
   lane.holed = (low.holed | high.holed) & lane.shown;
   const Slot progress = std::min(survey_.site(index, 0).progress, survey_.site(index, 1).progress);
-  make_due(lane, (live_due(lane, progress, sweeping) & lane.stale) | backlog_due(lane));
-  press_recent(index, changed);
+  const RangeSet belated = belated_seconds(index);
+  make_due(lane, ((live_due(lane, progress, sweeping) & lane.stale) - belated) | backlog_due(lane));
+  press_recent(index, changed - belated);
+  if (!belated.empty()) {
+    lane.pressing |= belated & changed & low.nearly_complete & high.nearly_complete;
+    any_pressing_ |= lane.pressing;
+  }
   if (sweeping) lane.resting |= (lane.stale & SlotRange{live_from_, shown_before_}) - lane.due;
   is_gathering_ |= lane.stale.overlaps(seconds_before(live_from_));
+}
+
+/// The last seconds of an outage are still among the live ones when a site returns. As the oldest they would go first,
+/// and so make every shard late at once.
+RangeSet Agenda::belated_seconds(size_t index) const {
+  const LaneState& lane = *states_[index];
+  const SlotRange long_ago = seconds_before(overdue_before_ - pressing_seconds);
+  const bool catches_up = lane.unread.overlaps(long_ago) || survey_.outline(index, 0).holed.overlaps(long_ago) ||
+                          survey_.outline(index, 1).holed.overlaps(long_ago);
+  if (!climate_.commits || !catches_up) return {};
+  const bool is_live_again = !lane.open.contains(SlotRange{long_ago.end - 1, overdue_before_ - 1});
+  return is_live_again ? RangeSet() : RangeSet(SlotRange{live_from_, overdue_before_ - 1});
 }
 
 void Agenda::review_open(size_t index) {
@@ -347,6 +368,7 @@ void Agenda::shed_lag() {
     lane.stale -= lane.due & late;
     lane.due -= late;
   }
+  passed_over_.add({overdue_before_ - lag(), overdue_before_});
   any_backlog_ |= any_due_ & late;
   any_due_ -= late;
   skim_owed_from_ = latest_slot;

@@ -146,6 +146,9 @@ class Agenda {
   [[nodiscard]] std::vector<std::string> lacking(size_t lane_index, Second second) const;
   /// The overdue seconds that have input which no judge has read yet.
   [[nodiscard]] RangeSet unread() const;
+  /// Those of the `unscouted` seconds whose unread input came on time, or may have. A second that is once absent from
+  /// them has been read, and whatever comes for it later is a backlog.
+  [[nodiscard]] RangeSet settle_owed(const RangeSet& unscouted);
 
  private:
   /// A lane's seconds that get no rows, because they may have had some in blocks that are lost.
@@ -162,7 +165,7 @@ class Agenda {
     RangeSet stale;      ///< Input has come since its rows were made.
     RangeSet unread;     ///< Input has come since it was last tried, and so scouted.
     RangeSet due;        ///< Came due while live.
-    RangeSet pressing;   ///< No longer live, but worth a try ahead of the backlog.
+    RangeSet pressing;   ///< No longer live, or belated, but worth a try ahead of the backlog.
     RangeSet backlog;    ///< Came due when it was old.
     RangeSet in_hand;    ///< Its rows are being made.
     RangeSet shown;      ///< Its rows have been made at least once.
@@ -203,6 +206,8 @@ class Agenda {
   /// Of a lane that is asleep: the open seconds that may have rows, for all that has been skimmed.
   [[nodiscard]] RangeSet unskimmed(size_t index) const;
   void review_lane(size_t index, bool sweeping);
+  /// The live seconds that get only the time which those that came on time leave.
+  [[nodiscard]] RangeSet belated_seconds(size_t index) const;
   void review_open(size_t index);
   /// `unseen` are complete, and have no batch in reach. Returns those that are to get blind rows.
   [[nodiscard]] RangeSet review_idle(size_t index, RangeSet near, RangeSet unseen, const RangeSet& final,
@@ -241,6 +246,7 @@ class Agenda {
   RangeSet any_pressing_;
   RangeSet any_backlog_;
   RangeSet any_reviewed_;
+  RangeSet passed_over_;  // They left the live seconds unread, or were never among them here.
   bool opened_older_ = false;
   bool spares_idle_ = false;
   bool has_shelved_ = false;

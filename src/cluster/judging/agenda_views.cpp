@@ -105,9 +105,17 @@ RangeSet Agenda::unread() const {
   const bool has_overdue = has_backlog() || lag() > 1;
   for (const LaneState& lane : states()) {
     if (lane.unread.overlaps(old)) unread |= lane.unread & old;
+    if (!lane.pressing.empty()) unread |= lane.pressing & lane.unread;
     if (has_overdue) unread |= (lane.backlog | (lane.due & seconds_before(overdue_before_ - 1))) & lane.unread;
   }
   return unread;
+}
+
+RangeSet Agenda::settle_owed(const RangeSet& unscouted) {
+  passed_over_ &= unscouted;
+  RangeSet queued = any_due_;
+  if (skim_owed_from_ < overdue_before_) queued.add({skim_owed_from_, overdue_before_});
+  return passed_over_ | (queued & unscouted);
 }
 
 bool Agenda::ask_for_rows(size_t lane_index, SlotRange seconds, bool again) {

@@ -64,14 +64,16 @@ void Dispatcher::tick() {
 
 void Dispatcher::describe(Condition& condition) {
   Second lag = 0;
-  condition.unscouted = context_.notices->reviewer().unfiled_seconds();
+  const RangeSet unfiled = context_.notices->reviewer().unfiled_seconds();
+  Unscouted unscouted{unfiled, unfiled};
   for (const Shard shard : each(context_.agreement.held())) {
-    condition.unscouted |= workers_[shard].unscouted();
+    unscouted |= workers_[shard].unscouted();
     condition.late |= workers_[shard].is_late() ? only(shard) : 0;
     lag = std::max(lag, workers_[shard].lag());
     condition.postponing |= workers_[shard].has_old_seconds_in_view() ? only(shard) : 0;
     if (workers_[shard].is_hung()) condition.live &= ~only(shard);
   }
+  condition.unscouted = unscouted.for_a_beat();
   // With every thread hung, the other shards get no turn either.
   if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), context_.scheduler.matching_threads()))
     condition.live = 0;

@@ -277,13 +277,17 @@ void Worker::judge_backlog() {
   });
 }
 
-RangeSet Worker::unscouted() const {
+Unscouted Worker::unscouted() {
   if (!acting_) return {};
   RangeSet seconds = agenda_->unread();
   if (backlog_.busy) seconds |= backlog_.unread;
   if (live_.busy) seconds |= live_.unread & SlotRange{earliest_slot, agenda_->live_from()};
-  if (const std::optional<Slot> live = overdue_to_scout()) seconds.add({second_of(*live), latest_slot});
-  return seconds;
+  RangeSet owed = live_.busy ? live_.unread : RangeSet();
+  if (const std::optional<Slot> live = overdue_to_scout()) {
+    seconds.add({second_of(*live), latest_slot});
+    owed.add({second_of(*live), latest_slot});
+  }
+  return {seconds, (owed & seconds) | agenda_->settle_owed(seconds)};
 }
 
 void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {

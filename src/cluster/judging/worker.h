@@ -10,6 +10,7 @@
 #include "cluster/judging/tray.h"
 #include "cluster/judging/waiting_room.h"
 #include "cluster/notices/notice_desk.h"
+#include "cluster/notices/unscouted.h"
 
 namespace sojourn::cluster {
 
@@ -105,7 +106,7 @@ class Worker {
   [[nodiscard]] std::optional<Second> next_backlog() const;
   void judge_backlog();
   /// The overdue seconds that may yet yield a notice.
-  [[nodiscard]] RangeSet unscouted() const;
+  [[nodiscard]] Unscouted unscouted();
 
   // With no room for its live joins, a shard takes turns: once a second it reads its input again, judges the
   // seconds that are due, and lets all of it go.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/notices/unscouted.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -77,6 +79,10 @@ RangeSet within_reach_of(const RangeSet& slots, SlotRange recent, bool is_held_b
   return seconds;
 }
 
+SlotRange in_live_reach_of(SlotRange seconds) {
+  return {seconds.begin - live_notice_reach, seconds.end + notice_reach};
+}
+
 RangeSet seconds_in(const match::Review& review) {
   RangeSet seconds;
   for (const auto& [doubt, doubted] : review.doubts) seconds |= doubted;
@@ -102,10 +108,11 @@ bool Reviewer::is_closed(config::ProbeId probe, Second second) const {
 void Reviewer::file(config::ProbeId probe, const batch::Notice& notice) { unfiled_[probe].add(notice); }
 
 void Reviewer::want(config::ProbeId probe, Second second, bool in_touch) {
-  if (!in_touch && in_touch_.contains(probe)) in_touch_[probe] -= SlotRange{second, second + 1};
-  if (is_closed(probe, second) || wanted_[probe].contains(second)) return;
-  wanted_[probe].add(second);
+  if (is_closed(probe, second)) return;
+  // One such lane shows that the probe itself was in touch, so its other lanes too wait only because scouts were late.
   if (in_touch) in_touch_[probe].add(second);
+  if (wanted_[probe].contains(second)) return;
+  wanted_[probe].add(second);
   stirred_at_ = parts_.loop.steady_now();
   if (waits_.empty() || stirred_at_ - waits_.back().since > 1s) waits_.push_back({stirred_at_});
   waits_.back().seconds.add(second);
@@ -149,18 +156,19 @@ void Reviewer::note_scouts() {
   if (led == all_shards) all_led_at_ = now;
   if (led != all_shards && now - all_led_at_ < longest_handover) unled_at_ = now;
   // What a shard's last collector left unread is in nobody's condition until the next has looked at it.
-  if (now - unled_at_ >= news_time) unscouted_ = awaiting_scouts_ = awaiting_late_scouts_ = {};
+  if (now - unled_at_ >= news_time) unscouted_ = awaiting_scouts_ = awaiting_late_scouts_ = awaiting_owed_scouts_ = {};
   unscouted_ |= unfiled_seconds();
   const auto include = [&](const Condition& condition) {
     // A calm collector scouts young seconds ahead of its backlog. One that was overloaded leaves what it shed for
     // later.
     const SlotRange owed = younger_than(condition.load.thinning.steps > 0 ? patience : longest_live_lag);
-    unscouted_ |= condition.unscouted;
-    for (const SlotRange seconds : condition.unscouted) {
-      const SlotRange in_reach{seconds.begin - live_notice_reach, seconds.end + notice_reach};
-      awaiting_scouts_.add(in_reach);
-      if (condition.load.strained || seconds.end > owed.begin) awaiting_late_scouts_.add(in_reach);
+    const Unscouted unscouted = Unscouted::from_a_beat(condition.unscouted);
+    unscouted_ |= unscouted.all;
+    for (const SlotRange seconds : unscouted.all) {
+      awaiting_scouts_.add(in_live_reach_of(seconds));
+      if (condition.load.strained || seconds.end > owed.begin) awaiting_late_scouts_.add(in_live_reach_of(seconds));
     }
+    for (const SlotRange seconds : unscouted.owed) awaiting_owed_scouts_.add(in_live_reach_of(seconds));
   };
   include(parts_.peers.condition());
   for (const Peer* peer : parts_.peers.all()) {
@@ -172,7 +180,7 @@ RangeSet Reviewer::closable_for(config::ProbeId probe) const {
   SlotRange due{younger_than(young_age).begin, younger_than(live_deadline).begin};
   if (backlog_ends_.contains(probe)) due.begin = std::max(due.begin, backlog_ends_.at(probe));
   RangeSet closable = closable_ | (due - awaiting_late_scouts_);
-  if (in_touch_.contains(probe)) closable |= in_touch_.at(probe) - younger_than(scouting_time) - awaiting_scouts_;
+  if (in_touch_.contains(probe)) closable |= in_touch_.at(probe) - younger_than(scouting_time) - awaiting_owed_scouts_;
   return wanted_.contains(probe) ? wanted_.at(probe) & closable : RangeSet();
 }
 

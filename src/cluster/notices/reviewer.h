@@ -31,7 +31,7 @@ class Reviewer {
   [[nodiscard]] const match::ReviewsPtr& reviews() const { return reviews_; }
   void file(config::ProbeId probe, const batch::Notice& notice);
   /// A verdict waits for this second of the probe's review. If its probes were `in_touch`, it would have waited for no
-  /// third site, and needs only what late scouts find.
+  /// third site, and needs only what late scouts find in input that came on time.
   void want(config::ProbeId probe, Second second, bool in_touch = false);
   /// Those of the notices that are not in etcd yet.
   [[nodiscard]] RangeSet unfiled_seconds() const;
@@ -86,6 +86,7 @@ class Reviewer {
   RangeSet unscouted_;                              // By any collector in reach.
   RangeSet awaiting_scouts_;                        // The seconds that those may yet put in doubt.
   RangeSet awaiting_late_scouts_;                   // The same, for the collectors that lack time.
+  RangeSet awaiting_owed_scouts_;                   // The same, for input that came on time.
   Nanos all_led_at_{};                              // When every shard last had a collector that acts.
   Nanos unled_at_{};
   Nanos next_lag_check_{};
