@@ -31,9 +31,9 @@ def ping(w, s, d, rate, lost, fs=None):
     fs = fs or s
     for n, t in enumerate(w.times(rate), w.luck.randrange(60000)):
         x = w.luck.randbytes(32)
-        line = lost(t)
-        w.send(t, (s, d, 0, 0), icmp(s, d, 8, n, x), None if line else icmp(fs, d, 8, n, x, 60))
-        if not line:
+        is_lost = lost(t)
+        w.send(t, (s, d, 0, 0), icmp(s, d, 8, n, x), None if is_lost else icmp(fs, d, 8, n, x, 60))
+        if not is_lost:
             w.back(t + 0.021, icmp(d, fs, 0, n, x), icmp(d, s, 0, n, x, 60))
 
 
