@@ -916,6 +916,24 @@ TEST(Restore, ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone) {
   EXPECT_THAT(rig.final_rows(results::RowKind::path, end), IsEmpty());
 }
 
+TEST(Retention, AClockThatIsBehindBringsNoOldCapBack) {
+  Saved rig(1);
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  ASSERT_FALSE(rows.empty());
+  ASSERT_TRUE(rig.order(order::Apply{"capped.toml", network_text(3) + "[retention]\ndisk_cap_gib = 0.001\n"}));
+  rig.world.run_for(30s);
+  ASSERT_TRUE(rig.order(order::Apply{"free.toml", network_text(3)}));
+  rig.world.run_for(600s);
+  for (const Nanos offset : {-620s, 0s}) {
+    rig.crash("c1", false);
+    rig.start("c1");
+    rig.servers["c1"].host->set_clock_offset(offset);
+    rig.world.run_for(15s);
+  }
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
 TEST(Restore, CanBeRepeatedFromABackupThatIsNotWhole) {
   Saved rig;
   ASSERT_TRUE(rig.save());

@@ -224,14 +224,24 @@ void DiskUpkeep::drop_moved_shards() {
   });
 }
 
-/// Expiry cannot be undone, so it goes by no version that may still be taken back.
+/// Expiry cannot be undone. A later version may still be taken back, or be in force already while this clock is behind,
+/// so each limit is the most generous of them.
 config::Retention DiskUpkeep::retention() const {
-  const Era& era = the_.agreement.atlas()->era_at(second_of(slot_at(the_.peers.wall_now())));
+  const Atlas& atlas = *the_.agreement.atlas();
+  const Era& era = atlas.era_at(second_of(slot_at(the_.peers.wall_now())));
   config::Retention retention = era.network->retention;
+  const auto raise_cap = [&](std::optional<uint64_t> bytes) {
+    if (bytes.value_or(UINT64_MAX) > retention.disk_cap_bytes.value_or(UINT64_MAX)) retention.disk_cap_bytes = bytes;
+  };
+  for (const Era& later : atlas.eras()) {
+    if (later.version <= era.version) continue;
+    for (const auto age :
+         {&config::Retention::flow_seconds, &config::Retention::flow_minutes, &config::Retention::path_hours})
+      retention.*age = std::max(retention.*age, later.network->retention.*age);
+    raise_cap(later.network->retention.disk_cap_bytes);
+  }
   // A backup outgrows its own cap, which would take effect before any `apply` could raise it.
-  if (era.version <= restored_version_ &&
-      own_cap_bytes_.value_or(UINT64_MAX) > retention.disk_cap_bytes.value_or(UINT64_MAX))
-    retention.disk_cap_bytes = own_cap_bytes_;
+  if (era.version <= restored_version_) raise_cap(own_cap_bytes_);
   return retention;
 }
 
