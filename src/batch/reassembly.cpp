@@ -10,7 +10,22 @@ constexpr size_t most_datagrams = 1 << 16;
 /// Of 64 KiB on the shortest links, with every other fragment missing.
 constexpr size_t most_pieces = 64;
 
+/// Some hosts give all their datagrams one identification, so the name of one's own pieces has more to it. Readers take
+/// it apart, so it must never change.
+uint32_t own_name_of(uint32_t name, uint64_t digest, Nanos stamp) {
+  return static_cast<uint32_t>(name ^ digest ^ stamp / 1us);
+}
+
 }  // namespace
+
+bool may_be_note_of(const Incomplete& note, uint64_t digest, int digest_bits, Nanos clock_start) {
+  const int bits_cut = 64 - digest_bits;
+  // The offset was rounded down.
+  return std::ranges::any_of(std::array{0ns, 1us - 1ns}, [&](Nanos rest) {
+    const Nanos stamp = clock_start + Micros(note.offset_us) + rest;
+    return uint64_t{own_name_of(note.datagram, digest, stamp) ^ note.own_name} >> bits_cut == 0;
+  });
+}
 
 void Reassembly::follow(std::span<const packet::FragmentFrame> frames, const ClockEvidence& clock, Nanos loss_wait,
                         size_t most_orphans, const EvidenceOf& evidence_of) {
@@ -79,8 +94,7 @@ void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& cl
   if (frame.is_on_lane && (frame.begin == 0 || !datagram.path)) datagram.path = {frame.peer, frame.direction};
   if (frame.digest && datagram.untold.size() < most_pieces) {
     const uint32_t offset_us = offset_in(clock, frame.stamp);
-    // Some hosts give all their datagrams one identification, so the name of its own pieces has more to it.
-    datagram.own_name = datagram.own_name.value_or(static_cast<uint32_t>(name ^ *frame.digest ^ frame.stamp / 1us));
+    datagram.own_name = datagram.own_name.value_or(own_name_of(name, *frame.digest, frame.stamp));
     datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_us, name, *datagram.own_name});
   }
   if (!datagram.is_whole()) return;

@@ -33,6 +33,10 @@ void add_piece(Pieces& pieces, Piece piece) {
 /// an empty piece: it cannot tell what came of the datagram.
 inline bool is_cut_off(std::span<const Piece> pieces) { return !pieces.empty() && pieces.back().end == 0; }
 
+/// Tells apart records with one core and offset, by the rest of the digest, which went into the note's `own_name`.
+/// The record carries its first `digest_bits`. `clock_start` is that of its batch.
+[[nodiscard]] bool may_be_note_of(const Incomplete& note, uint64_t digest, int digest_bits, Nanos clock_start);
+
 /// Serves one probe, slot after slot.
 class Reassembly {
  public:

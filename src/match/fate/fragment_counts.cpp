@@ -22,7 +22,7 @@ int fragments_that_came(const Window& window, const Packet& packet) {
   if (!packet.left_once || far.size() != 1 || far[0].at() - packet.sent->at() + window.slack > window.loss_wait / 2)
     return 0;
   const Remark* remark = remark_at(window, window.to, *packet.group, far[0]);
-  return remark != nullptr && remark->incomplete ? 1 + remark->later_fragments : 0;
+  return remark != nullptr && !remark->notes.empty() ? 1 + remark->later_fragments : 0;
 }
 
 }  // namespace

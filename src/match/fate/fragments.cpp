@@ -66,9 +66,11 @@ Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& dat
 std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                       Scope scope) const {
   const Remark* remark = remark_on(track_.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
-  if (remark == nullptr || !remark->incomplete) return std::nullopt;
-  Pieces pieces =
-      pieces_of(stage, *remark->incomplete, sighting, {scope.probes, std::max(scope.until, time_of(sighting.slot))});
+  if (remark == nullptr) return std::nullopt;
+  const Held& held = window_.route.taps[sighting.node].holdings->batches({sighting.slot, sighting.slot + 1}).front();
+  const batch::Incomplete* note = remark->incomplete(held.header->clock.start);
+  if (note == nullptr) return std::nullopt;
+  Pieces pieces = pieces_of(stage, *note, sighting, {scope.probes, std::max(scope.until, time_of(sighting.slot))});
   return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "batch/reassembly.h"
 #include "match/input/group_table.h"
 
 namespace sojourn::match {
@@ -20,14 +21,39 @@ ptrdiff_t ties_before(const Group& group, const Sighting& sighting) {
   return 0;
 }
 
+struct Notes {
+  decltype(Remark::notes) notes;
+  std::optional<uint64_t> digest;  ///< Of a record that they fit.
+  bool is_tied = false;            ///< They fit one with another digest too.
+};
+
+/// By core and offset.
+auto notes_by_key(const batch::SliceView& slice) {
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, Notes> all;
+  for (const batch::Incomplete& one : slice.evidence.incomplete)
+    all[{one.digest_lead, one.offset_us}].notes.push_back(one);
+  for (size_t record = 0; !all.empty() && record < slice.digests.size(); ++record) {
+    const uint64_t digest = slice.digests[record];
+    if (const auto found = all.find({packet::core_of(digest), slice.offsets_us[record]}); found != all.end())
+      found->second.is_tied |= std::exchange(found->second.digest, digest).value_or(digest) != digest;
+  }
+  return all;
+}
+
 }  // namespace
+
+const batch::Incomplete* Remark::incomplete(Nanos clock_start) const {
+  const auto own = std::find_if(notes.rbegin(), notes.rend(), [&](const batch::Incomplete& note) {
+    return !tied_digest || batch::may_be_note_of(note, *tied_digest, digest_bits, clock_start);
+  });
+  return own == notes.rend() ? nullptr : &*own;
+}
 
 Remarks::Remarks(const batch::SliceView& slice) {
   std::span noted = slice.noted;
   has_late_repeat_ = std::ranges::any_of(noted, &batch::NotedRecords::is_late_repeat);
   if (slice.short_lived.empty() && noted.empty() && slice.evidence.incomplete.empty()) return;
-  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, batch::Incomplete> datagrams;
-  for (const batch::Incomplete& one : slice.evidence.incomplete) datagrams[{one.digest_lead, one.offset_us}] = one;
+  const auto datagrams = notes_by_key(slice);
   auto low = slice.short_lived.begin();
   for (const batch::LikeRuns& stretch : slice.stretches) {
     for (uint32_t record = stretch.records.begin; record < stretch.records.end; ++record) {
@@ -41,8 +67,12 @@ Remarks::Remarks(const batch::SliceView& slice) {
         most_later_fragments_ = std::max(most_later_fragments_, remark.later_fragments);
       }
       const auto incomplete = datagrams.find({slice.digests[record] >> 32, remark.offset_us});
-      if (incomplete != datagrams.end()) remark.incomplete = incomplete->second;
-      if (remark.hop_limit == 0 && remark.fall == batch::Fall() && remark.later_fragments == 0 && !remark.incomplete)
+      if (incomplete != datagrams.end()) {
+        remark.notes = incomplete->second.notes;
+        remark.digest_bits = slice.digest_bits[slice.run_of[record]];
+        if (incomplete->second.is_tied) remark.tied_digest = slice.digests[record];
+      }
+      if (remark.hop_limit == 0 && remark.fall == batch::Fall() && remark.later_fragments == 0 && remark.notes.empty())
         continue;
       remark.group_key = GroupTable::key_of_record(stretch.flow(slice.run_of[record]), slice.digests[record]);
       remarks_.push_back(remark);

@@ -14,7 +14,13 @@ struct Remark {
   uint8_t hop_limit = 0;  ///< If it is low.
   batch::Fall fall;
   uint8_t later_fragments = 0;
-  std::optional<batch::Incomplete> incomplete;
+  uint8_t digest_bits = 0;  ///< Those that `tied_digest` has.
+  /// The notes with its core and offset. Only where `tied_digest` is set may they be of other records.
+  boost::container::small_vector<batch::Incomplete, 1> notes;
+  std::optional<uint64_t> tied_digest;  ///< Its own, if a record of another packet has that core and offset too.
+
+  /// Null if its datagram was whole. `clock_start` is that of its batch.
+  [[nodiscard]] const batch::Incomplete* incomplete(Nanos clock_start) const;
 };
 
 /// One slice's.
