@@ -8,6 +8,7 @@
 #include "batch/copy_habit.h"
 #include "batch/digest_widths.h"
 #include "batch/flow_numbers.h"
+#include "batch/hub_traces.h"
 #include "batch/list_coder.h"
 #include "batch/reassembly.h"
 #include "batch/reminders.h"
@@ -29,6 +30,8 @@ constexpr size_t budget_bytes_per_hop_pair = 384;
 constexpr size_t budget_bytes_per_empty_slice = 256;
 /// Witnesses, places, columns and orphaned fragments each take no more than this share of the budget.
 constexpr size_t evidence_share = 16;
+/// Most of a spoke's samples leave a trace in transit, and those must not crowd out the other kinds.
+constexpr size_t transit_share = 2 * evidence_share;
 /// A byte for each record is too dear for a busier probe.
 constexpr size_t most_records_with_sizes = 2048;
 constexpr size_t copied_for_each_single = 4;
@@ -358,6 +361,7 @@ struct Slicer::State {
   const AutoRates::Choice* choice = nullptr;  ///< This slot's, if rates are automatic.
   size_t overdrawn_bytes = 0;
   std::vector<Kept> hop_candidates;
+  std::vector<packet::Trace> traces;
   std::vector<Draft> drafts;                     ///< In order of peer, then direction.
   std::vector<Cursor> cursors;                   ///< For each flow.
   std::vector<std::vector<PlaceCount>> tallies;  ///< For each draft.
@@ -418,8 +422,11 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   const size_t used_bytes = header_bytes + slice_bytes;
-  header.traces = encode_traces(sidelights.traces, is_auto ? room_for_all_traces(wire_budget_bytes)
-                                                           : room_for_traces(wire_budget_bytes, used_bytes));
+  state.traces.assign(sidelights.traces.begin(), sidelights.traces.end());
+  if (state.network) add_hub_traces(*state.network, header.site, samples, state.traces);
+  header.traces = encode_traces(
+      state.traces, is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes),
+      wire_budget_bytes / transit_share);
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
   if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);
   const size_t owed = state.overdrawn_bytes + header_bytes + slice_bytes;

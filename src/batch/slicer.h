@@ -27,7 +27,7 @@ class Slicer {
   /// Each goes into the first batch filled that ends after it.
   void note(std::span<const packet::OutsideFrame> frames);
 
-  /// From the next batch on. It matters only if its rates are automatic.
+  /// From the next batch on. It matters only if its rates are automatic, or it has hubs.
   void follow(config::NetworkPtr network);
   /// From the next batch on, whatever its budget.
   void thin(Thinning thinning);

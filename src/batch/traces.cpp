@@ -144,12 +144,14 @@ bool Traces::may_show_proxy(const FlowKey& flow) const {
   return std::ranges::any_of(tags_of(flow), [&](uint16_t tag) { return extra_tags_[tag]; });
 }
 
-Bytes encode_traces(std::span<const packet::Trace> traces, size_t most_bytes) {
+Bytes encode_traces(std::span<const packet::Trace> traces, size_t most_bytes, size_t most_transit_bytes) {
   if (traces.empty()) return {};
   std::array<List, packet::off_lane_kinds> lists;
   for (const packet::Trace& trace : traces)
     lists[static_cast<size_t>(trace.kind)].entries.push_back(entry_of(trace.digest, packet::port_tag(trace.port)));
   for (List& list : lists) list.put_in_order();
+  List& transit = lists[static_cast<size_t>(packet::OffLane::transit)];
+  while (transit.most_bits() / 8 > most_transit_bytes) transit.halve();
   const auto most_bits = std::mem_fn(&List::most_bits);
   const auto fit = [&] {
     return std::transform_reduce(lists.begin(), lists.end(), size_t{0}, std::plus(), most_bits) <= 8 * most_bytes;

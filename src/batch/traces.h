@@ -45,8 +45,10 @@ class Traces {
 };
 
 /// Sheds the most numerous kind first, until they fit in `most_bytes` or none is left. A few of each service
-/// then count as extra, so that a busy one does not crowd it out.
-[[nodiscard]] Bytes encode_traces(std::span<const packet::Trace> traces, size_t most_bytes);
+/// then count as extra, so that a busy one does not crowd it out. Before that, those in transit are shed to their own
+/// limit.
+[[nodiscard]] Bytes encode_traces(std::span<const packet::Trace> traces, size_t most_bytes,
+                                  size_t most_transit_bytes = SIZE_MAX);
 /// What decode_report() gives a report from before version 6.
 [[nodiscard]] Bytes traces_not_kept();
 

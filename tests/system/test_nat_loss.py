@@ -85,3 +85,36 @@ def test_calls_through_a_nat_that_changes_ip_ids_are_not_lost(tmp_path):
     world.chatter(T0 - S, T0 + 64 * S)
     found = fates(analyze(world, tmp_path))
     assert found["unknown"] > 5000 and found["lost"] == 0
+
+
+def through_a_hubs_nat(one_in, is_answered, lost_one_in, hubs_own=0):
+    """Site c gives a's packets to b an address of its own. The last leg loses some."""
+    world = Translated(one_in, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]', "b": "link_mbps = 1000"})
+    for n in range(8000):
+        time, packet = T0 + n * MS, world.packet("a", "b", src_port=5000 + n % 20, ip_id=n + 1)
+        public = replace(packet, src="198.51.3.1", src_port=40000 + n % 20)
+        way = [("a-h1", packet), ("c-h1", packet), ("c-h2", public), ("b-h1", public)]
+        is_lost = lost_one_in and n % lost_one_in == 0
+        world.carry(time, *way[: 3 if is_lost else 4])
+        if is_answered and not is_lost:
+            world.carry(time + 31 * MS, *[(tap, answer_to(seen)) for tap, seen in reversed(way)])
+        for _ in range(hubs_own):
+            world.send(time, "c", "b", world.packet("c", "b", src_port=6000), via=1)
+    world.chatter(T0 - S, T0 + 12 * S)
+    return world
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_only_what_is_dropped_is_lost_where_a_hubs_nat_moves_packets_to_its_own_lane(tmp_path, is_answered):
+    rows = analyze(through_a_hubs_nat(1, is_answered, lost_one_in=101), tmp_path)
+    found = fates(rows)
+    assert found["lost"] == 80 and set(found) == {"lost", "unknown", "packets_rewritten"}
+    assert fates(rows, "transit")["lost"] == 0
+    assert fates(rows, path=("c", "b")) == {"delivered": 7920, "lost": 80}
+    assert not any(cause["reason"] == "tap_missed_packets" for row in rows for cause in row["unknown_because"])
+
+
+@pytest.mark.parametrize("one_in, hubs_own", [(16, 0), ("auto", 5)])
+def test_no_segment_loses_what_a_hubs_nat_delivers_though_few_packets_leave_a_trace(tmp_path, one_in, hubs_own):
+    rows = analyze(through_a_hubs_nat(one_in, False, 0, hubs_own), tmp_path)
+    assert fates(rows)["unknown"] > 400 and not any(row["lost"] for row in rows)

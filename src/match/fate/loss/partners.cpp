@@ -1,5 +1,6 @@
 #include "match/fate/loss/partners.h"
 
+#include "batch/hub_traces.h"
 #include "packet/extra_traces.h"
 
 namespace sojourn::match {
@@ -9,6 +10,13 @@ namespace {
 std::array<uint32_t, 2> ends_of(const FlowKey& flow) {
   if (flow.proto != tcp) return {flow.src_port, flow.dst_port};
   return {end_of(flow, packet::Side::source), end_of(flow, packet::Side::destination)};
+}
+
+/// How a probe files the packets of one of the route's tracks, once they have a hub's address.
+batch::Direction direction_at(const Route& route, const Track& track, Node node) {
+  if (route.on_the_way.contains(node)) return batch::Direction::outbound;
+  const bool is_at_source = ((route.stages[source_edges] | route.stages[source_handoffs]) & only(node)) != 0;
+  return is_at_source == (&track == route.track) ? batch::Direction::outbound : batch::Direction::inbound;
 }
 
 }  // namespace
@@ -52,7 +60,8 @@ bool StrangersByCore::was_found(const Stranger& stranger) const {
   return partners_.at(packet::core_of(track_.groups().digest_of(*stranger.group, *stranger.sighting))).is_found;
 }
 
-StageTraces::StageTraces(const Route& route, NodeSet nodes, SlotRange slots) {
+StageTraces::StageTraces(const Route& route, NodeSet nodes, SlotRange slots) : route_(route) {
+  for_each_node(route.on_the_way, [&](Node node) { hubs_.insert(route.taps[node].probe->site); });
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : route.taps[node].holdings->batches(slots)) {
       if (held.header->traces.empty()) continue;
@@ -61,6 +70,7 @@ StageTraces::StageTraces(const Route& route, NodeSet nodes, SlotRange slots) {
       const int shed_bits = held.traces->shed_bits(packet::OffLane::outside);
       were_kept_ &= held.traces->were_kept();
       most_shed_bits_ = std::max({most_shed_bits_, shed_bits, held.traces->shed_bits(packet::OffLane::local)});
+      if (!hubs_.empty()) hub_shed_bits_ = std::max(hub_shed_bits_, held.traces->shed_bits(packet::OffLane::transit));
       if (held.traces->size() > 0) batches_.emplace_back(node, &held);
     }
   });
@@ -75,7 +85,11 @@ StageTraces::Found StageTraces::find(const Track& track, const Group& group, con
   const FlowKey& flow = track.flow(group.flow);
   for (const auto& [node, held] : batches_) {
     if (!slots.contains(held->slot)) continue;
-    const batch::Likeness likeness = held->traces->likeness_of(digest, flow);
+    batch::Likeness likeness = held->traces->likeness_of(digest, flow);
+    for (const config::SiteId hub : hubs_) {
+      const uint64_t marked = batch::marked_for_hub(digest, hub, direction_at(route_, track, node));
+      likeness = std::max(likeness, held->traces->likeness_of(marked, flow));
+    }
     if (likeness == batch::Likeness::whole) return {only(node), true, true};
     if (likeness == batch::Likeness::core) found = {only(node), flow.proto != tcp};
   }

@@ -3,6 +3,8 @@
 // on its lane, and otherwise as a trace.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "batch/traces.h"
 #include "match/fate/strangers.h"
 
@@ -55,14 +57,21 @@ class StageTraces {
     return std::ranges::any_of(batches_, [&](const auto& one) { return one.second->traces->may_show_proxy(flow); });
   }
   [[nodiscard]] bool empty() const { return batches_.empty(); }
-  /// Whether it would have left a trace, wherever it went.
+  /// Whether it would have left a trace, had it left the lanes.
   [[nodiscard]] bool would_list(const Group& group, const Sighting& sent) const {
     return were_kept_ && !sent.watch_only && group.leading_zeros >= most_shed_bits_;
+  }
+  /// The same, had a hub on the way moved it to its own lane (batch/hub_traces.h).
+  [[nodiscard]] bool would_list_from_a_hub(const Group& group, const Sighting& sent) const {
+    return hubs_.empty() || (!sent.watch_only && group.leading_zeros >= hub_shed_bits_);
   }
   /// False if a batch is from before version 6.
   [[nodiscard]] bool were_kept() const { return were_kept_; }
 
  private:
+  const Route& route_;
+  boost::container::flat_set<config::SiteId> hubs_;
+  int hub_shed_bits_ = 0;
   std::vector<std::pair<Node, const Held*>> batches_;  // Those that have any, in order of slot.
   bool were_kept_ = true;
   int most_shed_bits_ = 0;  // Of local frames, and those from outside.

@@ -180,7 +180,9 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
-    } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
+    } else if ((!traces.would_list(*packet.group, *packet.sent) ||
+                !traces.would_list_from_a_hub(*packet.group, *packet.sent) ||
+                !far_rates.is_even(*packet.group, *packet.sent)) &&
                needs_the_ledger(window, traces, packet, is_rewriting) &&
                may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);

@@ -1,0 +1,17 @@
+# flows-6: one-way traffic through a hub's NAT was all lost
+
+State: fixed.
+
+Found by a model tester. All 10,000 packets arrived, and all were lost in `wan`.
+
+**Cause.** The hub's address put them on the hub's own lane. Their first lane then had neither a stranger nor a trace.
+
+**Fix.** What a probe exchanges with a hub leaves a `transit` trace too. Its digest is marked with the hub and the direction, so only lanes through that hub find it. The format is unchanged, and earlier collectors ignore such traces.
+
+**Cost.** In a network with a `via`, about 6 bytes for each such sample, up to a 32nd of the report budget. Under `auto`, samples make way for them.
+
+**Test.** The two tests of a hub's NAT in `test_nat_loss.py`.
+
+**Rejected.** Reading the hub's lane would let the packets be paired, but another collector may hold that lane.
+
+**Limit.** Beside much other traffic with the hub, traces are shed. A translated path that leaves none in a window can still read as lost.
