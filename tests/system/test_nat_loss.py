@@ -118,3 +118,33 @@ def test_only_what_is_dropped_is_lost_where_a_hubs_nat_moves_packets_to_its_own_
 def test_no_segment_loses_what_a_hubs_nat_delivers_though_few_packets_leave_a_trace(tmp_path, one_in, hubs_own):
     rows = analyze(through_a_hubs_nat(one_in, False, 0, hubs_own), tmp_path)
     assert fates(rows)["unknown"] > 400 and not any(row["lost"] for row in rows)
+
+
+def test_a_routers_pings_hide_no_loss_of_a_hosts_where_there_is_no_nat(tmp_path):
+    world = Translated()
+    world.background(8)
+    for n in range(800):
+        world.send(T0 + n * 10 * MS, "a", "b", world.packet("a", "b", proto=1), reach=1 if n % 4 == 1 else 2)
+        if n % 10 == 0:
+            world.carry(T0 + n * 10 * MS, ("b-h1", replace(world.packet("a", "b", proto=1), src="10.1.7.1")))
+    assert fates(analyze(world, tmp_path), proto=1) == {"delivered": 600, "lost": 200}
+
+
+@pytest.mark.parametrize("nat", ["far-site", "carrier"])
+def test_a_subnet_that_moves_and_answers_loses_nothing_though_the_tap_still_sees_its_other_name(tmp_path, nat):
+    world = Translated()
+    world.background(16)
+    for n in range(3200):
+        time, has_moved = T0 + n * 5 * MS, 800 <= n < 2400
+        staying = world.packet("a", "b", src_port=4009)
+        seen = replace(staying, src="192.0.2.7") if nat == "carrier" else staying
+        world.carry(time, ("a-h1", staying), ("b-h1", seen))
+        world.carry(time + 11 * MS, ("b-h1", answer_to(seen)), ("a-h1", answer_to(staying)))
+        for host, answers in ((10, True), (12, False)):
+            far = replace(world.packet("a", "b", src_port=4000 + host), dst=f"10.2.0.{host}")
+            near = replace(far, dst=f"198.51.2.{host}") if nat == "far-site" else far
+            world.carry(time, *[("a-h1", near), ("b-h1", far)][: 2 - has_moved])
+            if answers:
+                world.carry(time + 11 * MS, *[("b-h1", answer_to(far)), ("a-h1", answer_to(near))][has_moved:])
+    found = fates(analyze(world, tmp_path))
+    assert found["address_moved"] > 0 and found["lost"] == 0

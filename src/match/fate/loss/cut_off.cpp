@@ -4,6 +4,7 @@
 
 #include "config/routes.h"
 #include "match/fate/loss/cut_off_signs.h"
+#include "match/fate/loss/far_names.h"
 #include "match/fate/loss/partners.h"
 
 namespace sojourn::match {
@@ -21,6 +22,7 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
   const Track& track = *window.route.track;
   const bool wants_first = end == &Matches::first;
   const StageTraces traces(window.route, window.route.stages[window.to], window.slots);
+  StrangeSubnets strange(window);
   size_t unmatched = subnets.size();
   for (const Block& block : blocks) {
     for (const Group* group : block.groups) {
@@ -31,7 +33,8 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
       const auto found = subnets.find(to_subnet(track.flow(group->flow).dst));
       if (found == subnets.end()) continue;
       if (group->within(window.to, window.slots).empty() &&
-          !traces.find(track, *group, sent, {slot_holding(sent.at() - window.slack) - 1, window.slots.end}).is_sure)
+          (!traces.find(track, *group, sent, {slot_holding(sent.at() - window.slack) - 1, window.slots.end}).is_sure ||
+           strange.has(track.flow(group->flow).dst)))
         continue;
       Time& time = found->second.*end;
       unmatched -= time == Matches().*end ? 1 : 0;

@@ -15,45 +15,54 @@ class ErrorSigns {
         track_(*window.route.track),
         ledger_(ledger),
         rates_(track_, {window.from, window.to}, window.slots) {
+    for_each_translation(window, [&](const FlowKey& near, const FlowKey& far) {
+      for (const auto end : {&FlowKey::src, &FlowKey::dst}) {
+        if (near.*end == far.*end) continue;
+        translated_.insert(subnet_of(near.*end));
+        translations_.emplace(subnet_of(near.*end), subnet_of(far.*end));
+      }
+    });
+    if (translated_.empty()) return;
     for (const Block& block : track_.blocks(window.to, window.witness_slots())) {
       has_witnesses_ |= std::ranges::any_of(block.evidence.witnesses, &batch::Witness::is_icmp);
       for_each_group(block.groups, [&](const Group& group) {
         if (!group.within(window.from, window.slots).empty() || !packet::is_icmp(track_.flow(group.flow))) return;
+        // The near stage may just have thinned its sender away.
+        if (group.leading_zeros < rates_.bits_of(track_.origin_of(group.flow))) return;
         for (const Sighting& seen : group.within(window.to, {block.slot, block.slot + 1}))
           strangers_.push_back({seen.at(), group.flow});
       });
     }
     std::ranges::sort(strangers_, {}, &Arrival::at);
-    for_each_translation(window, [&](const FlowKey& near, const FlowKey& far) {
-      if (near.src != far.src) translated_.insert(subnet_of(near.src));
-      if (near.dst != far.dst) translated_.insert(subnet_of(near.dst));
-    });
   }
 
-  /// Whether an ICMP packet that nobody sent came when this one was due, with one of its addresses changed.
+  /// Whether a pair shows that a NAT changes either of its subnets.
+  [[nodiscard]] bool is_translated(const FlowKey& flow) const {
+    return translated_.contains(subnet_of(flow.src)) || translated_.contains(subnet_of(flow.dst));
+  }
+
+  /// Whether an ICMP packet that nobody sent came when this one was due, with the addresses that the NAT would give it.
   [[nodiscard]] bool has_stand_in(const Packet& packet) const {
     if (strangers_.empty() && !has_witnesses_) return false;
     const FlowKey& flow = track_.flow(packet.group->flow);
     const Account* account = &ledger_().account_of(packet.group->flow);
     const Time from = packet.sent->at() + ledger_().delays().least - copy_spacing - batch::witness_step_us;
     const Time to = packet.sent->at() + ledger_().delays().most + copy_spacing;
-    const auto keeps_one_end = [&](const Arrival& one) {
-      return (track_.flow(one.flow).src == flow.src) != (track_.flow(one.flow).dst == flow.dst);
+    const auto is_its_translation = [&](const Arrival& one) {
+      const FlowKey& far = track_.flow(one.flow);
+      return far != flow && may_become(flow.src, far.src) && may_become(flow.dst, far.dst);
     };
-    // A witness need not have addresses.
+    // A witness need not have addresses, so it stands in only for a flow that never crosses.
     const auto is_anothers_witness = [&](const Loose& one) {
-      return one.is_extra && one.account->is_icmp() && one.account != account;
+      return one.is_extra && one.account->is_icmp() && one.account != account && account->trail.matched.empty();
     };
-    return std::ranges::any_of(between(strangers_, from, to), keeps_one_end) ||
+    return std::ranges::any_of(between(strangers_, from, to), is_its_translation) ||
            std::ranges::any_of(between(ledger_().strangers(), from, to), is_anothers_witness);
   }
 
-  /// Whether it is bound for a NAT, beyond which sampling may have left no sign of it.
+  /// Whether sampling may have left no sign of it beyond the NAT.
   [[nodiscard]] bool may_be_passed_over(const Packet& packet) const {
-    const FlowKey& flow = track_.flow(packet.group->flow);
-    if (packet.sent->one_in_log2 + rates_.bits_of(*packet.group, *packet.sent) == 0 ||
-        (!translated_.contains(subnet_of(flow.src)) && !translated_.contains(subnet_of(flow.dst))))
-      return false;
+    if (packet.sent->one_in_log2 + rates_.bits_of(*packet.group, *packet.sent) == 0) return false;
     // A flow that crosses is one of echoes, and an outage takes errors too.
     return !ledger_().lists_all() && ledger_().account_of(packet.group->flow).trail.matched.empty() &&
            ledger_().gap_around(packet.sent->at()) < window_.loss_wait;
@@ -65,13 +74,18 @@ class ErrorSigns {
     FlowId flow;
   };
 
+  [[nodiscard]] bool may_become(const Address& near, const Address& far) const {
+    return near == far || translations_.contains({subnet_of(near), subnet_of(far)});
+  }
+
   const Window& window_;
   const Track& track_;
   const std::function<Ledger&()>& ledger_;
   Shedding rates_;
   std::vector<Arrival> strangers_;  // The ledger leaves out those beyond the even sample.
   bool has_witnesses_ = false;
-  boost::unordered_flat_set<uint64_t> translated_;  // Subnets, as the near stage names them.
+  boost::unordered_flat_set<uint64_t> translated_;                         // Subnets, as the near stage names them.
+  boost::unordered_flat_set<std::pair<uint64_t, uint64_t>> translations_;  // Each with a name at the far stage.
 };
 
 }  // namespace
@@ -81,6 +95,7 @@ void excuse_translated_errors(const Window& window, const std::function<Ledger&(
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || !packet::is_icmp(window.route.track->flow(packet.group->flow))) continue;
     if (!signs) signs.emplace(window, ledger);
+    if (!signs->is_translated(window.route.track->flow(packet.group->flow))) continue;
     if (signs->has_stand_in(packet) || signs->may_be_passed_over(packet))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }

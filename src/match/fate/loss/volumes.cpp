@@ -45,7 +45,7 @@ Volumes::Volumes(const Track& track, Stage stage, SlotRange slots, bool by_sampl
 
 void Volumes::add(Slot slot, packet::Place place, int64_t packets) {
   if (place == packet::tunnel_place) return;
-  by_place_.try_emplace(place, slots_).first->second.add(slot, packets);
+  count_again(slot, place, packets);
   // All but ESP have one destination each. An echo reply counts twice, which is within the rounding.
   if (place / packet::places_of_a_kind != 1) all_.add(slot, packets);
 }

@@ -59,8 +59,8 @@ class Volumes {
 
   void add(Slot slot, packet::Place place, int64_t packets);
   /// For packets that all() has already, under another place.
-  void count_again(packet::Place place, const Series& packets) {
-    by_place_.try_emplace(place, slots_).first->second.add(packets);
+  void count_again(Slot slot, packet::Place place, int64_t packets) {
+    by_place_.try_emplace(place, slots_).first->second.add(slot, packets);
   }
 
  private:
