@@ -57,7 +57,7 @@ class Graph(World):
     def edge(self, site):
         return [tap for tap in self.taps if tap == f"{site}-edge"]
 
-    def flow(self, source, to, per_second, branches_at):
+    def flow(self, source, to, per_second, branches_at, first_ttl=64):
         """`branches_at(second)` lists the taps of each copy in order. Copies share their common beginning."""
         self.flows += 1
         second = self.random.random() / per_second
@@ -65,7 +65,7 @@ class Graph(World):
             packet = replace(self.packet(source, source, src_port=20000 + self.flows), dst=to)
             seen = {}
             for branch in map(tuple, branches_at(second)):
-                time, ttl = T0 + round(second * S), 64
+                time, ttl = T0 + round(second * S), first_ttl
                 for index, tap in enumerate(branch):
                     if index and site_of(branch[index - 1]) == site_of(tap):
                         time, ttl = time + self.random.randrange(80 * US, 120 * US), ttl - 1
@@ -73,7 +73,8 @@ class Graph(World):
                         time += 10 * MS + self.random.randrange(300 * US)
                     time, ttl = seen.setdefault(branch[: index + 1], (time, ttl))
             for taps, (time, ttl) in seen.items():
-                self.taps[taps[-1]].hear(time, plain(replace(packet, ttl=ttl)))
+                hearer = self.taps[taps[-1]]
+                hearer.hear(time, plain(hearer.rewrite(replace(packet, ttl=ttl))))
             second += self.random.uniform(0.5, 1.5) / per_second
 
     def router_says(self, second, taps, source, joins, flags=4):

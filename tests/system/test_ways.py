@@ -17,7 +17,7 @@ def graph_of(taps, receivers="", **via):
     return Graph({site: list(via.get(site, "")) for site in sites}, circuits, list(receivers or "b"))
 
 
-def send(graph, usual, faulty, to=GROUP, until=MENDS):
+def send(graph, usual, faulty, to=GROUP, until=MENDS, ttl=64):
     """Branches are parted by commas. Gives how many packets took the faulty ones."""
     taken = Counter()
 
@@ -26,7 +26,7 @@ def send(graph, usual, faulty, to=GROUP, until=MENDS):
         taken[branches] += 1
         return [branch.split() for branch in branches.split(",")]
 
-    graph.flow("a", to, 30, branches_at)
+    graph.flow("a", to, 30, branches_at, ttl)
     return taken[faulty]
 
 
@@ -95,6 +95,12 @@ def test_a_packet_that_a_hub_sends_back_is_lost_on_the_circuit_that_it_then_take
     rows, warnings = graph.analyze()
     assert {key: lost for key, lost in counts(rows, "lost").items() if key[0] == "leg"} == {("leg", "a-green"): dropped}
     assert "though their circuits" not in warnings
+
+
+def test_a_low_ttl_that_was_enough_hides_no_outage():
+    graph = graph_of("a-red b-red")
+    dropped = send(graph, "a-red b-red", "a-red", ttl=16)
+    assert counts(graph.analyze()[0], "lost")["wan", "a-red"] == dropped
 
 
 def test_the_last_receivers_leave_is_no_loss_inside_the_source():

@@ -2,6 +2,9 @@
 
 #include <map>
 
+#include "match/ways/chains.h"
+#include "match/ways/signs.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -14,7 +17,7 @@ constexpr size_t most_copies = 8;
 /// What the window shows of the hop limit that a packet needs.
 class Reach {
  public:
-  explicit Reach(const Window& window) : track_(*window.route.track) {
+  explicit Reach(const Window& window) : window_(window), track_(*window.route.track) {
     std::optional<uint8_t> most_hops;
     for (const Block& block : track_.blocks(window.to, window.slots))
       most_hops = std::max(most_hops, block.evidence.most_hops);
@@ -31,13 +34,27 @@ class Reach {
     if (arrived != lowest_arrived_.end() && arrived->second <= hop_limit) return true;
     // Each flow of a traceroute may take another route, and it tries every limit on them.
     const auto [lowest, highest] = tried_.at(hosts_of(flow));
-    return lowest == highest && lowest_of_all_ <= hop_limit;
+    return lowest == highest && (lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit));
   }
 
  private:
   using Hosts = std::pair<Address, Address>;
 
   [[nodiscard]] Hosts hosts_of(FlowId flow) const { return {track_.flow(flow).src, track_.flow(flow).dst}; }
+
+  /// The far taps remember a group's last hop limit through an outage. One above the packet's own was another host's.
+  [[nodiscard]] bool last_had_hops_to_spare(FlowId flow, uint8_t hop_limit) const {
+    const Route& route = window_.route;
+    if (!is_multicast(route, flow) || route.departures() == 0) return false;
+    const auto [known, is_new] = had_spare_hops_.try_emplace({flow, hop_limit});
+    bool& had_some = known->second;
+    for_each_node(is_new ? route.stages[window_.to] : 0, [&](Node tap) {
+      const config::SiteId source = route.taps[first_of(route.departures())].probe->site;
+      const uint8_t left = signs_of_channel(window_, track_.flow(flow).dst, source, tap).hop_limit;
+      had_some |= spare_hops < left && left <= hop_limit;
+    });
+    return had_some;
+  }
 
   void note(const Window& window, const Block& block, const Group& group) {
     const auto sent = group.within(window.from, window.slots);
@@ -63,11 +80,13 @@ class Reach {
     }
   }
 
+  const Window& window_;
   const Track& track_;
   int ample_ = 0;
   std::map<Hosts, std::pair<uint8_t, uint8_t>> tried_;  // The lowest and highest of the low limits.
   std::map<FlowId, uint8_t> lowest_arrived_;
   uint8_t lowest_of_all_ = UINT8_MAX;
+  mutable std::map<std::pair<FlowId, uint8_t>, bool> had_spare_hops_;
 };
 
 /// Of the packet, or of any twin that it may stand for. 0 if none is low.
