@@ -21,7 +21,7 @@ The new signs are further entries in `Header::memberships`, under tags of their 
 New fields were the other choice. They would have had no effect until the level was raised, and would have changed the files in which a probe keeps its leaves.
 The price is a hash of 24 bits. Batches with no such entries, as from 0.7.0, are read by group.
 
-These are from `tests/system/random_ways.py 3000 400`, on seeds that the code was not tuned to:
+These are from `tests/system/random_ways.py 3000 400`, on seeds that the code was not tuned to, before the fixes of proofer-2 to proofer-4:
 
 | | 0.7.0 | Now |
 |---|---|---|
@@ -45,7 +45,7 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 
 - **Unsampled packets and counts do not use the way** (hubs-8, hubs-12, chaos-13). A witness needs to bear its group, so that `follow_unsampled` can find its way and its leave. A count that cannot be split should be null.
 - **A hub that sends a group on under a NAT's address** still has false loss in `ingress` (chaos-14). Its signs now say which hand-off is the way out.
-- **A low TTL** still hides an outage (public-4). `Signs::hop_limit` has the fact, and `loss/expired.cpp` does not read it.
+- **Copies through two hubs may still hide an outage after 3 s,** where an end of the path [shares a group with a third site](bugs/proofer-3.md).
 - **Several copies at one source tap** are timed from the first (public-3).
 - **Leaves excuse by group, not by source** (B23, guards-2). The signs by source choose only the way, and are not kept across a restart.
 - **The old guesses remain** in `legs/journey.cpp`, `legs/feeders.cpp`, `follow_past_a_receiver` and `twins/onward.cpp`. They now see only the sightings on the way, and the gate checks their losses. `follow_copies` goes round the gate.

@@ -1,6 +1,6 @@
 # hubs-21: Unicast over both carriers through hubs hides an outage after 3 s
 
-State: fixed.
+State: fixed, except where an end of the path [shares a group with a third site](proofer-3.md).
 
 Found by a model tester. 203 of 2,014 drops were lost.
 

@@ -60,6 +60,16 @@ Route without_other_circuits(const Route& route, Second second, Slot horizon) {
   return without(route, route.unusable & ~with_slices(route, slots_read(route, second, horizon)));
 }
 
+/// Whether the lane's slices may hold a group's copies for some other receiver.
+bool shares_a_group(const Route& route) {
+  const config::SiteId source = route.taps[first_of(route.departures())].probe->site;
+  const config::SiteId destination = route.taps[first_of(route.arrivals())].probe->site;
+  return std::ranges::any_of(route.network->multicast, [&](const config::Multicast& table) {
+    const auto ends = std::ranges::count(table.receivers, source) + std::ranges::count(table.receivers, destination);
+    return ends > 0 && std::ssize(table.receivers) > ends;
+  });
+}
+
 /// Finds the hand-offs whose own circuit is idle, while others of their stage carry the lane.
 class Standbys {
  public:
@@ -131,7 +141,7 @@ RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second,
   NodeSet idle = standbys.among(usable.arrivals(), to == route.arrival_stage());
   if (from != departure) {
     idle |= standbys.among(usable.departures(), false);
-  } else if (idle != 0) {
+  } else if (idle != 0 && !shares_a_group(route)) {
     // A circuit is not idle while the source sends towards it, and towards no other.
     const SlotRange slots{full_window(second, in_micros(route.network->loss_wait), 0).begin, horizon};
     for_each_node(usable.departures() & with_slices(route, slots), [&](Node node) {

@@ -32,6 +32,17 @@ bool feeds(const Signs& in, const Signs& out) {
 
 bool outlives(const Signs& one, const Signs& other) { return one.last_wanted() > other.last_wanted() + life_of_a_join; }
 
+/// A probe of an older release lists none, and one that is short of room may not have come to them.
+bool lists_a_channel_of(const Window& window, const Address& group, Node tap) {
+  std::set<uint32_t> tags;
+  for (const config::Site& site : window.route.network->sites) tags.insert(batch::channel_tag(group, site.id));
+  const auto is_one = [&](const batch::Membership& entry) {
+    return tags.contains(entry.group & ~batch::hop_limit_bits);
+  };
+  return std::ranges::any_of(window.route.taps[tap].holdings->batches(window.slots),
+                             [&](const Held& held) { return std::ranges::any_of(held.header->memberships, is_one); });
+}
+
 }  // namespace
 
 const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
@@ -47,6 +58,11 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   for_each_node(taps, [&](Node tap) {
     by_tap[tap] = signs_of_channel(*window_, group, source, tap);
     takers.is_sure &= lists_every_channel(*window_, tap);
+    if (by_tap[tap].last_wanted() > 0) return;
+    Signs of_group = signs_of_group(*window_, group, only(tap));
+    if (of_group.last_wanted() == 0 || lists_a_channel_of(*window_, group, tap)) return;
+    by_tap[tap] = std::move(of_group);
+    takers.is_sure = false;
   });
   const auto wanted_since = [&](Time since) {
     return taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_wanted() > since; });
@@ -71,10 +87,19 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   return takers;
 }
 
-/// An idle circuit's tap matters only once the group has stopped, so scattered loss does not wait for it.
+/// An idle circuit's tap matters only once the group has stopped, and no other tap saw a leave.
 const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missing) {
   const Takers& in_use = takers_among(flow, route_->arrivals());
-  return !is_missing || in_use.goes_on ? in_use : takers_among(flow, with_standbys(*route_, route_->arrival_stage()));
+  if (!is_missing || in_use.goes_on) return in_use;
+  const Address& group = route_->track->flow(flow).dst;
+  const NodeSet usable = with_standbys(*route_, route_->arrival_stage());
+  if (!takers_.contains({group, usable})) {
+    const NodeSet heard = route_->arrivals() | route_->stages[destination_edges];
+    window_->require(heard, window_->slots);
+    if (signs_of_group(*window_, group, heard).had_left(time_of(window_->own_slots.end), window_->slack))
+      takers_.try_emplace({group, usable}, in_use);
+  }
+  return takers_among(flow, usable);
 }
 
 NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub) {

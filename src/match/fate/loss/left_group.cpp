@@ -112,9 +112,10 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
     };
     const Time sent = packet.sent->at();
     const bool has_stopped = !interest_at(in_use).arrives_after(sent);
+    std::optional<Reason> reason = interest_at(in_use).excuse(sent);
     // A prune may be the very reason why a circuit is idle.
-    const NodeSet heard = in_use | (has_stopped ? with_standbys(route, destination_handoffs) : 0);
-    if (const std::optional<Reason> reason = interest_at(heard).excuse(sent)) {
+    if (!reason && has_stopped) reason = interest_at(in_use | with_standbys(route, destination_handoffs)).excuse(sent);
+    if (reason) {
       packet.give_up(*reason, route.stages[std::max(window.to, route.arrival_stage())]);
     } else if (const std::optional<Blindness> absent = has_stopped ? absentee(window, in_use) : std::nullopt) {
       // A source that goes on sending the flow out was not told to stop.
