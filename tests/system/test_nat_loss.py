@@ -109,6 +109,7 @@ def test_only_what_is_dropped_is_lost_where_a_hubs_nat_moves_packets_to_its_own_
     rows = analyze(through_a_hubs_nat(1, is_answered, lost_one_in=101), tmp_path)
     found = fates(rows)
     assert found["lost"] == 80 and set(found) == {"lost", "unknown", "packets_rewritten"}
+    assert fates(rows, "transit")["lost"] == 0
     assert fates(rows, path=("c", "b")) == {"delivered": 7920, "lost": 80}
     assert not any(cause["reason"] == "tap_missed_packets" for row in rows for cause in row["unknown_because"])
 

@@ -2,6 +2,7 @@
 
 #include "match/carriers.h"
 #include "match/circuits.h"
+#include "match/fate/loss/renamed_at_hubs.h"
 #include "match/input/translation.h"
 #include "match/legs/counts.h"
 #include "match/legs/idle.h"
@@ -46,6 +47,7 @@ class LegJudge {
     for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
       itinerary_.emplace(route_, *window_);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
+      for (Followed& followed : steps_.by_role) doubt_steps_off_the_lane(route_, window_->slots, followed.packets);
       if (const auto& renamed = itinerary_->renamed()) {
         for (Followed& followed : steps_.by_role) {
           renamed->doubt_unruled_losses(followed.packets);
