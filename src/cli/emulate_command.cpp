@@ -88,6 +88,7 @@ void add_check(CLI::App& parent) {
   command->add_option("--api", options->urls, "A collector's URL (repeat for each)")->required();
   command->add_option("--token-file", options->token_file, "Holds the API's token")->check(CLI::ExistingFile);
   command->add_option("--authority", options->access.authority, "The certificate that signs the API's");
+  command->add_option("--secrets", check.secrets, "The deployment's secrets, which show what automatic rates kept");
   command->add_option("--readers", check.readers, "How many readers")
       ->check(CLI::Range(0, 1000))
       ->capture_default_str();

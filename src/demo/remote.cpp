@@ -81,6 +81,11 @@ Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& s
 Result<> run_check(const emulator::EmulationPtr& emulation, const CheckSettings& settings) {
   for (const api::ClientSettings& api : settings.apis) SOJOURN_TRY(api::Client::open(api));
   emulator::Mishaps mishaps;
+  if (!settings.secrets.empty()) {
+    const auto secret = io::load_hash_secret(settings.secrets);
+    SOJOURN_TRY(secret);
+    mishaps.secret = *secret;
+  }
   for (const std::string& probe : settings.dead) {
     const auto tap = std::ranges::find(emulation->taps(), probe, &emulator::Tap::name);
     if (tap == emulation->taps().end()) return fail("--dead names {}, which is no probe of this scenario", probe);

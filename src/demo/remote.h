@@ -26,6 +26,7 @@ struct CheckSettings {
   int64_t flow_seconds = 60;
   Nanos patience = 180s;          ///< For the last rows to become final, once the captures have ended.
   std::filesystem::path history;  ///< If not empty, gets every path row that a reader is given.
+  std::filesystem::path secrets;  ///< If not empty, holds the hash secret.
   std::vector<std::string> dead;  ///< Probes that are killed from outside.
   double dead_from_s = 0;         ///< From when in the run their records may be missing.
 };

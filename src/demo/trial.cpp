@@ -110,7 +110,7 @@ Result<Score> run_trial(const Scenario& scenario, uint64_t seed, Guesses guesses
         {config::id_of(name), name, [&, tap] { return emulator::open_tap(emulation, *network, secret, tap); }});
   }
   std::optional<emulator::VerdictChecker> checker;
-  emulator::Mishaps mishaps;
+  emulator::Mishaps mishaps{.secret = secret};
   const auto on_placed = [&](const analyze::TimeErrors& errors) {
     mishaps.guesses.clear();
     for (size_t tap = 0; tap < captures.size(); ++tap) {

@@ -28,6 +28,13 @@ Result<> NonceSearch::settle(const Route& route, std::span<Packet> packets) {
   return {};
 }
 
+Result<int> NonceSearch::halvings_survived(const Route& route, Packet packet) {
+  SOJOURN_TRY(settle(route, {&packet, 1}));
+  int most = 0;
+  for (const packet::Sample& sample : sampled_.samples) most = std::max(most, std::countl_zero(sample.digest));
+  return most;
+}
+
 void NonceSearch::try_nonce(uint16_t nonce) {
   frames_.clear();
   for (const Search& search : open_) {

@@ -13,6 +13,8 @@ class NonceSearch {
 
   /// Sets the nonce of each packet. All must be of `route`, which must touch the sampler's site.
   [[nodiscard]] Result<> settle(const Route& route, std::span<Packet> packets);
+  /// The same for one packet. Returns the most halvings that it survives, before or after a rewrite (docs/rates.md).
+  [[nodiscard]] Result<int> halvings_survived(const Route& route, Packet packet);
 
  private:
   /// One of the two looks that a packet can have: before a rewrite, and after.

@@ -80,23 +80,6 @@ bool any_ipv6_passes(const Emulation& emulation, const Tap& tap) {
   return false;
 }
 
-/// What `analyze` will hash, which is no more than the shortest snap length leaves.
-uint16_t transport_bytes_held(const Emulation& emulation) {
-  Datagram longest = chatter(0, 0ns);
-  longest.payload_length = 1000;
-  uint16_t held = UINT16_MAX;
-  for (const Tap& tap : emulation.taps()) {
-    const FramingRule& framing = tap.framing;
-    const bool is_cut = framing.snap_length < FramingRule().snap_length;
-    longest.flow.src = longest.flow.dst = host_address(0, 2, is_cut && any_ipv6_passes(emulation, tap));
-    const FrameBytes bytes(longest, framing);
-    const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
-    // One sliced frame alone looks like a damaged one.
-    held = std::min(held, packet::transport_bytes_held(std::array{frame, frame}));
-  }
-  return held;
-}
-
 class TapCapture final : public packet::CaptureSource {
  public:
   TapCapture(EmulationPtr emulation, const config::NetworkPtr& network, const packet::HashSecret& secret, size_t tap)
@@ -118,6 +101,22 @@ class TapCapture final : public packet::CaptureSource {
 };
 
 }  // namespace
+
+uint16_t transport_bytes_held(const Emulation& emulation) {
+  Datagram longest = chatter(0, 0ns);
+  longest.payload_length = 1000;
+  uint16_t held = UINT16_MAX;
+  for (const Tap& tap : emulation.taps()) {
+    const FramingRule& framing = tap.framing;
+    const bool is_cut = framing.snap_length < FramingRule().snap_length;
+    longest.flow.src = longest.flow.dst = host_address(0, 2, is_cut && any_ipv6_passes(emulation, tap));
+    const FrameBytes bytes(longest, framing);
+    const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
+    // One sliced frame alone looks like a damaged one.
+    held = std::min(held, packet::transport_bytes_held(std::array{frame, frame}));
+  }
+  return held;
+}
 
 SiteFeed::SiteFeed(EmulationPtr emulation, const config::NetworkPtr& network, const packet::HashSecret& secret,
                    const std::vector<size_t>& taps)

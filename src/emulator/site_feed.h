@@ -8,6 +8,9 @@
 
 namespace sojourn::emulator {
 
+/// What `analyze` will hash, which is no more than the shortest snap length leaves.
+[[nodiscard]] uint16_t transport_bytes_held(const Emulation& emulation);
+
 /// Needs nothing from the feeds of other sites, which may run in other processes. One thread at a time may use it.
 class SiteFeed {
  public:

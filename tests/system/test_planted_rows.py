@@ -10,7 +10,6 @@ from urllib.parse import parse_qsl, urlsplit
 
 from harness import SOJOURN, sojourn
 
-# The truth does not know which packets a thinned flow kept. So that flow must lose none, or a planted loss may be true.
 SCENARIO = """
 seconds = 4
 one_in = "auto"
@@ -21,7 +20,11 @@ stream = [
     {src = "ops", dst = "@(north|south)", group = 1, dst_port = 5500, per_second = 50},
     {src = "south", dst = "north", dst_port = 5600, per_second = 8000},
 ]
-path = [{src = "south", dst = "ops", hop = "egress", rewrite = "nat"}, {hop = "transit", loss_share = 0.1}]
+path = [
+    {src = "south", dst = "ops", hop = "egress", rewrite = "nat"},
+    {hop = "transit", loss_share = 0.1},
+    {src = "south", dst = "north", hop = "wan", loss_share = 0.05},
+]
 """
 
 
@@ -60,6 +63,7 @@ KINDS = {
     "multicast": lambda row: row["flow"] and row["flow"]["dst_port"] == 5500 and row["one_in"] == 1,
     "nat": lambda row: is_translated(row) and row["flow"] and row["one_in"] == 1,
     "thinned": lambda row: row["flow"] and row["flow"]["dst_port"] == 5600 and row["one_in"] > 1,
+    "thinned and lossy": lambda row: KINDS["thinned"](row) and row["lost"],
 }
 CHANGES = {
     one_more_lost: {"false_loss"},
@@ -116,6 +120,7 @@ def test_one_false_row_of_each_kind_is_caught(start_cluster, tmp_path):
     feeder = cluster.spawn([SOJOURN, "emulate", "feed", *run, *feed, f"--collector=c1={collector['address']}"])
 
     def wrong_answers(api, *options):
+        options += ("--secrets", cluster.dir / "secrets")
         said = sojourn("emulate", "check", *run, "--api", api, "--readers", 0, *options, check=False).stdout
         return set(re.findall(r"[a-z]+_[a-z_]+", re.search("^wrong answers: (.*)", said, re.M)[1]))
 

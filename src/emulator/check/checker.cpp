@@ -215,6 +215,7 @@ void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Tot
     if (cell.row != nullptr) claim.add(*cell.row);
     const bool is_whole = is_auto && cell.row != nullptr && cell.row->one_in == 1;
     std::optional<Fault> fault = cell.truth.judge_counts(claim, is_whole ? may_be_withheld : may_fall_short);
+    if (!fault && cell.row != nullptr) fault = cell.truth.judge_thinned_loss(*cell.row);
     if (!fault && cell.row != nullptr) fault = cell.truth.judge_delays(*cell.row);
     if (fault) {
       const std::string row = cell.row != nullptr ? json_of(*cell.row)

@@ -71,6 +71,14 @@ void Expectation::count(const Passage& passage, bool sure) {
 void Expectation::add(const Passage& passage, bool sure) {
   count(passage, sure);
   if (passage.delay) delays_us_.push_back(in_seconds(*passage.delay) * 1e6);
+  if ((!passage.delivered && !passage.expired) || passage.seems_lost)
+    halvings_of_losses_.push_back(passage.halvings_survived);
+}
+
+std::optional<Fault> Expectation::judge_thinned_loss(const results::Row& row) const {
+  const auto is_kept = [&](uint8_t halvings) { return halvings >= std::countr_zero(row.one_in); };
+  if (std::cmp_greater(row.lost, std::ranges::count_if(halvings_of_losses_, is_kept))) return Fault::false_loss;
+  return {};
 }
 
 std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall_short) const {

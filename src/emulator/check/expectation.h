@@ -23,11 +23,13 @@ struct Claim {
 class Expectation {
  public:
   void count(const Passage& passage, bool sure);
-  /// Also keeps its delay.
+  /// Also keeps its delay, and the rates that would show its loss.
   void add(const Passage& passage, bool sure);
 
   /// `may_fall_short` is for a row whose own probe withheld records and says so, or that sampled less.
   [[nodiscard]] std::optional<Fault> judge_counts(const Claim& claim, bool may_fall_short) const;
+  /// Under automatic rates, a row may have only the losses that its own rate keeps.
+  [[nodiscard]] std::optional<Fault> judge_thinned_loss(const results::Row& row) const;
   [[nodiscard]] std::optional<Fault> judge_delays(const results::Row& row);
 
   /// Packets with no twin that the claim leaves undecided or leaves out, beyond `passed_over`. Twins are taken to be
@@ -58,6 +60,7 @@ class Expectation {
   uint64_t moot_copies_ = 0;
   bool witnessed_ = false;
   boost::container::small_vector<double, 2> delays_us_;
+  std::vector<uint8_t> halvings_of_losses_;
 };
 
 /// Tells whether a path's rows, each weighed by its rate, estimate its true counts as an even sample would.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "emulator/traffic.h"
+#include "packet/keyed_hash.h"
 #include "results/row.h"
 
 namespace sojourn::emulator {
@@ -44,6 +45,8 @@ struct Mishaps {
   /// The collectors, from which a probe with no clock source takes its time, had wrong clocks.
   bool wrong_time_given = false;
   std::map<size_t, GuessedPlace> guesses;  ///< By the tap's index.
+  /// The probes'. Without it, the truth cannot tell which packets thinning kept.
+  std::optional<packet::HashSecret> secret;
 };
 
 /// What the packets that entered a segment in one second were like.

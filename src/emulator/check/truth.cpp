@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "emulator/site_feed.h"
+
 namespace sojourn::emulator {
 namespace {
 
@@ -87,6 +89,12 @@ RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mis
   for (const SegmentEnds& ends : segments_) entrances_[static_cast<size_t>(ends.segment)] = entrances_of(route, ends);
   for (const auto& [tap, guess] : mishaps.guesses)
     time_errors_[tap] = {guess.stated_error_ms, misplacement_ms(emulation, tap, guess)};
+  if (mishaps.secret && emulation.scenario().is_auto) {
+    selection_.emplace(packet::SamplerSettings{.network = or_throw(emulation.network()),
+                                               .site = config::id_of(emulation.sites()[route.src].name),
+                                               .secret = *mishaps.secret,
+                                               .hashed_transport_bytes = transport_bytes_held(emulation)});
+  }
 }
 
 uint64_t RouteTruth::strays() const {
@@ -201,6 +209,9 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.identical = packet.identical;
   passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);
   passage.same_hash = packet.same_hash || packet.is_second_copy;
+  // Packets with one hash may be thinned by their IP IDs instead.
+  if (selection_ && (!passage.delivered || passage.seems_lost) && !packet.same_hash)
+    passage.halvings_survived = or_throw(selection_->halvings_survived(route_, packet));
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
   const bool is_distinct = !packet.identical || troubles_.leave_twins_apart(entered, packet.twin_gap);
   passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&

@@ -5,6 +5,7 @@
 
 #include "emulator/check/telltales.h"
 #include "emulator/check/troubles.h"
+#include "emulator/selection.h"
 
 namespace sojourn::emulator {
 
@@ -21,6 +22,8 @@ struct Passage {
   uint64_t from = 0;        ///< A bit for each near tap that saw it, by its place in entrances_of().
   uint8_t near_copies = 0;  ///< Sightings at the near stage beyond the first.
   uint8_t far_copies = 0;
+  /// If it is lost or seems so, thinning leaves it out beyond so many halvings.
+  uint8_t halvings_survived = UINT8_MAX;
   bool delivered = false;  ///< It reached the far stage within the loss wait, seen or not.
   bool expired = false;    ///< Its TTL, or a leave, kept it from going that far: it is neither delivered nor lost.
   bool is_near_a_leave = false;  ///< It is multicast, and its receiver had left or may seem to have.
@@ -93,6 +96,7 @@ class RouteTruth {
   Tick next_tick_ = 0;
   uint64_t strays_ = 0;
   uint64_t kept_strays_ = 0;
+  std::optional<NonceSearch> selection_;  // Under automatic rates, if the secret is known.
   std::vector<Packet> packets_;
   std::map<Second, Passages> seconds_;
   std::map<size_t, Telltales> telltales_;  // By tap.
