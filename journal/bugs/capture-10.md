@@ -6,8 +6,8 @@ A model tester found it. VRRP on the dead feed's interface gave 100% loss.
 
 **Cause.** Whether a remote mirror feeds the tap was judged for all its interfaces together.
 
-**Fix.** Each interface has its own share of mirrored packets and its own host address. After a restart, each is presumed fed until it shows otherwise, if any was.
+**Fix.** Each interface has its own share of mirrored packets and its own host address. After a restart, each is presumed fed until it shows otherwise, if the whole tap was.
 
 **Test.** `TwoPorts.*` in `packet/hollow_test.cpp`. Earlier tests of hollow frames had one interface.
 
-**Left.** The data folder does not say which interface was fed, so a plain port then needs about 1,000 packets to vouch.
+**Left.** The data folder does not say which interface was fed, so a feed that is down from the start, beside a busier plain port, still vouches by its hellos.

@@ -1,13 +1,15 @@
 # capture-13: One stray frame lets a dead port vouch for 30 s
 
-State: fixed.
+State: fixed for a tap with several interfaces, and open for one with a single interface.
 
 A model tester found it. A flooded frame on a dead mirror port gave 28 s of 100% loss.
 
 **Cause.** Until it had a rhythm, a tap was allowed gaps of 30 s.
 
-**Fix.** Until then it is allowed the least, 4 s, and sealing waits for that.
+**Fix.** Until then, one of several interfaces is allowed the least, 4 s, and sealing waits for that.
 
 **Test.** `SeveralInterfaces.AStrayFrameLetsADeadOneVouchForNoWholeLossWait`. Earlier dead ports had no frames at all.
 
-**Cost.** A tap whose only frames are over 4 s apart is `tap_silent` until the fourth.
+**Cost.** Such an interface whose only frames are over 4 s apart is `tap_silent` until the fourth.
+
+**Tried.** With the same rule for a whole tap, a standby with a hello each 10 s hid an outage just after its start. Telling hellos from strays would mend both.

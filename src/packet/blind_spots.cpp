@@ -126,7 +126,7 @@ BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const conf
       session_patience_(network.loss_wait / 2),
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
   mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
-  mirrors_->ports.fill({.feed = mirrors_->feed, .is_presumed_fed = feeds.is_fed});
+  mirrors_->ports.fill({.feed = mirrors_->feed});
   mirrors_->feed.between = feeds.has_plain_port ? 1 : 0;
   mirrors_->feed.alone = feeds.sessions.empty() || feeds.has_plain_port ? 0 : most_alone;
   for (const uint64_t key : feeds.sessions)
@@ -137,10 +137,7 @@ Feeds BlindSpots::feeds() const {
   // A young run allows for a plain port, but only one that has shown itself is remembered.
   Feeds feeds{.is_fed = mirrors_->feed.is_all(!mirrors_->hosts.empty()),
               .has_plain_port = shares_with_plain_port() && mirrors_->feed.between > 0};
-  const bool needs_sessions = feeds.is_fed || feeds.has_plain_port;
-  for (size_t interface = 0; interface < most_interfaces; ++interface)
-    feeds.is_fed |= is_fed(interface) && !mirrors_->ports[interface].is_presumed_fed;
-  if (!needs_sessions) return feeds;
+  if (!feeds.is_fed && !feeds.has_plain_port) return feeds;
   for (const auto& [key, session] : mirrors_->sessions) {
     if (brings_lanes(session)) feeds.sessions.push_back(key);
   }

@@ -58,9 +58,7 @@ class BlindSpots {
   void end_chunk(Sampled& out);
   /// Call with each packet of a lane that is not the host's own, nor a mirror that is shut.
   void note_lane_packet(const Frame& frame, Mirrored mirrored) {
-    Port& port = mirrors_->ports[frame.interface];
-    port.feed.note(mirrored.outermost);
-    if (mirrored.outermost) port.is_presumed_fed = false;
+    mirrors_->ports[frame.interface].feed.note(mirrored.outermost);
     mirrors_->feed.note(mirrored.outermost);
     mirrors_->crossing.note(mirrored.between_sites);
   }
@@ -100,7 +98,8 @@ class BlindSpots {
   /// Whether an interface has its frames from a mirror, so that those in no tunnel would have come without it.
   [[nodiscard]] bool is_fed(size_t interface) const {
     const Port& port = mirrors_->ports[interface];
-    return port.feed.is_all(port.has_host);
+    // One that has had no lane's packet may be waiting for its mirror, if the rest of the tap has nothing else.
+    return port.feed.is_all(port.has_host || mirrors_->feed.is_all(!mirrors_->hosts.empty()));
   }
 
   [[nodiscard]] Feeds feeds() const;
@@ -151,17 +150,16 @@ class BlindSpots {
       ++others;
     }
     void note_mirrored();
-    /// A mirror that is sent to the capturing host counts even before it has brought a lane's packet.
-    [[nodiscard]] bool is_all(bool is_sent_here) const {
-      return others < lead * others_that_end_a_feed || (is_sent_here && lead == 0 && others == 0);
+    /// A mirror that is expected counts even before it has brought a lane's packet.
+    [[nodiscard]] bool is_all(bool is_expected) const {
+      return others < lead * others_that_end_a_feed || (is_expected && lead == 0 && others == 0);
     }
   };
 
   /// Whether a frame vouches for its interface depends on that interface alone.
   struct Port {
     Share feed;
-    bool has_host = false;         ///< A mirror has come to it that is bound for the capturing host.
-    bool is_presumed_fed = false;  ///< An earlier run did not say which were fed, and no mirror has come since.
+    bool has_host = false;  ///< A mirror has come to it that is bound for the capturing host.
   };
 
   struct Mirrors {

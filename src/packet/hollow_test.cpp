@@ -46,13 +46,21 @@ TEST_F(TwoPorts, OnesBroadcastsDoNotMakeTheOthersLoneOneVouch) {
   EXPECT_FALSE(vouches(1, arp, 200ms));
 }
 
-TEST_F(TwoPorts, OnlyTheOneThatAMirrorFeedsNeedsItToVouchEvenAfterARestart) {
+TEST_F(TwoPorts, OnlyTheOneThatAMirrorFeedsNeedsItToVouch) {
   for (const int mirrored_for_each_plain : {1, 10}) {
     restart({});
     run(mirrored_for_each_plain);
-    for (int start = 0; start < 3; ++start) {
-      EXPECT_EQ(vouches(0, plain) && vouches(0, hello), start == 0);
-      EXPECT_FALSE(vouches(1, hello));
+    EXPECT_TRUE(vouches(0, plain) && vouches(0, hello));
+    EXPECT_FALSE(vouches(1, hello));
+  }
+}
+
+TEST_F(TwoPorts, OneWithNoLanesPacketGoesByTheWholeTapEvenAfterARestart) {
+  for (const int mirrored_for_each_plain : {1, 10}) {
+    restart({});
+    run(mirrored_for_each_plain);
+    for (int start = 0; start < 2; ++start) {
+      EXPECT_EQ(vouches(2, hello), mirrored_for_each_plain == 1);
       restart(sampler.feeds());
     }
   }

@@ -341,9 +341,7 @@ TEST_F(Silence, OnASparseTapIsSuspectOnlyOnceSeveralBeatsAreMissing) {
     tap.consume(every(beat, t0 + 12 * beat, t0 + 20 * beat));
     tap.consume(every(beat, t0 + 60 * beat, t0 + 66 * beat));
     end();
-    // Until it has shown a rhythm, its frames may be a dead port's strays.
-    EXPECT_EQ(tap.vouches(t0, t0 + 3 * beat), beat == 1s);
-    EXPECT_TRUE(tap.vouches(t0 + 3 * beat + 1ms, t0 + 19 * beat));
+    EXPECT_TRUE(tap.vouches(t0, t0 + 19 * beat));
     EXPECT_EQ(tap.health_at(t0 + 19 * beat + 1ms), "tap_silent");
     EXPECT_EQ(tap.health_at(t0 + 60 * beat - 1ms), "tap_silent");
     EXPECT_TRUE(tap.vouches(t0 + 62 * beat + 1ms, t0 + 65 * beat));

@@ -372,7 +372,7 @@ TEST(Stream, TheTimeBeforeTheFirstFrameIsUnknown) {
   }
 }
 
-TEST(Stream, AStandbyWithNoRhythmVouchesOnceItTakesOver) {
+TEST(Stream, AnIdleStandbyVouchesAndThenTakesOver) {
   Live live(CaptureKind::stream, no_source, earliest_slot, true);
   live.offset = -7s;
   live.run(10ms);
@@ -381,8 +381,7 @@ TEST(Stream, AStandbyWithNoRhythmVouchesOnceItTakesOver) {
   EXPECT_GE(live.sealed_until(), live.now - 6300ms);
   live.frame_gap = 5ms;
   live.run(5s);
-  EXPECT_EQ(live.tap.health_at(t0 + 5s), "tap_silent");
-  EXPECT_TRUE(live.tap.vouches(t0 + 10'100ms, t0 + 14s));
+  EXPECT_TRUE(live.tap.vouches(t0 + 100ms, t0 + 14s));
   EXPECT_EQ(live.missing(t0, t0 + 14s), 0);
   EXPECT_LT(live.misplacement(), 15ms);
 }
@@ -396,8 +395,7 @@ TEST(Stream, ASparseOneIsWhole) {
     live.write_period = 1s;
     live.run(100s);
     EXPECT_EQ(live.missing(t0, t0 + 95s), 0);
-    EXPECT_EQ(live.tap.vouches(t0 + 2s, t0 + 28s), gap < 4s) << "a slow rhythm takes four frames to show";
-    EXPECT_TRUE(live.tap.vouches(t0 + 28s, t0 + 95s));
+    EXPECT_TRUE(live.tap.vouches(t0 + 2s, t0 + 95s));
   }
 }
 
