@@ -76,6 +76,7 @@ Single bugs have [their own index](bugs/index.md).
 
 ## Hubs, NAT and multicast
 
+- [Each receiver's way](receivers-ways.md)
 - [Legs: `wan` says whether, and the journey says where](legs.md)
 - [Legs at the cost of plain packets](legs-cost.md)
 - [A path through a third site is no one carrier's](third-sites.md)

@@ -8,6 +8,9 @@ The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
+| [B1 to B158](known-in-0.7.md) | The faults and limits that were known at 0.7.0 | As each says |
+| [B102](B102.md), [B103](B103.md) | Time and memory when sites return or a collector dies | `test_k75_to_k82_…`, only with `REHEARSE=1` |
+| [waiting-seed-2](waiting-seed-2.md) | A leg counts a packet too many when the file changes while both ends are away | `test_seeds.py` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |

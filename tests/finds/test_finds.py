@@ -10,7 +10,7 @@ import pytest
 
 HERE = Path(__file__).resolve().parent
 LONGEST_S = 1200
-NEED_AN_OLD_RELEASE = {"upkeep-3", "outlets-12"}
+OLD_RELEASES = {"OLD": "0.6.0", "RELEASE_0_7": "0.7.0"}
 
 
 def names_in(file):
@@ -23,8 +23,9 @@ OPEN, QUICK = names_in("open.txt"), names_in("quick.txt")
 
 def case(name):
     marks = [pytest.mark.xfail(name in OPEN, reason="a known issue", strict=True, raises=AssertionError)]
-    if name in NEED_AN_OLD_RELEASE:
-        marks.append(pytest.mark.skipif("OLD" not in os.environ, reason="set OLD to the program of 0.6.0"))
+    for variable, release in OLD_RELEASES.items():
+        if re.search(rf"\b{variable}\b", SCRIPTS[name].read_text()) and variable not in os.environ:
+            marks.append(pytest.mark.skip(reason=f"set {variable} to the program of {release}"))
     return pytest.param(name, marks=marks)
 
 
