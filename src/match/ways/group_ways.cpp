@@ -43,6 +43,16 @@ bool lists_a_channel_of(const Window& window, const Address& group, Node tap) {
                              [&](const Held& held) { return std::ranges::any_of(held.header->memberships, is_one); });
 }
 
+/// Whether the receiver's edge had the group later than any hand-off remembers, as after a restart of one's probe.
+bool came_by_a_forgotten_way(Window& window, const Address& group, NodeSet taps, const SignsByTap& by_tap) {
+  const NodeSet edges = window.route.stages[destination_edges];
+  if (edges == 0 || (taps & window.route.on_the_way) != 0) return false;
+  window.require(edges, window.slots);
+  Time last = signs_of_group(window, group, taps).last_arrival();
+  for (const auto& [tap, signs] : by_tap) last = std::max(last, signs.last_wanted());
+  return signs_of_group(window, group, edges).last_arrival() > last + in_micros(batch::time_to_leave);
+}
+
 }  // namespace
 
 const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
@@ -74,7 +84,10 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
     took = wanted_since(0);
   }
   NodeSet take = taps_where(by_tap, took, [&](const Signs& signs) { return !signs.had_left(now, window_->slack); });
-  if (take == 0 && takers.is_sure) take = took;
+  if (take == 0 && takers.is_sure) {
+    takers.is_sure = took == taps || !came_by_a_forgotten_way(*window_, group, taps, by_tap);
+    take = takers.is_sure ? took : taps & ~took;
+  }
   if ((taps & route_->on_the_way) != 0 || may_pass_on(*route_, flow)) take = unbeaten(by_tap, take, feeds);
   takers.taps = unbeaten(by_tap, take, outlives);
   takers.newcomers = taps_where(by_tap, takers.taps, [&](const Signs& signs) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "batch/multicast.h"
 #include "config/routes.h"
 #include "match/ways/chains.h"
 #include "match/ways/signs.h"
@@ -53,19 +54,34 @@ class Interest {
     const auto has_joined = [&](const Signs& own) {
       return own.had_joined(sent, slack_) && (!is_hub_ || brings_it(own));
     };
-    if (std::ranges::any_of(handoffs_, has_joined)) return std::nullopt;
-    return is_hub_ ? Reason::inconclusive : Reason::left_group;
+    const auto still_wants_it = [&](const Signs& own) { return has_joined(own) && !may_have_moved_from(own); };
+    if (std::ranges::any_of(handoffs_, still_wants_it)) return std::nullopt;
+    return is_hub_ || std::ranges::any_of(handoffs_, has_joined) ? Reason::inconclusive : Reason::left_group;
   }
 
   [[nodiscard]] bool arrives_after(Time sent) const { return all_.last_arrival() > sent; }
 
  private:
+  /// A router cannot prune on a link that is down. It joins on another, which then brings the group alone.
+  [[nodiscard]] bool may_have_moved_from(const Signs& joined) const {
+    return std::ranges::any_of(handoffs_, [&](const Signs& other) {
+      return !other.joins.empty() && std::ranges::max(other.joins) > std::ranges::max(joined.joins) &&
+             other.last_arrival() > joined.last_wanted() + in_micros(batch::time_to_leave);
+    });
+  }
+
   Time slack_;
   bool is_hub_;
   Signs all_;
   Signs hosts_;
   std::vector<Signs> handoffs_;
 };
+
+/// It did not cross the WAN, and a leave would be the better reason.
+bool is_in_doubt(const Window& window, const Packet& packet) {
+  return packet.fate == Fate::unknown && packet.reason == Reason::inconclusive && window.segment == Segment::wan &&
+         packet.group->within(window.to, window.slots).empty();
+}
 
 /// When the far stage last saw each flow.
 std::map<FlowId, Slot> last_slots_at_exit(const Window& window) {
@@ -106,7 +122,7 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
   std::optional<std::map<FlowId, Slot>> last_sent_on;
   for (Packet& packet : packets) {
     const FlowId flow = packet.group->flow;
-    if (packet.fate != Fate::missing || !is_multicast(route, flow)) continue;
+    if ((packet.fate != Fate::missing && !is_in_doubt(window, packet)) || !is_multicast(route, flow)) continue;
     const auto interest_at = [&](NodeSet taps) -> const Interest& {
       return interests.try_emplace({route.track->flow(flow).dst, taps}, window, flow, taps).first->second;
     };

@@ -156,7 +156,17 @@ const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
   if (shown != 0) entries = passed.came | ((shown & entries) != 0 ? shown & entries : shown);
   NodeSet owed = group_ways_->way(group->flow, entries, passed, false) & passed.went;
   // The receiver lacks it all the same, which `end_to_end` must show.
-  if (owed == 0) return is_wan ? nullptr : group;
+  if (owed == 0 && !is_wan) return group;
+  if (owed == 0) {
+    // No copy took the known way. One that can reach the receiver may have been its own, after a join that no tap saw.
+    const NodeSet usable = with_standbys(route, route.arrival_stage());
+    const NodeSet possible = group_ways_->way(group->flow, usable, passed, false) & passed.went;
+    if (possible == 0) return nullptr;
+    group = with_only(window, *group, window.from, possible);
+    for (const Sighting& sent : group->within(window.from, window.slots))
+      unsure_.emplace(&sent, Blindness{.reason = Reason::inconclusive, .nodes = route.arrivals()});
+    return group->within(window.from, window.own_slots).empty() ? nullptr : group;
+  }
   if (route.on_the_way != 0 && !is_single(owed) &&
       std::ssize(group->within(route.arrival_stage(), window.slots)) <= size_of(entries)) {
     if (const NodeSet chosen = one_copy_for_each(route, *group_ways_, group->flow, entries, passed)) owed = chosen;
@@ -249,10 +259,22 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
 void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
   if (lone_.empty() && halves_.empty() && unsure_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
+  // Carriers::split makes copies of the sightings of a packet that left by several carriers.
+  std::set<std::pair<Node, Time>> off_the_way;
+  for (const auto& [sent, doubt] : unsure_) {
+    if (doubt.reason == Reason::inconclusive) off_the_way.emplace(+sent->node, sent->at());
+  }
   for (Packet& packet : packets) {
+    if (packet.fate == Fate::missing && packet.probes != ~NodeSet{0} &&
+        off_the_way.contains({+packet.sent->node, packet.sent->at()}))
+      packet.give_up(Reason::inconclusive, only(packet.sent->node));
     if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival)))
       packet.arrival = nullptr;
-    if (const auto unsure = unsure_.find(packet.sent); unsure != unsure_.end() && packet.fate != Fate::pending) {
+    const auto unsure = unsure_.find(packet.sent);
+    if (unsure != unsure_.end() && unsure->second.reason == Reason::inconclusive) {
+      // It surely left, but perhaps only for other receivers.
+      if (packet.fate == Fate::missing) packet.give_up(Reason::inconclusive, unsure->second.nodes);
+    } else if (unsure != unsure_.end() && packet.fate != Fate::pending) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
       packet.give_up(unsure->second.reason, unsure->second.nodes);
     }
