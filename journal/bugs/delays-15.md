@@ -12,4 +12,4 @@ A model tester found it. A system clock ran 20 ppm fast, and the file's writer s
 
 **Cost.** Until the file's second line, the error grows by `max_drift_ppm`. With a line every 1.25 s it reached 228 µs in the probe's second second. A file that is written once no longer gives a tight bound.
 
-**Test.** `AxisTest.AClockFilesLineIsCarriedForwardFromItsOwnTime`, and `tests/finds/delays/delays-15.py`.
+**Test.** `ClockFile.KeepsTheTimeOfItsLine`, `AxisTest.AClockFilesLineIsCarriedForwardFromItsOwnTime`, and `tests/finds/delays/delays-15.py`.

@@ -10,4 +10,4 @@ A model tester found it. With a line a second and 40 ppm, 74 to 80 of 80 rows we
 
 **Cost.** As there.
 
-**Test.** `AxisTest.AClockFilesLineIsCarriedForwardFromItsOwnTime`, and `tests/finds/delays/delays-3.py`.
+**Test.** `ClockFile.KeepsTheTimeOfItsLine`, `AxisTest.AClockFilesLineIsCarriedForwardFromItsOwnTime`, and `tests/finds/delays/delays-3.py`.
