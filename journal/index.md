@@ -52,6 +52,7 @@ Single bugs have [their own index](bugs/index.md).
 
 ## Loss, middleboxes and leaky taps
 
+- [Trials of a last guard against false loss](last-guard.md)
 - [Loss or rewriting](loss-or-rewriting.md)
 - [Alibis: loss beside a middlebox](alibis.md)
 - [Traces and cover](cover.md)

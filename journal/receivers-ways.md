@@ -52,3 +52,8 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 - **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
 - **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.
 - **The generator** lacks copies on two carriers, loops, NAT and tunnels, low TTL, sampling, thin or many groups, faults over 210 s, and late, blind or restarted probes. It checks rows and warnings, but not reports, incidents or the order of batches, and it compares no two networks.
+
+## What a tester then broke
+
+A model tester found eleven cases that this change had made worse, from [proofer-1](bugs/proofer-1.md) on. The generator missed them because it samples 1 in 1, with no budget, no idle probe and no unseen failover.
+The figures above are from before those fixes; after them the same two of the 400 networks are wrong.

@@ -42,6 +42,240 @@ The tests are in `tests/known`.
 | [storage-3](storage-3.md) | Catching up on nearly full disks pauses | None |
 | [idle-figures](../idle-figures.md#faults) | Faults at the reference load, and 1,000 probes, delay results more than in 0.6.0 | `bench/machines/rehearse OUT kill`, on an idle machine |
 
+## Open finds
+
+Each has a script of its name in `tests/finds`, unless its entry says otherwise.
+
+| Bug | What |
+|---|---|
+| [capture-12](capture-12.md) | a probe that was paused for over 50 s blames its tap |
+| [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
+| [cases-3](cases-3.md) | drops at a firewall are reported as a tunnel round the hand-off |
+| [cases-4](cases-4.md) | edited TCP segments hide the loss of UDP datagrams |
+| [cases-6](cases-6.md) | A near tap that blinks hides a dead subnet's loss |
+| [cases-7](cases-7.md) | more flows are sampled whole or not at all |
+| [cases-8](cases-8.md) | A far tap that samples, and sees only arrivals, gives false loss |
+| [cellar-1](cellar-1.md) | Removing a foreign file from the data folder restarts the collector and distrusts its disk |
+| [chaos-7](chaos-7.md) | A `delay` incident's `sent` is a guess that keeps changing, and its `lost` is always 0 |
+| [chaos-10](chaos-10.md) | A collector that has just started shows a dead etcd member as well |
+| [chaos-13](chaos-13.md) | Under `auto`, a hub that receives a group and sends it on counts it twice in `packets` |
+| [chaos-14](chaos-14.md) | A hub with a NAT that receives a group and sends it on has an endless false outage |
+| [delays-2](delays-2.md) | a source that a hub's other hand-off contradicts is trusted on its other paths |
+| [delays-4](delays-4.md) | a `bad_clock` incident names only the good clock |
+| [delays-5](delays-5.md) | a path gets faster, and its carrier gets a `delay` incident |
+| [delays-6](delays-6.md) | legs cannot borrow a source from an edge |
+| [delays-9](delays-9.md) | a path's `wan` trusts a source that its own leg has disproved |
+| [delays-14](delays-14.md) | no alert for a source that the collectors have dropped |
+| [delays-18](delays-18.md) | a restart clears a source's difference from the collectors |
+| [disks-5](disks-5.md) | One damaged inode keeps a collector from ever starting |
+| [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
+| [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
+| [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
+| [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
+| [guards-2](guards-2.md) | excluding a group's only source counts as a join (wrong answer: false loss; plain use; P197) |
+| [hubs-8](hubs-8.md) | a receiver that has left gives its carrier suspected outages |
+| [hubs-12](hubs-12.md) | one carrier's outage of a thin group is also a suspected outage of the other |
+| [hubs-18](hubs-18.md) | no alert when one carrier has both legs |
+| [outlets-1](outlets-1.md) | A hub's blind tap clears the loss alert of the leg that begins there |
+| [outlets-2](outlets-2.md) | With over 50 sites, a burst within the threshold raises the critical alert |
+| [outlets-3](outlets-3.md) | With over 50 sites, a carrier's loss raises a second critical alert, "to other sites" |
+| [outlets-4](outlets-4.md) | With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert |
+| [outlets-5](outlets-5.md) | A flow collector counts a multicast flow once for each receiver |
+| [outlets-7](outlets-7.md) | Retiring a dead probe clears its carrier's loss alert |
+| [outlets-8](outlets-8.md) | While the source is blind, an outage of a later leg is found only in its last 2 s |
+| [outlets-9](outlets-9.md) | While one circuit's near tap is blind or retired, a total outage of the other circuit is unknown |
+| [outlets-12](outlets-12.md) | After the upgrade, `--network-version` refuses every earlier version until the next `apply` |
+| [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
+| [plumb-8](plumb-8.md) | a watch with torn datagrams is shed more than other flows |
+| [porter-1](porter-1.md) | a datagram whose fragments take two circuits is lost while the second circuit's far probe is off |
+| [porter-2](porter-2.md) | behind a remote mirror, torn tunnel packets are delivered |
+| [porter-3](porter-3.md) | a traceroute reads as loss in a tunnel that inherits TTLs, or before a firewall that raises them |
+| [porter-4](porter-4.md) | a heartbeat on another route than its neighbours gets their delay, and a false loss |
+| [porter-5](porter-5.md) | `bytes` counts the later fragments of a tunnel twice |
+| [porter-6](porter-6.md) | a moment of flooding at the source is loss on the other carrier |
+| [porter-7](porter-7.md) | `analyze A B` loses a whole direction of a long path that is within the loss wait |
+| [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
+| [porter-9](porter-9.md) | a flow whose first 64 bytes never change is mostly unknown across a declared NAT |
+| [porter-10](porter-10.md) | with named circuits, a flow that takes one inside a tunnel or NAT is 100% lost |
+| [porter-11](porter-11.md) | an `apply` that changes sampling turns a tap's copies into packets, and loses them |
+| [porter-12](porter-12.md) | as a far tap returns, a WAN's copy is timed as the packet |
+| [proofer-8](proofer-8.md) | A source site's own outage of a group is unknown while the receiver's edge probe is off |
+| [proofer-9](proofer-9.md) | Frames flooded to the tap of a carrier's second circuit are lost there |
+| [proofer-11](proofer-11.md) | (P69, P74) A healthy chain of hubs gets backward legs, and false clock and circuit warnings |
+| [public-1](public-1.md) | multicast behind an undeclared NAT is 100% false loss |
+| [public-2](public-2.md) | a PIM prune inside GRE is not read, so a leave is false loss |
+| [public-3](public-3.md) | a group copied into one tunnel for each receiver has delays outside their bound |
+| [public-5](public-5.md) | nothing is delivered when NATs change both ports |
+| [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
+| [rates-6](rates-6.md) | rows by DSCP have no `companions` |
+| [rates-7](rates-7.md) | one message to many hosts counts as many independent samples |
+| [roles-2](roles-2.md) | a one-way outage is listed as "both ways", with counts from outside its time |
+| [roles-5](roles-5.md) | `verify` refuses the true CSV report of a carrier named `'-Blue, Inc` |
+| [screens-1](screens-1.md) | a green 0% for a period that a probe did not wholly measure |
+| [screens-2](screens-2.md) | no traffic is shown as "not known" while an unrelated probe is down |
+| [screens-3](screens-3.md) | an incident's label names the wrong place, or none |
+| [screens-4](screens-4.md) | the Overview's Leg and Transit views divide a path's loss by its number of steps |
+| [screens-5](screens-5.md) | the traffic rate counts unmeasured time as no traffic |
+| [screens-6](screens-6.md) | "Flows hit" of an incident at a hub leaves out the flows that passed through it |
+| [screens-7](screens-7.md) | "lost the most" marks a leg that did not |
+| [screens-8](screens-8.md) | four screens give a WAN that a tunnel bypasses as healthy or idle, without a word |
+| [screens-9](screens-9.md) | a traceroute makes a healthy probe "blind", so the path has no figure and its report is `inconclusive` |
+| [screens-10](screens-10.md) | behind a NAT, a flow's page says "no samples" of the segment that lost its packets |
+| [screens-11](screens-11.md) | an incident's count is not that of the times beside it |
+| [screens-12](screens-12.md) | on a path through hubs, Flows leaves out half of the flows without a word |
+| [sieve-3](sieve-3.md) | A tap with bursts of over 3 s never learns its habit |
+| [sieve-4](sieve-4.md) | unaltered reports of 0.7.0 with a hub no longer verify (REGRESSION, 555d07e7; P269) |
+| [sums-8](sums-8.md) | no loss alert for a breached leg, if the path's other leg is on the same carrier |
+| [sums-9](sums-9.md) | a critical loss alert for a hub's path whose legs are within their thresholds |
+| [sums-12](sums-12.md) | a shared path's outage minutes fall to 0 when its minutes expire |
+| [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
+| [warden-1](warden-1.md) | After a restore, seconds that `retire` made final are judged again |
+| [warden-3](warden-3.md) | After 64 edits of the file, a restore's hole reads as no traffic |
+| [warden-4](warden-4.md) | `apply` is dated before rows that are final, and a breached watch leaves the report |
+| [warden-9](warden-9.md) | `recover` writes results off, and says only "etcd has everything that the collectors know" |
+| [warden-10](warden-10.md) | Rows that come back from a newer backup are never rolled up, and are still called lost |
+| [warden-11](warden-11.md) | `recover` ignores today's file if an earlier version had the same text |
+| [witness-1](witness-1.md) | A collector that wakes answers `last=` and the matrix with an old window, and names nothing |
+| [witness-3](witness-3.md) | A cut-off collector refuses a new name with 400, which ends a follower |
+| [witness-5](witness-5.md) | After a short failover, the metrics' median delay is 50 ms off, "within 49 µs" |
+| [witness-6](witness-6.md) | `incidents` gives an empty list and exit 0 for time that is still awaited |
+| [witness-8](witness-8.md) | After a full disk, `paths --follow >> FILE` has a row on no readable line |
+| [witness-9](witness-9.md) | A follower warns of expired rows only the first time |
+| [witness-10](witness-10.md) | `verify` says that true rows and reports "do not match" if its first collector is cut off |
+| [witness-11](witness-11.md) | With five collectors, one cut link turns final totals provisional again |
+
+## Finds fixed since 0.7.0
+
+| Bug | What |
+|---|---|
+| [capture-1](capture-1.md) | A packet that is held once whole and once cut counts twice |
+| [capture-2](capture-2.md) | A clock source that was behind for a moment stopped the probe |
+| [capture-3](capture-3.md) | A fibre that blinked may then go dark as loss |
+| [capture-4](capture-4.md) | A spool that was briefly full stayed stuck |
+| [capture-5](capture-5.md) | XDP on a veth drops frames unseen |
+| [capture-6](capture-6.md) | One port's broadcasts make a dead one vouch |
+| [capture-7](capture-7.md) | A busy tap never notices that heads are too short |
+| [capture-8](capture-8.md) | XDP keeps a port that the host now uses |
+| [capture-9](capture-9.md) | A plain port beside a busier ERSPAN one blinds the tap |
+| [capture-10](capture-10.md) | A stopped TZSP feed vouches beside a plain port |
+| [capture-11](capture-11.md) | Batches were synced into a spool file that had been removed |
+| [capture-13](capture-13.md) | One stray frame lets a dead port vouch for 30 s |
+| [capture-14](capture-14.md) | The probe stays on a renamed port while that is busy |
+| [cases-1](cases-1.md) | a NAT that changes IP IDs gave false loss in busy flows |
+| [cases-5](cases-5.md) | a client behind a carrier's NAT hid an outage of other hosts |
+| [cellar-2](cellar-2.md) | a clock that was behind brought an old disk cap back |
+| [chaos-1](chaos-1.md) | the stream gave whole paths to a live reader of classes |
+| [chaos-2](chaos-2.md) | an outage towards a site behind a NAT was `address_moved` |
+| [chaos-3](chaos-3.md) | While a hub's probes are late, a leg shows the whole path's delay |
+| [chaos-4](chaos-4.md) | `/flows` gave a late receiver's or hub's traffic as none |
+| [chaos-5](chaos-5.md) | legs turned final before their `wan` |
+| [chaos-6](chaos-6.md) | a carrier's total was `final` while it lacked half of its paths |
+| [chaos-8](chaos-8.md) | `/flows` gave a backlog that had just come as no traffic |
+| [chaos-9](chaos-9.md) | busy seconds vanished from `/paths` while nothing could turn final |
+| [chaos-11](chaos-11.md) | a carrier's outage was listed again for the watch that it carried |
+| [chaos-12](chaos-12.md) | Behind a NAT, a hub's steps lack the packets that cross a second's end |
+| [chaos-15](chaos-15.md) | What a hub drops of a group is loss on the carrier that delivered it |
+| [delays-1](delays-1.md) | behind a NAT, a source that its site contradicts was trusted |
+| [delays-3](delays-3.md) | a true clock file for a drifting clock was said to jump |
+| [delays-7](delays-7.md) | `wan` could not borrow a source across a NAT |
+| [delays-8](delays-8.md) | a hub's captures were 1.5 s wrong, and a leg showed 1.51 s within 12 µs |
+| [delays-10](delays-10.md) | a hub's wrong source was blamed on a spoke alone |
+| [delays-11](delays-11.md) | A group's direct leg has no delay, if a hub also receives the group |
+| [delays-12](delays-12.md) | a source 400 ms from the collectors was trusted if the far probe borrowed its time |
+| [delays-13](delays-13.md) | the same source at a hub was trusted on the other leg |
+| [delays-15](delays-15.md) | a clock file's old line was taken for a new one |
+| [delays-16](delays-16.md) | while a probe was cut off, the status blamed its neighbour's clock |
+| [delays-17](delays-17.md) | the same source was trusted again while its uplink was down |
+| [disks-1](disks-1.md) | A hub's acknowledged records were deleted while both ends of a path were late |
+| [disks-2](disks-2.md) | A new site's first seconds waited for input that had been deleted |
+| [disks-3](disks-3.md) | One flipped bit on one etcd member stopped the cluster |
+| [disks-4](disks-4.md) | A collector did not notice that its folder was emptied |
+| [disks-6](disks-6.md) | No shard moved while one collector's disk was full or dead |
+| [flows-6](flows-6.md) | one-way traffic through a hub's NAT was all lost |
+| [guards-1](guards-1.md) | A PIM Join Attribute hides the prunes after it |
+| [guards-3](guards-3.md) | A change of tree counts as a leave |
+| [guards-4](guards-4.md) | Other groups' leaves hide a joined group's outage |
+| [hubs-1](hubs-1.md) | The source stops sending on a receiver's carrier, and the other is billed |
+| [hubs-2](hubs-2.md) | A hub that stops forwarding a group is billed to the carrier before it |
+| [hubs-3](hubs-3.md) | After the last receiver leaves, `egress` loses every packet |
+| [hubs-4](hubs-4.md) | A hub's PIM join for its spoke ends the hub's own leave |
+| [hubs-5](hubs-5.md) | On a shared Ethernet service, another site's join ends this site's leave |
+| [hubs-6](hubs-6.md) | a maintenance window at a hub, or between hubs, was not left out |
+| [hubs-7](hubs-7.md) | Two named circuits of one carrier are not told apart |
+| [hubs-9](hubs-9.md) | A group that changes carrier is taken to have been left |
+| [hubs-10](hubs-10.md) | A prune is forgotten once its circuit is idle |
+| [hubs-11](hubs-11.md) | A hub copies a group onto two carriers, and one's outage is split between them |
+| [hubs-13](hubs-13.md) | a failover at a hub was no move |
+| [hubs-14](hubs-14.md) | with two hubs on one carrier, an outage was placed between the ends of the path |
+| [hubs-15](hubs-15.md) | Packets that a hub sends back leave their later legs out |
+| [hubs-16](hubs-16.md) | an outage's incident lasted until failback |
+| [hubs-17](hubs-17.md) | a middle carrier's window was not left out of `wan` |
+| [hubs-19](hubs-19.md) | A group that goes to one receiver by a hub, and to another directly, has invented legs |
+| [hubs-20](hubs-20.md) | A group sent over both carriers through hubs shows none of one carrier's loss |
+| [hubs-21](hubs-21.md) | Unicast over both carriers through hubs hides an outage after 3 s |
+| [hubs-22](hubs-22.md) | A group over both carriers hides an outage, if its receiver is another site's hub |
+| [hubs-23](hubs-23.md) | With two hubs, an outage is billed to the other hub's carrier |
+| [hubs-24](hubs-24.md) | Scattered loss of copies through two hubs blames a healthy tap |
+| [outlets-6](outlets-6.md) | `export` left out seconds that were not final, and exited 0 |
+| [outlets-10](outlets-10.md) | An interrupted `restore` of a damaged backup could not be repeated |
+| [outlets-11](outlets-11.md) | `verify` proved a carrier's total that was swapped for one site's |
+| [plumb-1](plumb-1.md) | the fix for ICMP errors hid lost pings where there was no NAT |
+| [plumb-2](plumb-2.md) | the fix for outages behind a NAT gave false loss when its public subnet moved |
+| [plumb-3](plumb-3.md) | a client behind a carrier's NAT gave false loss when its server's subnet moved |
+| [plumb-5](plumb-5.md) | a source that was mended during a cut stayed dropped |
+| [plumb-6](plumb-6.md) | a step between a clock file's first two lines was taken for a rate |
+| [plumb-7](plumb-7.md) | a loose source outvoted good ones |
+| [proofer-1](proofer-1.md) | With many groups under the default sampling, loss is hidden or on the wrong carrier |
+| [proofer-2](proofer-2.md) | With probes of two releases at a receiver, loss is on the carrier that it left |
+| [proofer-3](proofer-3.md) | A hub's copy of a group makes a direct path wait for an idle standby |
+| [proofer-4](proofer-4.md) | A receiver that has left a group waits for an idle standby |
+| [proofer-5](proofer-5.md) | An outage after a failover that no tap saw is in no row of `wan` |
+| [proofer-6](proofer-6.md) | Where two carriers meet, most of an outage is in no row of `wan` |
+| [proofer-7](proofer-7.md) | A join on a link that went down turns a later leave into loss |
+| [proofer-10](proofer-10.md) | After a probe's restart in an outage, loss is on the carrier that the receiver left |
+| [public-4](public-4.md) | An outage of a feed with a TTL under 20 is hidden as `ttl_expired` |
+| [public-7](public-7.md) | pings that were dropped on their way to a NAT were never lost |
+| [rates-1](rates-1.md) | ICMP errors that crossed a declared NAT were lost |
+| [rates-2](rates-2.md) | shedding under a fixed rate hid a whole UDP stream |
+| [rates-3](rates-3.md) | under `auto`, a new NAT binding gave loss |
+| [rates-4](rates-4.md) | a watch that was shed to no sample was reported as `met` |
+| [rates-5](rates-5.md) | under overload, torn datagrams of a watch were delivered |
+| [rates-8](rates-8.md) | under `auto`, a path's only translated flow was lost |
+| [rates-9](rates-9.md) | under `auto`, what a NAT's helper edits was lost |
+| [rates-10](rates-10.md) | a whole datagram took another's torn fragments |
+| [roles-1](roles-1.md) | A valid file with several hubs stalled the cluster |
+| [roles-3](roles-3.md) | A backup into an existing empty folder was not private |
+| [roles-4](roles-4.md) | Nested dotted keys crashed the reader of network files |
+| [sieve-1](sieve-1.md) | A mirror session that is down at the first start reads as loss |
+| [sieve-2](sieve-2.md) | After a restart, a port with only hellos blinds the tap |
+| [sums-1](sums-1.md) | followers ignored `by=dscp` for live rows |
+| [sums-2](sums-2.md) | a dead watch was `met` once it was renamed, or if it was added later |
+| [sums-3](sums-3.md) | a window at a hub was not left out of the paths through it |
+| [sums-4](sums-4.md) | a window between two hubs was not left out of the path's own lines |
+| [sums-5](sums-5.md) | later traffic took an outage out of a final report |
+| [sums-6](sums-6.md) | `verify` refused sound reports |
+| [sums-7](sums-7.md) | `verify` passed altered reports |
+| [sums-10](sums-10.md) | `export --step` wrote nothing and exited 0 while etcd was away |
+| [sums-11](sums-11.md) | `export --follow` exited if its receiver was down at the start |
+| [sums-13](sums-13.md) | Results stayed over the disk cap, though minutes were overdue |
+| [sums-14](sums-14.md) | a hub's second carrier was `met`, though it carried a tunnel that nobody saw into |
+| [upkeep-1](upkeep-1.md) | While shards spread over new zones, one crash stopped all saving |
+| [upkeep-3](upkeep-3.md) | A restore threw away all that 0.6.0's probes had spooled |
+| [upkeep-4](upkeep-4.md) | after a restore, the lost results of a removed site read as no traffic |
+| [upkeep-5](upkeep-5.md) | After a restore, legs waited for hub batches that were gone |
+| [upkeep-6](upkeep-6.md) | declaring a group turned its unmeasured past into no traffic |
+| [upkeep-7](upkeep-7.md) | after a `via` was applied, the first leg was no single carrier's |
+| [upkeep-8](upkeep-8.md) | Batches under a site name that never came into force blocked a spool |
+| [upkeep-9](upkeep-9.md) | `add-collector` confirmed an address at which nothing listened |
+| [warden-2](warden-2.md) | After a restore, a dead probe that was taken out of the file left seconds unfinished |
+| [warden-5](warden-5.md) | After 64 edits, a replay of earlier time was silently dropped |
+| [warden-6](warden-6.md) | A file that never came into force threw a cut-off probe's backlog away |
+| [warden-7](warden-7.md) | A damaged `keys.txt` revoked a good key until a restart |
+| [warden-8](warden-8.md) | The backup's old disk cap expired restored rows at once |
+| [witness-2](witness-2.md) | after an edit of a watch, its earlier rows read as no traffic |
+| [witness-4](witness-4.md) | `export --follow --last` lost its first page if the receiver died at once |
+| [witness-7](witness-7.md) | a follower skipped the rows of the time in which it waited for a frozen collector |
+
 ## Fixed
 
 | Bug | What |

@@ -453,14 +453,19 @@ TEST(Saving, AProbeThatNamesAnotherSiteChangesNoneOfItsRows) {
         batch->header.site = config::id_of(fmt::format("s{}", site));
     }
     rig.world.run_for(10s);
+    size_t wan_rows_of_s0 = 0;
     for (const results::Row& row : rig.ask("c1", {.start = then, .end = then + 10}).rows) {
       EXPECT_EQ(row.state, results::State::final);
       const bool is_within_s1 =
           row.segment == (row.src_site == "s1" ? results::Segment::egress : results::Segment::ingress);
       delivered_within_s1.at(site) += is_within_s1 ? row.delivered : 0;
-      if (row.segment != results::Segment::wan || row.src_site != "s0") continue;
+      if (row.segment != results::Segment::wan) continue;
+      EXPECT_TRUE(site == 0 || row.lost == 0);
+      if (row.src_site != "s0") continue;
+      ++wan_rows_of_s0;
       EXPECT_EQ(row.delivered + row.lost > 0, site == 0);
     }
+    EXPECT_GT(wan_rows_of_s0, 0);
   }
   EXPECT_GT(delivered_within_s1[0], 0);
   EXPECT_EQ(delivered_within_s1[1], delivered_within_s1[0]);

@@ -155,6 +155,15 @@ void put_in_order(std::vector<Loose>& packets) {
                     [&](const Loose& a, const Loose& b) { return a.at != b.at ? a.at < b.at : rank(a) < rank(b); });
 }
 
+/// Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
+void drop_copies_and_leavers(const Stretch& stretch, std::vector<Stranger>& strangers) {
+  std::erase_if(strangers, [&](const Stranger& one) {
+    const Sighting& first = one.group->within(stretch.to, stretch.slots).front();
+    return (one.sighting->node != first.node && one.sighting->at() <= first.at() + usual_longest_delay) ||
+           !one.group->within(stretch.from, stretch.slots).empty();
+  });
+}
+
 }  // namespace
 
 bool Ledger::may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead) {
@@ -252,12 +261,7 @@ void Ledger::enter_records() {
   shows_rewriting_ = track.has_aliases();
   const auto near = track.blocks(stretch_.from, slots);
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
-  // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
-  std::erase_if(strangers, [&](const Stranger& one) {
-    const Sighting& first = one.group->within(stretch_.to, slots).front();
-    return (one.sighting->node != first.node && one.sighting->at() <= first.at() + usual_longest_delay) ||
-           !one.group->within(stretch_.from, slots).empty();
-  });
+  drop_copies_and_leavers(stretch_, strangers);
   StrangersByCore partners(track, strangers);
   const auto traces_at = [&](Stage stage) {
     return StageTraces(window_.route, window_.route.stages[window_.stage_of(track, stage)], slots);

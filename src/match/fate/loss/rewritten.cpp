@@ -104,6 +104,20 @@ GroupsByFlow controls_of(const Window& window, DelayRange wait) {
   return controls;
 }
 
+/// The strangers that have the core of a packet which may be disguised.
+std::vector<Stranger> strangers_like(const Window& window, const Strangers& strangers,
+                                     std::span<const Packet> packets) {
+  const Track& track = *window.route.track;
+  const auto core_of = [&](const Group* group, const Sighting* sighting) {
+    return packet::core_of(track.groups().digest_of(*group, *sighting));
+  };
+  boost::unordered_flat_set<uint32_t> cores(packets.size());
+  for (const Packet& packet : packets) {
+    if (may_be_disguised(window, packet)) cores.insert(core_of(packet.group, packet.sent));
+  }
+  return strangers.unsent([&](const Stranger& one) { return cores.contains(core_of(one.group, one.sighting)); });
+}
+
 }  // namespace
 
 void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledger&()>& ledger,
@@ -113,15 +127,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   const SlotRange seen_in{slots_due(window, wait, time_of(window.own_slots.begin)).begin, window.slots.end};
   const Stretch forth = forward_stretch(window, window.from, window.to);
   const Strangers strangers(window, forth, seen_in, -wait.least);
-  const auto core_of = [&](const Group* group, const Sighting* sighting) {
-    return packet::core_of(track.groups().digest_of(*group, *sighting));
-  };
-  boost::unordered_flat_set<uint32_t> cores(packets.size());
-  for (const Packet& packet : packets) {
-    if (may_be_disguised(window, packet)) cores.insert(core_of(packet.group, packet.sent));
-  }
-  StrangersByCore partners(
-      track, strangers.unsent([&](const Stranger& one) { return cores.contains(core_of(one.group, one.sighting)); }));
+  StrangersByCore partners(track, strangers_like(window, strangers, packets));
   // Under other addresses a packet is in another flow, which may have been thinned more than its own.
   const Shedding far_rates(track, {window.to}, window.slots);
   const StageTraces traces(window.route, far, window.slots);

@@ -1,0 +1,14 @@
+# cases-3: drops at a firewall are reported as a tunnel round the hand-off
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Promise:** P110, and the meaning of `unseen` in docs/results.md.
+- **Trigger:** a firewall between edge and hand-off changes IP IDs, and drops 40% for 3 s. Every packet that leaves the site passes the hand-off's tap.
+- **Expected:** no warning, and no `unseen` once the drops end. **Got:** "wan lacks packets from b to a that pass no hand-off's tap, as in a tunnel", though `wan` lacks none. `unseen` is 257 during the drops, and 63 in later seconds in which every packet passed the hand-off. Reports count unseen packets as the carrier's unknown (docs/commands.md; not run).
+- **Cause (read):** unseen.cpp:42-46 takes any surplus of the edge's unpaired packets for a bypass, and a drop leaves the same surplus. The census begins before the second (line 23), and its share is dealt out to this second's packets (lines 90-95).
+- **Rule:** a packet went round the hand-off only if a later stage got more than the hand-off saw.
+- **Elsewhere:** drops at a proxy, or at a tunnel whose addresses are the sites' own.
+
+**Test.** `tests/finds/cases/cases-3.py`.

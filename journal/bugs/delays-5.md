@@ -1,0 +1,14 @@
+# delays-5: a path gets faster, and its carrier gets a `delay` incident
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- Wrong answer; plain use. P130, P184.
+- **Trigger:** traffic leaves a hub's route (10 + 30 ms) for a direct one (25 ms) by the same hand-off.
+- **Expected:** no `delay` incident. **Got:** "Up to 14 ms more delay from north to ops, on Red", while north to ops fell from 40 to 25 ms.
+- **Cause:** a leg's usual delay is kept by `from` alone (src/results/episodes/added_delay.cpp, `usual_in`), so legs to different sites are compared.
+- **Rule:** compare a leg only with legs to the same site.
+- **Elsewhere:** a real rise is hidden when the leg's far end moves nearer. Reports and metrics also mix both legs.
+
+**Test.** `tests/finds/delays/delays-5.py`.

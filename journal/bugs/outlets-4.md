@@ -1,0 +1,15 @@
+# outlets-4: With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Other promise. Plain use.** P124, P123.
+- **Trigger:** a thin path with a limit of 0.1% loses 15 of 1,500 samples in 5 minutes. The report says `breached`.
+- **Expected:** `SojournPathLoss` at 10 lost samples, as with 50 sites. **Got:** its series counts 7, and nothing fires.
+- **Repeats:** 2 of 2. In a collector's first 5 minutes the alert did fire, probably by the recount.
+- **Cause:** a path leaves the pool only once its debt reaches 8, and those losses stay in the pool (src/api/metrics/path_counters.cpp:10, :112). Only down seconds are carried over.
+- **Rule:** whether an alert fires does not depend on pooling. A path that leaves the pool takes its last 5 minutes along.
+- **Elsewhere:** the 3 samples of the alerts for delay and variation.
+
+**Test.** `tests/finds/outlets/outlets-4.py`.

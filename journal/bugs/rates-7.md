@@ -1,0 +1,15 @@
+# rates-7: one message to many hosts counts as many independent samples
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Wrong answer (range, and untrue reason). Plain use.** P65, P47, P210.
+- **Trigger:** a server sends each UDP message to 50 hosts, and 5% of those bursts are lost.
+- **Got:** with IPv6 at 1 in 16, the path's 95% range misses the truth in 36 of 37 seconds. With IPv4 under `auto` it misses in 17 to 22, and 10 to 16 others have a reason, which in `analyze` was `over_budget`.
+- **Repeated:** 4 of 4, and in `analyze`.
+- **Cause (read):** the 50 have one core, so they are kept together. Companions are counted only within a flow (`companions.cpp:18`).
+- **Rule:** samples that were selected together are companions in the path's row, whatever their flows.
+- **Elsewhere:** a watch's sum.
+
+**Test.** `tests/finds/rates/rates-7.py`.

@@ -1,0 +1,15 @@
+# screens-10: behind a NAT, a flow's page says "no samples" of the segment that lost its packets
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+Plain use. P132, P134.
+- **Trigger.** The source has a NAT between edge and hand-off, and the carrier loses 20%. Open the flow by the host's own address.
+- **Expected.** The WAN's figures, or words that the flow may have another name there. docs/nat.md says that rows do.
+- **Got.** Egress 0%, WAN "no samples", Ingress "no samples", End to end 12.7% (113 of 888). The WAN sampled all 888 and lost those 113. Under the translated address, the other two say "no samples".
+- **Cause.** `views/flow.tsx:37` asks all segments for one name, and `:48` takes a missing row for no samples.
+- **Rule.** "No samples" is said only where nothing was sampled.
+- **Elsewhere.** Flows lists such a flow twice, each with the whole loss. The flow's page has no "not tapped" for a site with no edge (read only).
+
+**Test.** `tests/finds/screens/screens-10.py`.

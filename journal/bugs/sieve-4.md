@@ -1,0 +1,14 @@
+# sieve-4: unaltered reports of 0.7.0 with a hub no longer verify (REGRESSION, 555d07e7; P269)
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+The script needs SOJOURN_OLD, the release's program. The release verifies both reports, and the new program verifies both controls.
+- Plain: a tunnel passes a hub. With the SAVED evidence, `verify` exits 1: 'outcome is "met", but the evidence has "inconclusive"' (the fix of sums-14).
+- `--window`: a maintenance window at a hub. Against the upgraded collector: "sent is 3000, but the evidence has 2400" (the fix of hubs-6). Its saved evidence still passes.
+Cause: `verify` makes the report again by today's rules, and nothing says which rules made it, so a genuine report reads as altered. The new figures are the better ones. Neither journal entry gives this cost.
+The other way round, 0.7.0's `verify` (a carrier's copy) refuses every new filtered CSV that was tried ("only_src_site is not in the evidence"), and new reports that a hub's window changes.
+Idea: say so in the changelog, or version the rules so that `verify` can say "another release made this".
+
+**Test.** `tests/finds/sieve/sieve-4.py`.

@@ -1,0 +1,11 @@
+# warden-11: `recover` ignores today's file if an earlier version had the same text
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Breaks** P128, and runbook.md#the-whole-cluster-is-lost. **Takes** an edit that was undone after the backup, and the loss of the cluster and the probes' folders.
+- **Shows:** Blue, then Red, a backup, and Blue again. Every process and `recover` get the Blue file. New final rows name Red, and the status has no problem.
+- **Cause:** `is_unknown` (`recovery/floors.cpp`) compares the file with every kept revision, and not with the newest.
+
+**Test.** `tests/finds/warden/warden-11.py`.
