@@ -133,7 +133,7 @@ bool has_inbound_copies(Site site) {
 /// the site's samples with that part count as sightings.
 void add_translated_hops(Site site, size_t depth, std::vector<Hop>& hops) {
   std::vector<size_t> shared(site.size());
-  for (const Hop& hop : hops) shared[hop.crossing.to] += hop.is_one_packet() ? 1 : 0;
+  for (const Hop& hop : std::span(hops).subspan(1)) shared[hop.crossing.to] += hop.is_one_packet() ? 1 : 0;
   boost::unordered_flat_map<uint64_t, size_t> places;
   for (size_t node = 0; node < site.size(); ++node) {
     if (is_edge(site[node]) || shared[node] >= least_hop_samples) continue;
