@@ -10,6 +10,8 @@ A model tester found it. A hand-off's source was 2 ms wrong, with a NAT between 
 
 **Not built.** Joining all samples by the portable bits would pair two flows that carry the same bytes, at sites with no NAT. Joining by the 32-bit core would reach firewalls that renumber, but an empty segment's core may be just its IP ID. So a hop whose only traffic is renumbered TCP is still not compared.
 
+**A slip.** The first version also counted the table's spare place, which kept an index from an earlier site. ASan caught the write out of bounds.
+
 **Cost.** One more pass over a site's hop samples for such a hand-off. No format changes.
 
 **Test.** `Suspects.AnEdgeContradictsItsHandoffAcrossANat`, and `tests/finds/delays/delays-1.py`.

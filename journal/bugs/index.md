@@ -72,6 +72,12 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
 | [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
+| [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
+| [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
+| [gleaner-3](gleaner-3.md) | widening a watch makes a complete answer fail |
+| [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
+| [gleaner-5](gleaner-5.md) | false loss on the carrier that a receiver had pruned (P1, P49) |
+| [gleaner-6](gleaner-6.md) | the first second of drops after a rejoin is in no row (minor) |
 | [guards-2](guards-2.md) | excluding a group's only source counts as a join (wrong answer: false loss; plain use; P197) |
 | [hubs-8](hubs-8.md) | a receiver that has left gives its carrier suspected outages |
 | [hubs-12](hubs-12.md) | one carrier's outage of a thin group is also a suspected outage of the other |

@@ -1,0 +1,1 @@
+../sieve/taps.py
