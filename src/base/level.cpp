@@ -5,7 +5,7 @@
 namespace sojourn {
 
 // A release that adds a level keeps the one before it, or it could not replace its predecessor without a stop.
-Levels levels_of_this_release() { return {.oldest = 1, .newest = 1}; }
+Levels levels_of_this_release() { return {.oldest = 1, .newest = 2}; }
 
 std::string format_levels(Levels levels) {
   return levels.oldest == levels.newest ? fmt::format("level {}", levels.newest)

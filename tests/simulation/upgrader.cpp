@@ -25,9 +25,9 @@ Upgrader::Upgrader(Stage& stage, Collectors& collectors, Probes& probes, Adminis
 void Upgrader::plan() {
   std::vector<Machine*> turns;
   const auto enter = [&](Machine& machine) {
-    // Some found the cluster with the next release, and some go back once.
+    // Some found the cluster with the newer release, and some go back once.
     const int count = dice_.choose({0, 1, 1, 1, 1, 3, 3});
-    if (count == 0) machine.levels = newer_;
+    machine.levels = count == 0 ? newer_ : older_;
     for (int turn = 0; turn < count; ++turn)
       turns.insert(turns.begin() + static_cast<ptrdiff_t>(dice_.below(turns.size() + 1)), &machine);
   };

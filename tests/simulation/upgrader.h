@@ -1,5 +1,5 @@
-// An operator who installs the next release on one machine after another, takes some back, and raises the level as soon
-// as the cluster lets them. The next release is this one with one more level, whose bytes this one cannot read.
+// An operator who installs this release on one machine after another, takes some back, and raises the level as soon
+// as the cluster lets them. The last release is this one without its newest level, whose bytes it cannot read.
 #pragma once
 
 #include "simulation/administrator.h"
@@ -31,8 +31,8 @@ class Upgrader {
   Collectors& collectors_;
   Probes& probes_;
   Administrator& administrator_;
-  const Levels older_ = levels_of_this_release();
-  const Levels newer_{older_.newest, older_.newest + 1};
+  const Levels newer_ = levels_of_this_release();
+  const Levels older_{newer_.oldest, newer_.oldest};
   std::deque<Step> steps_;
   Nanos next_step_ = stage_.plan.faults_begin;
 };
