@@ -152,8 +152,11 @@ class Suspects {
   void excuse(const Spells& spells, Packet& packet, DelayRange delays) const {
     const Time first = packet.stands_in ? time_of(window_.own_slots.begin) : packet.sent->at();
     const Time last = packet.stands_in ? time_of(window_.own_slots.end) : packet.sent->at();
-    if (const Blindness* span =
-            spells.find(first + delays.least, last + delays.most, reach_of(window_.route, packet.sent->node)))
+    // The rest of a datagram that came in part may have taken any circuit.
+    const bool came_in_part =
+        packet.fate == Fate::missing && packet.left_once && !packet.group->within(window_.to, window_.slots).empty();
+    const NodeSet reach = came_in_part ? ~NodeSet{0} : reach_of(window_.route, packet.sent->node);
+    if (const Blindness* span = spells.find(first + delays.least, last + delays.most, reach))
       packet.give_up(span->reason, span->nodes);
   }
 
