@@ -1,0 +1,14 @@
+# cooper-3: `recover` throws away all that was spooled while a surviving collector refused it
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** lost data: the whole outage, at every site.
+- **Promise:** P147, P4, P19, P287, and runbook.md#results-are-lost: "The hole ends at about the last report that was lost". It takes the loss of two of three machines, and then a restore or one dead probe.
+- **Shows:** the third collector stays up, as the runbook asks, and refuses each report. After "Two collectors are lost for good", 0 of 15 spooled seconds between two healthy sites are measured.
+  They are named as lost, and their batches are deleted. So it is after a restore (`--restore`). If the probes cannot reach the survivor, all 15 are measured.
+- **Cause:** `Outbox::mark_as_sent` (src/probe/outbox.cpp) moves the sent mark for reports that are then refused, and `Succession::welcome` welcomes probes though no two copies can be made.
+  `floor_of` (src/cluster/recovery/floors.cpp) takes that mark, so the floor is the time of `recover`. It is not B10: these seconds cannot have been final. Likely also: full disks, and an unsent backlog below the mark.
+
+**Test.** `tests/finds/cooper/cooper-3.py`.
