@@ -1,8 +1,8 @@
 # disks-5: One damaged inode keeps a collector from ever starting
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Refuses to start. One ordinary fault.** P17; "A damaged file costs what was in it" (docs/formats/input.md). The runbook's remedy is to empty the whole folder.
 - **Trigger:** one bit of one page's or segment's inode is flipped, so ext4 refuses that file.
@@ -13,4 +13,13 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a file that cannot be examined or opened counts as one that cannot be read.
 - **Elsewhere (read):** a failed `open` in segment_store.cpp:83, `Staging::load` and `Library::load_page`. `repair_roll_up` never mends such a file.
 
-**Test.** `tests/finds/disks/disks-5.py`.
+**Fix.** ext4 also refuses to remove, rename or replace such a file, so no reader could mend it. The folder itself now gives the name to a stand-in of zeros, and every reader meets ordinary damage.
+That covers spools and backups too. A mark keeps the old content from coming back after `fsck`.
+
+**Not chosen.** Leaving the file out of the listing. A missing segment raises no doubt, so the collector would vouch for input that it has lost.
+
+**Cost.** Two `access` calls for each file that is listed, opened, made, renamed or removed.
+
+**What stays.** A folder's own damaged inode, or an inode that fails with `EIO`, still stops the start and names the file. The second may pass, and the file may be a last copy.
+
+**Tests.** `tests/finds/disks/disks-5.py`, `FolderDiskTest.AFileThatWasRefusedDoesNotComeBackWithARepairOfTheFileSystem`.

@@ -8,6 +8,6 @@ Found by a model tester. None of 60 rows came back, though every process was giv
 
 **Fix.** A collector that starts on a restored folder takes the larger of that cap and its own `--config`'s, until a later version is in force.
 
-**What stays.** If it is restarted after `recover` and before that `apply`, the backup's cap holds again.
+At first that held only until the collector restarted. The version is now noted on the disk.
 
 **Test.** `Restore.ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone`.

@@ -137,7 +137,7 @@ Ending serve(Options options, cluster::CollectorSettings settings, io::WatchedDi
 void run(const Options& options) {
   const cluster::CollectorSettings settings = settings_of(options);
   for (;;) {
-    io::WatchedDisk disk(or_throw(io::open_folder(options.data_dir)));
+    io::WatchedDisk disk(or_throw(io::open_folder(options.data_dir)), cluster::holds_saved_data);
     if (serve(options, settings, disk) == Ending::asked_to_stop) return;
     or_throw(cluster::doubt_disk(disk));
   }

@@ -274,6 +274,7 @@ class Node final : public Collector {
       directory.collectors.push_back(seat.member);
       if (!seat.zone.empty()) directory.zones[seat.member.name] = seat.zone;
     }
+    directory.retired = {charter.retirements().probes};
     directory_ = std::make_shared<const batch::Directory>(std::move(directory));
     gateway_.publish(directory_, agreement_->atlas()->newest());
     review_welcome();

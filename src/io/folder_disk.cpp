@@ -1,12 +1,14 @@
 #include "io/folder_disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <mutex>
 
 #include "base/descriptor.h"
 
@@ -14,6 +16,11 @@ namespace sojourn::io {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A file whose inode is damaged can be neither opened, removed nor replaced. Its name is then marked by an empty file
+// beside it, and stands for another file for good, even if a repair of the file system brings the old content back.
+constexpr std::string_view mark_ending = ".refused";
+constexpr std::string_view stand_in_ending = ".instead";
 
 auto fail_to(std::string_view verb, const fs::path& path, std::error_code error = {errno, std::generic_category()}) {
   return fail("cannot {} {}: {}", verb, path.string(), error.message());
@@ -36,6 +43,22 @@ Result<> create_folders_durably(const fs::path& folder) {
   fs::create_directory(folder, error);
   if (error) return fail_to("create the folder", folder, error);
   return sync_folder(folder.parent_path());
+}
+
+bool is_there(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+/// By the file system's own checks. Any other error may pass.
+bool has_damaged_inode(const fs::path& path) { return !is_there(path) && (errno == EBADMSG || errno == EUCLEAN); }
+
+/// The stand-in begins as a sector of zeros, which every reader takes for damage. A missing file could go unnoticed.
+Result<> make_stand_in(const fs::path& stand_in, const fs::path& mark) {
+  constexpr off_t sector_bytes = 4096;
+  const Descriptor zeros = open_path(stand_in, O_RDWR | O_CREAT | O_TRUNC);
+  if (!zeros || ::ftruncate(zeros.get(), sector_bytes) != 0 || ::fsync(zeros.get()) != 0)
+    return fail_to("create", stand_in);
+  SOJOURN_TRY(sync_folder(mark.parent_path()));
+  if (!open_path(mark, O_RDWR | O_CREAT)) return fail_to("create", mark);
+  return sync_folder(mark.parent_path());
 }
 
 class FolderFile final : public File {
@@ -100,7 +123,9 @@ class FolderDisk final : public Disk {
   FolderDisk(fs::path folder, Descriptor lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   Result<std::shared_ptr<File>> create(const std::string& name) override {
-    const fs::path path = folder_ / name;
+    const auto found = path_of(name);
+    SOJOURN_TRY(found);
+    const fs::path& path = *found;
     SOJOURN_TRY(create_folders_durably(path.parent_path()));
     SOJOURN_TRY(remove(name));  // Not truncated, so that readers of the old file keep its content.
     Descriptor descriptor = open_path(path, O_RDWR | O_CREAT | O_EXCL);
@@ -110,10 +135,11 @@ class FolderDisk final : public Disk {
   }
 
   Result<std::shared_ptr<File>> open(const std::string& name) override {
-    const fs::path path = folder_ / name;
-    Descriptor descriptor = open_path(path, O_RDWR);
-    if (!descriptor) return fail_to("open", path);
-    return std::make_shared<FolderFile>(path, std::move(descriptor));
+    const auto path = path_of(name);
+    SOJOURN_TRY(path);
+    Descriptor descriptor = open_path(*path, O_RDWR);
+    if (!descriptor) return fail_to("open", *path);
+    return std::make_shared<FolderFile>(*path, std::move(descriptor));
   }
 
   [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override {
@@ -121,22 +147,27 @@ class FolderDisk final : public Disk {
     const size_t slash = prefix.rfind('/');
     SOJOURN_TRY(collect(slash == std::string::npos ? "" : prefix.substr(0, slash + 1), prefix, files));
     std::ranges::sort(files, {}, &FileInfo::name);
+    // A file that is refused and its stand-in give the same name.
+    files.erase(std::ranges::unique(files, {}, &FileInfo::name).begin(), files.end());
     return files;
   }
 
   Result<> remove(const std::string& name) override {
-    const fs::path path = folder_ / name;
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) return fail_to("remove", path);
+    const auto path = path_of(name);
+    SOJOURN_TRY(path);
+    if (::unlink(path->c_str()) != 0 && errno != ENOENT) return fail_to("remove", *path);
     return {};
   }
 
   Result<> rename(const std::string& from, const std::string& to) override {
-    const fs::path source = folder_ / from;
-    const fs::path target = folder_ / to;
-    SOJOURN_TRY(create_folders_durably(target.parent_path()));
-    if (::rename(source.c_str(), target.c_str()) != 0) return fail_to("rename", source);
-    if (source.parent_path() != target.parent_path()) SOJOURN_TRY(sync_folder(source.parent_path()));
-    return sync_folder(target.parent_path());
+    const auto source = path_of(from);
+    SOJOURN_TRY(source);
+    const auto target = path_of(to);
+    SOJOURN_TRY(target);
+    SOJOURN_TRY(create_folders_durably(target->parent_path()));
+    if (::rename(source->c_str(), target->c_str()) != 0) return fail_to("rename", *source);
+    if (source->parent_path() != target->parent_path()) SOJOURN_TRY(sync_folder(source->parent_path()));
+    return sync_folder(target->parent_path());
   }
 
   [[nodiscard]] uint64_t free_bytes() const override {
@@ -146,21 +177,41 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  /// Where the file of that name is, or would be.
+  Result<fs::path> path_of(const std::string& name) const {
+    fs::path path = folder_ / name;
+    const fs::path mark = fs::path(path) += mark_ending;
+    if (!is_there(mark) && !has_damaged_inode(path)) return path;
+    fs::path stand_in = fs::path(path) += stand_in_ending;
+    const std::scoped_lock lock(marking_);
+    if (is_there(mark)) return stand_in;
+    SOJOURN_TRY(make_stand_in(stand_in, mark));
+    spdlog::error("the file system refuses {}, so its content counts as lost; check the disk", path.string());
+    return stand_in;
+  }
+
+  Result<> collect_file(const std::string& name, std::vector<FileInfo>& files) const {
+    const auto path = path_of(name);
+    SOJOURN_TRY(path);
+    std::error_code error;
+    if (const uint64_t size = fs::file_size(*path, error); !error) {
+      files.push_back({name, size});
+    } else if (error != std::errc::no_such_file_or_directory && error != std::errc::not_supported) {
+      return fail_to("examine", *path, error);  // It has not vanished, and is no pipe or socket.
+    }
+    return {};
+  }
+
   /// `subfolder` is empty or ends in '/'.
   Result<> collect(const std::string& subfolder, const std::string& prefix, std::vector<FileInfo>& files) const {
     std::error_code error;
     for (fs::directory_iterator entry(folder_ / subfolder, error), end; !error && entry != end;
          entry.increment(error)) {
-      const std::string name = subfolder + entry->path().filename().string();
-      if (!name.starts_with(prefix) || name == "lost+found") continue;
+      std::string name = subfolder + entry->path().filename().string();
+      if (name.ends_with(stand_in_ending)) name.resize(name.size() - stand_in_ending.size());
+      if (!name.starts_with(prefix) || name == "lost+found" || name.ends_with(mark_ending)) continue;
       std::error_code unknown;
-      if (entry->is_directory(unknown)) {
-        SOJOURN_TRY(collect(name + '/', prefix, files));
-      } else if (const uint64_t size = entry->file_size(unknown); !unknown) {
-        files.push_back({name, size});
-      } else if (unknown != std::errc::no_such_file_or_directory && unknown != std::errc::not_supported) {
-        return fail_to("examine", entry->path(), unknown);  // It has not vanished, and is no pipe or socket.
-      }
+      SOJOURN_TRY(entry->is_directory(unknown) ? collect(name + '/', prefix, files) : collect_file(name, files));
     }
     if (error && error != std::errc::no_such_file_or_directory) return fail_to("list", folder_ / subfolder, error);
     return {};
@@ -168,6 +219,7 @@ class FolderDisk final : public Disk {
 
   fs::path folder_;
   Descriptor lock_;
+  mutable std::mutex marking_;
 };
 
 }  // namespace

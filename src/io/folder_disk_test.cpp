@@ -58,6 +58,20 @@ TEST_F(FolderDiskTest, DoesNotTakeAFileThatItCannotExamineForAbsent) {
   EXPECT_THAT(listed.error().message, HasSubstr("data/loop"));
 }
 
+TEST_F(FolderDiskTest, AFileThatWasRefusedDoesNotComeBackWithARepairOfTheFileSystem) {
+  write("page", "stale");
+  write("page.instead", "ab");
+  write("page.refused", "");
+  EXPECT_THAT(list("page"), ElementsAre("page:2"));
+  or_throw(disk->remove("page"));
+  EXPECT_THAT(list(""), ElementsAre());
+  write("draft", "abc");
+  or_throw(disk->rename("draft", "page"));
+  std::filesystem::remove(scratch.path / "a/data/page");
+  EXPECT_THAT(list(""), ElementsAre("page:3"));
+  EXPECT_EQ(or_throw(disk->open("page"))->size(), 3);
+}
+
 TEST_F(FolderDiskTest, AReplacementThatIsCutShortNamesTheCauseAndKeepsTheOldFile) {
   write("file", "abc");
   const auto outcome = with_files_of_at_most(5, [&] { return replace_file(scratch.path / "a/data/file", "defghi"); });

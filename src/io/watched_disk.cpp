@@ -4,11 +4,13 @@
 
 namespace sojourn::io {
 
-WatchedDisk::WatchedDisk(std::unique_ptr<Disk> disk) : disk_(std::move(disk)) {
+WatchedDisk::WatchedDisk(std::unique_ptr<Disk> disk, Filter matters)
+    : disk_(std::move(disk)), matters_(std::move(matters)) {
   for (const FileInfo& file : disk_->list("").value_or(std::vector<FileInfo>())) watch(file.name);
 }
 
 void WatchedDisk::watch(const std::string& name) {
+  if (!matters_(name)) return;
   const std::scoped_lock lock(mutex_);
   files_[name] = ++serials_;
 }

@@ -1,6 +1,7 @@
 // Notices files that someone else has removed from a folder while it is in use.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -15,7 +16,10 @@ class WatchedDisk final : public Disk {
   /// A look tries about this many files, spread over all, and the next look tries their neighbours.
   static constexpr size_t files_per_look = 512;
 
-  explicit WatchedDisk(std::unique_ptr<Disk> disk);
+  using Filter = std::function<bool(const std::string& name)>;
+
+  /// Watches only the files that `matters` holds for.
+  WatchedDisk(std::unique_ptr<Disk> disk, Filter matters);
 
   /// The name of a file that is gone, though no call removed it. One that merely fails to open is not gone.
   [[nodiscard]] std::optional<std::string> look_for_vanished();
@@ -34,6 +38,7 @@ class WatchedDisk final : public Disk {
   void forget(const std::string& name);
 
   std::unique_ptr<Disk> disk_;
+  Filter matters_;
   std::mutex mutex_;  // Guards the rest. Never held while the disk works.
   /// With a serial number, which tells a file from a later one of the same name.
   std::map<std::string, uint64_t> files_;

@@ -31,6 +31,15 @@ struct Pin {
   bool operator==(const Pin&) const = default;
 };
 
+/// The probes that a cluster had retired. Their seconds turn final with no report of theirs, so after a loss only the
+/// other probes can tell.
+struct Retirements {
+  uint64_t charter_version = 0;
+  std::vector<config::ProbeId> probes;
+
+  bool operator==(const Retirements&) const = default;
+};
+
 /// What a probe says of itself about once a second. It tells whom to wait for, and never reaches a verdict.
 struct ProbeStatus {
   uint64_t network_version = 0;
@@ -60,6 +69,8 @@ struct ProbeStatus {
   uint32_t roster = 0;
   Levels levels = levels_of_this_release();
   std::string release;  ///< The collector fills it in from the hello, to spare the link.
+  /// As in its last directory. To spare the link, only while it has nowhere to report.
+  Since<2, Retirements> retirements;
 };
 
 /// What the cluster tells its probes.
@@ -69,6 +80,9 @@ struct Directory {
   uint64_t charter_version = 0;              ///< Orders directories that have the same network file.
   std::map<std::string, std::string> zones;  ///< By collector, for those that have one.
   Level level = first_level;                 ///< The one in force.
+  Since<2, std::vector<config::ProbeId>> retired;
+
+  [[nodiscard]] Retirements retirements() const { return {charter_version, retired.value}; }
 };
 
 /// Implemented by the collector. The probe named in a call is the one that the connection's certificate proved.

@@ -148,7 +148,7 @@ void Steward::reply_once_saved(uint64_t version, const Outcome& outcome, const R
 }
 
 /// A cluster that has only replayed old captures, or seen nothing, uses the new file for whatever it is given next.
-Second Steward::first_second_of_revision(const config::Network& network) const {
+Second Steward::first_second_of_revision(const config::Network& network, Second final_until) const {
   const Atlas& atlas = *agreement_.atlas();
   // This clock may be behind, and seconds that probes have reported must keep their file.
   const Second now = second_of(std::max(slot_at(peers_.wall_now()), intake_.known_through()));
@@ -163,8 +163,10 @@ Second Steward::first_second_of_revision(const config::Network& network) const {
   // Its first second must read no further back than input has been kept.
   const Slot growth = atlas.era_at(now).reach(0, Reach::widest).begin - match::reach(network, 0, 24h).begin;
   const Second delay = growth > 0 ? second_of(growth) + slow_etcd_seconds : 0;
-  const bool only_replays = !seen.empty() && seen.hull().end < now - replay_age_seconds;
-  const Second soonest = only_replays ? std::max(last, seen.hull().end + delay) : now + revision_lead_seconds + delay;
+  // The input of final seconds is deleted, so what is still held may be older than they are.
+  const Second used_until = std::max(seen.hull().end, final_until);
+  const bool only_replays = !seen.empty() && used_until < now - replay_age_seconds;
+  const Second soonest = only_replays ? std::max(last, used_until + delay) : now + revision_lead_seconds + delay;
   // Reports read a watch by the minute, and one that had two definitions would be unknown.
   return redefines_a_judged_watch(*atlas.era_at(soonest - 1).network, network) ? (soonest + 59) / 60 * 60 : soonest;
 }
@@ -178,7 +180,12 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
   if (2 * present < peers_.all().size() + 1)
     return reply({Kind::try_another, agreement_.self() + " reaches too few collectors to date a new version"});
-  find_first_needed([this, network = *parsed, reply](Slot first_needed) { apply(network, first_needed, reply); });
+  agreement_.read_spans([this, network = *parsed, reply](const Result<Spans>& spans) {
+    if (!spans) return reply({Kind::try_another, spans.error().message});
+    Second final_until = second_of(earliest_slot);
+    for (const auto& [shard, span] : *spans) final_until = std::max(final_until, span.hull().end);
+    find_first_needed([=, this](Slot first_needed) { apply(network, first_needed, final_until, reply); });
+  });
 }
 
 void Steward::find_first_needed(std::function<void(Slot)> done) {
@@ -196,6 +203,12 @@ void Steward::find_first_needed(std::function<void(Slot)> done) {
   const auto answers =
       std::make_shared<Answers>(Answers{.unheard = all_shards & ~agreement_.held(), .done = std::move(done)});
   answers->need(work_out_needs(*agreement_.atlas(), intake_, chains_).any);
+  // A probe that has not been heard since a loss may have spooled all of it.
+  for (const LostTime& lost : agreement_.charter().lost) {
+    const auto is_unheard = [&](config::ProbeId probe) { return !lost.floors.contains(probe); };
+    if (std::ranges::any_of(agreement_.atlas()->floorless(), is_unheard))
+      answers->first = std::min(answers->first, first_slot_of(lost.kept_until));
+  }
   for (const config::Probe& probe : agreement_.atlas()->newest()->probes) {
     const Ledger::Page* page = ledger_.page(probe.id);
     if (page != nullptr && !page->runs.empty() && current_run(page->runs)->second.endings.empty() &&
@@ -216,9 +229,9 @@ void Steward::find_first_needed(std::function<void(Slot)> done) {
   answers->count();
 }
 
-void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const Reply& reply) {
+void Steward::apply(const config::NetworkPtr& network, Slot first_needed, Second final_until, const Reply& reply) {
   const auto changed = std::make_shared<bool>(false);
-  const auto edit = [this, changed, network, first_needed](Charter& charter) -> Result<bool> {
+  const auto edit = [this, changed, network, first_needed, final_until](Charter& charter) -> Result<bool> {
     const std::string& text = network->text;
     auto& revisions = charter.revisions;
     // Within a reign, probes that follow a version which was lost take only a newer one.
@@ -228,8 +241,8 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
     if (!*changed) return rezoned;
     const uint64_t epoch =
         skips ? std::max(charter.version, version_after_loss(0, peers_.wall_now())) : charter.version;
-    const config::Revision next{next_file_version(revisions.back().version, epoch), first_second_of_revision(*network),
-                                text};
+    const config::Revision next{next_file_version(revisions.back().version, epoch),
+                                first_second_of_revision(*network, final_until), text};
     // One that a fast clock dated far ahead must not hold up its successors.
     charter.make_way_for(next);
     const Slot unfinished = std::min(first_needed, intake_.known_through());
@@ -250,7 +263,7 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
                              agreement_.charter());
   };
   // A version for time that has passed must not land after some of that time has turned final under the old one.
-  const bool backdated = first_second_of_revision(*network) <= second_of(slot_at(peers_.wall_now()));
+  const bool backdated = first_second_of_revision(*network, final_until) <= second_of(slot_at(peers_.wall_now()));
   amend(edit, outcome, reply, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 

@@ -36,8 +36,9 @@ class Steward {
   void reply_once_saved(uint64_t version, const Outcome& outcome, const Reply& reply, Nanos deadline);
   /// Gives the first slot that an open second of any shard reads, or that a probe at work may yet send.
   void find_first_needed(std::function<void(Slot)> done);
-  void apply(const config::NetworkPtr& network, Slot first_needed, const Reply& reply);
-  [[nodiscard]] Second first_second_of_revision(const config::Network& network) const;
+  /// `final_until` is the end of the newest second that is final in any shard.
+  void apply(const config::NetworkPtr& network, Slot first_needed, Second final_until, const Reply& reply);
+  [[nodiscard]] Second first_second_of_revision(const config::Network& network, Second final_until) const;
   [[nodiscard]] Result<std::string> zone_of_newcomer(const Charter& charter, const order::ChangeMembers& order) const;
   [[nodiscard]] Result<bool> change_seats(Charter& charter, const order::ChangeMembers& order) const;
   /// What the administrator must do before a collector that is gone can leave, if anything.

@@ -911,6 +911,12 @@ TEST(Restore, ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone) {
   ASSERT_TRUE(rig.order(order::Recover{}));
   rig.world.run_for(10s);
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.start(name);
+  }
+  rig.world.run_for(10s);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows) << "after a restart";
   ASSERT_TRUE(rig.order(order::Apply{"capped.toml", capped + "# again\n"}));
   rig.world.run_for(10s);
   EXPECT_THAT(rig.final_rows(results::RowKind::path, end), IsEmpty());

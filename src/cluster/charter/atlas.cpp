@@ -148,6 +148,8 @@ std::vector<config::SiteId> Atlas::sites_of(config::Lane lane) const {
 
 void Atlas::add_floors(const LostTime& lost) {
   heights_at_last_loss_ = lost.heights;
+  unkept_.add({lost.kept_until, lost.seconds.end});
+  add_forgotten_floors(lost);
   for (const Era& era : eras_) {
     if (clip(era.seconds, {lost.kept_until, lost.seconds.end}).empty()) continue;
     for (const config::Probe& probe : era.network->probes) {
@@ -158,6 +160,8 @@ void Atlas::add_floors(const LostTime& lost) {
       below.all.add(seconds);
       below.unkept.add({lost.kept_until, seconds.end});
       if (floor.is_mark) below.sent.add(seconds);
+      if (const auto& until = lost.given_up_until.value; until.contains(probe.id))
+        below.given_up.add({seconds.end, until.at(probe.id)});
       is_settled ? below.settled.add(seconds) : void(floorless_.insert(probe.id));
     }
   }
@@ -177,6 +181,20 @@ void Atlas::add_floors(const LostTime& lost) {
   }
 }
 
+/// No lane lives before the oldest version that is kept, but what was lost then must stay named.
+void Atlas::add_forgotten_floors(const LostTime& lost) {
+  const SlotRange forgotten{lost.kept_until, std::min(lost.seconds.end, eras_.front().seconds.begin)};
+  if (forgotten.empty()) return;
+  if (lost.lacks_file) lost_anywhere_.add(forgotten);
+  const auto name = [&](config::ProbeId probe, Second until) {
+    const auto era = std::ranges::find_if(eras_, [&](const Era& one) { return one.network->probe(probe) != nullptr; });
+    RangeSet& named = era != eras_.end() ? below_floors_[era->network->probe(probe)->site].unlisted : lost_anywhere_;
+    named.add({forgotten.begin, std::min(forgotten.end, until)});
+  };
+  for (const auto& [probe, floor] : lost.floors) name(probe, floor.second());
+  for (const auto& [probe, until] : lost.given_up_until.value) name(probe, until);
+}
+
 const BelowFloors* Atlas::below_floors(config::SiteId site) const {
   const auto found = below_floors_.find(site);
   return found != below_floors_.end() ? &found->second : nullptr;
@@ -191,6 +209,14 @@ BelowFloors Atlas::below_floors(config::Lane lane) const {
     both = {both.all | one.all, both.settled | one.settled, both.sent | one.sent, both.unkept | one.unkept,
             both.unlisted | one.unlisted};
   }
+  const BelowFloors* low = below_floors(lane.low);
+  const BelowFloors* high = below_floors(lane.high);
+  if (low == nullptr || high == nullptr) return both;
+  // With neither end waited for, seconds turned final though nothing was sent.
+  const RangeSet unawaited = low->given_up & high->given_up;
+  both.all |= unawaited;
+  both.settled |= unawaited;
+  both.unkept |= unawaited & unkept_;
   return both;
 }
 

@@ -65,7 +65,8 @@ struct BelowFloors {
   RangeSet settled;
   RangeSet sent;      ///< Below a sent mark.
   RangeSet unkept;    ///< The part of `all` that lies beyond the blocks that survived.
-  RangeSet unlisted;  ///< Those in which only a lost network file may have had the site.
+  RangeSet unlisted;  ///< Those in which only a lost or forgotten network file may have had the site.
+  RangeSet given_up;  ///< A site's that may have been closed without one of its probes. They can lie above `all`.
 };
 
 /// Immutable.
@@ -104,6 +105,8 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] BelowFloors below_floors(config::Lane lane) const;
   /// Null if it has none.
   [[nodiscard]] const BelowFloors* below_floors(config::SiteId site) const;
+  /// Lost time that any lane may have had a part in, since the versions that would tell are forgotten.
+  [[nodiscard]] const RangeSet& lost_anywhere() const { return lost_anywhere_; }
   /// The probes that have a part in some lost time, and no floor in it.
   [[nodiscard]] const std::set<config::ProbeId>& floorless() const { return floorless_; }
   [[nodiscard]] std::optional<uint64_t> height_at_last_loss(Shard shard) const {
@@ -119,6 +122,7 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   void add_lanes();
   void place_sites(Shard shard, const std::map<config::SiteId, RangeSet>& lives);
   void add_floors(const LostTime& lost);
+  void add_forgotten_floors(const LostTime& lost);
 
   std::vector<Era> eras_;
   std::map<uint64_t, KeptFilePtr> files_;
@@ -129,6 +133,8 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
   std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
   std::map<config::SiteId, BelowFloors> below_floors_;
+  RangeSet lost_anywhere_;
+  RangeSet unkept_;  // All the lost time beyond the blocks that survived.
   std::set<config::ProbeId> floorless_;
   std::vector<uint64_t> heights_at_last_loss_;
 };

@@ -87,6 +87,12 @@ void Charter::make_way_for(const config::Revision& next) {
   }
 }
 
+batch::Retirements Charter::retirements() const {
+  batch::Retirements listed{version};
+  for (const auto& [probe, since] : retired) listed.probes.push_back(probe);
+  return listed;
+}
+
 const Seat* Charter::seat(const std::string& name) const {
   const auto found = std::ranges::find(seats, name, [](const Seat& seat) { return seat.member.name; });
   return found == seats.end() ? nullptr : &*found;

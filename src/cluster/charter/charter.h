@@ -46,6 +46,7 @@ struct Charter {
   FormerFiles former_files;
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;
+  [[nodiscard]] batch::Retirements retirements() const;
   /// Call it before `next` joins the revisions. It takes back those that count from the same second or later.
   void make_way_for(const config::Revision& next);
 };

@@ -1,7 +1,8 @@
 // What the charter records of a cluster's losses, so that nothing has to be guessed about them later (docs/cluster.md).
 //
 // A second may have been final if any probe of its lane had sent a report for it, even one that was never acknowledged.
-// So the time before a reign counts as lost, until each probe shows where its sending had stopped.
+// So the time before a reign counts as lost, until each probe shows where its sending had stopped. Where the cluster
+// had given probes up, it may have been final with no report at all.
 #pragma once
 
 #include <algorithm>
@@ -43,9 +44,12 @@ struct LostTime {
   Second kept_until = 0;  ///< The end of what is final in the blocks that survive.
   /// A probe that follows this version of the network file, or an earlier one, shows no need for another file.
   uint64_t known_version = 0;
-  bool lacks_file = false;                  ///< The operator went on without the file that the probes followed.
-  std::vector<uint64_t> heights;            ///< Of each shard's head, when this was recorded.
-  std::map<config::ProbeId, Floor> floors;  ///< None ever changes.
+  bool lacks_file = false;                   ///< The operator went on without the file that the probes followed.
+  std::vector<uint64_t> heights;             ///< Of each shard's head, when this was recorded.
+  std::map<config::ProbeId, Floor> floors;   ///< None ever changes.
+  Since<2, batch::Retirements> retirements;  ///< The lost cluster's newest that a disk or a probe has shown.
+  /// The end of what may have been closed without a probe, for those that had been given up. Set with its floor.
+  Since<2, std::map<config::ProbeId, Second>> given_up_until;
 
   /// For a probe that proves nothing.
   [[nodiscard]] Floor highest_floor() const { return {first_slot_of(seconds.end)}; }

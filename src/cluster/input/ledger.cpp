@@ -7,7 +7,6 @@
 namespace sojourn::cluster {
 namespace {
 constexpr Format format{"the ledger of gaps", 2};
-const std::string file_name = "ledger";
 /// One that failed to read is kept under this name, out of the way of the next, until it has been taken in.
 const std::string unread_name = "unread-ledger";
 constexpr Nanos retry_period = 2s;

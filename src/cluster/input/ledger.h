@@ -9,6 +9,8 @@ namespace sojourn::cluster {
 
 class Ledger {
  public:
+  static constexpr const char* file_name = "ledger";
+
   struct Page {
     Runs runs;
     Nanos changed_at{};  ///< A gap counts only once other replicas have been heard since.

@@ -66,7 +66,12 @@ void Roll::note(config::ProbeId probe, Heard heard) {
     const bool may_be_passed_on = heard.collector != held.collector && heard.collector != agreement_.self();
     return heard.at >= held.at + (may_be_passed_on ? longest_passing_on : 0ns);
   };
-  if (!copies.contains(origin) || is_newer_than(copies[origin])) copies[origin] = std::move(heard);
+  const auto [held, is_first] = copies.try_emplace(origin);
+  // The first status on each connection lacks them.
+  batch::Retirements& known = held->second.status.retirements.value;
+  batch::Retirements& told = heard.status.retirements.value;
+  told.charter_version > known.charter_version ? known = told : told = known;
+  if (is_first || is_newer_than(held->second)) held->second = std::move(heard);
   const Nanos last = last_heard(probe);
   std::erase_if(copies, [last](const auto& copy) { return last - copy.second.at >= copy_silence; });
 }

@@ -19,7 +19,7 @@ RangeSet seconds_below_floors(const Atlas& atlas, const store::Archive& archive,
   // A follower that has passed that place has been told.
   if (query.after && query.after->contains(shard) && results::height_at(query.after->at(shard)) > *lost_at) return {};
   const auto is_asked_for = results::lane_filter(query);
-  RangeSet seconds;
+  RangeSet seconds = atlas.lost_anywhere();
   for (const auto& [lane, life] : atlas.lanes(shard)) {
     if (!is_asked_for(lane)) continue;
     const BelowFloors below = atlas.below_floors(lane);

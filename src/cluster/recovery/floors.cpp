@@ -11,6 +11,8 @@ namespace {
 
 /// As long as a probe keeps its spool.
 constexpr Second longest_wait_seconds = 6 * 3600;
+/// The wait for a slot begins once an open second reads it, which is less than this long before its time.
+constexpr Second wait_lead_seconds = 300;
 
 /// Those that the reign takes and that have no floor, from the latest network file to the earliest.
 std::vector<Claimant> waiting_among(std::span<const Claimant> heard, const Charter& charter, const Atlas& atlas) {
@@ -40,6 +42,37 @@ bool shows_a_lost_file(const Claimant& claimant, const Charter& charter, const A
 Floor floor_of(const Claimant& claimant) {
   const batch::Pin& pin = claimant.status->pin;
   return pin.sent_until > earliest_slot ? Floor{pin.sent_until, true} : Floor{claimant.run_began};
+}
+
+/// Returns whether any of the probes knew of later retirements than `lost` did.
+bool hear_of_retirements(LostTime& lost, const Reign& reign, std::span<const Claimant> heard) {
+  batch::Retirements& known = lost.retirements.value;
+  const uint64_t before = known.charter_version;
+  for (const Claimant& one : heard) {
+    const batch::Retirements& told = one.status->retirements.value;
+    const bool is_of_the_lost_cluster = one.status->pin.reign != reign.id && reign.takes(*one.status);
+    if (is_of_the_lost_cluster && told.charter_version > known.charter_version) known = told;
+  }
+  return known.charter_version != before;
+}
+
+/// Adds those that `lost` lacks. A probe had been given up if it was retired, or silent for the longest wait.
+void settle(LostTime& lost, const std::map<config::ProbeId, Floor>& floors) {
+  std::vector<config::ProbeId> added;
+  for (const auto& [probe, floor] : floors) {
+    if (lost.floors.try_emplace(probe, Floor{std::min(floor.slot, lost.highest_floor().slot), floor.is_mark}).second)
+      added.push_back(probe);
+  }
+  Second overdue_until = second_of(earliest_slot);
+  for (const auto& [probe, floor] : lost.floors) {
+    if (floor.is_mark)
+      overdue_until = std::max(overdue_until, floor.second() - longest_wait_seconds + wait_lead_seconds);
+  }
+  for (const config::ProbeId probe : added) {
+    const bool was_retired = std::ranges::count(lost.retirements.value.probes, probe) > 0;
+    const Second until = was_retired ? lost.seconds.end : overdue_until;
+    if (until > lost.floors.at(probe).second()) lost.given_up_until.value[probe] = until;
+  }
 }
 
 void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& network, Nanos now) {
@@ -77,9 +110,8 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
                 [latest](const Claimant& one) { return latest == 0 || one.status->network_version < latest; });
   if (!std::ranges::all_of(foremost, [&](const Claimant& one) { return shows_a_lost_file(one, charter, atlas); }))
     return false;
-  const bool is_unknown =
-      !order.network.empty() && std::ranges::count(charter.revisions, order.network, &config::Revision::text) == 0;
-  if (foremost.empty() && !(is_new && is_unknown)) return false;
+  const bool is_another = !order.network.empty() && order.network != charter.revisions.back().text;
+  if (foremost.empty() && !(is_new && is_another)) return false;
 
   // Rows have been made under versions that were applied since, so no file may take their place.
   const auto next = std::ranges::lower_bound(charter.revisions, lost.seconds.end, {}, &config::Revision::in_force_from);
@@ -128,11 +160,9 @@ bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> 
     const bool is_dead = is_given_up && std::ranges::count(heard, probe, &Claimant::probe) == 0;
     if (is_dead || is_overdue) floors.try_emplace(probe, newest.highest_floor());
   }
-  for (LostTime& lost : charter.lost) {
-    for (const auto& [probe, floor] : floors)
-      lost.floors.try_emplace(probe, Floor{std::min(floor.slot, lost.highest_floor().slot), floor.is_mark});
-  }
-  return !floors.empty();
+  const bool has_news = hear_of_retirements(newest, charter.reign, heard);
+  for (LostTime& lost : charter.lost) settle(lost, floors);
+  return has_news || !floors.empty();
 }
 
 }  // namespace sojourn::cluster

@@ -19,11 +19,11 @@ LostTime& add_lost_time(Charter& charter, const RangeSet& kept, Second end, cons
 
 /// Makes sure that the newest lost time has the network file under which the probes have spooled. If it lacks it, the
 /// one in `order` is put in force from the end of what was kept, and the result is true. Fails if that is not theirs
-/// either. With no probe to go by, a file that the charter does not know is taken only if the loss `is_new`.
+/// either. With no probe to go by, a file other than the charter's newest is taken only if the loss `is_new`.
 [[nodiscard]] Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard,
                                                  const order::Recover& order, bool is_new, Nanos now);
 
-/// Gives floors to the probes that can have them, which lets them report. Returns whether there were any.
+/// Gives floors to the probes that can have them, which lets them report. Returns whether the charter has changed.
 [[nodiscard]] bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard, Nanos now);
 
 }  // namespace sojourn::cluster

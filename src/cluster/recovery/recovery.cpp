@@ -264,6 +264,7 @@ void Recovery::adopt_probes(const AttemptPtr& attempt) {
   if (!is_veteran_ && awaits_probes(*attempt))
     return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   const auto deeds = std::make_shared<Result<Succession::Deeds>>();
+  const size_t losses = the_.agreement.charter().lost.size();
   const auto edit = [this, attempt, deeds](Charter& charter) {
     const std::vector<LostTime> before = charter.lost;
     *deeds = the_.succession.adopt(charter, attempt->order);
@@ -272,6 +273,7 @@ void Recovery::adopt_probes(const AttemptPtr& attempt) {
   the_.agreement.amend(edit, [=, this](const Result<>& amended) {
     if (!amended) return attempt->reply({*deeds ? Kind::try_another : Kind::refused, amended.error().message});
     std::ranges::copy(**deeds, std::back_inserter(deeds_));
+    has_written_off_ |= the_.agreement.charter().lost.size() > losses;
     look_for_losses(attempt);
   });
 }
@@ -525,10 +527,7 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     if (awaits_probes(*attempt) ||
         (the_.loop.steady_now() - started_ < probes_awaited && std::ranges::any_of(attempt->owed, may_hide_losses)))
       return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
-    if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
-    if (hears_of_a_lost_file())
-      deeds_.emplace_back("Some probes follow a network file that was lost; run `sojourn apply`.");
-    return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
+    return conclude(*attempt);
   }
   if (const std::optional<Look> confirmed = look_twice(look)) {
     RangeSet seconds;
@@ -542,9 +541,29 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
       spdlog::error(deeds_.emplace_back(
           fmt::format("Some acknowledged reports {} are gone. Rows that waited for them turn final as unknown.",
                       store::describe_period(seconds))));
+      // Nothing else records it, should another collector finish the order.
+      return attempt->reply({Kind::under_way, deeds_.back()});
     }
   }
   attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
+}
+
+/// Another collector may have begun the order, or this one before it restarted. So what is gone is read from the chains
+/// and the charter, unless this process has just written it off.
+void Recovery::conclude(const Attempt& attempt) {
+  if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
+  const Atlas& atlas = *the_.agreement.atlas();
+  RangeSet gone = seconds_written_off(attempt.stocks);
+  for (const auto& [site, probes] : atlas.sites()) {
+    if (const BelowFloors* below = atlas.below_floors(site)) gone |= below->unkept;
+  }
+  if (!std::exchange(has_written_off_, false) && !gone.empty()) {
+    deeds_.push_back(fmt::format("Any results {} were written off, and are gone unless they have turned up since.",
+                                 store::describe_period(gone)));
+  }
+  if (hears_of_a_lost_file())
+    deeds_.emplace_back("Some probes follow a network file that was lost; run `sojourn apply`.");
+  attempt.reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
 }
 
 void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged) {
@@ -567,6 +586,7 @@ void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& brid
     std::vector<Bridge> committed;
     std::ranges::copy_if(bridges, std::back_inserter(committed),
                          [&](const Bridge& bridge) { return has(*won, bridge.block.header.shard); });
+    has_written_off_ |= !committed.empty();
     if (!committed.empty()) spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.atlas())));
     // The next attempt finds what is left, if anything is.
     attempt->reply({Kind::under_way, "Writing off what no collector holds."});

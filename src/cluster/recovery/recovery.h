@@ -83,6 +83,7 @@ class Recovery {
   [[nodiscard]] bool has_lost_the_ledger() const;
   void recall_terms(const Attempt& attempt) const;
   void give_up_input(const AttemptPtr& attempt);
+  void conclude(const Attempt& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);
   /// Calls `done` with the replies of all that were heard, or else tells the administrator who failed.
@@ -112,6 +113,7 @@ class Recovery {
   std::array<uint64_t, shard_count> own_heights_{};  // See Stock.
   std::optional<Look> first_look_;
   std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.
+  bool has_written_off_ = false;    // One of those deeds says what is gone.
   std::set<const Peer*> gone_;  // For good, as of the last attempt. What they last said of their disks does not count.
 };
 

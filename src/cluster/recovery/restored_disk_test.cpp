@@ -4,8 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/record_file.h"
-#include "cluster/rig_test.h"
-#include "cluster/upkeep/disk_upkeep.h"
+#include "cluster/recovery/restoring_test.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -13,36 +12,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
-
-struct Restoring : Rig {
-  explicit Restoring(const std::function<void(Rig&)>& first = [](Rig&) {}) : Rig(1, 3, 3) {
-    first(*this);
-    all_go_live();
-    world.run_for(12s);
-  }
-
-  /// What `restore` would make of a backup that is taken now.
-  std::unique_ptr<fakes::FakeDisk> backup() {
-    auto disk = servers["c1"].disk->clone();
-    const Charter charter = or_throw(decode_charter(or_throw(load_whole(*disk, "charter"))->view()));
-    for (const FileInfo& file : or_throw(disk->list(""))) {
-      if (!file.name.starts_with("results/")) or_throw(disk->remove(file.name));
-    }
-    or_throw(finish_restoring(*disk, charter));
-    return disk;
-  }
-
-  void lose_etcd_and_power() {
-    for (const auto& [name, server] : servers) crash(name, false);
-    world.etcd().entries.clear();
-  }
-
-  void start_all() {
-    for (const auto& [name, server] : servers) start(name);
-  }
-
-  const std::string dead = "s2-h";
-};
 
 class RestoredDisks : public testing::TestWithParam<std::pair<int, bool>> {};
 INSTANTIATE_TEST_SUITE_P(CountAndOneAway, RestoredDisks,

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Nanos period = 250ms;
 constexpr Nanos status_lasts = 3s;
+/// When a link is back, its probes are heard within this time. One of them may know that another had been retired.
+constexpr Nanos returning_together = 2s;
 
 std::string names_of(const std::set<config::ProbeId>& probes, const Atlas& atlas) {
   constexpr size_t most_named = 8;
@@ -177,7 +179,8 @@ Result<Succession::Deeds> Succession::begin_reign(Charter& charter, const RangeS
                                                   const order::Recover& order) const {
   charter.reign.succeeds.push_back(
       std::exchange(charter.reign.id, static_cast<batch::ReignId>(the_.loop.random()) | 1));
-  add_lost_time(charter, kept, second_of(slot_at(the_.peers.wall_now())) + 1, records);
+  LostTime& lost = add_lost_time(charter, kept, second_of(slot_at(the_.peers.wall_now())) + 1, records);
+  lost.retirements = {the_.agreement.charter().retirements()};
   return adopt(charter, order);
 }
 
@@ -243,7 +246,10 @@ void Succession::set_floors_unasked() {
   };
   if (amending_ || !agreement.can_commit() || agreement.atlas()->floorless().empty()) return;
   Charter outline = outline_of(agreement.charter());
-  amending_ = edit(outline);
+  if (!edit(outline)) return floors_due_.reset();
+  if (!floors_due_) floors_due_ = the_.loop.steady_now() + returning_together;
+  amending_ = the_.loop.steady_now() >= *floors_due_;
+  if (amending_) floors_due_.reset();
   if (amending_) agreement.amend(edit, [this](const Result<>&) { amending_ = false; });
 }
 

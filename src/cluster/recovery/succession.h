@@ -55,6 +55,7 @@ class Succession {
   Nanos started_;
   std::shared_ptr<const Welcome> welcome_;
   bool amending_ = false;
+  std::optional<Nanos> floors_due_;
   std::map<config::ProbeId, SlotRange> marks_to_clear_;  // The slots below each mark that open seconds read.
   std::set<std::pair<config::ProbeId, SlotRange>> marks_noted_;
 };

@@ -142,12 +142,17 @@ RangeSet kept_seconds(const ShardRecords& records, std::span<const std::vector<S
   return kept.hull();
 }
 
-Slot end_of_earlier_losses(std::span<const std::vector<Stock>> stocks) {
+RangeSet seconds_written_off(std::span<const std::vector<Stock>> stocks) {
   RangeSet named;
   for (const std::vector<Stock>& of_shard : stocks) {
     for (const store::WriteOff& write_off : final_in(newest_kept({}, of_shard)).write_offs)
       named |= write_off.hole.seconds;
   }
+  return named;
+}
+
+Slot end_of_earlier_losses(std::span<const std::vector<Stock>> stocks) {
+  const RangeSet named = seconds_written_off(stocks);
   return named.empty() ? earliest_slot : first_slot_of(named.hull().end);
 }
 

@@ -39,6 +39,9 @@ struct Bridge {
 [[nodiscard]] RangeSet kept_seconds(const ShardRecords& records, std::span<const std::vector<Stock>> stocks,
                                     const Atlas& atlas);
 
+/// Those that any shard's chain has written off.
+[[nodiscard]] RangeSet seconds_written_off(std::span<const std::vector<Stock>> stocks);
+
 /// Reports from before this may have gone with a loss that is written off already.
 [[nodiscard]] Slot end_of_earlier_losses(std::span<const std::vector<Stock>> stocks);
 

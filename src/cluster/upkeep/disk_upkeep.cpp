@@ -16,6 +16,9 @@ const std::string memory_file = "memory";
 const std::string charter_file = "charter";
 /// From a restored disk's first start until its collector is up to date.
 const std::string from_backup_file = "from-backup";
+/// Takes its place from then on.
+const std::string restored_version_file = "restored-version";
+constexpr Format restored_version_format{"the note of the restored version", 1};
 constexpr Nanos period = 1s;
 constexpr Nanos hurried_period = 50ms;
 
@@ -27,6 +30,16 @@ Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Se
   std::ignore = disk.create(from_backup_file);  // Failing that, the probes show that the disk is behind.
   charter->seats = founders;
   return SharedBytes(encode_charter(std::move(*charter)));
+}
+
+uint64_t load_restored_version(Disk& disk) {
+  const SharedBytes saved = load_whole(disk, restored_version_file).value_or(std::nullopt).value_or(SharedBytes());
+  return unpack<uint64_t>(restored_version_format, saved).value_or(0);
+}
+
+Result<> unmark(Disk& disk, uint64_t restored_version) {
+  SOJOURN_TRY(save_whole(disk, restored_version_file, pack(restored_version_format, restored_version)));
+  return disk.remove(from_backup_file);
 }
 
 Bytes encode_restored(Charter charter) {
@@ -58,6 +71,11 @@ Result<> check_that_it_reads(Disk& disk) {
   return fail("the data folder cannot be read ({}); mend or replace its disk", error.message);
 }
 
+bool holds_saved_data(const std::string& name) {
+  return name == memory_file || name == charter_file || name == Ledger::file_name || name.starts_with("input/") ||
+         (name.starts_with("results/") && name.ends_with(".v1"));
+}
+
 Result<> doubt_disk(Disk& disk) {
   const std::optional<SharedBytes> saved = load_whole(disk, memory_file).value_or(std::nullopt);
   if (auto memory = unpack<Memory>(format, saved.value_or(SharedBytes()))) {
@@ -87,13 +105,11 @@ DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory, std::optional<uint64_t
     : the_(parts),
       memory_(std::move(memory)),
       own_cap_bytes_(own_cap_bytes),
+      restored_version_(load_restored_version(parts.disk)),
       kept_at_(parts.loop.steady_now()),
       free_bytes_(parts.disk.free_bytes()) {
   marked_ = !the_.disk.list(from_backup_file).value_or(std::vector<FileInfo>()).empty();
-  if (marked_) {
-    the_.agreement.note_restored();
-    restored_version_ = the_.agreement.charter().revisions.back().version;
-  }
+  if (marked_) the_.agreement.note_restored();
   the_.roles.loss_mark().show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
   for (Signal* signal : {&the_.agreement.on_charter, &the_.agreement.on_placement}) signal->listen([this] { hurry(); });
@@ -103,6 +119,8 @@ DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory, std::optional<uint64_t
 
 void DiskUpkeep::check_generation() {
   if (!the_.agreement.synced() || std::exchange(checked_, true)) return;
+  // If etcd has survived, it may have later versions with the same cap.
+  if (marked_) restored_version_ = the_.agreement.charter().revisions.back().version;
   const uint64_t recorded = the_.agreement.recorded_generation().value_or(0);
   if (memory_.generation < recorded) {
     spdlog::warn("this disk is empty or older than the cluster remembers, so it catches up before it is trusted");
@@ -157,7 +175,7 @@ void DiskUpkeep::keep() {
                                          the_.peers.wall_now());
   }
   const uint64_t version = agreement.charter().version;
-  const bool unmarks = marked_ && agreement.synced();
+  const bool unmarks = marked_ && checked_;
   const SharedBytes charter = version != agreement.saved_charter() ? agreement.encoded_charter() : SharedBytes();
 
   struct Outcome {
@@ -166,10 +184,11 @@ void DiskUpkeep::keep() {
     uint64_t free_bytes = 0;
   };
   // Heads are saved before the input behind them is deleted. Even so, a full disk must be able to free itself.
-  const auto save_and_sweep = [this, needs, tidying, unmarks, charter, memory = pack(format, memory_)] {
+  const auto save_and_sweep = [this, needs, tidying, unmarks, charter, restored = restored_version_,
+                               memory = pack(format, memory_)] {
     Outcome outcome{charter.empty() ? Result<>() : save_whole(the_.disk, charter_file, charter.view())};
     if (outcome.saved) outcome.saved = save_whole(the_.disk, memory_file, memory);
-    if (outcome.saved && unmarks) outcome.saved = the_.disk.remove(from_backup_file);
+    if (outcome.saved && unmarks) outcome.saved = unmark(the_.disk, restored);
     if (tidying) outcome.swept = the_.store.sweep(*needs);
     outcome.free_bytes = the_.disk.free_bytes();
     return outcome;
@@ -241,7 +260,7 @@ config::Retention DiskUpkeep::retention() const {
     raise_cap(later.network->retention.disk_cap_bytes);
   }
   // A backup outgrows its own cap, which would take effect before any `apply` could raise it.
-  if (era.version <= restored_version_) raise_cap(own_cap_bytes_);
+  if (marked_ || era.version <= restored_version_) raise_cap(own_cap_bytes_);
   return retention;
 }
 

@@ -29,6 +29,8 @@ struct Recalled {
 /// Fails if neither of the two small files reads. What a start cannot read stays unknown until the next, so it must not
 /// go on while the whole disk fails.
 [[nodiscard]] Result<> check_that_it_reads(Disk& disk);
+/// Whether a collector vouches for anything on the strength of this file. Others may lie in its folder too.
+[[nodiscard]] bool holds_saved_data(const std::string& name);
 /// Makes the next collector that starts on this disk catch up before it vouches for anything.
 [[nodiscard]] Result<> doubt_disk(Disk& disk);
 
@@ -75,7 +77,7 @@ class DiskUpkeep {
   Parts the_;
   Memory memory_;
   std::optional<uint64_t> own_cap_bytes_;
-  uint64_t restored_version_ = 0;  // The newest network file in the backup that this process started on, if any.
+  uint64_t restored_version_ = 0;  // The newest network file when this disk was restored from a backup, if it was.
   Timer next_;                     // Unset while a save is under way.
   bool hurried_ = false;
   bool checked_ = false;

@@ -90,7 +90,10 @@ RangeSet History::lost_seconds(Range heights) const {
   const RangeSet gone = lost() & heights;
   RangeSet seconds;
   for (const WriteOff& write_off : write_offs()) {
-    if (gone.overlaps(write_off.hole.heights)) seconds |= write_off.hole.seconds;
+    if (!gone.overlaps(write_off.hole.heights)) continue;
+    const int64_t first = (gone & write_off.hole.heights).hull().begin;
+    const WriteOff* rest = first > write_off.hole.heights.begin ? rest_of(write_offs(), first) : nullptr;
+    seconds |= (rest != nullptr ? *rest : write_off).hole.seconds;
   }
   return seconds;
 }

@@ -81,7 +81,8 @@ struct History {
   void change_shelves(const std::function<void(Shelves&)>& change);
 };
 
-/// The entry that records the rest of the write-off which ends at `end`, or null. It has no heights.
+/// The entry that records what stays lost of a write-off whose blocks below `end` have turned up, or null. It has no
+/// heights.
 [[nodiscard]] const WriteOff* rest_of(std::span<const WriteOff> write_offs, int64_t end);
 
 /// Such as "from 2027-01-06 11:00:00 until 2027-01-06 11:05:00 UTC". The set is not empty.

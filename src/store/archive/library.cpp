@@ -108,17 +108,19 @@ void Library::note_rests_of_write_offs(Shard shard) {
       return FinalRanges::decode(block.header.final_ranges.view());
     });
   };
-  const auto rests = current->rests_of_write_offs();
   for (const auto& [hole, closed_before] : current->write_offs()) {
-    const int64_t end = hole.heights.end;
-    if (!rests.contains(end) || rest_of(current->write_offs(), end) != nullptr || !current->blocks().contains(end - 1))
-      continue;
+    // A newer backup has only the first of them. The heights that a restore skipped never turn up at all.
+    const RangeSet back = RangeSet(hole.heights) - current->lost();
+    if (closed_before == latest_slot || back.range_count() != 1 || !back.contains(hole.heights.begin)) continue;
+    const int64_t end = back.hull().end;
+    if (rest_of(current->write_offs(), end) != nullptr || !current->blocks().contains(end - 1)) continue;
     const auto returned = final_at(end - 1);
     if (!returned) continue;
     const FinalRanges closed = current->blocks().contains(end) ? final_at(end).value_or(current->tip->final_ranges)
                                                                : current->tip->final_ranges;
     // A later `recover` may have closed more, which no block that turns up can have.
-    const RangeSet seconds = hole.seconds & (closed.gained_since(*returned) | Range{closed_before, latest_slot});
+    RangeSet seconds = hole.seconds & (closed.gained_since(*returned) | Range{closed_before, latest_slot});
+    if (end < hole.heights.end) seconds |= hole.seconds - returned->gained_since({});
     const WriteOff rest{{{end, end}, seconds}, latest_slot};
     publish(shard, [&](History& history) { history.tip = with_rests(history.tip, {&rest, 1}); });
   }

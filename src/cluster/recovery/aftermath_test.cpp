@@ -1,0 +1,196 @@
+// What a restored cluster goes on to say and do: of retirements that it has forgotten, and of its hole, long after.
+#include <gmock/gmock.h>
+
+#include "cluster/recovery/floors.h"
+#include "cluster/recovery/restoring_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const auto names_a_loss = Contains(HasSubstr("has lost the results"));
+
+results::Query path_query(const char* src, const char* dst, SlotRange seconds, uint32_t step = 1) {
+  return {.start = seconds.begin,
+          .end = seconds.end,
+          .step = step,
+          .src_site = src,
+          .dst_site = dst,
+          .segment = match::Segment::wan,
+          .state = results::State::final};
+}
+
+void restore_all(Restoring& rig, const fakes::FakeDisk& backup) {
+  rig.lose_etcd_and_power();
+  for (auto& [name, server] : rig.servers) server.disk = backup.clone();
+  rig.start_all();
+}
+
+void cut_off_sites_from(Rig& rig, int first) {
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site >= first;
+}
+
+void retire_sites_from(Rig& rig, int first) {
+  for (const auto& [name, probe] : rig.probes) {
+    if (probe.site >= first) or_throw(rig.order(order::Retire{name}));
+  }
+}
+
+void edit_until_forgotten(Rig& rig) {
+  for (size_t edit = 0; edit < most_revisions + 6; ++edit) {
+    or_throw(rig.order(order::Apply{"edited.toml", fmt::format("{}# {}\n", network_text(3), edit)}));
+    rig.world.run_for(1s);
+  }
+}
+
+/// Sites s1 and s2 are cut off. The parameter is the first site that is retired.
+class ForgottenRetirement : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(OfBothEndsOrOne, ForgottenRetirement, testing::Values(1, 2));
+
+TEST_P(ForgottenRetirement, HasNoFinalSecondJudgedAgainAndCostsNoOtherLaneItsSpool) {
+  Restoring rig;
+  for (auto& [name, probe] : rig.probes) probe.started = fakes::World::start;  // Or its backlog passes for a replay.
+  const auto backup = rig.backup();
+  rig.world.run_for(5s);
+  const SlotRange away{rig.now() + 1, rig.now() + 41};
+  cut_off_sites_from(rig, 1);
+  retire_sites_from(rig, GetParam());
+  // Seconds with no batch near them are closed only for a reader of rolled-up rows.
+  for (int ask = 0; ask < 9; ++ask) {
+    std::ignore = rig.ask("c1", {.start = away.begin, .end = away.end, .step = 60});
+    rig.world.run_for(5s);
+  }
+  const results::Query all_final{.start = away.begin, .end = away.end, .state = results::State::final, .limit = 10'000};
+  std::set<results::Position> were_final;
+  for (const results::Row& row : rig.ask("c1", all_final).rows) were_final.insert(results::position_of(row));
+  EXPECT_EQ(rig.ask("c1", path_query("s2", "s1", away)).rows.size() > 30, GetParam() == 1);
+
+  cut_off_sites_from(rig, 0);
+  rig.lose_etcd_and_power();
+  const SlotRange spooled{rig.now() + 20, rig.now() + 30};
+  rig.world.run_for(30s);
+  restore_all(rig, *backup);
+  cut_off_sites_from(rig, 3);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(20s);
+  const results::Answer answer = rig.ask("c1", path_query("s2", "s1", away));
+  for (const results::Row& row : rig.ask("c1", all_final).rows)
+    EXPECT_FALSE(were_final.contains(results::position_of(row))) << row.src_site << " at " << row.time - away.begin;
+  if (GetParam() == 1) {
+    EXPECT_THAT(answer.unavailable, names_a_loss);
+  } else {
+    EXPECT_GE(answer.rows.size(), 20U);
+  }
+  EXPECT_EQ(rig.ask("c1", path_query("s0", "s2", spooled)).rows.size(), 10U);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 6);
+}
+
+TEST(Aftermath, RetirementsThatEndedAfterTheBackupCostNoSpool) {
+  Restoring rig;
+  cut_off_sites_from(rig, 1);
+  retire_sites_from(rig, 1);
+  rig.world.run_for(5s);
+  const auto backup = rig.backup();
+  cut_off_sites_from(rig, 3);
+  rig.world.run_for(5s);
+  cut_off_sites_from(rig, 1);
+  const SlotRange away{rig.now() + 1, rig.now() + 21};
+  rig.world.run_for(22s);
+  restore_all(rig, *backup);
+  cut_off_sites_from(rig, 3);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(15s);
+  EXPECT_EQ(rig.ask("c1", path_query("s1", "s2", away)).rows.size(), 20U);
+}
+
+TEST(Aftermath, ALaneThatWasSilentForTheLongestWaitCountsAsLostUpToThere) {
+  constexpr Second hour = 3600;
+  constexpr Second end = rig_start + 8 * hour;
+  Charter charter{.revisions = {{1, second_of(earliest_slot), network_text(3)}}, .reign = {3, {1}}};
+  add_lost_time(charter, SlotRange{rig_start - hour, rig_start}, end, {});
+  const auto draw = [&] { return or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
+  const AtlasPtr atlas = draw();
+  const batch::ProbeStatus at_work{.pin = {1, first_slot_of(end)}};
+  const batch::ProbeStatus cut_off{.pin = {1, first_slot_of(rig_start)}};
+  std::vector<Claimant> heard;
+  for (const config::Probe& probe : atlas->newest()->probes)
+    heard.push_back({probe.id, probe.name.starts_with("s0") ? &at_work : &cut_off});
+  ASSERT_TRUE(set_floors(charter, *atlas, heard, std::chrono::seconds(end)));
+  const RangeSet lost = draw()->below_floors(config::Lane::between(config::id_of("s1"), config::id_of("s2"))).unkept;
+  EXPECT_TRUE(lost.contains({rig_start, end - 6 * hour}));
+  EXPECT_LT(lost.hull().end, end - 6 * hour + 600);
+}
+
+TEST(Aftermath, TheHoleStaysNamedOnceItsVersionIsForgotten) {
+  for (const bool probes_return_first : {true, false}) {
+    Restoring rig;
+    const auto backup = rig.backup();
+    const SlotRange hole{rig.now() + 2, rig.now() + 6};
+    rig.world.run_for(12s);
+    cut_off_sites_from(rig, 0);
+    const SlotRange spooled{rig.now() + 2, rig.now() + 6};
+    restore_all(rig, *backup);
+    or_throw(rig.order(order::Recover{}));
+    if (probes_return_first) cut_off_sites_from(rig, 3);
+    edit_until_forgotten(rig);
+    cut_off_sites_from(rig, 3);
+    EXPECT_EQ(rig.await_final("c1", spooled.begin, spooled.end, 20s), "") << probes_return_first;
+    EXPECT_THAT(rig.ask("c1", path_query("s0", "s1", hole)).unavailable, names_a_loss) << probes_return_first;
+  }
+}
+
+TEST(Aftermath, RowsOfANewerBackupAreRolledUpAndOnlyTheRestStaysLost) {
+  Restoring rig;
+  const auto older = rig.backup();
+  rig.world.run_for(24s);
+  auto newer = rig.backup();
+  const results::Query back = path_query("s0", "s1", {rig_start + 20, rig_start + 30}, 10);
+  const std::vector<results::Row> rows = rig.ask("c1", back).rows;
+  ASSERT_EQ(rows.size(), 1U);
+  rig.world.run_for(10s);
+  restore_all(rig, *older);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(10s);
+  rig.crash("c2", false);
+  rig.servers["c2"].disk = std::move(newer);
+  rig.start("c2");
+  rig.world.run_for(20s);
+  for (const auto& [name, server] : rig.servers) {
+    EXPECT_TRUE(rig.ask(name, back).rows == rows) << name;
+    EXPECT_THAT(rig.ask(name, back).unavailable, IsEmpty());
+    const results::Answer partly = rig.ask(name, path_query("s0", "s1", {rig_start + 30, rig_start + 40}, 10));
+    EXPECT_THAT(partly.rows, IsEmpty());
+    EXPECT_THAT(partly.unavailable, names_a_loss);
+  }
+}
+
+TEST(Aftermath, TodaysFileIsTakenThoughAnEarlierVersionHadItsText) {
+  Restoring rig;
+  or_throw(rig.order(order::Apply{"for-a-while.toml", network_text(3) + "# for a while\n"}));
+  rig.world.run_for(10s);
+  const auto backup = rig.backup();
+  restore_all(rig, *backup);
+  rig.all_go_live();
+  or_throw(rig.order(order::Recover{.network = network_text(3)}));
+  EXPECT_EQ(rig.servers["c1"].collector->network()->text, network_text(3));
+}
+
+TEST(Aftermath, ACollectorThatDidNotWriteTheResultsOffSaysThatTheyAreGone) {
+  for (const int first_cut_off : {0, 3}) {
+    Restoring rig;
+    const auto backup = rig.backup();
+    rig.world.run_for(10s);
+    cut_off_sites_from(rig, first_cut_off);
+    restore_all(rig, *backup);
+    or_throw(rig.order(order::Recover{}));
+    rig.crash("c1", false);
+    rig.start("c1");
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
