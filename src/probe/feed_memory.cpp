@@ -11,6 +11,7 @@ namespace {
 using Names = std::set<std::string>;
 
 constexpr const char* fed_marker = "fed-by-mirror";
+constexpr const char* dispute_marker = "source-in-dispute";
 constexpr std::string_view sessions_folder = "mirror-sessions/";
 constexpr std::string_view groups_folder = "left-groups/";
 constexpr const char* plain_port_marker = "mirror-sessions/beside-a-plain-port";
@@ -73,6 +74,7 @@ FeedMemory::FeedMemory(Loop& loop, Disk& disk) : loop_(loop), disk_(disk) {
     for (const FileInfo& file : disk.list(std::string(folder)).value_or(std::vector<FileInfo>()))
       saved_.insert(file.name);
   }
+  if (disk.open(dispute_marker).has_value()) saved_.insert(dispute_marker);
   if (!disk.open(fed_marker).has_value()) return;
   saved_.insert(fed_marker);
   spdlog::info("a remote mirror last fed this tap; if none does now, delete {} in the data folder", fed_marker);
@@ -87,7 +89,13 @@ packet::Feeds FeedMemory::feeds() const {
           .left_groups = std::move(left)};
 }
 
-void FeedMemory::note(const packet::Feeds& feeds) { keep(names_of(feeds)); }
+void FeedMemory::note(const packet::Feeds& feeds, bool source_is_disputed) {
+  Names names = names_of(feeds);
+  if (source_is_disputed) names.insert(dispute_marker);
+  keep(std::move(names));
+}
+
+bool FeedMemory::source_was_disputed() const { return saved_.contains(dispute_marker); }
 
 std::vector<uint32_t> FeedMemory::groups_left_before(Nanos file_begins) const {
   std::vector<uint32_t> tags;

@@ -1,6 +1,6 @@
 // A probe that starts while a remote mirror is down sees only its own LAN and its other feeds, which would vouch for
 // the tap. So the data folder remembers the mirrors that feed it (docs/capture-health.md#silence), and likewise
-// the multicast groups that its site has left.
+// the multicast groups that its site has left, and a dispute over its clock source.
 #pragma once
 
 #include <set>
@@ -18,7 +18,8 @@ class FeedMemory {
 
   [[nodiscard]] packet::Feeds feeds() const;
   /// Call often: what cannot be saved now is saved by a later call.
-  void note(const packet::Feeds& feeds);
+  void note(const packet::Feeds& feeds, bool source_is_disputed = false);
+  [[nodiscard]] bool source_was_disputed() const;
   /// Files may be read in any order, so each goes by the latest word on a group from a file that began before it.
   [[nodiscard]] std::vector<uint32_t> groups_left_before(Nanos file_begins) const;
   /// Call it in place of note() while reading a file.

@@ -148,14 +148,23 @@ class Probe::State {
     packet::SamplerSettings sampling = sampling_;
     if (settings_.capture != CaptureKind::file) sampling.feeds = feed_.feeds();
     if (settings_.file_begins) sampling.feeds.left_groups = feed_.groups_left_before(*settings_.file_begins);
-    return {sampling, self().id,   settings_.capture,       incarnation_, resume_at, batch_bytes(),
-            true,     generation_, settings_.may_use_thread};
+    return {sampling,
+            self().id,
+            settings_.capture,
+            incarnation_,
+            resume_at,
+            batch_bytes(),
+            true,
+            generation_,
+            settings_.may_use_thread,
+            feed_.source_was_disputed()};
   }
 
   void remember_feeds() {
-    const auto [seen, wanted] =
-        handover_.with_sealer([](const Sealer& sealer) { return std::pair(sealer.feeds(), sealer.wanted_groups()); });
-    if (settings_.capture != CaptureKind::file) feed_.note(seen);
+    const auto [seen, wanted, is_disputed] = handover_.with_sealer([](const Sealer& sealer) {
+      return std::tuple(sealer.feeds(), sealer.wanted_groups(), sealer.source_is_disputed());
+    });
+    if (settings_.capture != CaptureKind::file) feed_.note(seen, is_disputed);
     if (settings_.file_begins) feed_.note_file(*settings_.file_begins, seen.left_groups, wanted);
   }
 

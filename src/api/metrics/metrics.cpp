@@ -120,7 +120,7 @@ void add_probe(Exposition& out, const cluster::ProbeView& probe) {
   if (!reporting) return;
   const batch::ProbeStatus& status = probe.status;
   add("cluster_probe_capture_healthy", "1 if the probe vouches for its capture.", !status.unhealthy);
-  add("cluster_probe_clock_trusted", "0 if the probe distrusts its clock source.", status.clock_problem.empty());
+  add("cluster_probe_clock_trusted", "0 if its clock source is distrusted.", status.clock_problem.empty());
   if (status.clock_error) {
     add("cluster_probe_clock_error_seconds", "The bound on its clock's error.",
         reports::in_seconds(*status.clock_error));

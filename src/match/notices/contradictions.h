@@ -15,15 +15,22 @@ inline constexpr Time largest_lead = unknown_lead - slot_time;
 /// What a `wrong_source` notice says in its trait.
 struct Contradiction {
   static constexpr int lead_bits = 8;
+  static constexpr Time largest_slight_lead = 2 * slot_time - 1;
 
   uint32_t site = 0;  ///< tag_of() the other site whose clocks contradict the probe's, or 0 if its own site's do.
-  /// At least how far it is ahead of that site, or behind if negative, in whole slots. Within a site, only how far off.
+  /// At least how far it is ahead of that site, or behind if negative. Within a site, only how far off. A notice has it
+  /// in whole slots, and a slight one as one in 2^one_in_log2 of two or three slots.
   Time lead = 0;
 
   [[nodiscard]] static uint32_t tag_of(config::SiteId id) { return std::max(id >> lead_bits, 1U); }
-  [[nodiscard]] static Contradiction in(batch::Trait trait) {
-    return {trait >> lead_bits, static_cast<int8_t>(trait) * slot_time};
+  [[nodiscard]] static Contradiction in(const TapDoubt& doubt) {
+    return {doubt.trait >> lead_bits, static_cast<int8_t>(doubt.trait) * slot_time / (Time{1} << doubt.one_in_log2)};
   }
+  /// A slight contradiction is between sites, and concerns only delays. A larger lead is cut down to one.
+  [[nodiscard]] static Contradiction slight(uint32_t site, Time lead) {
+    return {site, std::clamp(lead, -largest_slight_lead, largest_slight_lead)};
+  }
+  [[nodiscard]] bool is_slight() const { return site != 0 && lead != 0 && std::abs(lead) <= largest_slight_lead; }
   [[nodiscard]] batch::Trait trait() const {
     return site << lead_bits | static_cast<uint8_t>(std::clamp<Time>(lead / slot_time, INT8_MIN, INT8_MAX));
   }

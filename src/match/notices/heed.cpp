@@ -6,6 +6,7 @@
 
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
+#include "match/notices/disputes.h"
 #include "match/notices/lacked_flows.h"
 #include "match/notices/late_scouts.h"
 #include "match/notices/sites_at_odds.h"
@@ -27,11 +28,11 @@ bool is_missing(const Packet& packet) { return packet.fate == Fate::missing || p
 bool is_of_misses(const TapDoubt& doubt) { return doubt.kind == Kind::misses || doubt.kind == Kind::seems_to_miss; }
 
 bool is_of_unknown_lead(const TapDoubt& doubt) {
-  return doubt.kind == Kind::wrong_source && std::abs(Contradiction::in(doubt.trait).lead) == unknown_lead;
+  return doubt.kind == Kind::wrong_source && std::abs(Contradiction::in(doubt).lead) == unknown_lead;
 }
 
 bool is_of_earlier_unknown_lead(const TapDoubt& doubt) {
-  return doubt.kind == Kind::wrong_source && Contradiction::in(doubt.trait).lead == earlier_unknown_lead;
+  return doubt.kind == Kind::wrong_source && Contradiction::in(doubt).lead == earlier_unknown_lead;
 }
 
 bool was_out_of_touch(const Window& window, Node node) {
@@ -256,7 +257,7 @@ NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet aw
     for (const Held& held : window.route.taps[node].holdings->batches(slots_for_new_notices(window))) {
       for (const batch::Notice& notice : held.header->notices) {
         // What only later packets show is left out, as it is by a verdict that had no need to wait.
-        if (notice.slots.begin <= Contradiction::in(notice.trait).found_in(window.second).slots.begin &&
+        if (notice.slots.begin <= Contradiction::in(doubt_of(notice)).found_in(window.second).slots.begin &&
             seconds_of(notice).contains(window.second))
           doubts[doubt_of(notice)] |= only(node);
       }
@@ -264,7 +265,7 @@ NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet aw
   });
   NodeSet wrong = 0;
   for (const auto& [doubt, nodes] : doubts) {
-    const Contradiction what = Contradiction::in(doubt.trait);
+    const Contradiction what = Contradiction::in(doubt);
     if (doubt.kind == Kind::wrong_source && what.site == 0 && what.lead >= least) wrong |= nodes;
   }
   return wrong;
@@ -273,12 +274,37 @@ NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet aw
 std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& probes) {
   std::vector<Contradiction> found;
   for (const auto& [doubt, nodes] : doubts) {
-    const Contradiction what = Contradiction::in(doubt.trait);
-    if (doubt.kind == Kind::wrong_source && what.site != 0 && std::abs(what.lead) <= largest_lead &&
-        (nodes & probes) != 0)
+    const Contradiction what = Contradiction::in(doubt);
+    if (doubt.kind == Kind::wrong_source && what.site != 0 && !what.is_slight() &&
+        std::abs(what.lead) <= largest_lead && (nodes & probes) != 0)
       found.push_back(what);
   }
   return found;
+}
+
+std::vector<Dispute> slight_disputes(const Doubts& doubts) {
+  std::vector<Dispute> disputes;
+  for (const auto& [doubt, nodes] : doubts) {
+    const Contradiction what = Contradiction::in(doubt);
+    if (doubt.kind == Kind::wrong_source && what.is_slight())
+      for_each_node(nodes, [&](Node node) { disputes.push_back({node, what}); });
+  }
+  return disputes;
+}
+
+/// Those whose slight disputes the packets between the window's two stages do not end.
+NodeSet in_dispute_on_segment(const Window& window, const Doubts& doubts) {
+  const std::vector<Dispute> disputes = slight_disputes(doubts);
+  // A site's sources are accused together, and then still agree with each other.
+  if (disputes.empty() || at_source(window.from) == at_source(window.to)) return 0;
+  std::vector<PlainPacket> steps;
+  for (const auto stretch_of : {forward_stretch, reverse_stretch}) {
+    for_each_lone_crossing(stretch_of(window, window.from, window.to), window.own_slots, ClockAgreement::most_witnesses,
+                           [&](const Sighting& sent, const Sighting& seen) {
+                             steps.push_back({sent, seen});
+                           });
+  }
+  return still_in_dispute(window, disputes, steps);
 }
 
 NodeSet wrong_by(Window& window, const Doubts& doubts, Time least, NodeSet awaited) {
@@ -287,6 +313,7 @@ NodeSet wrong_by(Window& window, const Doubts& doubts, Time least, NodeSet await
   NodeSet wrong = wrong_within_sites(window, doubts, least, awaited & (near | far));
   const std::vector<Contradiction> of_near = by_other_sites(doubts, near);
   const std::vector<Contradiction> of_far = by_other_sites(doubts, far);
+  if (least == 0) wrong |= in_dispute_on_segment(window, doubts);
   if (is_divided(of_near, least)) wrong |= near;
   if (is_divided(of_far, least)) wrong |= far;
   if (at_source(window.from) != at_source(window.to) && may_be_at_odds(window, of_near, of_far, least))
@@ -352,6 +379,15 @@ NodeSet await_new_notices(Window& window, NodeSet probes) {
 NodeSet wrong_sources(Window& window, Time least, NodeSet awaited) {
   const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
   return wrong_by(window, doubts_about(window, probes, with_sources(window, awaited & probes)), least, awaited);
+}
+
+NodeSet wrong_lenders(Window& window, NodeSet lenders) {
+  const Doubts doubts = doubts_about(window, lenders, with_sources(window, lenders));
+  return wrong_within_sites(window, doubts, 0, lenders) | in_dispute_on_segment(window, doubts);
+}
+
+NodeSet in_dispute_on_steps(Window& window, NodeSet probes, std::span<const PlainPacket> steps) {
+  return still_in_dispute(window, slight_disputes(doubts_about(window, probes, with_sources(window, probes))), steps);
 }
 
 NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {

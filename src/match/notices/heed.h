@@ -26,6 +26,11 @@ NodeSet await_new_notices(Window& window, NodeSet probes);
 /// The same for any probes that are held, but only by their own sites and each other's.
 [[nodiscard]] NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited = 0);
 
+/// The same for the other probes of the segment's sites, whose sources it may borrow. They must be held.
+[[nodiscard]] NodeSet wrong_lenders(Window& window, NodeSet lenders);
+/// Those of the probes that any site contradicts slightly, unless the `steps` between them rule that out.
+[[nodiscard]] NodeSet in_dispute_on_steps(Window& window, NodeSet probes, std::span<const PlainPacket> steps);
+
 /// Beside such a source, packets seem to come from nowhere, and its capture seems to begin and end at other times.
 /// Makes those reasons `clock_uncertain`, and takes back the losses that it may have feigned.
 void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<Packet> packets);

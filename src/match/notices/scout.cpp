@@ -3,7 +3,7 @@
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/twins/leaks.h"
-#include "match/notices/contradictions.h"
+#include "match/notices/disputes.h"
 #include "match/notices/lacked_flows.h"
 #include "match/notices/late_scouts.h"
 
@@ -230,6 +230,8 @@ void scout_clocks(const Route& route, NodeSet nodes, Second second, Scouting& fo
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
   for (const NodeSet& stage : route.stages) scout_clocks(route, stage, second, found);
+  for (const Dispute& dispute : find_disputes(route, second, scouted.compared))
+    address(route, {only(dispute.node), dispute.what.found_in(second)}, found);
   for (Stage from = 0, to = 1; to < stage_count; ++to) {
     if (route.stages[to] == 0) continue;
     const Stage stage = std::exchange(from, to);

@@ -14,6 +14,7 @@ struct Scouted {
   std::array<Slot, stage_count> until{earliest_slot, earliest_slot, earliest_slot, earliest_slot};
   /// Those that were busy and had strangers. Looking at them is dear, so it is done for whole seconds only.
   StageSet dear = 0;
+  NodeSet compared = 0;  ///< As for find_disputes().
 };
 
 /// Finds the packets and flows that each stage lacks and the next one saw, and the clock sources that are wrong.

@@ -136,8 +136,15 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo, std::span<
   for (const PlainEntry& plain : followed.plain.entries()) nodes |= only(plain.node) | plain.to;
   if (nodes == 0) return;
   for (const PlainPacket& witness : witnesses) nodes |= only(witness.sent.node) | only(witness.arrival.node);
-  wrong_sources_ = wrong_sources_among(window, nodes, 0, nodes);
-  include_nodes(nodes);
+  const auto include_heeding_notices = [&](const NodeSet& some) {
+    wrong_sources_ = wrong_sources_among(window, some, 0, some) | in_dispute_on_steps(window, some, witnesses);
+    include_nodes(some);
+  };
+  include_heeding_notices(nodes);
+  if (const NodeSet lenders = lenders_on_steps(); lenders != 0) {
+    window.require(lenders, window.slots);
+    include_heeding_notices(nodes | lenders);
+  }
   for (const PlainPacket& witness : witnesses) add_crossing(witness.sent, witness.arrival);
   if (std::ranges::all_of(timelines_, &clock::Timeline::stands_alone)) {
     for (const PlainPacket& packet : followed.plain.extremes()) add_crossing(packet.sent, packet.arrival);
@@ -383,6 +390,7 @@ void Timing::add_witnesses_from_sites() {
     const bool site_involved = at_source(stage) == at_source(window_.from) || at_source(stage) == at_source(window_.to);
     if (window_.route.stages[stage] == 0 || !site_involved) continue;
     window_.require(stage);
+    wrong_sources_ |= wrong_lenders(window_, window_.route.stages[stage] & ~included_);
     include(stage);
     if (previous) {
       add_witnesses(*previous, stage, most_witnesses);
@@ -390,6 +398,26 @@ void Timing::add_witnesses_from_sites() {
     }
     previous = stage;
   }
+}
+
+/// The other probes of each site that has a source, if a step there has none. Hop samples tie their clocks to it.
+NodeSet Timing::lenders_on_steps() const {
+  const std::span<const Tap> taps = window_.route.taps;
+  const NodeSet in_use = window_.route.stages[window_.from] | window_.route.stages[window_.to];
+  NodeSet lenders = 0;
+  for_each_node(included_, [&](Node node) {
+    if (timelines_[places_[node]].stands_alone()) return;
+    NodeSet others = 0;
+    bool has_source = false;
+    for_each_node(taps[node].site & ~only(node), [&](Node other) {
+      // A hand-off that the path does not use must not hold it up.
+      if (taps[other].probe->position != config::Position::edge && !in_use.contains(other)) return;
+      others |= only(other);
+      has_source |= taps[other].probe->clock.source != config::ClockSource::none;
+    });
+    if (has_source) lenders |= others;
+  });
+  return lenders & ~included_;
 }
 
 inline void Timing::add_crossing(const Place& sent, const Place& arrival) {

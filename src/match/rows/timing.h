@@ -65,6 +65,7 @@ class Timing {
   void read_on_if_suspect();
   void add_witnesses(Stage from, Stage to, size_t most);
   void add_witnesses_from_sites();
+  [[nodiscard]] NodeSet lenders_on_steps() const;
   void add_crossing(const Place& sent, const Place& arrival);
   void add_crossings(const PlainPackets& plain);
   void solve(std::span<const Packet> packets);

@@ -23,12 +23,13 @@ constexpr Nanos answer_patience = 1500ms;
 
 }  // namespace
 
-Axis::Axis(const config::ClockSettings& settings, packet::CaptureKind capture)
+Axis::Axis(const config::ClockSettings& settings, packet::CaptureKind capture, bool was_disputed)
     : settings_(settings),
       capture_(capture),
       source_(settings, capture == packet::CaptureKind::interface ? Holdover::Of::crystal : Holdover::Of::system_clock),
       file_lines_(settings, Holdover::Of::system_clock),
-      collectors_(settings.max_drift_ppm) {}
+      collectors_(settings.max_drift_ppm),
+      was_disputed_(was_disputed) {}
 
 void Axis::observe(HostTime now) {
   now_ = now;
@@ -122,6 +123,7 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
   clock.axis_assumed = clock.anchor ? disputed : is_assumed();
+  was_disputed_ &= !collectors_.is_lasting();
   if (clock.anchor && capture_ != packet::CaptureKind::file) clock.concord = update_concord();
   // A looser source would also bear out collectors that a true one differs from.
   if (clock.concord == batch::Concord::agrees && 2 * clock.anchor->error > tolerated_miss)
@@ -136,7 +138,7 @@ batch::Concord Axis::update_concord() {
   const bool is_only_blurred =
       is_lasting && !is_fresh && collectors_miss_ + collectors_.from_steady(now_.steady)->error > tolerated_miss;
   differs_ = collectors_miss_ > tolerated_miss ? differs_ || is_lasting : differs_ && is_only_blurred;
-  if (differs_) return batch::Concord::differs;
+  if (is_disputed()) return batch::Concord::differs;
   return collectors_miss_ <= 0ns && (is_fresh || is_lasting) ? batch::Concord::agrees : batch::Concord::unknown;
 }
 

@@ -10,7 +10,8 @@ namespace sojourn::probe {
 /// Takes the best that it has: a declaration, a clock source, the collectors' time, or failing those the machine's.
 class Axis {
  public:
-  Axis(const config::ClockSettings& settings, packet::CaptureKind capture);
+  /// A source that `was_disputed` in an earlier run counts as differing, until the collectors have a lasting time.
+  Axis(const config::ClockSettings& settings, packet::CaptureKind capture, bool was_disputed = false);
 
   void observe(const RoundTrip& round_trip) { collectors_.add(round_trip); }
   /// Returns the stretch in which the source and the own clock parted, if the reading shows that they did.
@@ -36,6 +37,7 @@ class Axis {
   /// Fills in the anchor, and what else follows from the kind of clock.
   void describe(batch::ClockEvidence& clock, const Progress& progress);
   [[nodiscard]] std::string problem() const;
+  [[nodiscard]] bool is_disputed() const { return differs_ || was_disputed_; }
 
  private:
   [[nodiscard]] bool declared() const { return settings_.source == config::ClockSource::declared; }
@@ -62,6 +64,7 @@ class Axis {
   std::optional<Nanos> source_answered_;  ///< On the steady clock.
   Nanos collectors_miss_{};               ///< As of the last batch.
   bool differs_ = false;
+  bool was_disputed_;
 };
 
 }  // namespace sojourn::probe

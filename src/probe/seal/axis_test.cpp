@@ -46,6 +46,28 @@ TEST_F(AxisTest, ASourceThatIsMendedDuringACutAgreesAgain) {
   EXPECT_EQ(pass_slot({now_, 400ms, 3us}, std::nullopt).concord, Concord::agrees);
 }
 
+TEST_F(AxisTest, ADisputeOfTheLastRunStandsUntilTheCollectorsEndIt) {
+  axis_ = Axis({.source = config::ClockSource::file}, packet::CaptureKind::stream, true);
+  EXPECT_EQ(concord_after(20s, std::nullopt), Concord::differs);
+  EXPECT_EQ(concord_after(2s, 0ms), Concord::differs);
+  EXPECT_EQ(concord_after(5s, 0ms), Concord::agrees);
+  EXPECT_FALSE(axis_.is_disputed());
+}
+
+// A perfect clock gives the same lines, so its bound cannot be the lines' own.
+TEST_F(AxisTest, LooseLinesThatSayNoOffsetMayBeOfAClockThatDrifts) {
+  const Nanos start = now_;
+  const auto truth = [&](Nanos time) { return drift_over(time - start, 18) - 90us; };
+  SourceReading line;
+  for (int slot = 0; slot < 11 * slots_per_second; ++slot) {
+    if (slot % slots_per_second == 0) line = {now_, 0us, 90us};
+    ASSERT_LE(std::chrono::abs(truth(line.as_of)), line.error + 1ns);
+    const batch::ClockEvidence clock = pass_slot(line, 0ms);
+    EXPECT_LE(std::chrono::abs(clock.anchor->offset_at_end - truth(now_)), clock.anchor->error) << slot;
+  }
+  EXPECT_GT(truth(now_), 100us);
+}
+
 TEST_F(AxisTest, ASourceTooLooseToTellConfirmsNothing) {
   EXPECT_EQ(pass_slot({now_, 0ms, 500ms}, 400ms).concord, Concord::unknown);
 }

@@ -53,6 +53,10 @@ void NoticePad::write(batch::Header& header, size_t budget_bytes, Nanos steady_n
                         steady_now - last_trip_->received_steady > longest_silence ||
                         last_trip_->collector_wall - start_of(header.slot) > longest_lag;
   std::erase_if(entries_, [&](const Entry& entry) { return std::abs(header.slot - entry.last_told) > memory_slots; });
+  doubts_source_ =
+      (doubts_source_ && header.out_of_touch) || std::ranges::any_of(entries_, [&](const Entry& entry) {
+        return entry.notice.kind == batch::Notice::Kind::wrong_source && header.slot < entry.notice.slots.end;
+      });
   // What concerns every flow goes first, and then what has waited longest.
   std::ranges::stable_sort(entries_, {}, [](const Entry& one) { return std::pair(one.notice.trait != 0, one.due); });
   const size_t room = std::max<size_t>(budget_bytes / budget_per_notice, 2);

@@ -14,6 +14,8 @@ class NoticePad {
 
   /// Sets the header's notices, and whether it is out of touch. `steady_now` is the time of sealing.
   void write(batch::Header& header, size_t budget_bytes, Nanos steady_now);
+  /// Whether a notice against its clock source covered the last batch that was in touch.
+  [[nodiscard]] bool doubts_source() const { return doubts_source_; }
 
  private:
   struct Entry {
@@ -26,6 +28,7 @@ class NoticePad {
   std::vector<Entry> entries_;
   std::optional<RoundTrip> last_trip_;
   std::optional<Nanos> sealed_at_;
+  bool doubts_source_ = false;
   Nanos haste_{};  // How much traffic has lately been sealed with no time passing.
 };
 

@@ -20,6 +20,19 @@ Slot doubted_until(NoticePad& pad, SlotRange slots) {
   return until;
 }
 
+TEST(NoticePad, DoubtsItsSourceUntilItIsInTouchAndTheNoticeHasEnded) {
+  NoticePad pad;
+  pad.add({{92, 108}}, 100);
+  sealed(pad, 100);
+  EXPECT_FALSE(pad.doubts_source());
+  pad.add({{92, 108}, batch::Notice::Kind::wrong_source}, 101);
+  doubted_until(pad, {101, 200});
+  EXPECT_TRUE(pad.doubts_source());
+  pad.observe({start_of(200), start_of(200), start_of(200)});
+  sealed(pad, 200);
+  EXPECT_FALSE(pad.doubts_source());
+}
+
 TEST(NoticePad, WritesANoticeAtOnceAndThenOnceASecondUntilItEnds) {
   NoticePad pad;
   const batch::Notice notice{{92, 108}};

@@ -79,7 +79,7 @@ struct Sealer::State {
         may_be_standby(has_partner(*settings.sampler.network, settings.probe)),
         drift_ppm(clock_of(*settings.sampler.network, settings.probe).max_drift_ppm),
         clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe))),
-        axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
+        axis(clock_of(*settings.sampler.network, settings.probe), settings.capture, settings.source_was_disputed),
         intake(settings.sampler, settings.wire_budget_bytes,
                {may_be_standby, settings.capture == packet::CaptureKind::stream}),
         epoch(author()) {}
@@ -435,6 +435,12 @@ packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().co
 std::vector<packet::InterfaceState> Sealer::interfaces() const { return state_->intake.interfaces().states(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
 bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }
-std::string Sealer::clock_problem() const { return state_->axis.problem(); }
+std::string Sealer::clock_problem() const {
+  std::string problem = state_->axis.problem();
+  if (!problem.empty() || !state_->notices.doubts_source()) return problem;
+  return "by its source and another probe's, packets arrive before they left: mend whichever is wrong";
+}
+
+bool Sealer::source_is_disputed() const { return state_->axis.is_disputed() || state_->notices.doubts_source(); }
 
 }  // namespace sojourn::probe

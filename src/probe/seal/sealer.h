@@ -22,6 +22,7 @@ struct SealerSettings {
   uint64_t generation = 0;
   /// A big batch is then finished on another thread, and comes out of a later take(). Its bytes are the same.
   bool may_use_thread = false;
+  bool source_was_disputed = false;  ///< When the last run ended.
 };
 
 struct Sealed {
@@ -87,6 +88,8 @@ class Sealer {
   [[nodiscard]] bool has_two_clocks() const;
   /// Why the clock source is not trusted, or empty.
   [[nodiscard]] std::string clock_problem() const;
+  /// Whether the collectors' time, or packets that other probes saw, contradict its clock source.
+  [[nodiscard]] bool source_is_disputed() const;
 
  private:
   struct State;
