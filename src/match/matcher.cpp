@@ -265,10 +265,12 @@ Scouting Matcher::scout(config::Lane lane, Second second) {
   if (!has_traffic(lane) && !sites[0]->sees_passing(second) && !sites[1]->sees_passing(second)) return found;
   LaneInput& input = *state_->lane(lane);
   for (int direction = 0; direction < 2; ++direction) {
-    const Route route = without_idle_circuits(input.route(direction), second, first_horizon(second));
+    Route route = without_idle_circuits(input.route(direction), second, first_horizon(second));
     scout_passing(route, second, found);
-    if (!route.track->empty())
-      scout_taps(route, second, input.scouted(second - 1, direction).dear, input.scouted(second, direction), found);
+    if (route.track->empty()) continue;
+    scout_taps(route, second, input.scouted(second - 1, direction).dear, input.scouted(second, direction), found);
+    route.reviews = state_->reviews.get();
+    scout_sources(route, second, input.scouted(second, direction), found);
   }
   tidy(found.awaited);
   return found;

@@ -1,9 +1,13 @@
 """A clock source that packets contradict is believed on none of its lanes (docs/clocks.md)."""
 
+import os
+import random
+from itertools import permutations, product
+
 import pytest
 from harness import ROOT, sojourn
 from players import analyze, final_rows, replay, stream_all
-from taps import MS, S, T0, World
+from taps import MS, S, T0, US, World
 from test_doubtful_clocks import captures, delays
 from test_leaky_taps import soon
 
@@ -20,8 +24,8 @@ def sending_one_way(liar, early_by, start=T0, seconds=10):
     return world
 
 
-def is_true(delay):
-    return delay["error_bound"] is None or abs(delay["min"] - WAN_US) <= delay["error_bound"]
+def is_true(delay, truth_us=WAN_US):
+    return delay["error_bound"] is None or abs(delay["min"] - truth_us) <= delay["error_bound"]
 
 
 @pytest.mark.parametrize("lie_ms", [1, 20, 700])
@@ -227,7 +231,7 @@ def test_two_truths_captures_that_a_wrong_clock_parts_wholly_read_as_made_at_dif
 
 
 @pytest.mark.parametrize("lie", [60 * MS, 600 * MS])
-def test_two_truths_a_small_lie_between_two_sites_is_not_held_against_their_other_lanes(tmp_path, lie):
+def test_two_truths_a_small_lie_between_two_sites_is_held_against_both_on_their_other_lanes(tmp_path, lie):
     def world_with(liar, late_by, start, to_c):
         world = World({"a": "h1", "b": "h1", "c": "h1"})
         for time in range(start, start + 3 * S, 10 * MS):
@@ -241,4 +245,28 @@ def test_two_truths_a_small_lie_between_two_sites_is_not_held_against_their_othe
     a_is_late = world_with("a-h1", lie, T0 - lie, lie + 20 * MS)
     assert captures(a_is_late) == captures(world_with("b-h1", -lie, T0, 20 * MS))
     found = delays([row for row in analyze(a_is_late, tmp_path) if row["dst_site"] == "c"], "wan")
-    assert len(found) == 3 and all(is_true(delay) and not delay["degraded"] for delay in found)
+    assert len(found) == 3
+    assert all(is_true(delay) and is_true(delay, WAN_US + lie // US) for delay in found)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("WRONG_SOURCE_SEEDS", 12))))
+def test_in_a_random_network_a_contradicted_site_is_believed_nowhere_and_only_suspects_are_degraded(tmp_path, seed):
+    dice = random.Random(seed)
+    sites = "abcde"[: dice.randint(3, 5)]
+    world = World({site: dice.choice(["h1", "e1 h1"]) for site in sites}, seed=seed)
+    lie = dice.choice([-1, 1]) * dice.choice([12, 40, 90, 180]) * MS
+    wans = {pair: dice.randint(5, 120) * MS + MS // 2 for pair in permutations(sites, 2) if dice.random() < 0.6}
+    wans[("a", "b") if lie > 0 else ("b", "a")] = 5 * MS
+    for tap in world.taps.values():
+        if tap.site == "a":
+            tap.stamp = lambda time: time + lie
+    for time, (pair, wan) in product(range(T0, T0 + 6 * S, 50 * MS), wans.items()):
+        world.send(time, *pair, wan=wan)
+    world.chatter(T0 - 3 * S, T0 + 9 * S)
+    accusers = {pair[lie > 0] for pair, wan in wans.items() if pair[lie < 0] == "a" and wan < abs(lie)}
+    suspects = {"a"} | (accusers if len(accusers) == 1 else set())
+    rows = analyze(world, tmp_path)
+    for (src, dst), wan in wans.items():
+        found = delays([row for row in rows if row["dst_site"] == dst], "wan", src)
+        assert len(found) >= 6 and all(is_true(delay, wan // US) for delay in found), (src, dst)
+        assert {src, dst} & suspects or not any(delay["degraded"] for delay in found), (src, dst)

@@ -96,13 +96,12 @@ bool Contradiction::is_by_a_site_of(const Route& route, const NodeSet& probes) c
 batch::Notice Contradiction::found_in(Second second) const {
   // The packets that show it lie that far apart on the axis, and either end may be the wrong one.
   const Slot room = std::abs(lead) / slot_time + unseen_slots;
+  // An acquittal reaches back as far as the notices of the last seconds did.
+  const Slot begin = first_slot_of(second) - room - (is_acquittal() ? unseen_slots : 0);
   Contradiction scaled = *this;
   uint8_t doublings = 0;
-  for (; scaled.is_slight(); ++doublings) scaled.lead *= 2;
-  return {{first_slot_of(second) - room, first_horizon(second) + room},
-          batch::Notice::Kind::wrong_source,
-          scaled.trait(),
-          doublings};
+  for (; scaled.is_slight() && !is_acquittal(); ++doublings) scaled.lead *= 2;
+  return {{begin, first_horizon(second) + room}, batch::Notice::Kind::wrong_source, scaled.trait(), doublings};
 }
 
 bool has_hops(const Route& route, Node node) {

@@ -30,7 +30,10 @@ struct Contradiction {
   [[nodiscard]] static Contradiction slight(uint32_t site, Time lead) {
     return {site, std::clamp(lead, -largest_slight_lead, largest_slight_lead)};
   }
-  [[nodiscard]] bool is_slight() const { return site != 0 && lead != 0 && std::abs(lead) <= largest_slight_lead; }
+  /// Takes back the slight ones by that site, which has been caught elsewhere.
+  [[nodiscard]] static Contradiction acquittal(uint32_t site) { return {site, 0}; }
+  [[nodiscard]] bool is_acquittal() const { return site != 0 && lead == 0; }
+  [[nodiscard]] bool is_slight() const { return site != 0 && std::abs(lead) <= largest_slight_lead; }
   [[nodiscard]] batch::Trait trait() const {
     return site << lead_bits | static_cast<uint8_t>(std::clamp<Time>(lead / slot_time, INT8_MIN, INT8_MAX));
   }

@@ -137,9 +137,11 @@ class Comparison {
 /// or the collectors.
 std::set<uint32_t> accusers_of(const Window& window, Node node) {
   std::set<uint32_t> accusers;
+  std::set<uint32_t> withdrawn;
   const auto note = [&](const TapDoubt& doubt) {
-    if (doubt.kind == batch::Notice::Kind::wrong_source && std::abs(Contradiction::in(doubt).lead) <= largest_lead)
-      accusers.insert(Contradiction::in(doubt).site);
+    const Contradiction what = Contradiction::in(doubt);
+    if (doubt.kind == batch::Notice::Kind::wrong_source && std::abs(what.lead) <= largest_lead)
+      (what.is_acquittal() ? withdrawn : accusers).insert(what.site);
   };
   const Route& route = window.route;
   for (const Held& held : route.taps[node].holdings->batches(window.slots)) {
@@ -148,6 +150,7 @@ std::set<uint32_t> accusers_of(const Window& window, Node node) {
   }
   if (route.reviews != nullptr && route.reviews->contains(route.taps[node].probe->id))
     std::ranges::for_each(route.reviews->at(route.taps[node].probe->id).doubts_in(window.second), note);
+  for (const uint32_t site : withdrawn) accusers.erase(site);
   return accusers;
 }
 
@@ -163,13 +166,17 @@ void accuse_sites(const Window& window, Pair pair, Time lead, const NodeSet& at_
   };
   const auto accuse = [&](Node node, Node other, Time own_lead) {
     // One fault explains all if the other has been caught elsewhere too.
-    if (has_other_accusers(other, node) && !has_other_accusers(node, other)) return;
+    const bool is_innocent = has_other_accusers(other, node) && !has_other_accusers(node, other);
+    const std::set<uint32_t> accusers = accusers_of(window, node);
+    const uint32_t accuser = site_tag_of(route, other);
+    if (is_innocent && !accusers.contains(accuser)) return;
     // Its own site's probes have been told apart already.
-    if (at_fault.contains(node) || accusers_of(window, node).contains(0)) return;
+    if (at_fault.contains(node) || accusers.contains(0)) return;
     // Otherwise they may share one receiver.
     for_each_node(route.taps[node].site, [&](Node one) {
       if (source_of(window, one) != Source::none)
-        disputes.push_back({one, Contradiction::slight(site_tag_of(route, other), own_lead)});
+        disputes.push_back(
+            {one, is_innocent ? Contradiction::acquittal(accuser) : Contradiction::slight(accuser, own_lead)});
     });
   };
   accuse(pair.first, pair.second, lead);
@@ -229,8 +236,9 @@ NodeSet still_in_dispute(const Window& window, std::span<const Dispute> disputes
     const NodeSet site = window.route.taps[dispute.node].site;
     const Time lead = dispute.what.lead;
     // If one site accuses two others alike, its own fault explains both.
-    const auto is_alike = [&](const Dispute& other) {
-      return !site.contains(other.node) && other.what.site == dispute.what.site && (other.what.lead > 0) == (lead > 0);
+    const auto clears_it = [&](const Dispute& other) {
+      if (other.what.site != dispute.what.site) return false;
+      return other.what.is_acquittal() || (!site.contains(other.node) && (other.what.lead > 0) == (lead > 0));
     };
     // A clock that is ahead adds as much to the delay of what comes to it, and one that is behind, of what leaves it.
     const auto is_too_fast_for_it = [&](const PlainPacket& step) {
@@ -240,7 +248,7 @@ NodeSet still_in_dispute(const Window& window, std::span<const Dispute> disputes
       return window.own_slots.contains(step.sent.slot) && site.contains(own) && !site.contains(other) &&
              delay_of(step) >= -window.slack && delay_of(step) + window.slack < std::abs(lead);
     };
-    if (std::ranges::none_of(disputes, is_alike) && std::ranges::none_of(steps, is_too_fast_for_it))
+    if (std::ranges::none_of(disputes, clears_it) && std::ranges::none_of(steps, is_too_fast_for_it))
       nodes |= only(dispute.node);
   }
   return nodes;

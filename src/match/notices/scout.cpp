@@ -230,8 +230,6 @@ void scout_clocks(const Route& route, NodeSet nodes, Second second, Scouting& fo
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
   for (const NodeSet& stage : route.stages) scout_clocks(route, stage, second, found);
-  for (const Dispute& dispute : find_disputes(route, second, scouted.compared))
-    address(route, {only(dispute.node), dispute.what.found_in(second)}, found);
   for (Stage from = 0, to = 1; to < stage_count; ++to) {
     if (route.stages[to] == 0) continue;
     const Stage stage = std::exchange(from, to);
@@ -246,6 +244,11 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
     if (look != Look::lacks_input) scouted.until[stage] = horizon;
     if (look == Look::dear) scouted.dear |= 1U << stage;
   }
+}
+
+void scout_sources(const Route& route, Second second, Scouted& scouted, Scouting& found) {
+  for (const Dispute& dispute : find_disputes(route, second, scouted.compared))
+    address(route, {only(dispute.node), dispute.what.found_in(second)}, found);
 }
 
 void scout_passing(const Route& route, Second second, Scouting& found) {

@@ -21,6 +21,9 @@ struct Scouted {
 /// `dear_before` is of the second before.
 void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found);
 
+/// Finds the clock sources that are in dispute (disputes.h). It reads the route's reviews as far as they have come.
+void scout_sources(const Route& route, Second second, Scouted& scouted, Scouting& found);
+
 /// Passes on to the destination's probes what the source's say of packets from third sites to the destination's hosts.
 void scout_passing(const Route& route, Second second, Scouting& found);
 

@@ -24,6 +24,8 @@ constexpr double worst_crystal_ppm = 500;
 constexpr int64_t chrony_precision = 1 << 23;
 /// A source that missed this many updates is taken as lost. chrony itself never says so.
 constexpr int most_missed_updates = 4;
+/// chrony blurs the time of its last update, and varies its polls by a few percent.
+constexpr Nanos update_fuzz = 1s;
 
 Nanos read_clock(clockid_t clock) {
   timespec time{};
@@ -63,7 +65,7 @@ Result<SourceReading> ask_chrony(const std::string& address) {
   SOJOURN_TRY(tracking);
   const HostTime answered = read_host_time();
   Result<SourceReading> reading = parse_chrony_tracking(*tracking, asked, answered);
-  if (reading || fields_of(*tracking, ",").size() < tracking_fields) return reading;
+  if ((reading && reading->unchecked_for == 0ns) || fields_of(*tracking, ",").size() < tracking_fields) return reading;
   // After a burst, the last interval between updates is far shorter than the next.
   const Nanos poll = parse_chrony_poll(run_chronyc(address, "sources").value_or(""));
   return parse_chrony_tracking(*tracking, asked, answered, poll);
@@ -138,16 +140,17 @@ Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime aske
   if (fields[13] == "Not synchronised") return fail("chrony is not synchronised to any source");
   if (fields[0] == chrony_local_mode) return fail("chrony is in local mode, and follows no source");
   const Nanos age = answered.wall + *correction - *updated;
-  if (age / most_missed_updates > std::max<Nanos>({*interval, poll, 2s})) {
-    return fail("chrony last heard from its source {} s ago", age / 1s);
-  }
+  const Nanos period = std::max<Nanos>({*interval, poll, 2s});
+  if (age / most_missed_updates > period) return fail("chrony last heard from its source {} s ago", age / 1s);
+  const bool is_overdue = age > period + period / 16 + update_fuzz;
   // While chrony slews, the correction changes, and it is not known when exactly chrony read it.
   const Nanos took = answered.raw.value_or(answered.steady) - asked.raw.value_or(asked.steady);
   const Nanos off_crystal = std::chrono::abs(answered.wall - asked.wall - took);
   const Nanos slewed = std::min(std::chrono::abs(*correction), off_crystal + drift_over(took, worst_crystal_ppm));
   const Nanos rounded = std::chrono::abs(*correction) / chrony_precision;
   return SourceReading{answered.wall, *correction,
-                       std::chrono::abs(*root_delay) / 2 + std::chrono::abs(*root_dispersion) + slewed + rounded};
+                       std::chrono::abs(*root_delay) / 2 + std::chrono::abs(*root_dispersion) + slewed + rounded,
+                       std::nullopt, is_overdue ? age : 0ns};
 }
 
 Nanos parse_chrony_poll(std::string_view sources) {

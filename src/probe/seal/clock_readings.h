@@ -32,6 +32,8 @@ struct SourceReading {
   Nanos offset{};
   Nanos error{};
   std::optional<Nanos> read_at;  ///< For a clock file, whose line may be old by then.
+  /// If the source has missed an update: since its last one. `error` may not allow for the crystal's wander meanwhile.
+  Nanos unchecked_for{};
 };
 
 /// Asks chrony, or reads the clock file. Blocks for up to a second. Fails if the source has no current time to give.

@@ -24,7 +24,7 @@ void Holdover::reconfigure(const config::ClockSettings& settings) {
 std::optional<Nanos> Holdover::add(SourceReading reading) {
   if (!settings_.is_read()) return std::nullopt;  // It was asked for before the source was withdrawn.
   failure_.clear();
-  reading.error += settings_.max_error;
+  reading.error += settings_.max_error + drift_over(reading.unchecked_for, settings_.holdover_drift_ppm);
   std::optional<Nanos> jumped_since;
   if (!readings_.empty()) {
     if (reading.as_of <= readings_.back().as_of) return std::nullopt;
