@@ -86,19 +86,28 @@ class Comparison {
     std::map<Pair, std::vector<HeadStart>> pairs;
     sample(window_.witness_slots(), ClockAgreement::most_witnesses,
            [&](Pair pair, HeadStart one) { pairs[pair].push_back(one); });
+    // A thin lane's packets may each pass other probes, so those of two sites bear each other out.
+    std::map<std::pair<config::SiteId, config::SiteId>, std::set<Time>> packets;
+    const auto packets_beside = [&](Pair pair) -> std::set<Time>& {
+      return packets[{window_.route.taps[pair.first].probe->site, window_.route.taps[pair.second].probe->site}];
+    };
     for (auto& [pair, head_starts] : pairs) {
       std::ranges::sort(head_starts, {}, &HeadStart::size);
       // A wrong clock moves every packet, so three in four must show it.
       const std::span most = std::span(head_starts).subspan(head_starts.size() / 4);
-      const auto [first, last] = std::ranges::minmax(most, {}, &HeadStart::at);
-      if (most.size() >= several && most.front().size > 0 && last.at - first.at >= shortest_lie)
-        leads[pair] = most.front().size;
+      if (most.front().size <= 0) continue;
+      leads[pair] = most.front().size;
+      for (const HeadStart& one : most) packets_beside(pair).insert(one.at);
     }
+    std::erase_if(leads, [&](const auto& lead) {
+      const std::set<Time>& times = packets_beside(lead.first);
+      return times.size() < several || *times.rbegin() - *times.begin() < shortest_lie;
+    });
     return leads;
   }
 
  private:
-  /// How long before it left, at `at`, a packet surely arrived.
+  /// How long before it left a packet surely arrived. It was first seen `at`.
   struct HeadStart {
     Time at = 0;
     Time size = 0;
@@ -122,7 +131,7 @@ class Comparison {
           if (!sent || far.rank <= near.rank || !same_bytes(*near.seen, *far.seen)) continue;
           if (const auto arrived = true_time(*far.seen)) {
             visit({+near.seen->node, +far.seen->node},
-                  {near.seen->at(), static_cast<Time>(std::ceil(sent->low - arrived->high))});
+                  {stops.front().seen->at(), static_cast<Time>(std::ceil(sent->low - arrived->high))});
           }
         }
       }
@@ -133,41 +142,47 @@ class Comparison {
   boost::container::flat_map<Node, clock::Timeline> timelines_;
 };
 
-/// What is known so far against the probe's source: the tags of the sites that contradict it, and 0 for its own site
-/// or the collectors.
-std::set<uint32_t> accusers_of(const Window& window, Node node) {
-  std::set<uint32_t> accusers;
+/// What is known so far against a probe's source: the tags of the sites that contradict it, and 0 for its own site or
+/// the collectors.
+struct Accusers {
+  std::set<uint32_t> all;
   std::set<uint32_t> withdrawn;
+
+  [[nodiscard]] bool has_any_but(uint32_t site) const {
+    return std::ranges::any_of(all, [&](uint32_t one) { return one != site && !withdrawn.contains(one); });
+  }
+};
+
+Accusers accusers_of(const Window& window, Node node) {
+  Accusers accusers;
   const auto note = [&](const TapDoubt& doubt) {
     const Contradiction what = Contradiction::in(doubt);
     if (doubt.kind == batch::Notice::Kind::wrong_source && std::abs(what.lead) <= largest_lead)
-      (what.is_acquittal() ? withdrawn : accusers).insert(what.site);
+      (what.is_acquittal() ? accusers.withdrawn : accusers.all).insert(what.site);
   };
   const Route& route = window.route;
   for (const Held& held : route.taps[node].holdings->batches(window.slots)) {
-    if (held.lie > 0 || held.header->clock.concord == batch::Concord::differs) accusers.insert(0);
+    if (held.lie > 0 || held.header->clock.concord == batch::Concord::differs) accusers.all.insert(0);
     for (const batch::Notice& notice : held.header->notices) note(doubt_of(notice));
   }
   if (route.reviews != nullptr && route.reviews->contains(route.taps[node].probe->id))
     std::ranges::for_each(route.reviews->at(route.taps[node].probe->id).doubts_in(window.second), note);
-  for (const uint32_t site : withdrawn) accusers.erase(site);
   return accusers;
 }
 
 uint32_t site_tag_of(const Route& route, Node node) { return Contradiction::tag_of(route.taps[node].probe->site); }
 
-/// Adds the disputes that follow if a probe is `lead` ahead of one at another site. `at_fault` are known to be wrong.
-void accuse_sites(const Window& window, Pair pair, Time lead, const NodeSet& at_fault, std::vector<Dispute>& disputes) {
+/// Those that follow if a probe is `lead` ahead of one at another site. `at_fault` are known to be wrong.
+std::vector<Dispute> disputes_between_sites(const Window& window, Pair pair, Time lead, const NodeSet& at_fault) {
+  std::vector<Dispute> disputes;
   const Route& route = window.route;
   const auto has_other_accusers = [&](Node node, Node other) {
-    std::set<uint32_t> accusers = accusers_of(window, node);
-    accusers.erase(site_tag_of(route, other));
-    return at_fault.contains(node) || !accusers.empty();
+    return at_fault.contains(node) || accusers_of(window, node).has_any_but(site_tag_of(route, other));
   };
   const auto accuse = [&](Node node, Node other, Time own_lead) {
     // One fault explains all if the other has been caught elsewhere too.
     const bool is_innocent = has_other_accusers(other, node) && !has_other_accusers(node, other);
-    const std::set<uint32_t> accusers = accusers_of(window, node);
+    const std::set<uint32_t> accusers = accusers_of(window, node).all;
     const uint32_t accuser = site_tag_of(route, other);
     if (is_innocent && !accusers.contains(accuser)) return;
     // Its own site's probes have been told apart already.
@@ -181,6 +196,7 @@ void accuse_sites(const Window& window, Pair pair, Time lead, const NodeSet& at_
   };
   accuse(pair.first, pair.second, lead);
   accuse(pair.second, pair.first, -lead);
+  return disputes;
 }
 
 }  // namespace
@@ -224,8 +240,9 @@ std::vector<Dispute> find_disputes(const Route& route, Second second, NodeSet& c
     const bool is_between_ends = ((only(pair.first) | only(pair.second)) & route.on_the_way) == 0;
     const bool is_measured_elsewhere =  // By leads_between_sites().
         is_between_ends && lead >= lie_tolerance + window.slack && has_unchecked_sources(window);
-    if (!route.taps[pair.first].site.contains(pair.second) && !is_measured_elsewhere)
-      accuse_sites(window, pair, lead, at_fault, disputes);
+    if (route.taps[pair.first].site.contains(pair.second)) continue;
+    std::ranges::copy_if(disputes_between_sites(window, pair, lead, at_fault), std::back_inserter(disputes),
+                         [&](const Dispute& one) { return !is_measured_elsewhere || one.what.is_acquittal(); });
   }
   return disputes;
 }

@@ -282,19 +282,20 @@ std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& p
   return found;
 }
 
-std::vector<Dispute> slight_disputes(const Doubts& doubts) {
+/// Those with other sites, over leads that a usual delay can hide.
+std::vector<Dispute> disputes_among(const Doubts& doubts) {
   std::vector<Dispute> disputes;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt);
-    if (doubt.kind == Kind::wrong_source && what.is_slight())
+    if (doubt.kind == Kind::wrong_source && what.site != 0 && std::abs(what.lead) <= lead_error)
       for_each_node(nodes, [&](Node node) { disputes.push_back({node, what}); });
   }
   return disputes;
 }
 
-/// Those whose slight disputes the packets between the window's two stages do not end.
+/// Those whose disputes the packets between the window's two stages do not end.
 NodeSet in_dispute_on_segment(const Window& window, const Doubts& doubts) {
-  const std::vector<Dispute> disputes = slight_disputes(doubts);
+  const std::vector<Dispute> disputes = disputes_among(doubts);
   // A site's sources are accused together, and then still agree with each other.
   if (disputes.empty() || at_source(window.from) == at_source(window.to)) return 0;
   std::vector<PlainPacket> steps;
@@ -387,7 +388,7 @@ NodeSet wrong_lenders(Window& window, NodeSet lenders) {
 }
 
 NodeSet in_dispute_on_steps(Window& window, NodeSet probes, std::span<const PlainPacket> steps) {
-  return still_in_dispute(window, slight_disputes(doubts_about(window, probes, with_sources(window, probes))), steps);
+  return still_in_dispute(window, disputes_among(doubts_about(window, probes, with_sources(window, probes))), steps);
 }
 
 NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {

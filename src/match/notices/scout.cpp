@@ -1,5 +1,7 @@
 #include "match/notices/scout.h"
 
+#include <set>
+
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/twins/leaks.h"
@@ -247,8 +249,11 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
 }
 
 void scout_sources(const Route& route, Second second, Scouted& scouted, Scouting& found) {
-  for (const Dispute& dispute : find_disputes(route, second, scouted.compared))
-    address(route, {only(dispute.node), dispute.what.found_in(second)}, found);
+  std::set<std::pair<Node, TapDoubt>> told;
+  for (const Dispute& dispute : find_disputes(route, second, scouted.compared)) {
+    const batch::Notice notice = dispute.what.found_in(second);
+    if (told.emplace(dispute.node, doubt_of(notice)).second) address(route, {only(dispute.node), notice}, found);
+  }
 }
 
 void scout_passing(const Route& route, Second second, Scouting& found) {

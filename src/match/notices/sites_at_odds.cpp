@@ -8,9 +8,6 @@
 namespace sojourn::match {
 namespace {
 
-/// A lead is understated by its path's delay and by rounding.
-constexpr Time lead_error = usual_longest_delay + slot_time;
-
 /// What a sample of the lane's packets shows, in both directions.
 struct Crossings {
   Crossings(const Window& window, SlotRange slots) {
@@ -98,11 +95,6 @@ bool may_be_at_odds(Window& window, std::span<const Contradiction> near, std::sp
     const Crossings crossings(window, window.slots);
     return !std::ranges::all_of(leads, [&](Time lead) { return crossings.rule_out(lead); });
   }
-  // A usual delay may hide such a lead. That feigns no loss, but no bound can rest on it.
-  const auto may_hide = [&](Time lead) {
-    return std::abs(lead) <= lead_error && !Crossings(window, window.slots).rule_out(lead);
-  };
-  if (least == 0 && std::ranges::any_of(leads, may_hide)) return true;
   if (!may_be_far_apart(window)) return false;
   // No lead explains a blackout.
   const SlotRange slots = window.deep_slots(window.longest_memory());

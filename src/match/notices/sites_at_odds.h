@@ -4,9 +4,13 @@
 // evidence that its own two ends agree.
 #pragma once
 
+#include "match/fate/loss/ledger.h"
 #include "match/notices/contradictions.h"
 
 namespace sojourn::match {
+
+/// A lead is understated by its path's delay and by rounding. A usual delay can hide a lead of this size.
+inline constexpr Time lead_error = usual_longest_delay + slot_time;
 
 /// Whether several sites contradict a site of the window's lane, or the lane's other site does.
 [[nodiscard]] bool is_outvoted(const Window& window, std::span<const Contradiction> contradictions);

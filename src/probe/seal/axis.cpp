@@ -45,7 +45,8 @@ std::optional<Stretch> Axis::observe(const Result<SourceReading>& reading, const
   source_answered_ = now_.steady;
   const SourceReading current = brought_up_to_date(*reading);
   const Nanos time = current.as_of + progress.shift;
-  const std::optional<Nanos> jumped_since = source_.add({time, current.offset - progress.shift, current.error});
+  const std::optional<Nanos> jumped_since =
+      source_.add({time, current.offset - progress.shift, current.error, std::nullopt, current.unchecked_for});
   if (const auto anchor = source_.anchor(time, time)) last_anchor_ = {time, anchor->offset_at_start, anchor->error};
   return jumped_since ? std::optional(Stretch{*jumped_since, time}) : std::nullopt;
 }

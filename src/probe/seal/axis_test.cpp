@@ -68,6 +68,13 @@ TEST_F(AxisTest, LooseLinesThatSayNoOffsetMayBeOfAClockThatDrifts) {
   EXPECT_GT(truth(now_), 100us);
 }
 
+TEST_F(AxisTest, TheCrystalMayHaveWanderedSinceTheSourcesLastUpdate) {
+  axis_.observe(SourceReading{.as_of = now_, .error = 30us, .unchecked_for = 30s}, {});
+  batch::ClockEvidence clock{.start = now_};
+  axis_.describe(clock, {});
+  EXPECT_GE(clock.anchor->error, 180us);
+}
+
 TEST_F(AxisTest, ASourceTooLooseToTellConfirmsNothing) {
   EXPECT_EQ(pass_slot({now_, 0ms, 500ms}, 400ms).concord, Concord::unknown);
 }

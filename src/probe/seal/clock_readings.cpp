@@ -24,8 +24,8 @@ constexpr double worst_crystal_ppm = 500;
 constexpr int64_t chrony_precision = 1 << 23;
 /// A source that missed this many updates is taken as lost. chrony itself never says so.
 constexpr int most_missed_updates = 4;
-/// chrony blurs the time of its last update, and varies its polls by a few percent.
-constexpr Nanos update_fuzz = 1s;
+/// chrony blurs the time of its last update, and leaves some samples out of it.
+constexpr Nanos update_fuzz = 4s;
 
 Nanos read_clock(clockid_t clock) {
   timespec time{};
@@ -142,7 +142,8 @@ Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime aske
   const Nanos age = answered.wall + *correction - *updated;
   const Nanos period = std::max<Nanos>({*interval, poll, 2s});
   if (age / most_missed_updates > period) return fail("chrony last heard from its source {} s ago", age / 1s);
-  const bool is_overdue = age > period + period / 16 + update_fuzz;
+  // A receiver's update is dated to the middle of the samples since the last one.
+  const bool is_overdue = age > period + period / 2 + update_fuzz;
   // While chrony slews, the correction changes, and it is not known when exactly chrony read it.
   const Nanos took = answered.raw.value_or(answered.steady) - asked.raw.value_or(asked.steady);
   const Nanos off_crystal = std::chrono::abs(answered.wall - asked.wall - took);

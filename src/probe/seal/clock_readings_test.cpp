@@ -29,6 +29,13 @@ TEST(Chrony, TheBoundIsHalfTheRootDelayPlusTheDispersion) {
   EXPECT_EQ(reading.error, 4000ns + 2000ns + 300ns);
 }
 
+TEST(Chrony, AnAnswerIsUncheckedOnceAnUpdateIsOverdue) {
+  EXPECT_EQ(or_throw(tracking("50505300", "1767225576", "Normal")).unchecked_for, 0s);
+  EXPECT_EQ(
+      std::chrono::round<std::chrono::seconds>(or_throw(tracking("50505300", "1767225570", "Normal")).unchecked_for),
+      30s);
+}
+
 TEST(Chrony, TheBoundCoversTheRoundingOfALargeCorrection) {
   // From chronyd 4.3, when the true correction was 86400.0012 s.
   const SourceReading reading = or_throw(parse_chrony_tracking(
