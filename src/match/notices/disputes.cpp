@@ -262,7 +262,7 @@ NodeSet still_in_dispute(const Window& window, std::span<const Dispute> disputes
       const auto [own, other] =
           lead > 0 ? Pair(+step.arrival.node, +step.sent.node) : Pair(+step.sent.node, +step.arrival.node);
       // Other seconds' packets may have passed before the clock went wrong, or after it was mended.
-      return window.own_slots.contains(step.sent.slot) && site.contains(own) && !site.contains(other) &&
+      return window.own_slots.contains(step.sent.slot) && own == dispute.node && !site.contains(other) &&
              delay_of(step) >= -window.slack && delay_of(step) + window.slack < std::abs(lead);
     };
     if (std::ranges::none_of(disputes, clears_it) && std::ranges::none_of(steps, is_too_fast_for_it))
