@@ -39,3 +39,9 @@ def lose_and_restore(rig, backup):
     rig.restore(backup, *rig.members)
     rig.start(*rig.etcd, *rig.members)
     upkeep.wait_for(lambda: rig.order("recover", "--config", rig.config).returncode == 0, 90, "recover")
+
+
+def flip_a_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
