@@ -105,14 +105,20 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   }
   const bool is_merged =
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
+  // The later pieces of a tunnel between the same sites will count the rest of the bytes.
+  IpPacket counted = carrier;
+  for (const IpPacket& tunnel : layers_.tunnels()) {
+    if (tunnel.fragment == Fragment::first && route_of(tunnel).src == route.src && route_of(tunnel).dst == route.dst)
+      counted.length = std::min<uint32_t>(counted.length, tunnel.length - (carrier.transport - tunnel.transport));
+  }
   if (!is_merged && can_hash(packet)) {
-    count(route, carrier, packet, frame, out);
+    count(route, counted, packet, frame, out);
     return Fate::hashed;
   }
 
   const bool is_later = packet.fragment == Fragment::later;
   const uint32_t packets = is_later ? 0 : 1;
-  const uint32_t bytes = is_later ? carrier.length : bytes_of(carrier);
+  const uint32_t bytes = is_later ? counted.length : bytes_of(counted);
   if (is_in_transit) {
     transit_census_.count(route, packets, bytes, hop_limit_of(carrier));
   } else {
@@ -172,17 +178,19 @@ bool Admission::is_on_a_lane(const Frame& frame) {
 }
 
 bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) {
-  const IpPacket& outer = layers_.outermost();
-  if (outer.fragment == Fragment::whole && sighting.packet->fragment == Fragment::whole) return false;
-  const Route route = route_of(outer);
-  // A mirror's wrapping, and any that stays within this site, is no part of a packet's way between sites.
-  const bool stays_here = layers_.is_tunnel() && (is_mirror_protocol(outer) || is_local(route));
-  const bool is_outer = outer.fragment != Fragment::whole && !stays_here;
-  const IpPacket& split = is_outer ? outer : *sighting.packet;
+  const auto is_split = [&](const IpPacket& tunnel) {
+    // A mirror's wrapping, and any that stays within this site, is no part of a packet's way between sites.
+    return tunnel.fragment != Fragment::whole && !is_mirror_protocol(tunnel) && !is_local(route_of(tunnel));
+  };
+  const std::span<const IpPacket> tunnels = layers_.tunnels();
+  const auto tunnel = std::ranges::find_if(tunnels, is_split);
+  const IpPacket& split = tunnel != tunnels.end() ? *tunnel : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
+  // Layers lie in order, and one within the carrier is on the carrier's way.
+  const Route route = &split < sighting.carrier ? route_of(split) : sighting.route;
   FragmentFrame seen{.stamp = frame.stamp, .is_on_lane = is_reported(sighting.route)};
-  if (is_outer && outer.proto == protocol::udp && !route.crosses())
-    seen.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
+  if (split.proto == protocol::udp && !route.crosses())
+    seen.wrapping = static_cast<uint32_t>(name_of_datagram(split.flow(), 0)) | 1;
   if (seen.is_on_lane) std::tie(seen.peer, seen.direction) = filing_of(sighting.route);
   if (fragments_->note(split, *sighting.packet, seen, network_->loss_wait, out.fragments) && route.is_outside())
     out.outside_frames.push_back({frame.stamp, orphans_end, true});
