@@ -1,8 +1,8 @@
 # capture-12: a probe that was paused for over 50 s blames its tap
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Other promise.** One ordinary fault. P47, P258.
 - **Expected.** `capture_drops`, as after a pause of 30 s.
@@ -12,4 +12,6 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule.** A gap keeps the reason that is known for its time.
 - **Elsewhere.** A long hole in a pcapng file that records its drops.
 
-**Test.** `tests/finds/capture/capture-12.py`.
+**Fix.** A gap takes the reason of drops, or of a lost link, that cover all of it.
+
+**Test.** `DeadPort.IsNotBlamedForALongPauseInWhichTheRingOverflowed`, and `tests/finds/capture/capture-12.py`.

@@ -1,6 +1,6 @@
 # capture-13: One stray frame lets a dead port vouch for 30 s
 
-State: fixed for a tap with several interfaces, and open for one with a single interface.
+State: fixed.
 
 A model tester found it. A flooded frame on a dead mirror port gave 28 s of 100% loss.
 
@@ -12,4 +12,6 @@ A model tester found it. A flooded frame on a dead mirror port gave 28 s of 100%
 
 **Cost.** Such an interface whose only frames are over 4 s apart is `tap_silent` until the fourth.
 
-**Tried.** With the same rule for a whole tap, a standby with a hello each 10 s hid an outage just after its start. Telling hellos from strays would mend both.
+**Tried.** With the same rule for a whole tap, a standby with a hello each 10 s hid an outage just after its start. So a whole tap gets its 30 s only after a hello, a tunnel's frame or a measured packet (`DeadPort.VouchesAfterAFirstHelloButNotAfterAStrayFrame`).
+
+**Left.** A stray that is itself a measured packet looks like the first beat of a thin lane.

@@ -26,6 +26,14 @@ void Health::forget_before(Nanos time) {
   std::erase_if(impairments_, [&](const packet::Impairment& impairment) { return impairment.end < time; });
 }
 
+Reason Health::reason_for_silence(Nanos from, Nanos to) const {
+  const auto known = std::ranges::find_if(impairments_, [&](const packet::Impairment& one) {
+    return (one.reason == Reason::capture_drops || one.reason == Reason::link_down) && one.begin <= from &&
+           one.end >= to;
+  });
+  return known != impairments_.end() ? known->reason : Reason::tap_silent;
+}
+
 std::vector<batch::Unhealthy> Health::within(Nanos start, Nanos length) const {
   std::vector<batch::Unhealthy> clipped;
   for (const packet::Impairment& impairment : impairments_) {

@@ -3,6 +3,9 @@
 #include <bit>
 #include <numeric>
 
+#include "packet/hollow.h"
+#include "packet/layers.h"
+
 namespace sojourn::probe {
 namespace {
 
@@ -42,6 +45,17 @@ void move_shifted(std::vector<Item>& items, Nanos shift, std::vector<Item>& to) 
   for (Item& item : items) item.stamp = tamed(item.stamp) + shift;
   to.insert(to.end(), items.begin(), items.end());
   items.clear();
+}
+
+/// Whether routers keep sending such a frame on a link that is otherwise idle.
+bool is_hello(const packet::Frame& frame) {
+  constexpr uint16_t bgp = 179;
+  packet::Layers layers;
+  // IS-IS, PPP and Ethernet's own checks need no IP.
+  if (layers.read_outermost(frame) != packet::Found::ip) return true;
+  layers.open_tunnels([](const packet::IpPacket&) {});
+  const packet::IpPacket& packet = layers.innermost();
+  return layers.is_tunnel() || is_greeting(packet) || packet.src_port() == bgp || packet.dst_port() == bgp;
 }
 
 }  // namespace
@@ -127,6 +141,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   }
   if (samplers_.network().is_auto && samplers_.next_real_change() == Nanos::max())
     torrents_.thin(held, known, samplers_.wire_budget_bytes());
+  listen_for_hellos(frames);
   interfaces_.add(frames, sampled_.hollow_frames, shift);
   keep_ticks(ticks, shift);
   for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))
@@ -141,6 +156,18 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
   foreigners_.note(std::exchange(sampled_.foreign_frames, {}), std::span(held).subspan(known));
   passers_by_.note(std::exchange(sampled_.passing, {}), ticks.back().last);
+}
+
+void Intake::listen_for_hellos(std::span<const packet::Frame> frames) {
+  constexpr size_t first_frames = 64;
+  // A lane's own packets may be the only beats.
+  if (!sampled_.lane_frames.empty()) silence_.note_hello();
+  for (const packet::Frame& frame : frames) {
+    if (frames_listened_to_ == first_frames) return;
+    if (std::ranges::count(sampled_.hollow_frames, frame.stamp) > 0) continue;
+    // So many are no strays either.
+    if (++frames_listened_to_ == first_frames || is_hello(frame)) silence_.note_hello();
+  }
 }
 
 void Intake::keep_ticks(std::span<const Tick> ticks, Nanos shift) {

@@ -44,6 +44,7 @@ class Intake {
     feeds.left_groups = groups_.left_groups();
     return feeds;
   }
+  [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const GroupMemory& groups() const { return groups_; }
   [[nodiscard]] const InterfaceWatch& interfaces() const { return interfaces_; }
   [[nodiscard]] size_t samples_held() const {
@@ -75,6 +76,7 @@ class Intake {
   void add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis);
   /// `ticks` are those of `frames`.
   void sample(std::span<const packet::Frame> frames, std::span<const Tick> ticks, Nanos shift);
+  void listen_for_hellos(std::span<const packet::Frame> frames);
   void keep_ticks(std::span<const Tick> ticks, Nanos shift);
   /// Gives the busy directions' counts a time.
   void end_spell();
@@ -107,6 +109,7 @@ class Intake {
   std::vector<Tick> run_ticks_;
   std::vector<packet::OutsideFrame> outside_frames_;
   uint64_t frames_too_late_ = 0;
+  size_t frames_listened_to_ = 0;
   std::optional<Nanos> sealed_from_;
   Nanos sealed_until_ = Nanos::min();
 };

@@ -228,7 +228,7 @@ struct Sealer::State {
       return;
     }
     const Slot slot = cursor->slot + (resume - cursor->start) / slot_length;
-    emit_gap({cursor->slot, slot}, Reason::tap_silent);
+    emit_gap({cursor->slot, slot}, intake.health().reason_for_silence(cursor->start, resume));
     cursor = {slot, cursor->start + start_of(slot - cursor->slot)};
   }
 

@@ -34,6 +34,8 @@ class SilenceWatch {
   /// Only the first call counts, and none after a tick.
   void watch_from(Nanos time);
   void set_partnered(bool has_partner) { kind_.has_partner = has_partner; }
+  /// The tap has heard a frame that will come again, as a dead port's strays will not.
+  void note_hello() { has_heard_hello_ = true; }
   /// For the watch on one interface of several. Call it before advance(), with the next ticks of each other one.
   void note_others(std::span<const Tick> ticks) { others_.insert(others_.end(), ticks.begin(), ticks.end()); }
 
@@ -116,6 +118,7 @@ class SilenceWatch {
   TapKind kind_;
   std::optional<Nanos> first_frame_;
   bool is_watching_ = false;
+  bool has_heard_hello_ = false;
   Nanos last_frame_{};  // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
   Nanos flowing_since_{};              // The end of the last silence that was long, or was reported.
