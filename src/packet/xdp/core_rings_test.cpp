@@ -130,5 +130,23 @@ TEST(HeadCheck, WholeFramesAreKeptOnlyWhileHeadsAreTooShort) {
   EXPECT_TRUE(needs_whole([](uint32_t number) { return ipv4(17, udp(Bytes(900) + be32(number))); }));
 }
 
+TEST(HeadCheck, AMirrorsCopiesNeedWholeFramesOnlyIfTheirHeadsCannotShowWhatTheyAre) {
+  const auto doubled = [](uint32_t number) { return be32(number / 2) + Bytes(904); };
+  const auto with_checksum = [&](uint32_t number) {
+    Bytes datagram = udp(doubled(number));
+    datagram[7] = 1;
+    return ipv4(17, datagram);
+  };
+  EXPECT_FALSE(needs_whole(with_checksum));
+  EXPECT_FALSE(needs_whole([&](uint32_t number) { return ipv4(6, tcp(doubled(number))); }));
+
+  // With no checksum, a copy has the very head of a packet that differs only at its end.
+  const Bytes copy = ethernet(ipv4(17, udp(doubled(1))));
+  const Bytes other = ethernet(ipv4(17, udp(be32(0) + Bytes(900) + be32(1))));
+  EXPECT_NE(copy, other);
+  EXPECT_TRUE(std::ranges::equal(frame_of(copy, 1, xdp_head_bytes).bytes, frame_of(other, 1, xdp_head_bytes).bytes));
+  EXPECT_TRUE(needs_whole([&](uint32_t number) { return ipv4(17, udp(doubled(number))); }));
+}
+
 }  // namespace
 }  // namespace sojourn::packet
