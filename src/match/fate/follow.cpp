@@ -30,7 +30,7 @@ class Follower {
     const bool leaks = !blind && hides_twins_unawares();
     if (leaks) pick_out_plain_packets(blocks, {0, INT64_MIN});
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
-    const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_arrive_twice();
+    const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_may_arrive_twice(far_blind);
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     const bool has_odd_copies =
         followed_.onward.has_lone_ones(window_, others_) || !copied.empty() || may_have_thinned_a_run(blocks);
@@ -91,14 +91,53 @@ class Follower {
     }
   }
 
-  /// As over two carriers. Two taps that see one arrival do so at once.
-  [[nodiscard]] FlowSet flows_that_arrive_twice() const {
+  /// A far tap that returns between a packet and its copy sees a lone arrival, far slower than the flow's others.
+  [[nodiscard]] FlowSet flows_slow_after_blindness(const Spells& far_blind) const {
+    constexpr size_t enough = 256;
+    const Stretch forth = forward_stretch(window_, window_.from, window_.to);
+    const auto follows_blindness = [&](const Sighting& sent, const Sighting& seen) {
+      return far_blind.find(sent.at() - window_.slack, seen.at(), only(seen.node)) != nullptr;
+    };
+    Spread of_all;
+    boost::unordered_flat_map<FlowId, Spread> by_flow;
+    for_each_lone_group(forth, {window_.slots.begin, window_.own_slots.end}, enough,
+                        [&](const Group& group, const Sighting& sent, const Sighting& seen) {
+                          if (follows_blindness(sent, seen) || seen.slot >= window_.own_slots.end) return;
+                          const Time delay = seen.at() - sent.at();
+                          for (Spread* spread : {&of_all, &by_flow[group.flow]}) spread->include(delay);
+                        });
     FlowSet flows;
+    for (const Block& block : track_.blocks(window_.from, window_.own_slots)) {
+      for (const Group* group : block.groups) {
+        const auto near = group->within(window_.from, window_.own_slots);
+        const auto far = group->within(window_.to, window_.slots);
+        if (near.size() != 1 || far.size() != 1 || !follows_blindness(near[0], far[0]) ||
+            far_blind.find(far[0].at() + 1, far[0].at() + 1, only(far[0].node)) != nullptr)
+          continue;
+        const Spread& usual = by_flow.contains(group->flow) ? by_flow.at(group->flow) : of_all;
+        if (by_flow.empty() ||
+            far[0].at() - near[0].at() > usual.range.most + usual.width() + in_micros(batch::fold_window))
+          flows.insert(group->flow);
+      }
+    }
+    return flows;
+  }
+
+  /// As over two carriers. Two taps that see one arrival do so at once.
+  [[nodiscard]] bool arrives_twice(const Group& group, SlotRange slots) const {
+    const auto far = group.within(window_.to, slots);
+    return far.size() > group.within(window_.from, window_.slots).size() && far.size() > 1 &&
+           std::abs(far.back().at() - far.front().at()) > in_micros(batch::fold_window);
+  }
+
+  [[nodiscard]] FlowSet flows_that_may_arrive_twice(const Spells& far_blind) const {
+    const SlotRange so_far{window_.slots.begin, window_.own_slots.end};
+    bool has_copies = false;
+    track_.groups().find_irregular(so_far, any_scatter,
+                                   [&](const Group& group) { return has_copies = arrives_twice(group, so_far); });
+    FlowSet flows = has_copies ? flows_slow_after_blindness(far_blind) : FlowSet();
     for (const Group* group : others_) {
-      const auto far = group->within(window_.to, window_.slots);
-      if (far.size() > group->within(window_.from, window_.slots).size() && far.size() > 1 &&
-          std::abs(far.back().at() - far.front().at()) > in_micros(batch::fold_window))
-        flows.insert(group->flow);
+      if (arrives_twice(*group, window_.slots)) flows.insert(group->flow);
     }
     return flows;
   }

@@ -206,6 +206,11 @@ ClockAgreement agreement_of(Window& window) {
   const bool stepped_since = last_timely < time_of(window.own_slots.end) && last_untimely > last_timely;
   if (stepped_since || (unwitnessed && (forward.all + reverse.all > 0 || !matched_before_a_blackout(window))))
     agreement.doubted = all;
+  // Nothing shows how a long round trip divides. So the far clock may lead by all that the fastest packet seems to
+  // take, and that alone may put the others beyond the loss wait.
+  if (forward.fastest > window.slack && forward.slowest > window.loss_wait + window.slack &&
+      forward.slowest - forward.fastest <= window.loss_wait)
+    agreement.doubted = all;
   // The far clock leads by no more than the fastest packet seems to take. Each probe is off the axis by an amount of
   // its own, so one that has no such packet keeps all of the slack.
   if (forward.timely > 0 && !was_placed_anew(window)) {

@@ -10,7 +10,8 @@ namespace {
 
 /// By how much a packet's route may be longer than those of the packets that were seen to arrive.
 constexpr int spare_hops = 3;
-/// For a path on which nothing arrives.
+/// A path may be this long though its arrivals show fewer hops: a firewall may raise their limits, and a tunnel may
+/// inherit a packet's limit and spend only its own copy.
 constexpr int usual_most_hops = 16;
 constexpr size_t most_copies = 8;
 
@@ -18,10 +19,10 @@ constexpr size_t most_copies = 8;
 class Reach {
  public:
   explicit Reach(const Window& window) : window_(window), track_(*window.route.track) {
-    std::optional<uint8_t> most_hops;
+    int most_hops = usual_most_hops;
     for (const Block& block : track_.blocks(window.to, window.slots))
-      most_hops = std::max(most_hops, block.evidence.most_hops);
-    ample_ = most_hops.value_or(usual_most_hops) + spare_hops + 1;
+      most_hops = std::max<int>(most_hops, block.evidence.most_hops.value_or(0));
+    ample_ = most_hops + spare_hops + 1;
     for (const Block& block : track_.blocks(window.from, window.slots)) {
       if (block.remarks.empty()) continue;
       for (const Group* group : block.groups) note(window, block, *group);
