@@ -5,6 +5,7 @@
 #include "config/routes.h"
 #include "match/fate/loss/cut_off_signs.h"
 #include "match/fate/loss/far_names.h"
+#include "match/fate/loss/outside.h"
 #include "match/fate/loss/partners.h"
 
 namespace sojourn::match {
@@ -94,7 +95,7 @@ class Inquiry {
     if (const auto reason = proof(*counts, silent)) return reason;
     return inconclusive_if(
         counts->strangers(from_subnet(host), silent, false) > 0 || counts->hears_a_gateway(host, silent) ||
-        counts->hears_nobody(host, silent) || is_near_blind(silent) ||
+        counts->hears_nobody(host, silent) || is_near_blind(silent, silence) ||
         may_answer_in_disguise(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked));
   }
 
@@ -124,7 +125,20 @@ class Inquiry {
            signs().hears_a_tunnel(host, answering, asked);
   }
 
-  [[nodiscard]] bool is_near_blind(SlotRange slots) const { return !window_.blindness(window_.from, slots).empty(); }
+  /// Whether it may have missed every answer: it did not listen for one whole second in which some were due.
+  [[nodiscard]] bool is_near_blind(SlotRange silent, const Silence& silence) {
+    const Spells blind(window_.blindness(window_.from, silent));
+    if (blind.empty()) return false;
+    // Nor can it then show that an outside tunnel ran without the subnet's packets.
+    const TunnelFrames tunnels = tunnel_frames(window_, *window_.route.track, window_.to, window_.slots);
+    if (2 * (tunnels.old.sum(silence.slots) + tunnels.fresh.sum(silence.slots)) >= silence.asked) return true;
+    const SlotRange due{silence.slots.begin + usual().trip(), silence.slots.end};
+    if (silence.asked * slots_per_second < least_run * (silence.slots.end - silence.slots.begin)) return true;
+    for (Slot slot = due.begin; slot + slots_per_second <= due.end; ++slot) {
+      if (blind.find(time_of(slot - usual().trip()), time_of(slot + slots_per_second)) == nullptr) return false;
+    }
+    return true;
+  }
 
   /// Of either track. Empty unless the segment runs from them, or past them, to the edges.
   [[nodiscard]] Volumes at_destination_handoffs(const Track& track) const {
