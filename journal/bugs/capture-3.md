@@ -14,4 +14,5 @@ A model tester found it. Dark spells of 0.27 to 1.7 s on one fibre gave 1,550 fa
 
 **Cost.** A steady tap that turns bursty is `tap_silent` in its gaps for a minute.
 
-**Left.** A mirror that flaps regularly from the start, or for over a minute, still passes for bursty. To mend that, batches would have to list the tolerated pauses.
+**Left.** A mirror that flaps regularly from the start, or for over a minute, still passes for bursty. The matcher now sees that a busy tap had no frame for a whole batch while the lane kept sending, and calls those packets `inconclusive` (`tests/system/test_resting_taps.py`: 1,947 and 1,400 false losses before, and none now).
+Briefer pauses, and those of one fibre, stay open (`tests/known/test_long_doubts.py`). To mend those, batches would have to list the tolerated pauses.

@@ -208,7 +208,9 @@ def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_
         for n in range(200):
             world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)
     assert same_captures(*worlds)
-    assert totals(analyze(worlds[0], tmp_path))["lost"] == truly_lost(worlds[1]) == 201
+    got = totals(analyze(worlds[0], tmp_path))
+    # A probe cannot call a tunnel new as its capture begins. Later, the frame may be either of two seconds'.
+    assert (got["lost"], got["unknown"]) == ((201, 0) if taken == 37 else (199, 2))
 
 
 def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepalives_give_the_same_captures(tmp_path):
@@ -222,7 +224,7 @@ def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepa
             far.hear(time + 20 * MS, plain(encrypted(n)) * (taken and is_lossy))
         world.chatter(T0, T0 + 24 * S)
     assert same_captures(*worlds)
-    assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 200
+    assert 196 <= totals(analyze(worlds[0], tmp_path))["lost"] <= truly_lost(worlds[0]) == 200
 
 
 def test_one_packet_in_a_new_tunnel_and_a_lone_loss_beside_two_keepalives_give_the_same_captures(tmp_path):
@@ -230,7 +232,7 @@ def test_one_packet_in_a_new_tunnel_and_a_lone_loss_beside_two_keepalives_give_t
     worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b", src_port=7000 + n), lambda n: n == 1037)
     for world in worlds:
         world.taps["b-h1"].hear(T0 + 10_900 * MS, plain(encrypted(0, ("198.51.100.2", OUTSIDE[1]))))
-    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 1, "unknown": 0}
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 1}
 
 
 def test_short_flows_in_a_steady_tunnel_and_a_little_more_loss_beside_a_vpn_give_the_same_captures(tmp_path):

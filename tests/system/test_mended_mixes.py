@@ -12,6 +12,8 @@ MIXES = sorted(FOLDER.glob("*.toml"))
 # tests/known/test_mixes.py demands none of those that still have some.
 MOST_SHORT_PATHS = {
     "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
+    "detour-false-loss-221000986": 2,
+    "detour-false-loss-221002766": 1,
     "each-of-a-sites-clocks-is-seconds-off": 0,
     "hub-twins-two-carriers-and-leaky-taps-760": 1,
     "k16-a-fast-beat-hides-a-thin-taps-habit": 3,
@@ -21,6 +23,7 @@ MOST_SHORT_PATHS = {
     "k16-untrue-reason-8800191": 0,
     "k17-a-leak-among-lone-flows-beside-an-outage-71000632": 4,
     "k17-false-loss-at-a-leak-beside-two-carriers-52005315": 0,
+    "tunnel-false-loss-214001532": 1,
 }
 
 

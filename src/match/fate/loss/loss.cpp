@@ -10,8 +10,10 @@
 #include "match/fate/loss/cover.h"
 #include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/expired.h"
+#include "match/fate/loss/last_guard.h"
 #include "match/fate/loss/left_group.h"
 #include "match/fate/loss/merged.h"
+#include "match/fate/loss/one_way.h"
 #include "match/fate/loss/only_mirrored.h"
 #include "match/fate/loss/pauses.h"
 #include "match/fate/loss/relayed.h"
@@ -208,7 +210,9 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   const Time filled = window.begin() + std::min(agreement.likely_delay, window.loss_wait) + window.slack;
   const Slot since = thin ? window.slots.begin : std::min(slot_holding(filled) + 1, window.own_slots.begin);
   const bool may_have_strangers = Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead);
+  const auto before_cover = std::ranges::count_if(packets, undecided);
   excuse_covered(window, may_have_strangers, agreement.may_lie, forward, backward, packets);
+  const bool has_cover = std::ranges::count_if(packets, undecided) < before_cover;
   excuse_relayed(window, forward, packets);
   excuse_ended_tunnels(window, forward, packets);
   excuse_only_mirrored(window, forward, packets);
@@ -227,21 +231,38 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
   distrust_around(std::move(bypassed));
   if (agreement.doubted == 0 && suspects.any()) distrust_around(missed_copies(window, back));
+  const Blindness throughout{window.begin(), window.end(), Reason::inconclusive, window.route.stages[window.to]};
+  const bool lacks_most =
+      agreement.doubted == 0 && suspects.any() && lacks_most_packets(window, back, forward, backward);
+  // Hosts that go on getting a share of their packets have not moved.
+  if (lacks_most && share_missing() > 0.5) suspects.excuse({throughout});
+  if (lacks_most) suspected.push_back(throughout);
   if (agreement.doubted == 0) excuse_polls(window, forward, packets);
   if (agreement.doubted == 0) excuse_cut_off(window, backward, packets);
 
   const bool has_strange_answers = agreement.doubted == 0 && suspects.any() &&
                                    Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
                                    !backward().strangers().empty();
+  bool are_answers_unheeded = false;
   if (has_strange_answers) {
     const double share = std::max(share_missing(), share_of_copies_missing(window, packets));
-    distrust_around(misses_in(window, back, backward(), share, &forward()));
+    std::vector<Blindness> misses = misses_in(window, back, backward(), share, &forward());
+    are_answers_unheeded = misses.empty();
+    distrust_around(std::move(misses));
     excuse_answered(window, forward(), backward(), packets);
   }
   if (agreement.doubted == 0) excuse_answered_earlier(window, forward, backward, packets);
   window.strangers_may_be_late |= !suspected.empty();
   suspects.excuse(std::move(suspected));
   if (agreement.doubted == 0) excuse_noticed(window, forward, has_strange_answers ? &backward() : nullptr, packets);
+
+  if (are_answers_unheeded && suspects.any() && may_leak(forward(), backward())) {
+    window.strangers_may_be_late = true;
+    suspects.excuse({throughout});
+  }
+  if (suspects.any()) excuse_beside_new_tunnels(window, lead, has_cover, forward, packets);
+  if (suspects.any() && may_have_strangers) excuse_beside_own_tunnels(window, lead, forward(), packets);
+  if (suspects.any()) excuse_due_in_the_dark(window, forward, packets);
 }
 
 }  // namespace
@@ -258,7 +279,9 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   NodeSet merging = merging_probes(window, blind);
   const NodeSet merging_datagrams = datagram_merging_probes(window);
   if (agreement.doubted == 0) discount_pauses(window, std::max(window.slack, agreement.back_lead), blind);
+  const std::vector<Blindness> rests = take_rests(window, agreement, blind);
   discount_shared_silences(window, agreement, blind);
+  blind.insert(blind.end(), rests.begin(), rests.end());
   // Other settings at the time that a packet left are the cause, whatever else falls in its wait.
   if (!blind.empty()) suspects.excuse_other_settings({0, 0});
   suspects.excuse(std::move(blind));

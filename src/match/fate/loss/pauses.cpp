@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "match/fate/loss/suspects.h"
+#include "match/fate/loss/volumes.h"
 
 namespace sojourn::match {
 namespace {
@@ -20,6 +21,31 @@ std::vector<Time> arrivals_of(const Window& window) {
   }
   std::ranges::sort(arrivals);
   return arrivals;
+}
+
+/// The delays that a packet may have had, going by those of the lane's matches.
+DelayRange likely_delays(const Ledger& ledger) {
+  const auto [least, most] = ledger.delays();
+  const Time room = most - least + in_micros(batch::fold_window);
+  return {least - room, most + room};
+}
+
+/// The runs of slots in which a tap had no frame at all, though it was busy both before and after.
+std::vector<SlotRange> dark_slots(const Window& window, Node node) {
+  const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
+  Series frames(window.slots);
+  for (const Held& held : batches) frames.add(held.slot, std::min<uint64_t>(held.header->frames, long_run));
+  const auto is_busy_from = [&](Slot slot) { return frames.sum({slot, slot + slots_per_second}) >= Time{long_run}; };
+  std::vector<SlotRange> runs;
+  for (const Held& held : batches) {
+    // Stamps in long ticks leave slots empty too.
+    if (held.header->frames > 0 || held.troubled || 2 * held.header->clock.stamp_lateness >= slot_length) continue;
+    if (runs.empty() || runs.back().end != held.slot) runs.push_back({held.slot, held.slot});
+    ++runs.back().end;
+  }
+  std::erase_if(runs,
+                [&](SlotRange run) { return !is_busy_from(run.begin - slots_per_second) || !is_busy_from(run.end); });
+  return runs;
 }
 
 }  // namespace
@@ -55,6 +81,64 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
     const auto arrival = std::ranges::upper_bound(arrivals, from + usual_gap);
     return would_show && to - from > 2 * usual_gap && to - from <= longest_pause + usual_gap &&
            (arrival == arrivals.end() || *arrival >= to - usual_gap);
+  });
+}
+
+std::vector<Blindness> take_rests(Window& window, const ClockAgreement& agreement, std::vector<Blindness>& blind) {
+  constexpr size_t matches_that_show_delays = 100;
+  std::vector<Blindness> rests;
+  if (agreement.doubted != 0 || std::ranges::count(blind, Reason::tap_silent, &Blindness::reason) == 0) return rests;
+  const Ledger forth(window, forward_stretch(window, window.from, window.to),
+                     std::max(window.slack, -agreement.delays.least));
+  if (forth.matched() < matches_that_show_delays) return rests;
+  const DelayRange due{std::max(likely_delays(forth).least, agreement.delays.least),
+                       std::min(likely_delays(forth).most, agreement.delays.most)};
+  const Trail lane{forth.all_matches()};
+  // Of the packets that were due in that time.
+  const auto matched = [&](Time from, Time to) {
+    return lane.matched_within(from - forth.median_delay(), to - forth.median_delay());
+  };
+  const auto is_idle_in = [&](const Blindness& span) {
+    const auto missing = between(forth.unarrived(), span.begin - forth.median_delay(), span.end - forth.median_delay());
+    return span.reason == Reason::tap_silent && matched(span.begin, span.end) + missing.size() < more_than_strays;
+  };
+  const auto length_of = [&](const Blindness& span) {
+    return span.begin > window.begin() && span.end < window.end() ? span.end - span.begin : one_second;
+  };
+  const auto ends_with_the_rest = [&](const Blindness& span) {
+    return is_idle_in(span) && matched(span.end, span.end + length_of(span)) >= long_run;
+  };
+  NodeSet in_step = 0;
+  for (const Blindness& span : blind) in_step |= ends_with_the_rest(span) ? span.nodes : 0;
+  const Spells near_blind(window.blindness(window.from, window.slots));
+  const auto is_silence = [](const Blindness& span) { return span.reason == Reason::tap_silent; };
+  std::erase_if(blind, [&](const Blindness& span) {
+    // One that has not ended yet needs another sign that it is no dead mirror.
+    const bool begins_with_the_rest =
+        is_idle_in(span) && matched(span.begin - length_of(span), span.begin) >= long_run &&
+        ((in_step & span.nodes) != 0 || near_blind.find(span.begin, span.begin, is_silence) != nullptr);
+    if (!begins_with_the_rest && !ends_with_the_rest(span)) return false;
+    rests.push_back({span.begin + agreement.delays.most - due.most, span.end + agreement.delays.least - due.least,
+                     span.reason, span.nodes});
+    return true;
+  });
+  return rests;
+}
+
+void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    for (const SlotRange dark : dark_slots(window, node)) {
+      const Time delay = forth().median_delay();
+      // A connection that times out sends its last packets as the pause begins.
+      const Time middle = std::midpoint(time_of(dark.begin), time_of(dark.end));
+      if (between(forth().unarrived(), middle - delay, time_of(dark.end) - delay).size() < more_than_strays) continue;
+      const DelayRange due = likely_delays(forth());
+      for (Packet& packet : packets) {
+        if (packet.fate == Fate::missing && packet.sent->at() + due.most >= time_of(dark.begin - 1) &&
+            packet.sent->at() + due.least < time_of(dark.end + 1))
+          packet.give_up(Reason::inconclusive, only(node));
+      }
+    }
   });
 }
 

@@ -118,6 +118,19 @@ std::vector<Stranger> strangers_like(const Window& window, const Strangers& stra
   return strangers.unsent([&](const Stranger& one) { return cores.contains(core_of(one.group, one.sighting)); });
 }
 
+/// The first piece of a datagram that the near tap saw merged has its core.
+bool may_split_datagrams(const Window& window) {
+  const Track& track = *window.route.track;
+  return std::ranges::any_of(track.blocks(window.from, window.slots), &Block::has_large_datagram) &&
+         std::ranges::none_of(track.blocks(window.to, window.slots), &Block::has_large_datagram);
+}
+
+/// Where other packets are being rewritten, a trace that may be somebody else's may as well be the packet's own.
+void excuse_beside_rewriting(const Window& window, std::span<Packet* const> traced, std::span<const Packet> packets) {
+  if (traced.empty() || std::ranges::count(packets, Reason::packets_rewritten, &Packet::reason) == 0) return;
+  for (Packet* packet : traced) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+}
+
 }  // namespace
 
 void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledger&()>& ledger,
@@ -133,10 +146,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   const StageTraces traces(window.route, far, window.slots);
   const StageTraces near_traces(window.route, window.from != source_edges ? window.route.stages[window.from] : 0,
                                 seen_in);
-  // The first piece of a datagram that the near tap saw merged has its core.
-  const bool splits_datagrams =
-      std::ranges::any_of(track.blocks(window.from, window.slots), &Block::has_large_datagram) &&
-      std::ranges::none_of(track.blocks(window.to, window.slots), &Block::has_large_datagram);
+  const bool splits_datagrams = may_split_datagrams(window);
   // If two of a flow's delivered packets have traces too, somebody else sends the same data, as test streams do.
   std::optional<GroupsByFlow> controls;
   GroupsByFlow missing;
@@ -159,6 +169,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
     return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
   };
   std::optional<bool> is_rewriting;
+  std::vector<Packet*> with_lookalikes;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet)) continue;
     const Time sent = packet.sent->at();
@@ -172,7 +183,10 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
             ? StageTraces::Found{only(partner->node), is_tcp || partners.is_sure(*partner, *packet.group, *packet.sent)}
             : traces.find(track, *packet.group, *packet.sent,
                           packet.stands_in ? seen_in : slots_due(window, wait, sent));
-    if (seen != 0 && !is_in_time && has_lookalikes(packet.group->flow)) continue;
+    if (seen != 0 && !is_in_time && has_lookalikes(packet.group->flow)) {
+      with_lookalikes.push_back(&packet);
+      continue;
+    }
     const auto is_twin = [&](const Sighting& one) { return same_bytes(one, *packet.sent); };
     if (seen != 0 && splits_datagrams && track.flow(packet.group->flow).proto == udp) {
       packet.give_up(Reason::offload, only(packet.sent->node));
@@ -194,6 +208,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
       packet.give_up(Reason::inconclusive, far);
     }
   }
+  excuse_beside_rewriting(window, with_lookalikes, packets);
   excuse_thinned_elsewhere(window, far_rates, seen_in, ledger, packets);
   excuse_translated_errors(window, ledger, packets);
   // A pair from any part of the window gives its flow a match in the ledger, so any must be able to show new IDs.

@@ -145,7 +145,61 @@ double absent_packets(const Ledger& ledger) {
   return packets;
 }
 
+/// Whether some flow stayed away while the tunnel ran, and the rest of the lane crossed.
+bool may_have_had_a_flow(const Ledger& ledger, const Series& frames) {
+  boost::unordered_flat_map<const Account*, size_t> runs;
+  return std::ranges::any_of(absent_meanwhile(ledger, frames), [&](const Loose& one) {
+    return ledger.gap_around(one.at) < one_second && ++runs[one.account] == like_numbers;
+  });
+}
+
+/// In an outage the lane lacks a packet for any frame. But a new tunnel is somebody else's if it was as busy
+/// before, while the lane lacked none.
+void leave_out_other_users(const Window& window, const Ledger& ledger, std::map<uint32_t, Tunnel>& tunnels) {
+  const auto is_new = [](const auto& entry) { return entry.second.is_new; };
+  if (ledger.gap_around(time_of(window.own_slots.begin)) < 2 * one_second || std::ranges::none_of(tunnels, is_new))
+    return;
+  const std::unique_ptr<Ledger> deep = ledger.far_back(false);
+  if (deep == nullptr) return;
+  for (const auto& [ends, past] : tunnels_at(window, *window.route.track, window.to, deep->slots())) {
+    const auto tunnel = tunnels.find(ends);
+    if (tunnel == tunnels.end() || !is_new(*tunnel)) continue;
+    const double usual = others_frames_a_second(*deep, past.frames, window.slack);
+    int64_t busiest = 0;
+    for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot)
+      busiest = std::max(busiest, past.frames.sum({slot, slot + slots_per_second}));
+    if (static_cast<double>(busiest) <= usual + 2 * std::sqrt(usual) && !may_have_had_a_flow(*deep, past.frames))
+      tunnels.erase(tunnel);
+  }
+}
+
 }  // namespace
+
+double lacked(const Ledger& ledger, Time from, Time to) {
+  double packets = 0;
+  for (const std::span<const Loose> some : {ledger.unarrived(), ledger.missing_repeats()}) {
+    for (const Loose& one : between(some, from, to)) packets += ledger.weight_of(one);
+  }
+  return packets;
+}
+
+double others_frames_a_second(const Ledger& ledger, const Series& frames, Time lead) {
+  const SlotRange slots = ledger.slots();
+  double most = 0;
+  for (Slot slot = slots.begin; slot + slots_per_second <= slots.end; ++slot) {
+    const Time from = time_of(slot) - ledger.median_delay() - longest_detour;
+    const Time to = time_of(slot + slots_per_second) + lead;
+    const auto brought = static_cast<double>(frames.sum({slot, slot + slots_per_second}));
+    if (brought <= most || from < time_of(slots.begin) || ledger.was_blind(from, to)) continue;
+    const double own = lacked(ledger, from, to);
+    const std::vector<Time>& matches = ledger.all_matches();
+    const auto crossed = std::ranges::upper_bound(matches, to) - std::ranges::lower_bound(matches, from);
+    if (own <= static_cast<double>(crossed) * ledger.weight_of({}) &&
+        brought > like_numbers * (own + ledger.weight_of({})) * ledger.frames_for_each(1))
+      most = std::max(most, brought - own * ledger.frames_for_each(1));
+  }
+  return most;
+}
 
 SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   const SlotRange slots = ledger.slots();
@@ -155,7 +209,9 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   if (window.from == source_handoffs) near = tunnels_at(window, track, window.from, slots);
   const double absent_frames = absent_packets(ledger) * ledger.frames_for_each(1);
   SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots), Series(slots)};
-  for (const auto& [ends, tunnel] : tunnels_at(window, track, window.to, slots)) {
+  std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, track, window.to, slots);
+  leave_out_other_users(window, ledger, tunnels);
+  for (const auto& [ends, tunnel] : tunnels) {
     const Series& frames = tunnel.frames;
     const auto is_explained = [&, are_several = !is_lone(window, tunnel, ledger)] {
       return are_several && fits(window, ledger, frames, room);

@@ -7,6 +7,16 @@
 
 namespace sojourn::match {
 
+/// A tunnel is taken to be slower than the lane by no more than this.
+inline constexpr Time longest_detour = one_second;
+
+/// How many packets, sampled or not, left in that time and have not arrived.
+[[nodiscard]] double lacked(const Ledger& ledger, Time from, Time to);
+
+/// The most frames that a tunnel brought beyond the lane's missing packets, in a second in which it brought far more
+/// and most of the lane crossed. A packet may arrive up to `lead` before it left.
+[[nodiscard]] double others_frames_a_second(const Ledger& ledger, const Series& frames, Time lead);
+
 /// The frames of the outside tunnels that reach the far stage, over a ledger's slots.
 struct SortedTunnels {
   /// Each began, grew or ended, and the lane lacks a packet for each of its frames. Beyond a few, the last is a sum.

@@ -25,3 +25,8 @@ def one_way_tap(one_in, is_seen):
 def test_one_that_passes_a_small_share_of_arrivals_vouches_for_no_loss(tmp_path, one_in, share):
     rows = analyze(one_way_tap(one_in, lambda chance: chance.random() < share), tmp_path)
     assert totals(rows)["lost"] == 0 and totals(rows)["unknown"] > 1000
+
+
+def test_one_that_gets_most_arrivals_shows_their_loss(tmp_path):
+    found = totals(analyze(one_way_tap(1, lambda chance: chance.random() > 0.05), tmp_path))
+    assert found["lost"] > 100 * max(found["unknown"], 1)

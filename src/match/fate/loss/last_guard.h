@@ -1,0 +1,22 @@
+// Doubt is unknown. The other rules each ask whether the evidence is enough to name a cause, so each has cases just
+// below its bar. This asks only whether some sign is left that a packet arrived (journal/last-guard.md).
+#pragma once
+
+#include "match/fate/loss/ledger.h"
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+/// Whether the far stage missed a packet of the way `back`, in a flow that it goes on seeing. A leak that is far too
+/// small for what goes missing on the way `forth` does not count, so that an outage stands.
+[[nodiscard]] bool may_leak(const Ledger& forth, const Ledger& back);
+
+/// Makes `inconclusive` the missing packets that a new outside tunnel may still have carried. A packet may arrive up to
+/// `lead` before it left. The second `has_cover` if cover.h has excused some of its packets.
+void excuse_beside_new_tunnels(const Window& window, Time lead, bool has_cover, const std::function<Ledger&()>& forth,
+                               std::span<Packet> packets);
+
+/// The same for a tunnel between the two sites' own addresses that comes or goes.
+void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets);
+
+}  // namespace sojourn::match

@@ -1,0 +1,39 @@
+"""An outage beside a VPN user at the far site, and failovers into a tunnel that was there already."""
+
+import pytest
+from frames import plain
+from players import analyze
+from taps import MS, S, T0, World
+from test_cover_limits import encrypted
+from test_odd_captures import totals
+
+
+def beside_a_vpn_user(outage_s, per_second=40, is_tunnelled=lambda n: False):
+    """The user connects at 10 s. At 15 s the lane, which has 20 flows and 200 packets a second, goes down."""
+    world = World({"a": "h1", "b": "h1"})
+    far, end = world.taps["b-h1"], T0 + (20 + outage_s) * S
+    for n, time in enumerate(range(T0, end, 5 * MS)):
+        is_down = 15 * S <= time - T0 < (15 + outage_s) * S
+        packet = world.packet("a", "b", src_port=7000 + n % 20)
+        world.send(time, "a", "b", packet, reach=2 - (is_down or is_tunnelled(n)))
+        far.hear(time + 30 * MS, plain(encrypted(100_000 + n)) * is_tunnelled(n))
+    for n, time in enumerate(range(T0 + 10 * S, end, S // per_second)):
+        far.hear(time, plain(encrypted(n)))
+    world.chatter(T0 - S, end + 4 * S)
+    return world
+
+
+@pytest.mark.parametrize("per_second", [40, 400])
+def test_one_who_has_just_connected_hides_no_outage(tmp_path, per_second):
+    assert totals(analyze(beside_a_vpn_user(12, per_second), tmp_path))["lost"] == 2400
+
+
+def test_a_failover_into_that_tunnel_is_no_loss(tmp_path):
+    world = beside_a_vpn_user(12, is_tunnelled=lambda n: 3000 <= n < 5400)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_a_flow_that_took_that_tunnel_earlier_is_not_lost_in_the_outage(tmp_path):
+    rows = analyze(beside_a_vpn_user(12, is_tunnelled=lambda n: n >= 2000 and n % 20 == 0), tmp_path)
+    own = [row for row in rows if row["flow"] and row["flow"]["src_port"] == 7000]
+    assert own and not any(row["lost"] for row in own)
