@@ -88,7 +88,7 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (!rate && is_in_transit) return skip(counts_.off_lane);
   if (!rate || !is_reported(route)) {
     refuse_off_lane(frame, carrier, route, out);
-    return rate && can_hash(packet) && !carrier.is_multicast() ? trace(frame, packet, route) : Fate::skipped;
+    return rate && can_hash(packet) && !is_housekeeping(carrier) ? trace(frame, packet, route) : Fate::skipped;
   }
   const bool is_the_hosts =
       !layers_.is_tunnel() && blind_spots_.may_bypass_mirror(frame) && blind_spots_.is_the_hosts(frame, packet);
@@ -224,7 +224,7 @@ void Admission::describe(const Sighting& sighting, Trace& trace) const {
 }
 
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) {
-  if ((!route.is_outside() && !is_local(route)) || packet.is_multicast()) return;
+  if ((!route.is_outside() && !is_local(route)) || is_housekeeping(packet)) return;
   const FlowKey flow = packet.flow();
   if (is_local(route)) {
     if (flow.dst_port != 0) unanswered_locals_->note(between_hosts(flow), stamp, {stamp, one_way_end(flow), true});

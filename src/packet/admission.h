@@ -40,6 +40,12 @@ struct Sighting {
   return packet.length - std::min<uint32_t>((packet.transport[12] >> 4) * 4, packet.length);
 }
 
+/// Multicast that can be no lane's packet in disguise: it stays within a site, or only joins and leaves.
+[[nodiscard, gnu::always_inline]] inline bool is_housekeeping(const IpPacket& packet) {
+  return packet.is_multicast() &&
+         (!may_leave_the_site(packet.dst, packet.ipv6) || is_about_membership(IpPacket(packet)));
+}
+
 /// A traced frame is hashed too, but is on no lane.
 enum class Fate : uint8_t { skipped, hashed, traced, unusual };
 
@@ -61,6 +67,8 @@ class Admission {
                                                         const Frame& frame, Sampled& out, OnOutside on_outside) {
     if (rates_.may_apply_rule(carrier)) [[unlikely]]
       return Fate::unusual;
+    // Only admit() reads a join or a prune in a tunnel.
+    if (innermost.transport != carrier.transport && is_about_membership(IpPacket(innermost))) return Fate::unusual;
     if (quick_lanes_.surely_holds(carrier)) [[likely]] {
       count(quick_lanes_.way_of(carrier), carrier, innermost, frame, out);
       return Fate::hashed;
@@ -78,7 +86,7 @@ class Admission {
     if (route.is_outside() || is_local(route) || reaches_any_port(frame)) on_outside(route);
     note_unreported(carrier, route, frame.stamp, out);
     ++counts_.off_lane;
-    return carrier.is_multicast() ? Fate::skipped : trace(frame, innermost, route);
+    return is_housekeeping(carrier) ? Fate::skipped : trace(frame, innermost, route);
   }
 
   /// For any frame, with nothing counted.

@@ -3,17 +3,13 @@
 #include <utility>
 
 namespace sojourn::packet {
-namespace {
 
-/// False of the groups that routers and service discovery use within a link or a site, and of broadcasts.
 bool may_leave_the_site(const uint8_t* group, bool is_ipv6) {
   constexpr uint8_t site_scope = 5;
   if (is_ipv6) return group[1] % 16 > site_scope;
   const auto begins_with = [group](std::array<uint8_t, 3> lead) { return std::equal(lead.begin(), lead.end(), group); };
   return group[0] < 240 && !begins_with({224, 0, 0}) && !begins_with({239, 255, 255});
 }
-
-}  // namespace
 
 bool is_undeclared_multicast(const config::Network& network, const Prefix& prefix) {
   const auto overlaps = [&](const Prefix& groups) {

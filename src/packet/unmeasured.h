@@ -14,6 +14,8 @@ namespace sojourn::packet {
 inline constexpr std::string_view multicast_warning = "multicast passes here";
 
 using config::is_multicast;
+/// False of the groups that routers and service discovery use within a link or a site, and of broadcasts.
+[[nodiscard]] bool may_leave_the_site(const uint8_t* group, bool is_ipv6);
 /// Whether it is multicast, and no [[multicast]] table has any of it.
 [[nodiscard]] bool is_undeclared_multicast(const config::Network& network, const Prefix& prefix);
 /// The groups that the file gives to a site or a watch, in vain.

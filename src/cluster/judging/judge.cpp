@@ -28,8 +28,28 @@ SlotRange reaching(SlotRange slots, Slot awaited, SlotRange widest) {
   return {std::clamp(awaited, widest.begin, slots.begin), awaited >= slots.end ? widest.end : slots.end};
 }
 
-/// The sites of `now` whose addresses or hubs may have been others under `before`. The longest prefix counts, so
-/// one that comes or goes also changes any site with a prefix around it.
+/// Whether the site is owed the same multicast groups under both files. The longest prefix decides, so they can differ
+/// only at a prefix that one of them lists.
+bool receives_the_same(const config::Network& before, const config::Network& now, config::SiteId site) {
+  const auto receives = [&](const config::Network& network, const Prefix& groups) {
+    std::pair longest(-1, false);
+    for (const config::Multicast& table : network.multicast) {
+      for (const Prefix& listed : table.groups) {
+        if (listed.length <= groups.length && listed.contains(groups.address))
+          longest = std::max(longest, {listed.length, std::ranges::count(table.receivers, site) > 0});
+      }
+    }
+    return longest.second;
+  };
+  const auto agree_on = [&](const config::Multicast& table) {
+    return std::ranges::all_of(table.groups,
+                               [&](const Prefix& one) { return receives(before, one) == receives(now, one); });
+  };
+  return std::ranges::all_of(before.multicast, agree_on) && std::ranges::all_of(now.multicast, agree_on);
+}
+
+/// The sites of `now` whose addresses, hubs or groups may have been others under `before`. The longest prefix counts,
+/// so one that comes or goes also changes any site with a prefix around it.
 std::vector<config::SiteId> readdressed_sites(const config::Network& before, const config::Network& now) {
   const auto prefixes_of = [](const config::Network& network) {
     std::set<std::pair<Prefix, config::SiteId>> prefixes;
@@ -48,7 +68,8 @@ std::vector<config::SiteId> readdressed_sites(const config::Network& before, con
              });
     };
     const config::Site* earlier = before.site(site.id);
-    if (std::ranges::any_of(changes, touches_site) || (earlier != nullptr && earlier->via != site.via))
+    if (std::ranges::any_of(changes, touches_site) || (earlier != nullptr && earlier->via != site.via) ||
+        !receives_the_same(before, now, site.id))
       sites.push_back(site.id);
   }
   return sites;

@@ -198,16 +198,12 @@ double Troubles::stated_slack_s(const SegmentEnds& ends, Span span) const {
 
 bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
                         Doubts doubts) const {
-  // Either stage of a receiver may be the one that knows of a leave, which also stops the group inside its source.
-  const auto tells_the_source = [&](size_t tap) {
-    return emulation_.taps()[tap].name == cause.probe && cause.reason == Reason::left_group && ends.far_stage < 2;
-  };
+  // Either stage of a receiver may be the one that knows of a leave.
   const auto is_named_and_absent = [&](size_t tap) {
     return emulation_.taps()[tap].name == cause.probe && has(tap, {Kind::absence}, around(row.time, 0, 0));
   };
   for (const int stage : {2, 3}) {
-    if (doubts.multicast && (std::ranges::any_of(route_.stages[stage], is_named_and_absent) ||
-                             std::ranges::any_of(route_.stages[stage], tells_the_source)))
+    if (doubts.multicast && ends.far_stage >= 2 && std::ranges::any_of(route_.stages[stage], is_named_and_absent))
       return bear_out_between(cause, row, {ends.segment, ends.near_stage, stage}, doubts);
   }
   if (!is_step(ends.segment)) return bear_out_between(cause, row, ends, doubts);

@@ -199,7 +199,8 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   if (entered == never) return;
   leave(copies, ends, entered, passage);
   passage.expired = packet.expires_before(ends.far_stage) || (packet.is_unwanted && ends.far_stage >= 2);
-  passage.is_near_a_leave = packet.group != 0 && troubles_.is_near_a_leave(packet.group, entered);
+  passage.is_near_a_leave =
+      packet.group != 0 && ends.far_stage >= 2 && troubles_.is_near_a_leave(packet.group, entered);
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) ||
                      ((packet.tunnelled_past >> ends.far_stage & 1) != 0 &&

@@ -6,7 +6,7 @@ namespace sojourn::match {
 namespace {
 
 Passed passed_by(const Route& route, const Burst& burst) {
-  Passed passed;
+  Passed passed{.sent = burst.sent.empty() ? 0 : burst.sent.front().at()};
   for (const Visit& visit : burst.sent) passed.went |= visit.nodes;
   for (const Visit& visit : burst.arrived) passed.came |= visit.nodes;
   for (const Visit& visit : burst.on_the_way) {

@@ -154,11 +154,16 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
 }
 
 void Itinerary::keep_own_copies(Burst& burst) {
-  if (burst.arrived.size() > 1 && route_.arrival_stage() == destination_handoffs &&
+  if (!burst.arrived.empty() && route_.arrival_stage() == destination_handoffs &&
       may_pass_on(route_, burst.group->flow)) {
     const NodeSet first = first_to_see(ends_window(), *burst.group);
     const auto goes_on = [&](const Visit& one) { return !first.contains(one.node()); };
     burst.arrived.erase(std::remove_if(burst.arrived.begin(), burst.arrived.end(), goes_on), burst.arrived.end());
+    // Hubs beyond the receiver have the packet from it.
+    const int limit = hop_limit_on_arrival(ends_window(), *burst.group);
+    const auto is_beyond = [&](const Visit& one) { return one.hop_limit < limit; };
+    burst.on_the_way.erase(std::remove_if(burst.on_the_way.begin(), burst.on_the_way.end(), is_beyond),
+                           burst.on_the_way.end());
   }
   keep_receivers_branch(route_, group_ways_, hubs_see_all(), burst);
 }

@@ -2,7 +2,6 @@
 
 #include "batch/multicast.h"
 #include "match/input/affinity.h"
-#include "match/ways/signs.h"
 
 namespace sojourn::match {
 namespace {
@@ -63,11 +62,13 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   window_->require(taps, window_->slots);
   const Time now = time_of(window_->own_slots.end);
   const config::SiteId source = route_->taps[first_of(route_->departures())].probe->site;
-  SignsByTap by_tap;
+  SignsByTap& by_tap = takers.signs;
   takers.is_sure = true;
   for_each_node(taps, [&](Node tap) {
     by_tap[tap] = signs_of_channel(*window_, group, source, tap);
-    takers.is_sure &= lists_every_channel(*window_, tap);
+    takers.is_sure &= lists_every_channel(*window_, tap, window_->slots);
+    if (!lists_every_channel(*window_, tap, {window_->slots.begin, window_->own_slots.begin}))
+      takers.listed_late |= only(tap);
     if (by_tap[tap].last_wanted() > 0) return;
     Signs of_group = signs_of_group(*window_, group, only(tap));
     if (of_group.last_wanted() == 0 || lists_a_channel_of(*window_, group, tap)) return;
@@ -83,21 +84,37 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
     for (auto& [tap, signs] : by_tap) signs = signs_of_group(*window_, group, only(tap));
     took = wanted_since(0);
   }
-  NodeSet take = taps_where(by_tap, took, [&](const Signs& signs) { return !signs.had_left(now, window_->slack); });
-  if (take == 0 && takers.is_sure) {
-    takers.is_sure = took == taps || !came_by_a_forgotten_way(*window_, group, taps, by_tap);
-    take = takers.is_sure ? took : taps & ~took;
+  const auto stays = [&](const Signs& signs) { return !signs.had_left(now, window_->slack); };
+  if (takers.is_sure && took != taps && taps_where(by_tap, took, stays) == 0 &&
+      came_by_a_forgotten_way(*window_, group, taps, by_tap)) {
+    takers.is_sure = false;
+    took = taps & ~took;
   }
-  if ((taps & route_->on_the_way) != 0 || may_pass_on(*route_, flow)) take = unbeaten(by_tap, take, feeds);
-  takers.taps = unbeaten(by_tap, take, outlives);
-  takers.newcomers = taps_where(by_tap, takers.taps, [&](const Signs& signs) {
-    const Time begin = time_of(window_->own_slots.begin);
-    const bool has_come = !signs.arrivals.empty() && std::ranges::min(signs.arrivals) <= begin;
-    return has_come ? signs.had_left(begin, window_->slack)
-                    : !signs.joins.empty() && !signs.had_joined(begin, window_->slack);
-  });
+  takers.took = took;
+  takers.is_hub = (taps & route_->on_the_way) != 0 || may_pass_on(*route_, flow);
+  if (const Choice last = choose(takers, now); last == choose(takers, time_of(window_->own_slots.begin)))
+    takers.steady = last;
   takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
   return takers;
+}
+
+GroupWays::Choice GroupWays::choose(const Takers& takers, Time sent) const {
+  if (takers.steady) return *takers.steady;
+  const SignsByTap& by_tap = takers.signs;
+  const Time slack = window_->slack;
+  const auto ways_in = [&](NodeSet taps) {
+    return unbeaten(by_tap, takers.is_hub ? unbeaten(by_tap, taps, feeds) : taps, outlives);
+  };
+  const NodeSet stay = taps_where(by_tap, takers.took, [&](const Signs& own) { return !own.had_left(sent, slack); });
+  const NodeSet wanted = taps_where(by_tap, takers.took, [&](const Signs& own) { return own.was_wanted(sent, slack); });
+  const NodeSet due = taps_where(by_tap, ways_in(stay), [&](const Signs& own) {
+    return (!own.arrivals.empty() && std::ranges::min(own.arrivals) <= sent) || own.had_joined(sent, slack);
+  });
+  const NodeSet doubtful = ways_in(stay | wanted) & (wanted | takers.listed_late) & ~due;
+  for (const NodeSet taps : {due, doubtful, ways_in(stay)}) {
+    if (taps != 0) return {due, doubtful, taps};
+  }
+  return {.likeliest = takers.is_sure ? ways_in(takers.took) : 0};
 }
 
 /// An idle circuit's tap matters only once the group has stopped, and no other tap saw a leave.
@@ -115,16 +132,22 @@ const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missin
   return takers_among(flow, usable);
 }
 
-NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub) {
+NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub, Time sent) {
   const Takers& takers = takers_among(flow, hub);
-  return takers.is_sure ? takers.taps : hub;
+  const Choice choice = choose(takers, sent);
+  return takers.is_sure ? choice.likeliest | choice.doubtful : hub;
+}
+
+NodeSet GroupWays::doubtful_entries(FlowId flow, Passed passed) {
+  return choose(receivers_takers(flow, (passed.came & route_->arrivals()) == 0), passed.sent).doubtful &
+         ~entries(flow, passed);
 }
 
 NodeSet GroupWays::entries(FlowId flow, Passed passed) {
   const NodeSet came = passed.came & route_->arrivals();
-  const Takers& takers = receivers_takers(flow, came == 0);
-  if (came != 0) return came | (takers.taps & ~takers.newcomers);
-  NodeSet entries = takers.taps;
+  const Choice choice = choose(receivers_takers(flow, came == 0), passed.sent);
+  if (came != 0) return came | choice.due;
+  NodeSet entries = choice.likeliest;
   // What entered a circuit to this receiver alone was for it, even if no tap saw the join.
   for_each_node(passed.went, [&](Node exit) {
     const auto [known, is_new] = sole_ends_.try_emplace(exit, 0);
@@ -150,7 +173,7 @@ NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries, Passed passed, bool r
       if ((hub & passed.came) != 0) {
         entries |= hub & passed.came;
       } else if (hub != 0) {
-        entries |= reads_hubs ? entries_of_hub(flow, hub) : hub;
+        entries |= reads_hubs ? entries_of_hub(flow, hub, passed.sent) : hub;
       }
     });
   }
@@ -201,7 +224,7 @@ Passed GroupWays::dead_ends_before(FlowId flow, NodeSet entries, Passed passed) 
       if ((hub & exits & passed.went) == 0) ends.came |= hub & passed.came;
       if ((hub & (passed.came | unreached)) != 0) return;
       unreached |= hub;
-      entries |= entries_of_hub(flow, hub);
+      entries |= entries_of_hub(flow, hub, passed.sent);
     });
   }
   return ends;

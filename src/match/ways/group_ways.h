@@ -10,6 +10,7 @@
 
 #include "match/input/window.h"
 #include "match/ways/chains.h"
+#include "match/ways/signs.h"
 
 namespace sojourn::match {
 
@@ -17,6 +18,7 @@ namespace sojourn::match {
 struct Passed {
   NodeSet came = 0;
   NodeSet went = 0;
+  Time sent = 0;  ///< When it left its source.
 };
 
 class GroupWays {
@@ -26,6 +28,8 @@ class GroupWays {
 
   /// The destination's hand-offs at which the packet arrived or was due.
   [[nodiscard]] NodeSet entries(FlowId flow, Passed passed);
+  /// The others at which it may have been due, since they had just joined or were about to leave.
+  [[nodiscard]] NodeSet doubtful_entries(FlowId flow, Passed passed);
 
   /// The hand-offs on some chain from the source to one of `entries`. The packet's own sightings narrow the chains, and
   /// so do the hubs' signs if it `reads_hubs`. Empty if it left only for other receivers, and all if nothing fits.
@@ -35,17 +39,30 @@ class GroupWays {
   [[nodiscard]] Passed dead_ends(FlowId flow, Passed passed);
 
  private:
-  /// The hand-offs by which a site takes a group, or last did.
-  struct Takers {
-    NodeSet taps = 0;
-    NodeSet newcomers = 0;  ///< Those that the group was not yet due at when the second began.
-    bool is_sure = false;   ///< The signs are of this source, and none was left out.
-    bool goes_on = false;   ///< The group arrived after the second.
+  /// The hand-offs by which a site takes a group at one time.
+  struct Choice {
+    NodeSet due = 0;
+    NodeSet doubtful = 0;
+    NodeSet likeliest = 0;  ///< The first of those two that has any, or else those that will take it or last did.
+
+    bool operator==(const Choice&) const = default;
   };
 
+  /// What a site's hand-offs say of a group in the window.
+  struct Takers {
+    std::map<Node, Signs> signs;
+    NodeSet took = 0;         ///< Those that ever wanted it.
+    NodeSet listed_late = 0;  ///< Their signs from before the second may be lacking.
+    bool is_hub = false;
+    bool is_sure = false;          ///< The signs are of this source, and none was left out.
+    bool goes_on = false;          ///< The group arrived after the second.
+    std::optional<Choice> steady;  ///< If it holds all through the second.
+  };
+
+  [[nodiscard]] Choice choose(const Takers& takers, Time sent) const;
   const Takers& takers_among(FlowId flow, NodeSet taps);
   const Takers& receivers_takers(FlowId flow, bool is_missing);
-  NodeSet entries_of_hub(FlowId flow, NodeSet hub);
+  NodeSet entries_of_hub(FlowId flow, NodeSet hub, Time sent);
   NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
   Passed dead_ends_before(FlowId flow, NodeSet entries, Passed passed);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);

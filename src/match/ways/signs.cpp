@@ -66,6 +66,16 @@ bool Signs::had_joined(Time sent, Time slack) const {
   return std::ranges::any_of(joins, stands) && !had_left(sent, slack);
 }
 
+bool Signs::was_wanted(Time sent, Time slack) const {
+  const auto last_by = [](const std::vector<Time>& times, Time until) {
+    Time last = 0;
+    for (const Time time : times) last = time <= until ? std::max(last, time) : last;
+    return last;
+  };
+  const Time joined = last_by(joins, sent + slack);
+  return last_by(leaves, sent - slack) <= joined && std::max(joined, last_by(arrivals, sent)) > sent - life_of_a_join;
+}
+
 Signs signs_of_group(const Window& window, const Address& group, NodeSet taps, NodeSet arrivals_at) {
   const uint32_t own = batch::group_tag(group);
   Signs signs;
@@ -95,8 +105,8 @@ Signs signs_of_channel(const Window& window, const Address& group, config::SiteI
   return signs;
 }
 
-bool lists_every_channel(const Window& window, Node tap) {
-  const std::span<const Held> batches = window.route.taps[tap].holdings->batches(window.slots);
+bool lists_every_channel(const Window& window, Node tap, SlotRange slots) {
+  const std::span<const Held> batches = window.route.taps[tap].holdings->batches(slots);
   if (batches.empty()) return false;
   const std::vector<batch::Membership>& first = batches.front().header->memberships;
   // Channels come last. Once one has had a second turn, all have had theirs.

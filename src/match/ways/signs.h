@@ -24,6 +24,8 @@ struct Signs {
   [[nodiscard]] bool had_left(Time sent, Time slack) const;
   /// Whether a join does.
   [[nodiscard]] bool had_joined(Time sent, Time slack) const;
+  /// By the order of the signs alone, with no time allowed for a message to take effect.
+  [[nodiscard]] bool was_wanted(Time sent, Time slack) const;
 };
 
 /// Those of all its sources together. Arrivals count only at the taps of `arrivals_at`.
@@ -34,6 +36,6 @@ struct Signs {
 [[nodiscard]] Signs signs_of_channel(const Window& window, const Address& group, config::SiteId source, Node tap);
 
 /// Channels take turns where a batch has no room for all. Unless this holds, one that has no sign may yet be wanted.
-[[nodiscard]] bool lists_every_channel(const Window& window, Node tap);
+[[nodiscard]] bool lists_every_channel(const Window& window, Node tap, SlotRange slots);
 
 }  // namespace sojourn::match

@@ -1,6 +1,7 @@
 #include "match/fate/loss/left_group.h"
 
 #include <map>
+#include <set>
 
 #include "batch/multicast.h"
 #include "config/routes.h"
@@ -59,6 +60,11 @@ class Interest {
     return is_hub_ || std::ranges::any_of(handoffs_, has_joined) ? Reason::inconclusive : Reason::left_group;
   }
 
+  [[nodiscard]] bool joins_within(DelayRange span) const {
+    return std::ranges::any_of(all_.joins,
+                               [&](Time at) { return span.least - slack_ <= at && at <= span.most + slack_; });
+  }
+
   [[nodiscard]] bool arrives_after(Time sent) const { return all_.last_arrival() > sent; }
 
  private:
@@ -83,14 +89,31 @@ bool is_in_doubt(const Window& window, const Packet& packet) {
          packet.group->within(window.to, window.slots).empty();
 }
 
-/// When the far stage last saw each flow.
-std::map<FlowId, Slot> last_slots_at_exit(const Window& window) {
-  std::map<FlowId, Slot> last;
-  for (const Block& block : window.route.track->blocks(window.to, window.slots)) {
-    for (const Group* group : block.groups) last[group->flow] = std::max(last[group->flow], block.slot);
+/// When the source's hand-offs saw each group go out.
+class Exits {
+ public:
+  explicit Exits(const Window& window) {
+    const Track& track = *window.route.track;
+    for (const Block& block : track.blocks(source_handoffs, window.slots)) {
+      for (const Group* group : block.groups) {
+        if (!is_multicast(window.route, group->flow)) continue;
+        for (const Sighting& seen : group->within(source_handoffs, {block.slot, block.slot + 1}))
+          times_[track.flow(group->flow).dst].insert(seen.at());
+      }
+    }
   }
-  return last;
-}
+
+  /// From the last one before that time to the next, if the window has both.
+  [[nodiscard]] std::optional<DelayRange> gap_around(const Address& group, Time time) {
+    const std::set<Time>& times = times_[group];
+    const auto next = times.upper_bound(time);
+    if (next == times.begin() || next == times.end()) return std::nullopt;
+    return DelayRange{*std::prev(next), *next};
+  }
+
+ private:
+  std::map<Address, std::set<Time>> times_;
+};
 
 }  // namespace
 
@@ -119,7 +142,9 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
   // Hosts leave at the edge, and routers at the hand-off.
   const NodeSet in_use = route.stages[destination_handoffs] | route.stages[destination_edges];
   std::map<std::pair<Address, NodeSet>, Interest> interests;
-  std::optional<std::map<FlowId, Slot>> last_sent_on;
+  // A leave reaches the source only through a hand-off.
+  const NodeSet hearers = at_source(window.to) ? route.arrivals() : in_use;
+  std::optional<Exits> exits;
   for (Packet& packet : packets) {
     const FlowId flow = packet.group->flow;
     if ((packet.fate != Fate::missing && !is_in_doubt(window, packet)) || !is_multicast(route, flow)) continue;
@@ -127,16 +152,23 @@ void excuse_left_groups(Window& window, std::span<Packet> packets) {
       return interests.try_emplace({route.track->flow(flow).dst, taps}, window, flow, taps).first->second;
     };
     const Time sent = packet.sent->at();
+    if (at_source(window.to)) {
+      if (!exits) exits.emplace(window);
+      // A source that goes on sending the group out was not told to stop. In a longer gap, one of the other receivers
+      // may have been the last to leave, and one have joined.
+      const std::optional<DelayRange> gap = exits->gap_around(route.track->flow(flow).dst, sent);
+      if (gap && (!interest_at(in_use).excuse(sent) || !interest_at(in_use).joins_within(*gap)) &&
+          (gap->most - gap->least <= in_micros(1s) || !has_other_receivers(route, flow)))
+        continue;
+    }
     const bool has_stopped = !interest_at(in_use).arrives_after(sent);
     std::optional<Reason> reason = interest_at(in_use).excuse(sent);
     // A prune may be the very reason why a circuit is idle.
     if (!reason && has_stopped) reason = interest_at(in_use | with_standbys(route, destination_handoffs)).excuse(sent);
     if (reason) {
       packet.give_up(*reason, route.stages[std::max(window.to, route.arrival_stage())]);
-    } else if (const std::optional<Blindness> absent = has_stopped ? absentee(window, in_use) : std::nullopt) {
-      // A source that goes on sending the flow out was not told to stop.
-      if (at_source(window.to) && !last_sent_on) last_sent_on = last_slots_at_exit(window);
-      if (!last_sent_on || (*last_sent_on)[flow] <= packet.sent->slot) packet.give_up(absent->reason, absent->nodes);
+    } else if (const std::optional<Blindness> absent = has_stopped ? absentee(window, hearers) : std::nullopt) {
+      packet.give_up(absent->reason, absent->nodes);
     }
   }
 }

@@ -378,12 +378,45 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const Node counted = first_of((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
-    shares.back().may_be_image = !separate && left_together && first != counted;
+    const bool is_spare = (came & left) != 0 && !came.contains(first);
+    shares.back().may_be_image =
+        left_together && first != counted && (!separate || (is_spare && may_be_flooded(group, only(first))));
     if (shares.back().may_be_image || may_be_mixed) shares.back().fate = Fate::unknown;
     if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
   return true;
+}
+
+/// A switch that floods shows one carrier's frames to another's tap for a while, however separate the taps are. So
+/// where a carrier is not seen to bring any copy, one that it seems to lose may never have been given to it. It has
+/// lost the copy only if the whole flow is copied, and its other packets do not show it working. A group's way is
+/// known.
+bool Carriers::may_be_flooded(const Group& group, Set carrier) {
+  if (is_multicast(window_.route, group.flow)) return false;
+  if (services_.empty()) {
+    for (const Block& block : window_.route.track->blocks(window_.from, window_.slots)) {
+      for (const Group* other : block.groups) {
+        const auto near = other->within(window_.from, window_.slots);
+        const Set left = carriers_of(near);
+        const Set came = carriers_of(other->within(window_.to, window_.slots));
+        if (left == 0) continue;
+        if (is_single(left) && (came & ~left) == 0) {
+          uncopied_flows_.insert(other->flow);
+          if (came == 0) continue;
+          Service& own = services_[first_of(left)];
+          own.first = std::min(own.first, near[0].at());
+          own.last = std::max(own.last, near[0].at());
+        } else if (!is_single(left) || !is_single(came)) {
+          for_each_node(came, [&](Node first) { services_[first].brings_copies = true; });
+        }
+      }
+    }
+  }
+  const Service& service = services_[first_of(carrier)];
+  if (service.brings_copies) return false;
+  const Time sent = group.within(window_.from, window_.slots)[0].at();
+  return (uncopied_flows_.contains(group.flow) && blind_.empty()) || (service.first < sent && sent < service.last);
 }
 
 /// Once nothing comes to a hub, its signs may not tell the hand-off that brought a group from one that took it on.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "match/fate/lone.h"
@@ -50,6 +51,13 @@ class Carriers {
   using Set = NodeSet;
   enum class Taps : uint8_t { separate, overlapping, unclear };
   struct Votes;
+  /// What the window's packets show of one carrier.
+  struct Service {
+    bool brings_copies = false;
+    // When the first and the last packet left that it alone took, and delivered.
+    Time first = INT64_MAX;
+    Time last = INT64_MIN;
+  };
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
@@ -58,6 +66,7 @@ class Carriers {
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   void go_by_circuits();
+  bool may_be_flooded(const Group& group, Set carrier);
   bool doubt_copies_to_a_hub(const Group& group, Set left, std::list<Share>& shares);
   bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, SlotRange sent_in, Votes& votes) const;
@@ -76,6 +85,8 @@ class Carriers {
   bool hub_crosses_ = false;       // Packets are seen to change carriers where those meet at a hub.
   bool only_hub_crosses_ = false;  // And nothing else speaks for taps that overlap.
   std::optional<bool> copies_arrive_;
+  std::map<Node, Service> services_;  // By the carrier's bit, once asked for.
+  std::set<FlowId> uncopied_flows_;   // With those: some packet of each left by one carrier alone.
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
 };

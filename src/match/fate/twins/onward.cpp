@@ -119,6 +119,11 @@ class SourceCarriers {
 
 NodeSet first_to_see(const Window& window, const Group& group) { return seers_of(window, group).first; }
 
+int hop_limit_on_arrival(const Window& window, const Group& group) {
+  const int highest = seers_of(window, group).highest;
+  return highest < UINT8_MAX ? highest : 0;
+}
+
 bool OnwardCopies::ends_at_a_hub(const Window& window) {
   const Route& route = window.route;
   if (route.network->multicast.empty() || (window.from != handoffs && window.to != handoffs)) return false;
@@ -139,13 +144,22 @@ const Group* OnwardCopies::with_only(const Window& window, const Group& group, S
   return &trimmed;
 }
 
+void OnwardCopies::doubt_copies(const Window& window, const Group& group, NodeSet exits) {
+  arrivals_ = window.route.arrivals();
+  for (const Sighting& sent : group.within(window.from, window.slots)) {
+    if (exits.contains(sent.node)) maybe_others_.emplace(+sent.node, sent.at());
+  }
+}
+
 const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
   if (!is_multicast(window, whole)) return &whole;
   const Route& route = window.route;
   const Group* group = ends_at_a_hub(window) ? with_only(window, whole, handoffs, first_to_see(window, whole)) : &whole;
   if (window.from != source_handoffs || is_single(route.departures())) return group;
 
-  Passed passed{.went = nodes_of(group->within(window.from, window.slots))};
+  const auto own = group->within(window.from, window.own_slots);
+  Passed passed{.went = nodes_of(group->within(window.from, window.slots)),
+                .sent = own.empty() ? time_of(window.own_slots.begin) : own.front().at()};
   const bool is_wan = window.segment == Segment::wan;
   if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
   passed.came = nodes_of(group->within(route.arrival_stage(), window.slots));
@@ -163,13 +177,17 @@ const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
     const NodeSet possible = group_ways_->way(group->flow, usable, passed, false) & passed.went;
     if (possible == 0) return nullptr;
     group = with_only(window, *group, window.from, possible);
-    for (const Sighting& sent : group->within(window.from, window.slots))
-      unsure_.emplace(&sent, Blindness{.reason = Reason::inconclusive, .nodes = route.arrivals()});
+    doubt_copies(window, *group, possible);
     return group->within(window.from, window.own_slots).empty() ? nullptr : group;
   }
   if (route.on_the_way != 0 && !is_single(owed) &&
       std::ssize(group->within(route.arrival_stage(), window.slots)) <= size_of(entries)) {
     if (const NodeSet chosen = one_copy_for_each(route, *group_ways_, group->flow, entries, passed)) owed = chosen;
+  }
+  if (const NodeSet doubtful = is_wan && shown == 0 ? group_ways_->doubtful_entries(group->flow, passed) : 0) {
+    const NodeSet exits = feeders_of(route, doubtful) & passed.went & ~owed;
+    doubt_copies(window, *group, exits);
+    owed |= exits;
   }
   group = with_only(window, *group, window.from, owed);
   return group->within(window.from, window.own_slots).empty() ? nullptr : group;
@@ -218,13 +236,37 @@ void OnwardCopies::find_halves(const Window& window) {
   }
 }
 
+/// A hub's NAT gives what it sends on another source, but leaves a part of the digest alone.
+void OnwardCopies::find_renamed_goings(const Window& window) {
+  const Track& track = *window.route.track;
+  std::map<std::pair<Address, uint64_t>, std::set<const Group*>> names;
+  for (const Block& block : track.blocks(handoffs, window.slots)) {
+    for (const Group* group : block.groups) {
+      if (!is_multicast(window, *group)) continue;
+      const uint64_t digest = track.groups().digest_of(*group, group->within(handoffs, window.slots).front());
+      names[{track.flow(group->flow).dst, packet::portable_part_of(digest)}].insert(group);
+    }
+  }
+  for (const auto& [content, groups] : names) {
+    if (groups.size() < 2) continue;
+    int highest = 0;
+    for (const Group* group : groups) highest = std::max(highest, seers_of(window, *group).highest);
+    for (const Group* group : groups) {
+      if (seers_of(window, *group).highest == highest || !group->within(window.to, window.slots).empty()) continue;
+      for (const Sighting& seen : group->within(handoffs, window.slots)) lone_.insert(&seen);
+    }
+  }
+}
+
 bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> unusual) {
   if (!ends_at_a_hub(window)) return false;
   find_halves(window);
-  if (is_single(window.route.stages[handoffs])) return !halves_.empty();
+  const bool has_unusual =
+      std::ranges::any_of(unusual, [&](const Group* group) { return is_multicast(window, *group); });
+  if (has_unusual && window.from == handoffs) find_renamed_goings(window);
+  if (is_single(window.route.stages[handoffs])) return !halves_.empty() || !lone_.empty();
   const Spells blind(window.blindness(handoffs, window.slots));
-  if (blind.empty() && std::ranges::none_of(unusual, [&](const Group* group) { return is_multicast(window, *group); }))
-    return false;
+  if (blind.empty() && !has_unusual) return false;
   std::map<std::pair<FlowId, int>, Ways> ways;  // By hop limit too.
   std::vector<std::pair<const Group*, Seers>> alone;
   for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
@@ -257,24 +299,15 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
 }
 
 void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
-  if (lone_.empty() && halves_.empty() && unsure_.empty()) return;
+  if (lone_.empty() && halves_.empty() && unsure_.empty() && maybe_others_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
-  // Carriers::split makes copies of the sightings of a packet that left by several carriers.
-  std::set<std::pair<Node, Time>> off_the_way;
-  for (const auto& [sent, doubt] : unsure_) {
-    if (doubt.reason == Reason::inconclusive) off_the_way.emplace(+sent->node, sent->at());
-  }
   for (Packet& packet : packets) {
-    if (packet.fate == Fate::missing && packet.probes != ~NodeSet{0} &&
-        off_the_way.contains({+packet.sent->node, packet.sent->at()}))
-      packet.give_up(Reason::inconclusive, only(packet.sent->node));
+    if (packet.fate == Fate::missing && maybe_others_.contains({+packet.sent->node, packet.sent->at()}))
+      packet.give_up(Reason::inconclusive, arrivals_);
     if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival)))
       packet.arrival = nullptr;
     const auto unsure = unsure_.find(packet.sent);
-    if (unsure != unsure_.end() && unsure->second.reason == Reason::inconclusive) {
-      // It surely left, but perhaps only for other receivers.
-      if (packet.fate == Fate::missing) packet.give_up(Reason::inconclusive, unsure->second.nodes);
-    } else if (unsure != unsure_.end() && packet.fate != Fate::pending) {
+    if (unsure != unsure_.end() && packet.fate != Fate::pending) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
       packet.give_up(unsure->second.reason, unsure->second.nodes);
     }

@@ -16,6 +16,9 @@ namespace sojourn::match {
 /// The destination's hand-offs that saw the packet with the highest hop limit.
 [[nodiscard]] NodeSet first_to_see(const Window& window, const Group& group);
 
+/// That hop limit, or 0 if none of them gives one.
+[[nodiscard]] int hop_limit_on_arrival(const Window& window, const Group& group);
+
 class OnwardCopies {
  public:
   /// The group, or one without those sightings that lasts as long as this. Null if no copy of the second is left.
@@ -36,6 +39,8 @@ class OnwardCopies {
 
   const Group* with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes);
   void find_halves(const Window& window);
+  void find_renamed_goings(const Window& window);
+  void doubt_copies(const Window& window, const Group& group, NodeSet exits);
   bool ends_at_a_hub(const Window& window);
 
   std::optional<bool> ends_at_a_hub_;
@@ -45,6 +50,9 @@ class OnwardCopies {
   std::set<const Sighting*> lone_;
   std::set<const Sighting*> halves_;             // Goings whose comings were missed at the same probe.
   std::map<const Sighting*, Blindness> unsure_;  // Comings, or goings whose comings that spell hid.
+  // Departures that may be for other receivers. They go by probe and time, since Carriers::split copies sightings.
+  std::set<std::pair<Node, Time>> maybe_others_;
+  NodeSet arrivals_ = 0;
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 
