@@ -74,7 +74,7 @@ class Graph(World):
                     time, ttl = seen.setdefault(branch[: index + 1], (time, ttl))
             for taps, (time, ttl) in seen.items():
                 hearer = self.taps[taps[-1]]
-                hearer.hear(time, plain(hearer.rewrite(replace(packet, ttl=ttl))))
+                hearer.hear(time, hearer.wire(hearer.rewrite(replace(packet, ttl=ttl))))
             second += self.random.uniform(0.5, 1.5) / per_second
 
     def router_says(self, second, taps, source, joins, flags=4):

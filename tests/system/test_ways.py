@@ -2,8 +2,10 @@
 
 from collections import Counter
 from dataclasses import replace
+from random import Random
 
 import pytest
+from frames import TUNNELS, carried, ethernet, ip
 from random_ways import FAILS, GROUP, MENDS, Graph, counts_of, outcome_of
 
 # The later ones each showed a fault that the first twelve do not.
@@ -154,3 +156,90 @@ def test_behind_a_nat_a_packet_that_reaches_the_hub_in_the_next_second_has_its_s
         send(graph, "a-red h-red h-blue b-blue", "", graph.host("b"), until=0)
     sent = counts(graph.analyze()[0], "sent")
     assert sent["transit", "h-red"] == sent["leg", "h-blue"] == sent["wan", "a-red"]
+
+
+def test_a_carrier_loses_none_of_another_receivers_copies_before_it_is_joined():
+    graph = graph_of("a-red a-blue b-red b-blue c-blue", "bc")
+    for second, tap, joins in ((-1, "b-red", True), (15.5, "b-blue", True), (15.6, "b-red", False)):
+        graph.router_says(second, [tap], "a", joins)
+
+    def branches_at(second):
+        own = "a-red b-red" if second < FAILS else "a-red" if second < 15.55 else "a-blue b-blue"
+        return [own.split(), ["a-blue", "c-blue"]]
+
+    graph.flow("a", GROUP, 30, branches_at)
+    lost = counts(graph.analyze()[0], "lost")
+    assert lost["wan", "a-red"] > 120 and ("wan", "a-blue") not in lost
+
+
+def test_after_a_leave_a_source_that_goes_on_sending_has_its_own_loss():
+    graph = graph_of("a-edge a-red b-red b-edge c-red", "bc")
+    graph.hosts_leave(FAILS - 2, "b")
+    drops = []
+
+    def branches_at(second):
+        drops.append(FAILS < second < MENDS and graph.random.random() < 0.3)
+        ways = ["a-edge a-red c-red"] + ["a-edge a-red b-red b-edge"] * (second < FAILS - 2)
+        return [["a-edge"]] if drops[-1] else [way.split() for way in ways]
+
+    graph.flow("a", GROUP, 30, branches_at)
+    assert counts(graph.analyze()[0], "lost") == {("egress", "a-edge"): sum(drops)}
+
+
+def esp(datagram, ends):
+    return carried(ends, 50, b"\0\0\x10\0" + Random(datagram).randbytes(len(datagram) + 20))
+
+
+WRAPPINGS = {
+    "gre": TUNNELS["gre"],
+    "vxlan": TUNNELS["vxlan"],
+    "esp": esp,
+    "pim-register": lambda datagram, ends: carried(ends, 103, b"\x21\0\0\0\0\0\0\0" + datagram),
+    "amt": lambda datagram, ends: carried(ends, 17, b"\6\0" + datagram, 2268),
+}
+ENDS = {
+    "outside": ("192.0.2.1", "192.0.2.2"),
+    "sites": ("10.1.0.1", "10.2.0.1"),
+    "the-carriers-group": ("192.0.2.1", "232.9.9.9"),
+    "an-unlisted-group": ("10.1.0.1", "239.9.9.9"),
+    "its-own-addresses": ("10.1.0.9", GROUP),
+    "its-own-group": ("192.0.2.1", GROUP),
+}
+
+
+@pytest.mark.parametrize("ends", ENDS)
+@pytest.mark.parametrize("wrapping", WRAPPINGS)
+def test_a_group_that_arrives_in_a_wrapping_is_not_lost(wrapping, ends):
+    graph = graph_of("a-red b-red")
+    graph.taps["b-red"].wire = lambda p: [ethernet(WRAPPINGS[wrapping](ip(p), ENDS[ends]) if p.dst == GROUP else ip(p))]
+    graph.router_says(-1, ["b-red"], "a", joins=True)
+    for to in (GROUP, graph.host("b")):
+        send(graph, "a-red b-red", "", to, until=0)
+    rows, _ = graph.analyze()
+    assert counts(rows, "sent")["wan", "a-red"] > 1500 and counts(rows, "lost") == {}
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("192.0.2.9", GROUP),
+        ("10.2.9.9", GROUP),
+        ("10.3.9.9", GROUP),
+        ("10.1.0.9", "239.255.255.7"),
+        ("10.1.0.9", "10.2.0.77"),
+    ],
+)
+def test_a_group_that_arrives_under_other_addresses_is_not_lost(names):
+    graph = graph_of("a-red b-red c-red", "bc")
+    graph.taps["b-red"].rewrite = lambda p: replace(p, src=names[0], dst=names[1]) if p.dst == GROUP else p
+    send(graph, "a-red b-red, a-red c-red", "", until=0)
+    send(graph, "a-red b-red", "", graph.host("b"), until=0)
+    rows = [row for row in graph.analyze()[0] if row["src_site"] == "a"]
+    assert counts(rows, "sent")["wan", "a-red"] > 1500 and counts(rows, "lost") == {}
+
+
+def test_an_unlisted_group_hides_no_outage():
+    graph = graph_of("a-red b-red")
+    dropped = send(graph, "a-red b-red", "a-red")
+    send(graph, "b-red", "", "239.9.9.9", until=0)
+    assert counts(graph.analyze()[0], "lost")["wan", "a-red"] == dropped
