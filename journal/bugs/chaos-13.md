@@ -1,8 +1,8 @@
 # chaos-13: Under `auto`, a hub that receives a group and sends it on counts it twice in `packets`
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer, in final rows. Plain use.** P218, P2; docs/routes.md#several-carriers.
 - **Trigger:** that layout, on a link where `auto` thins. A fixed 1 in 16 is right.
@@ -12,5 +12,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause (read):** `probes_that_had_samples` (src/match/segment.cpp:74) gives a row to every probe with a thinned block, and the row then takes that probe's counts. A row that the exit gets for being blind has them too, at any rate.
 - **Rule:** counts leave out the same copies as samples do.
 - **Elsewhere:** `path_packets_total` and IPFIX's `countedPackets` come from these entries. Overload thins too.
+
+**Fix.** A row has no `packets` or `bytes` if its probe is seen to have copies for other receivers.
 
 **Test.** `tests/finds/chaos/chaos-13.py`.

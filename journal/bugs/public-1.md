@@ -1,8 +1,8 @@
 # public-1: multicast behind an undeclared NAT is 100% false loss
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Wrong answer; plain use. P1, P49, P205, P206.
 
@@ -13,4 +13,12 @@ Wrong answer; plain use. P1, P49, P205, P206.
 - **Rule:** a packet whose core the far tap saw is never lost, whatever its new addresses.
 - **Elsewhere:** every rule from before multicast was measured that skips groups, or takes them for local traffic.
 
+**Fix.** Only joins, leaves and multicast that stays within a site are now skipped. A test of wrappings then showed the same mistake in the search for unknown tunnels, which knew no groups: a group in a PIM Register or in AMT was lost.
+
 **Test.** `tests/finds/public/public-1.py`.
+
+Also `test_a_group_that_arrives_in_a_wrapping_is_not_lost`.
+
+**Cost.** Unlisted groups use the budget for traces.
+
+**Left.** A group with several receivers whose source becomes an address of some other site is on another lane, and is still lost: `tests/known/test_open_ways.py`.

@@ -1,8 +1,8 @@
 # public-3: a group copied into one tunnel for each receiver has delays outside their bound
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Wrong answer; plain use. P69, P7; also P218.
 
@@ -13,4 +13,8 @@ Wrong answer; plain use. P69, P7; also P218.
 - **Rule:** a copy in a tunnel to one site is that site's. Where copies cannot be told apart, the bound must cover them all.
 - **Elsewhere:** one VLAN or label for each receiver; a hub that replicates; a copy that the source never sent, which would be billed to the carrier.
 
+**Fix.** A group's packet that has more frames at one tap than that tap makes of unicast, and than arrive, has no delay from there (`FanOut`). The row has no `packets`. The batch lacks the tunnel's destination, so the script no longer demands a delay; it now checks `packets` instead.
+
 **Test.** `tests/finds/public/public-3.py`.
+
+**Left.** The other copies still count as `duplicates`. Two copies at a tap with no unicast on the path pass for a tap that doubles, if they are over a third of its records.

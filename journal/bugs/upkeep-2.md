@@ -1,8 +1,8 @@
 # upkeep-2: A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met`
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** wrong answer. **Takes:** one ordinary fault. **Promises:** P32, P193, P108, P126, P279.
 - **Trigger:** a group is declared while the uplink of its source's probe is down for 30 s. The path also has unicast.
@@ -14,4 +14,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a batch made under a file that measures less of a lane cannot vouch for that lane.
 - **Elsewhere:** a receiver or a longer group prefix that is added; a receiver's probe that missed it (its `ingress` was short too); a removed receiver, whose rows go on.
 
+**Fix.** `readdressed_sites` also counts a site that is owed other groups under the two files.
+
 **Test.** `tests/finds/upkeep/upkeep-2.py`.
+
+**Cost.** While a probe follows the old file, all its paths to that receiver are `settings_differ`, with or without multicast.

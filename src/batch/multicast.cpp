@@ -136,6 +136,32 @@ uint32_t channel_tag(const Address& group, config::SiteId source) {
   return std::max(config::id_of(bytes) & ~hop_limit_bits, hop_limit_bits + 1);
 }
 
+uint32_t sender_tag(const Address& group, const Address& host) {
+  std::string bytes(group.begin(), group.end());
+  bytes.append(host.begin(), host.end());
+  return std::max(config::id_of(bytes), naming_tag + 1);
+}
+
+void name_groups(Header& header, std::span<const FlowKey> flows) {
+  std::vector<Membership>& listed = header.memberships;
+  std::vector<Membership> names;
+  for (const FlowKey& flow : flows.first(std::min(flows.size(), most_memberships - listed.size()))) {
+    const auto halves = std::bit_cast<std::array<uint64_t, 2>>(flow.dst);
+    names.push_back(
+        {naming_tag, {halves[0], halves[1], tags_of({.flow = flow_tag(flow), .server = server_tag(flow)})}});
+  }
+  listed.insert(listed.begin(), names.begin(), names.end());
+}
+
+std::map<uint32_t, Address> groups_named_in(const Header& header) {
+  std::map<uint32_t, Address> groups;
+  for (const auto& [tag, words] : header.memberships) {
+    if (tag == naming_tag)
+      groups[static_cast<uint32_t>(words[2])] = std::bit_cast<Address>(std::array{words[0], words[1]});
+  }
+  return groups;
+}
+
 void name_audiences(Batch& batch, const config::Network& network) {
   for (const EncodedSlice& slice : batch.slices) {
     if (is_multicast(slice))

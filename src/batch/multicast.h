@@ -2,6 +2,8 @@
 // it is a record like any other, so shards and the matcher know nothing of receivers (journal/multicast.md).
 #pragma once
 
+#include <map>
+
 #include "batch/batch.h"
 
 namespace sojourn::batch {
@@ -19,6 +21,18 @@ inline constexpr Nanos time_to_leave = 5500ms;
 inline constexpr uint32_t hop_limit_bits = 0xff;
 /// A lower hop limit replaces one that has not been seen for this long.
 inline constexpr Nanos life_of_a_hop_limit = 1s;
+
+/// For what one host sends to a group. It is stored too.
+[[nodiscard]] uint32_t sender_tag(const Address& group, const Address& host);
+
+/// A witness has only hashes of its flow, but a verdict needs its group to know who was owed it. So an entry with this
+/// tag holds no ages, but a group's address and those hashes. A release that knows no such entry passes over it.
+inline constexpr uint32_t naming_tag = 0xff;
+/// Puts such entries before the header's others, for as many of the flows as there is room.
+void name_groups(Header& header, std::span<const FlowKey> flows);
+/// By tags_of() their flows.
+[[nodiscard]] std::map<uint32_t, Address> groups_named_in(const Header& header);
+[[nodiscard]] inline uint32_t tags_of(const Witness& witness) { return uint32_t{witness.server} << 16 | witness.flow; }
 
 /// Lists in the header the paths that each multicast slice is for.
 void name_audiences(Batch& batch, const config::Network& network);

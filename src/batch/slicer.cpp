@@ -10,6 +10,7 @@
 #include "batch/flow_numbers.h"
 #include "batch/hub_traces.h"
 #include "batch/list_coder.h"
+#include "batch/multicast.h"
 #include "batch/reassembly.h"
 #include "batch/reminders.h"
 #include "batch/shedding.h"
@@ -18,6 +19,7 @@
 #include "batch/tunnels.h"
 #include "batch/wire.h"
 #include "batch/witnesses.h"
+#include "config/routes.h"
 #include "packet/numbers.h"
 
 namespace sojourn::batch {
@@ -204,6 +206,25 @@ struct Slicer::State {
                                                  packet::is_icmp(sample.flow), packet::is_tunnel(sample.flow)});
     }
     choose_witnesses(drafts, budget_bytes / evidence_share / witness_bytes);
+  }
+
+  /// Of the witnesses that were chosen.
+  void name_witnesses_groups(std::span<const packet::Sample> unsampled, Header& header, size_t budget_bytes) const {
+    constexpr size_t name_bytes = 24;
+    std::map<uint32_t, FlowKey> unnamed;
+    for (const packet::Sample& sample : unsampled) {
+      if (config::is_multicast({sample.flow.dst, 128}))
+        unnamed.emplace(tags_of({.flow = flow_tag(sample.flow), .server = server_tag(sample.flow)}), sample.flow);
+    }
+    std::vector<FlowKey> flows;
+    for (const Draft& draft : drafts) {
+      if (unnamed.empty()) break;
+      for (const Witness& witness : draft.slice.evidence.witnesses) {
+        if (const auto found = unnamed.extract(tags_of(witness))) flows.push_back(found.mapped());
+      }
+    }
+    flows.resize(std::min(flows.size(), budget_bytes / evidence_share / name_bytes));
+    name_groups(header, flows);
   }
 
   /// The directions with the fewest places come first, so that a scan does not crowd out the rest.
@@ -394,6 +415,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (is_auto) state.open_drafts_for_rates();
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
+  if (state.network && !state.network->multicast.empty())
+    state.name_witnesses_groups(sidelights.unsampled, header, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   if (!is_auto || state.choice->rates.empty())
     state.add_sizes(records, header.clock, wire_budget_bytes / evidence_share);

@@ -56,7 +56,7 @@ Admission::Admission(const SamplerSettings& settings)
       rates_(*network_, settings.collectors, sites_),
       home_(std::ranges::find(network_->sites, settings.site, &config::Site::id) - network_->sites.begin()),
       quick_lanes_(sites_, home_),
-      blind_spots_(sites_, home_, *network_, settings.feeds),
+      blind_spots_(sites_, declared_, home_, *network_, settings.feeds),
       hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
       checked_udp_bytes_(settings.hashed_transport_bytes > most_hashed_bytes ? settings.hashed_transport_bytes
                                                                              : UINT16_MAX) {}
@@ -88,7 +88,7 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (!rate && is_in_transit) return skip(counts_.off_lane);
   if (!rate || !is_reported(route)) {
     refuse_off_lane(frame, carrier, route, out);
-    return rate && can_hash(packet) && !is_housekeeping(carrier) ? trace(frame, packet, route) : Fate::skipped;
+    return rate && can_hash(packet) && !is_housekeeping(carrier, route) ? trace(frame, packet, route) : Fate::skipped;
   }
   const bool is_the_hosts =
       !layers_.is_tunnel() && blind_spots_.may_bypass_mirror(frame) && blind_spots_.is_the_hosts(frame, packet);
@@ -224,7 +224,7 @@ void Admission::describe(const Sighting& sighting, Trace& trace) const {
 }
 
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) {
-  if ((!route.is_outside() && !is_local(route)) || is_housekeeping(packet)) return;
+  if ((!route.is_outside() && !is_local(route)) || is_housekeeping(packet, route)) return;
   const FlowKey flow = packet.flow();
   if (is_local(route)) {
     if (flow.dst_port != 0) unanswered_locals_->note(between_hosts(flow), stamp, {stamp, one_way_end(flow), true});

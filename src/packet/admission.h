@@ -40,12 +40,6 @@ struct Sighting {
   return packet.length - std::min<uint32_t>((packet.transport[12] >> 4) * 4, packet.length);
 }
 
-/// Multicast that can be no lane's packet in disguise: it stays within a site, or only joins and leaves.
-[[nodiscard, gnu::always_inline]] inline bool is_housekeeping(const IpPacket& packet) {
-  return packet.is_multicast() &&
-         (!may_leave_the_site(packet.dst, packet.ipv6) || is_about_membership(IpPacket(packet)));
-}
-
 /// A traced frame is hashed too, but is on no lane.
 enum class Fate : uint8_t { skipped, hashed, traced, unusual };
 
@@ -86,7 +80,7 @@ class Admission {
     if (route.is_outside() || is_local(route) || reaches_any_port(frame)) on_outside(route);
     note_unreported(carrier, route, frame.stamp, out);
     ++counts_.off_lane;
-    return is_housekeeping(carrier) ? Fate::skipped : trace(frame, innermost, route);
+    return is_housekeeping(carrier, route) ? Fate::skipped : trace(frame, innermost, route);
   }
 
   /// For any frame, with nothing counted.
@@ -201,6 +195,13 @@ class Admission {
 
   [[nodiscard]] bool can_hash(const IpPacket& packet) const {
     return packet.fragment != Fragment::later && packet.held >= std::min(packet.length, hashed_limit_);
+  }
+  /// Multicast that can be no lane's packet in disguise: it stays within a site, or only joins and leaves.
+  [[nodiscard, gnu::always_inline]] bool is_housekeeping(const IpPacket& packet, Route route) const {
+    const bool is_from_afar = route.src != home_ && route.src != SiteTable::no_site;
+    return packet.is_multicast() &&
+           (is_about_membership(IpPacket(packet)) ||
+            !(may_leave_the_site(packet.dst, packet.ipv6) || (is_from_afar && hop_limit_of(packet) > 1)));
   }
   [[nodiscard]] bool is_local(Route route) const { return route.src == home_ && route.dst == home_; }
   /// For a route that is no lane.

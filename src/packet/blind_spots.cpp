@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "packet/declared_ways.h"
 #include "packet/hollow.h"
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
@@ -119,9 +120,10 @@ bool has_partners(const config::Network& network, const config::Site& site) {
 
 }  // namespace
 
-BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network,
-                       const Feeds& feeds)
+BlindSpots::BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTable::Index home,
+                       const config::Network& network, const Feeds& feeds)
     : sites_(sites),
+      ways_(ways),
       home_(home),
       session_patience_(network.loss_wait / 2),
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
@@ -209,6 +211,13 @@ uint32_t trusted_bytes(const Frame& frame, const Layers& layers) {
   return std::max(held - check_sequence_bytes, fewest_hashed_bytes);
 }
 
+bool BlindSpots::is_measured(const IpPacket& packet) const {
+  const Route route = route_of(packet);
+  if (!packet.is_multicast() || route.src == home_ || route.is_lane_of(home_)) return route.is_lane_of(home_);
+  const SiteTable::Index owed_to = ways_.destination_of(packet, route.src);
+  return owed_to == home_ || ways_.receives(owed_to);
+}
+
 bool BlindSpots::may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out) {
   const Obstacle obstacle = layers.obstacle();
   // A packet that plainly stays in its site accounts for the frame. Any other may be a lane's, rewritten or encrypted.
@@ -219,7 +228,7 @@ bool BlindSpots::may_hide_packet(const Frame& frame, const Layers& layers, Sampl
                                    const bool is_local =
                                        packet.is_multicast() || (route.src == home_ && route.dst == home_);
                                    stays_local = stays_local.value_or(true) && is_local;
-                                   return route.is_lane_of(home_);
+                                   return is_measured(packet);
                                  });
   if (!shows_lane && (!obstacle.may_conceal || stays_local.value_or(false))) return false;
   warn_of(obstacle, frame.stamp, out);
@@ -229,7 +238,7 @@ bool BlindSpots::may_hide_packet(const Frame& frame, const Layers& layers, Sampl
 bool BlindSpots::is_unknown_tunnel(const Layers& layers, Nanos stamp, Sampled& out) {
   if (layers.end() == Found::unknown) return false;  // may_hide_packet() names it better.
   const IpPacket& packet = layers.innermost();
-  if (!carries(packet, [&](const IpPacket& inner) { return route_of(inner).is_lane_of(home_); })) return false;
+  if (!carries(packet, [&](const IpPacket& inner) { return is_measured(inner); })) return false;
   // A tap that is given the lanes' packets only in such quotes is blind all the same.
   if (is_flow_export(packet) && (mirrors_->feed.others > 0 || mirrors_->feed.lead != 0)) return false;
   warn_of(as_obstacle(packet), stamp, out);

@@ -28,6 +28,8 @@ namespace sojourn::packet {
 /// False if a whole packet with this payload is no tunnel. It costs far less than BlindSpots::is_unknown_tunnel().
 [[nodiscard]] bool may_end_with_packet(Rest payload);
 
+class DeclaredWays;
+
 /// In which kinds of mirror a packet came.
 struct Mirrored {
   bool outermost = false;
@@ -37,8 +39,9 @@ struct Mirrored {
 /// For one tap. Its methods append to the warnings of `out`.
 class BlindSpots {
  public:
-  /// `sites` must outlive it.
-  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, const Feeds& feeds);
+  /// `sites` and `ways` must outlive it.
+  BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTable::Index home, const config::Network& network,
+             const Feeds& feeds);
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -180,6 +183,8 @@ class BlindSpots {
   [[nodiscard]] Route route_of(const IpPacket& packet) const {
     return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
   }
+  /// It is on one of the site's lanes, or of a group that the site is owed.
+  [[nodiscard]] bool is_measured(const IpPacket& packet) const;
   void note_drops(const NumberGaps::Gap& gap, Sampled& out);
   void note_overdue_gaps(Nanos stamp, Sampled& out);
   [[nodiscard]] bool brings_lanes(const Session& session) const;
@@ -197,6 +202,7 @@ class BlindSpots {
   void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);
 
   const SiteTable& sites_;
+  const DeclaredWays& ways_;
   SiteTable::Index home_;
   Nanos session_patience_;
   bool may_have_partner_;

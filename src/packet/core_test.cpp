@@ -153,9 +153,10 @@ TEST(Trace, IsLeftByJustThePacketsThatALaneWouldKeep) {
     };
     const Sampled on_lane = between(ipv4);
     EXPECT_TRUE(on_lane.traces.empty());
-    EXPECT_TRUE(between({.dst = "239.1.1.1"}).traces.empty());
+    EXPECT_TRUE(between({"10.2.0.1", "224.0.0.251"}).traces.empty());
     for (const auto& [hosts, kind, spared_port] : {std::tuple<Ip, OffLane, int>{public_nat, OffLane::outside, port},
                                                    {{.dst = "203.0.113.2"}, OffLane::outside, 5000},
+                                                   {{.dst = "239.1.1.1"}, OffLane::outside, 5000},
                                                    {{"10.2.0.1", "203.0.113.2"}, OffLane::leaving, 5000},
                                                    {{.src = "10.2.0.9"}, OffLane::local, port},
                                                    {{.dst = "10.3.0.1"}, OffLane::transit, port}}) {

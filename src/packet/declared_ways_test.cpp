@@ -92,10 +92,11 @@ TEST(Membership, ReadsEachProtocolsJoinsAndLeaves) {
   };
   for (size_t index = 0; const auto& [packet, kind] : cases) {
     const Sampled sampled = seen_at("b", packet);
-    ASSERT_EQ(std::ranges::count_if(sampled.group_signs, [](const GroupSign& one) { return !one.source; }), 1) << index;
-    ASSERT_FALSE(sampled.group_signs[0].source) << index;
-    EXPECT_EQ(sampled.group_signs[0].kind, kind) << index;
-    EXPECT_THAT(format_address(sampled.group_signs[0].group), AnyOf("239.1.1.1", "ff3e::7"));
+    const auto is_of_the_group = [](const GroupSign& one) { return !one.source && !one.sender; };
+    ASSERT_EQ(std::ranges::count_if(sampled.group_signs, is_of_the_group), 1) << index;
+    const GroupSign& sign = *std::ranges::find_if(sampled.group_signs, is_of_the_group);
+    EXPECT_EQ(sign.kind, kind) << index;
+    EXPECT_THAT(format_address(sign.group), AnyOf("239.1.1.1", "ff3e::7"));
     EXPECT_THAT(sampled.samples, IsEmpty()) << "a message is not the group's traffic";
     ++index;
   }

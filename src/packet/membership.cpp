@@ -46,6 +46,8 @@ class MessageReader {
       in_.raw(4);
       note_if_read(address(), type == mld1_report);
     }
+    // The senders that a message refuses must be known before its join for all the others.
+    std::ranges::stable_partition(signs_, [](const GroupSign& sign) { return sign.sender.has_value(); });
     return std::move(signs_);
   }
 
@@ -63,8 +65,10 @@ class MessageReader {
       const bool includes = type == is_include || type == to_include;
       if (includes && sources == 0) note_if_read(group, false);
       for (size_t source = 0; source < sources && !in_.failed(); ++source) {
-        const SiteTable::Index site = site_of(address());
-        if (site != home_ && (includes || type == allow || type == block)) note_source(group, site, type != block);
+        const Address host = address();
+        if (includes || type == allow || type == block) note_source(group, host, type != block);
+        if ((type == is_exclude || type == to_exclude) && !in_.failed())
+          note({.group = group, .sender = host, .is_restated = type == is_exclude}, false);
       }
       in_.raw(4 * extra_words);
     }
@@ -83,11 +87,10 @@ class MessageReader {
       const size_t prunes = number();
       for (size_t source = 0; source < joins + prunes && !in_.failed(); ++source) {
         const auto [host, flags] = encoded_address(2);
-        const SiteTable::Index site = site_of(host);
         if ((flags & any_source) != 0) {
           note_all_sources(group, source < joins);
-        } else if (site != home_) {
-          note_source(group, site, source < joins, (flags & shared_tree) != 0);
+        } else {
+          note_source(group, host, source < joins, (flags & shared_tree) != 0);
         }
       }
     }
@@ -131,17 +134,22 @@ class MessageReader {
     note({.group = group, .source = 0}, is_wanted);
   }
 
-  void note_source(const Address& group, SiteTable::Index site, bool is_wanted, bool is_for_shared_tree = false) {
+  void note_source(const Address& group, const Address& host, bool is_wanted, bool is_for_shared_tree = false) {
+    const SiteTable::Index site = site_of(host);
+    if (site == home_) return;
     note({.group = group}, is_wanted);
+    if (site == SiteTable::no_site) return;
+    note({.group = group, .is_for_shared_tree = is_for_shared_tree, .sender = host}, is_wanted);
     // Such a join only takes back a prune, and must not shield the source from the next.
-    if (site != SiteTable::no_site && !(is_wanted && is_for_shared_tree))
+    if (!(is_wanted && is_for_shared_tree))
       note({.group = group, .source = ways_.id_of(site), .is_for_shared_tree = is_for_shared_tree}, is_wanted);
   }
 
   /// A host that changes source, or a router that changes tree, joins and leaves in one message, and wants the group.
   void note(const GroupSign& leave, bool is_wanted) {
-    auto sign = std::ranges::find_if(
-        signs_, [&](const GroupSign& one) { return one.group == leave.group && one.source == leave.source; });
+    auto sign = std::ranges::find_if(signs_, [&](const GroupSign& one) {
+      return one.group == leave.group && one.source == leave.source && one.sender == leave.sender;
+    });
     if (sign == signs_.end()) sign = signs_.insert(sign, leave);
     sign->stamp = stamp_;
     sign->is_for_shared_tree &= leave.is_for_shared_tree;
@@ -175,7 +183,8 @@ void GroupWatch::note_message(IpPacket packet, Nanos stamp, std::vector<GroupSig
     const auto is_for_spokes = [&] {
       return is_pim && sign.kind == GroupSign::joined && ways_.serves_receivers(table);
     };
-    if (sign.source ? ways_.carries(table) : ways_.receives(table) && !is_for_spokes()) out.push_back(sign);
+    if (sign.source ? ways_.carries(table) : ways_.receives(table) && (sign.sender || !is_for_spokes()))
+      out.push_back(sign);
   }
 }
 
@@ -185,14 +194,19 @@ void GroupWatch::note_arrival(IpPacket packet, Nanos stamp, std::vector<GroupSig
   last_arrivals_.resize(places);
   const SiteTable::Index site = sites_.find(packet.src, packet.ipv6);
   const config::SiteId source = site != SiteTable::no_site ? ways_.id_of(site) : 0;
-  const GroupSign sign{stamp, packet.flow().dst, GroupSign::arrived, source, hop_limit_of(packet)};
-  GroupSign& last = last_arrivals_[(hash_value(FlowKey{.dst = sign.group}) + source + sign.hop_limit) % places];
+  const FlowKey flow = packet.flow();
+  const GroupSign sign{stamp, flow.dst, GroupSign::arrived, source, hop_limit_of(packet)};
+  GroupSign& last = last_arrivals_[(hash_value(FlowKey{.src = flow.src, .dst = flow.dst}) + sign.hop_limit) % places];
   // A stamp that runs backwards wraps round, and so is due too.
   const uint64_t since = static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(last.stamp.count());
-  if (last.group == sign.group && last.source == source && last.hop_limit == sign.hop_limit && since < gap.count())
+  if (last.group == sign.group && last.sender == flow.src && last.hop_limit == sign.hop_limit && since < gap.count())
     return;
   last = sign;
-  if (ways_.receives(ways_.table_of(sign.group))) out.push_back({stamp, sign.group, GroupSign::arrived});
+  last.sender = flow.src;
+  if (ways_.receives(ways_.table_of(sign.group))) {
+    out.push_back({stamp, sign.group, GroupSign::arrived});
+    out.push_back({.stamp = stamp, .group = sign.group, .kind = GroupSign::arrived, .sender = flow.src});
+  }
   if (source != 0) out.push_back(sign);
 }
 

@@ -16,7 +16,7 @@ class GroupWatch {
 
   /// For any packet. It reads as much of a message as the capture holds.
   void note_message(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out) const;
-  /// For a packet of such a group. Each source site and hop limit gives about ten signs a second.
+  /// For a packet of such a group. Each sender and hop limit gives about ten signs a second.
   void note_arrival(IpPacket packet, Nanos stamp, std::vector<GroupSign>& out);
 
  private:

@@ -150,6 +150,9 @@ struct GroupSign {
   std::optional<config::SiteId> source;
   uint8_t hop_limit = 0;            ///< Of such an arrival.
   bool is_for_shared_tree = false;  ///< Such a leave does not undo a join that named the source.
+  /// Set if it is instead a sign of whether the site wants what this one host sends to the group.
+  std::optional<Address> sender;
+  bool is_restated = false;  ///< A host answers a query. That does not undo another's join.
 };
 
 struct Sampled {

@@ -85,10 +85,16 @@ class Graph(World):
         for tap in taps:
             self.taps[tap].hear(T0 + round(second * S), plain(message))
 
-    def hosts_leave(self, second, site, group=GROUP):
-        body = bytes.fromhex("22000000 00000001 03000000") + socket.inet_aton(group)
+    def hosts_report(self, second, site, kind, sources, group=GROUP):
+        """An IGMPv3 record of that kind, which names a host at each of those sites."""
+        body = bytes.fromhex("22000000 00000001") + struct.pack("!BxH", kind, len(sources))
+        body += b"".join(map(socket.inet_aton, [group, *map(self.host, sources)]))
+        message = Packet(self.host(site), "224.0.0.22", 2, payload=body, ttl=1)
         for tap in self.edge(site):
-            self.taps[tap].hear(T0 + second * S, plain(Packet(self.host(site), "224.0.0.22", 2, payload=body, ttl=1)))
+            self.taps[tap].hear(T0 + round(second * S), plain(message))
+
+    def hosts_leave(self, second, site, group=GROUP):
+        self.hosts_report(second, site, 3, [], group)
 
     def analyze(self):
         """The path rows, and the warnings."""

@@ -219,23 +219,41 @@ def test_a_group_that_arrives_in_a_wrapping_is_not_lost(wrapping, ends):
     assert counts(rows, "sent")["wan", "a-red"] > 1500 and counts(rows, "lost") == {}
 
 
-@pytest.mark.parametrize(
-    "names",
-    [
-        ("192.0.2.9", GROUP),
-        ("10.2.9.9", GROUP),
-        ("10.3.9.9", GROUP),
-        ("10.1.0.9", "239.255.255.7"),
-        ("10.1.0.9", "10.2.0.77"),
-    ],
-)
-def test_a_group_that_arrives_under_other_addresses_is_not_lost(names):
+def check_a_group_that_arrives_as(names):
     graph = graph_of("a-red b-red c-red", "bc")
     graph.taps["b-red"].rewrite = lambda p: replace(p, src=names[0], dst=names[1]) if p.dst == GROUP else p
     send(graph, "a-red b-red, a-red c-red", "", until=0)
     send(graph, "a-red b-red", "", graph.host("b"), until=0)
     rows = [row for row in graph.analyze()[0] if row["src_site"] == "a"]
     assert counts(rows, "sent")["wan", "a-red"] > 1500 and counts(rows, "lost") == {}
+
+
+@pytest.mark.parametrize("names", [("192.0.2.9", GROUP), ("10.1.0.9", "239.255.255.7"), ("10.1.0.9", "10.2.0.77")])
+def test_a_group_that_arrives_under_other_addresses_is_not_lost(names):
+    check_a_group_that_arrives_as(names)
+
+
+IS_IN, IS_EX, TO_EX, ALLOW, BLOCK = 1, 2, 4, 5, 6
+
+
+@pytest.mark.parametrize(
+    "reports, is_wanted",
+    [
+        ([(9, BLOCK, "a"), (12, IS_IN, "c")], False),
+        ([(9, TO_EX, "a"), (12, IS_EX, "a")], False),
+        ([(1, BLOCK, "a"), (2, ALLOW, "a")], True),
+        ([(7, TO_EX, "a"), (7.5, IS_EX, ""), (12, IS_EX, "a")], True),
+        ([(1, TO_EX, "a"), (12, IS_EX, "a")], True),
+    ],
+    ids=["blocked", "excluded", "allowed-again", "another-host-wants-it", "it-never-stopped"],
+)
+def test_one_of_a_groups_senders_is_lost_only_if_it_is_wanted(reports, is_wanted):
+    graph = graph_of("a-red c-red b-red b-edge")
+    stopped = send(graph, "a-red b-red b-edge", "a-red", until=99)
+    graph.flow("c", GROUP, 30, lambda _: [["c-red", "b-red", "b-edge"]])
+    for second, kind, sources in reports:
+        graph.hosts_report(second, "b", kind, sources)
+    assert counts(graph.analyze()[0], "lost" if is_wanted else "left_group")["wan", "a-red"] == stopped
 
 
 def test_an_unlisted_group_hides_no_outage():

@@ -90,7 +90,16 @@ void StepBook::arrive(Packet& packet, const Visit& from, const Visit& to, bool i
   packet.to = only(to.node());
   packet.probes = to.nodes;
   packet.duplicates += to.extra_copies;
-  if (is_slow(from, to)) packet.fate = Fate::borderline;
+  if (is_slow(from, to)) {
+    packet.fate = Fate::borderline;
+  } else if (from.role == Role::goes && from.extra_copies > to.extra_copies && is_single(from.nodes) &&
+             is_multicast(route_, packet.group->flow) && has_other_receivers(route_, packet.group->flow)) {
+    const bool is_at_a_hub = route_.on_the_way.contains(from.node());
+    if (fan_out_.may_explain(window_, is_at_a_hub ? *route_.through : *route_.track,
+                             is_at_a_hub ? passing_stage : route_.departure_stage(), from.node(),
+                             1 + from.extra_copies))
+      packet.arrival = nullptr;
+  }
 }
 
 /// False if the window ends too soon.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/fate/patience.h"
+#include "match/fate/twins/onward.h"
 #include "match/legs/steps.h"
 
 namespace sojourn::match {
@@ -58,6 +59,7 @@ class StepBook {
   Patience patience_{window_};
   std::vector<Missing> missing_;
   std::optional<NodeSet> suspected_;
+  FanOut fan_out_;
   std::optional<NodeSet> noticed_;
 };
 

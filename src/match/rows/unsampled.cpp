@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <bit>
 
+#include "match/circuits.h"
 #include "match/input/own_traffic.h"
 #include "match/rows/moves.h"
 #include "match/rows/tally.h"
+#include "match/rows/unowed.h"
 
 namespace sojourn::match {
 namespace {
@@ -83,6 +85,14 @@ NodeSet expected_exits(const Window& window, Node entry) {
   return exits == 0 || route.taps[entry].probe->carrier.empty() ? route.stages[window.to] : exits;
 }
 
+/// Where packets go over several carriers at once, those that can see the entry's own copy. A hub may change its
+/// carrier.
+NodeSet own_exits(const Window& window, Node entry) {
+  const NodeSet reach = reach_of(window.route, entry) & window.route.stages[window.to];
+  const NodeSet named = reach & expected_exits(window, entry);
+  return window.route.on_the_way == 0 && named != 0 ? named : reach;
+}
+
 /// A tap that sees nothing at all, as when its circuit is down, still shows that nothing came.
 bool counted_all(const Window& window, NodeSet exits, SlotRange slot) {
   bool counted = std::ranges::none_of(window.blindness(window.to, slot), [&](const Blindness& span) {
@@ -99,7 +109,11 @@ bool counted_all(const Window& window, NodeSet exits, SlotRange slot) {
 class Search {
  public:
   Search(Window& window, Node entry, const Entered& entered)
-      : window_(window), entered_(entered), exits_(expected_exits(window, entry)), missing_(entered.listed) {}
+      : window_(window),
+        entry_(entry),
+        entered_(entered),
+        exits_(expected_exits(window, entry)),
+        missing_(entered.listed) {}
 
   Unsampled run() {
     const Route& route = window_.route;
@@ -116,7 +130,25 @@ class Search {
                      !DisputedOwnTraffic(route, route.stages[window_.from], window_.own_slots, exits_, slot).any();
       for (const Block& arrivals : route.track->blocks(window_.to, slot)) read(arrivals);
     }
-    return conclusion();
+    const Unsampled found = conclusion();
+    // With no sample, nothing tells a copy that was lost from a frame that the other carrier's tap saw too.
+    return found.vanished > 0 && !came_otherwise_.empty() ? Unsampled{.untold = true} : found;
+  }
+
+  /// After run(): the same packets, less the missing ones that were not owed, and a like share of the unlisted.
+  [[nodiscard]] Entered without(Unowed& unowed) const {
+    Entered rest = entered_;
+    for (const Block& block : window_.route.track->blocks(window_.from, window_.own_slots)) {
+      if (block.node != entry_) continue;
+      for (const batch::Witness& witness : block.evidence.witnesses) {
+        const auto other = came_otherwise_.find(witness.id);
+        if (std::ranges::binary_search(missing_, witness.id) &&
+            unowed.has(block, witness, other != came_otherwise_.end() ? other->second : 0))
+          std::erase(rest.listed, witness.id);
+      }
+    }
+    if (!entered_.listed.empty()) rest.unsampled = entered_.unsampled * rest.listed.size() / entered_.listed.size();
+    return rest;
   }
 
  private:
@@ -132,9 +164,21 @@ class Search {
                         watched + unsampled);
   }
 
+  [[nodiscard]] bool is_anothers_copy(uint32_t id, Node exit) const {
+    if (own_exits_.contains(exit)) return false;
+    bool found = false;
+    for_each_node(listers_of(window_, id), [&](Node other) { found |= own_exits(window_, other).contains(exit); });
+    return found;
+  }
+
   void read(const Block& arrivals) {
     const batch::Evidence& evidence = arrivals.evidence;
-    std::erase_if(missing_, [&](uint32_t id) { return lists(evidence, id); });
+    std::erase_if(missing_, [&](uint32_t id) {
+      if (!lists(evidence, id)) return false;
+      if (!is_anothers_copy(id, arrivals.node)) return true;
+      came_otherwise_[id] |= only(arrivals.node);
+      return false;
+    });
     if (arrivals.groups.empty() && evidence.traffic == batch::Traffic()) return;
     is_quiet_ = false;
     if ((exits_ & only(arrivals.node)) == 0) return;
@@ -194,8 +238,11 @@ class Search {
   }
 
   Window& window_;
+  Node entry_;
   const Entered& entered_;
   NodeSet exits_;
+  NodeSet own_exits_ = window_.segment == Segment::wan ? own_exits(window_, entry_) : ~NodeSet{0};
+  std::map<uint32_t, NodeSet> came_otherwise_;  ///< By id: where another carrier's copy arrived.
   std::vector<uint32_t> missing_;
   bool is_quiet_ = true;  ///< No packet at all reached the far stage.
   // Of the exits:
@@ -217,9 +264,15 @@ bool may_be_uncounted(const Window& window, Node entry) {
          });
 }
 
-Unsampled follow_at(Window& window, Node node, const Followed& followed) {
+Unsampled follow_at(Window& window, Node node, const Followed& followed, std::optional<Unowed>& unowed) {
   Entered entered = samples_of(node, followed);
   if (entered.path.got_through() || !add_unsampled(window, node, followed.shedding, entered)) return {};
+  if (entered.unsampled > 0) {
+    Search search(window, node, entered);
+    const Unsampled found = search.run();
+    if ((found.vanished == 0 && !found.untold) || window.route.network->multicast.empty()) return found;
+    entered = search.without(unowed ? *unowed : unowed.emplace(window));
+  }
   if (entered.unsampled > 0) return Search(window, node, entered).run();
   if (entered.kept.sent == 0) return {.untold = may_be_uncounted(window, node)};
   if (entered.kept.got_through()) return {.passed = true};
@@ -250,12 +303,16 @@ void Unsampled::add_to(Entry& entry, bool has_row) const {
   entry.deserted = deserted;
   entry.relieves = relieves;
   entry.rowless = !has_row;
+  if (is_mixed) entry.traffic.reset();
 }
 
 UnsampledByNode follow_unsampled(Window& window, const Followed& followed) {
   UnsampledByNode all;
   const NodeSet near = window.route.stages[window.from];
-  for_each_node(near, [&](Node node) { all[node] = follow_at(window, node, followed); });
+  std::optional<Unowed> unowed;
+  for_each_node(near, [&](Node node) { all[node] = follow_at(window, node, followed, unowed); });
+  for_each_node(near & (followed.onward.mixed() | (unowed ? unowed->mixed() : 0)),
+                [&](Node node) { all[node].is_mixed = true; });
   if (window.segment == Segment::wan) note_moves(window, {*window.route.track, window.from, near}, all);
   return window.lacking() == 0 ? all : UnsampledByNode();
 }

@@ -19,6 +19,7 @@ struct Unsampled {
   bool untold = false;
   bool deserted = false;
   bool relieves = false;
+  bool is_mixed = false;  ///< The probe counted copies for other receivers too, so its entry has no `traffic`.
 
   /// Whether it needs an entry even if the probe has no row.
   [[nodiscard]] bool shows_anything() const { return vanished > 0 || passed || untold || deserted; }

@@ -107,8 +107,12 @@ GroupWays::Choice GroupWays::choose(const Takers& takers, Time sent) const {
   };
   const NodeSet stay = taps_where(by_tap, takers.took, [&](const Signs& own) { return !own.had_left(sent, slack); });
   const NodeSet wanted = taps_where(by_tap, takers.took, [&](const Signs& own) { return own.was_wanted(sent, slack); });
+  Time first = INT64_MAX;
+  for (const auto& [tap, own] : by_tap) first = std::min(first, own.first_arrival());
   const NodeSet due = taps_where(by_tap, ways_in(stay), [&](const Signs& own) {
-    return (!own.arrivals.empty() && std::ranges::min(own.arrivals) <= sent) || own.had_joined(sent, slack);
+    // A group that begins does so on all its ways at once.
+    const bool had_it_at_once = !own.arrivals.empty() && own.joins.empty() && own.first_arrival() - first < slot_time;
+    return own.first_arrival() <= sent || had_it_at_once || own.had_joined(sent, slack);
   });
   const NodeSet doubtful = ways_in(stay | wanted) & (wanted | takers.listed_late) & ~due;
   for (const NodeSet taps : {due, doubtful, ways_in(stay)}) {

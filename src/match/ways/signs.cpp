@@ -42,6 +42,8 @@ uint32_t add_signs(const Window& window, Node tap, const auto& is_wanted, Signs&
 
 Time Signs::last_arrival() const { return latest(arrivals); }
 
+Time Signs::first_arrival() const { return arrivals.empty() ? INT64_MAX : std::ranges::min(arrivals); }
+
 Time Signs::last_wanted() const { return std::max(latest(joins), latest(arrivals)); }
 
 bool Signs::had_left(Time sent, Time slack) const {
@@ -105,6 +107,13 @@ Signs signs_of_channel(const Window& window, const Address& group, config::SiteI
   return signs;
 }
 
+Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap) {
+  Signs signs;
+  add_signs(
+      window, tap, [own = batch::sender_tag(flow.dst, flow.src)](uint32_t tag, Slot) { return tag == own; }, signs);
+  return signs;
+}
+
 bool lists_every_channel(const Window& window, Node tap, SlotRange slots) {
   const std::span<const Held> batches = window.route.taps[tap].holdings->batches(slots);
   if (batches.empty()) return false;
@@ -113,7 +122,8 @@ bool lists_every_channel(const Window& window, Node tap, SlotRange slots) {
   const auto is_that_one = [&](const batch::Membership& entry) {
     return ((entry.group ^ first.back().group) & ~batch::hop_limit_bits) == 0;
   };
-  return first.empty() || std::ranges::any_of(batches.subspan(1), [&](const Held& held) {
+  return first.empty() || first.back().group == batch::naming_tag ||
+         std::ranges::any_of(batches.subspan(1), [&](const Held& held) {
            return std::ranges::any_of(held.header->memberships, is_that_one);
          });
 }

@@ -20,6 +20,8 @@ struct Signs {
   /// 0 for never.
   [[nodiscard]] Time last_arrival() const;
   [[nodiscard]] Time last_wanted() const;
+  /// Of those that the window lists. INT64_MAX for never.
+  [[nodiscard]] Time first_arrival() const;
   /// Whether a leave applies to a packet that was sent then.
   [[nodiscard]] bool had_left(Time sent, Time slack) const;
   /// Whether a join does.
@@ -34,6 +36,9 @@ struct Signs {
 
 /// A channel is what one site sends to a group. Messages about all sources count for each.
 [[nodiscard]] Signs signs_of_channel(const Window& window, const Address& group, config::SiteId source, Node tap);
+
+/// Those of one host's packets to a group. A tap lists them only if it has seen that sender refused.
+[[nodiscard]] Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap);
 
 /// Channels take turns where a batch has no room for all. Unless this holds, one that has no sign may yet be wanted.
 [[nodiscard]] bool lists_every_channel(const Window& window, Node tap, SlotRange slots);

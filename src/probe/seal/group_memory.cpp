@@ -12,6 +12,8 @@ constexpr size_t budget_bytes_per_group = 16 * 12;
 constexpr size_t fewest_listed = 8;
 /// A few packets that were held up do not show that a group goes on.
 constexpr int most_stragglers = 2;
+/// A sender that is wanted again stays in the batches while some verdict may still read its leave.
+constexpr Nanos life_of_a_refusal = 30s;
 
 }  // namespace
 
@@ -69,13 +71,57 @@ void GroupMemory::note_channel(const GroupSign& sign, config::SiteId source) {
   }
 }
 
+void GroupMemory::note_sender(const GroupSign& sign, const Address& host) {
+  const std::pair key(sign.group, host);
+  if (sign.kind == GroupSign::arrived && !senders_.contains(key)) return;
+  if (senders_.size() > most_groups) senders_.clear();
+  const auto [found, is_new] = senders_.try_emplace(key);
+  Sender& sender = found->second;
+  const bool is_overruled = sign.is_restated || (sign.is_for_shared_tree && sender.is_joined_by_name);
+  if (sign.kind == GroupSign::left && !is_new && !sender.is_left() && is_overruled) return;
+  sender.note(sign);
+  if (sign.kind != GroupSign::arrived && !sign.is_for_shared_tree)
+    sender.is_joined_by_name = sign.kind == GroupSign::joined;
+}
+
+/// A join for any source is for each that the same message does not refuse. A leave ends the joins for each.
+void GroupMemory::note_all_senders(const GroupSign& sign) {
+  for (auto next = senders_.lower_bound({sign.group, {}}); next != senders_.end() && next->first.first == sign.group;) {
+    Sender& sender = next->second;
+    if (sign.kind == GroupSign::joined && sender.is_left() && sender.last[GroupSign::left] != sign.stamp)
+      sender.note(sign);
+    next = sign.kind == GroupSign::left && !sender.is_left() ? senders_.erase(next) : std::next(next);
+  }
+}
+
+std::vector<batch::Membership> GroupMemory::refused_senders(Nanos end) const {
+  std::vector<batch::Membership> refused;
+  for (const auto& [key, sender] : senders_) {
+    if (!sender.last[GroupSign::left] ||
+        (!sender.is_left() && sender.last[GroupSign::joined] < end - life_of_a_refusal))
+      continue;
+    const auto group = groups_.find(batch::group_tag(key.first));
+    if (group == groups_.end() || !group->second.is_left() ||
+        group->second.last[GroupSign::left] > end - life_of_a_refusal)
+      refused.push_back(sender.as_of(end, batch::sender_tag(key.first, key.second)));
+  }
+  return refused;
+}
+
 void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
   const Nanos end = header.clock.start + header.clock.length;
   const auto signs = signs_.take_before(end);
   // A file that is read again has signs from before its first batch, and a join among them must stand.
   const Nanos begin = signs.empty() ? header.clock.start : std::min(header.clock.start, signs.front().stamp - 1ms);
   for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = begin;
-  for (const GroupSign& sign : signs) sign.source ? note_channel(sign, *sign.source) : note_group(sign);
+  for (const GroupSign& sign : signs) {
+    if (sign.sender) {
+      note_sender(sign, *sign.sender);
+    } else {
+      sign.source ? note_channel(sign, *sign.source) : note_group(sign);
+    }
+    if (sign.source == 0U) note_all_senders(sign);
+  }
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;
   for (const auto& [tag, group] : groups_) (group.is_left() ? listed : wanted).push_back(group.as_of(end, tag));
@@ -88,6 +134,9 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
   }
   // A batch ends in a channel if there is any, which lets a verdict tell whether it has heard of them all.
   const size_t kept_free = channels_.empty() ? 0 : 1;
+  const std::vector<batch::Membership> refused = refused_senders(end);
+  for (size_t left = std::min(refused.size(), (room - listed.size()) / 3); left > 0; --left)
+    listed.push_back(refused[senders_turn_++ % refused.size()]);
   for (size_t left = std::min(wanted.size(), room - kept_free - listed.size()); left > 0; --left)
     listed.push_back(wanted[turn_++ % wanted.size()]);
   for (size_t left = std::min(channels_.size(), room - listed.size()); left > 0; --left) {

@@ -21,7 +21,7 @@ class GroupMemory {
   [[nodiscard]] std::vector<packet::GroupSign>& signs() { return signs_.tail(); }
 
   /// Fills in the memberships as of the batch's end, in about a sixteenth of its budget. Groups that were left come
-  /// first, and the others take turns. So do the channels (batch::channel_tag), which come last.
+  /// first, and the others take turns. So do refused senders, and the channels (batch::channel_tag), which come last.
   void write(batch::Header& header, size_t budget_bytes);
 
  private:
@@ -38,6 +38,14 @@ class GroupMemory {
     Nanos hop_limit_seen{};
   };
 
+  /// One host that a message has named.
+  struct Sender : Group {
+    bool is_joined_by_name = false;
+  };
+
+  void note_sender(const packet::GroupSign& sign, const Address& host);
+  void note_all_senders(const packet::GroupSign& sign);
+  [[nodiscard]] std::vector<batch::Membership> refused_senders(Nanos end) const;
   void note_group(const packet::GroupSign& sign);
   void note_channel(const packet::GroupSign& sign, config::SiteId source);
 
@@ -47,6 +55,8 @@ class GroupMemory {
   size_t turn_ = 0;
   std::map<uint32_t, Channel> channels_;  // By tag.
   uint32_t last_channel_listed_ = 0;
+  std::map<std::pair<Address, Address>, Sender> senders_;  // By group and host.
+  size_t senders_turn_ = 0;
 };
 
 }  // namespace sojourn::probe

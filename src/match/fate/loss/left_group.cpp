@@ -5,6 +5,7 @@
 
 #include "batch/multicast.h"
 #include "config/routes.h"
+#include "match/fate/spells.h"
 #include "match/ways/chains.h"
 #include "match/ways/signs.h"
 
@@ -89,30 +90,113 @@ bool is_in_doubt(const Window& window, const Packet& packet) {
          packet.group->within(window.to, window.slots).empty();
 }
 
-/// When the source's hand-offs saw each group go out.
+/// When a segment's far stage saw each group, and each of its flows.
 class Exits {
  public:
   explicit Exits(const Window& window) {
     const Track& track = *window.route.track;
-    for (const Block& block : track.blocks(source_handoffs, window.slots)) {
+    for (const Block& block : track.blocks(window.to, window.slots)) {
       for (const Group* group : block.groups) {
         if (!is_multicast(window.route, group->flow)) continue;
-        for (const Sighting& seen : group->within(source_handoffs, {block.slot, block.slot + 1}))
-          times_[track.flow(group->flow).dst].insert(seen.at());
+        const FlowKey& flow = track.flow(group->flow);
+        for (const Sighting& seen : group->within(window.to, {block.slot, block.slot + 1})) {
+          for (const Address& sender : {flow.src, Address()}) times_[{flow.dst, sender}].insert(seen.at());
+        }
       }
     }
   }
 
   /// From the last one before that time to the next, if the window has both.
-  [[nodiscard]] std::optional<DelayRange> gap_around(const Address& group, Time time) {
-    const std::set<Time>& times = times_[group];
+  [[nodiscard]] std::optional<DelayRange> gap_around(Time time, const Address& group, const Address& sender = {}) {
+    const std::set<Time>& times = times_[{group, sender}];
     const auto next = times.upper_bound(time);
     if (next == times.begin() || next == times.end()) return std::nullopt;
     return DelayRange{*std::prev(next), *next};
   }
 
  private:
-  std::map<Address, std::set<Time>> times_;
+  std::map<std::pair<Address, Address>, std::set<Time>> times_;
+};
+
+/// What the taps of one of the receiver's stages say of one of a group's senders.
+class Refusal {
+ public:
+  Refusal(const Window& window, const FlowKey& flow, NodeSet taps) : slack_(window.slack) {
+    for_each_node(taps, [&](Node tap) {
+      signs_.emplace_back(signs_of_sender(window, flow, tap), signs_of_group(window, flow.dst, only(tap)));
+    });
+  }
+
+  /// Some tap has seen it refused, and so has each that wants the group.
+  [[nodiscard]] bool stands(Time sent) const {
+    bool any = false;
+    for (const auto& [sender, group] : signs_) {
+      const bool is_refused = sender.had_left(sent, slack_);
+      if (!is_refused && group.last_wanted() > 0 && !group.had_left(sent, slack_)) return false;
+      any |= is_refused;
+    }
+    return any;
+  }
+
+ private:
+  Time slack_;
+  std::vector<std::pair<Signs, Signs>> signs_;
+};
+
+class Leaves {
+ public:
+  explicit Leaves(Window& window) : window_(window), route_(window.route) {}
+
+  /// Why a missing packet of a group is not lost, and whose word that is.
+  std::optional<Blindness> excuse(FlowId flow, Time sent) {
+    if (at_source(window_.to) && goes_on_leaving(flow, sent)) return std::nullopt;
+    const bool has_stopped = !interest_at(flow, in_use_).arrives_after(sent);
+    std::optional<Reason> reason = interest_at(flow, in_use_).excuse(sent);
+    if (!reason && is_refused(flow, sent)) reason = Reason::left_group;
+    // A prune may be the very reason why a circuit is idle.
+    if (!reason && has_stopped)
+      reason = interest_at(flow, in_use_ | with_standbys(route_, destination_handoffs)).excuse(sent);
+    if (reason)
+      return Blindness{.reason = *reason, .nodes = route_.stages[std::max(window_.to, route_.arrival_stage())]};
+    // A leave reaches the source only through a hand-off.
+    return has_stopped ? absentee(window_, at_source(window_.to) ? route_.arrivals() : in_use_) : std::nullopt;
+  }
+
+ private:
+  const Interest& interest_at(FlowId flow, NodeSet taps) {
+    return interests_.try_emplace({route_.track->flow(flow).dst, taps}, window_, flow, taps).first->second;
+  }
+  Exits& exits() { return exits_ ? *exits_ : exits_.emplace(window_); }
+
+  /// A source that goes on sending the flow out was not told to stop. In a longer gap, one of the other receivers may
+  /// have been the last to leave, and one have joined.
+  bool goes_on_leaving(FlowId flow, Time sent) {
+    const FlowKey key = route_.track->flow(flow);
+    const Interest& interest = interest_at(flow, in_use_);
+    const std::optional<DelayRange> gap = exits().gap_around(sent, key.dst);
+    return gap && (!interest.excuse(sent) || !interest.joins_within(*gap)) && !is_refused(flow, sent) &&
+           (gap->most - gap->least <= in_micros(1s) || !has_other_receivers(route_, flow));
+  }
+
+  /// A router may go on taking what the hosts refuse.
+  bool is_refused(FlowId flow, Time sent) {
+    const FlowKey key = route_.track->flow(flow);
+    const auto stands_at = [&](Stage stage) {
+      return refusals_.try_emplace({key.dst, key.src, stage}, window_, key, route_.stages[stage])
+          .first->second.stands(sent);
+    };
+    if (!stands_at(destination_handoffs) && !stands_at(destination_edges)) return false;
+    const std::optional<DelayRange> gap = exits().gap_around(sent, key.dst, key.src);
+    return !gap || interest_at(flow, in_use_).joins_within(*gap);
+  }
+
+  Window& window_;
+  const Route& route_;
+  // Hosts leave at the edge, and routers at the hand-off.
+  NodeSet in_use_ = route_.stages[destination_handoffs] | route_.stages[destination_edges];
+  std::map<std::pair<Address, NodeSet>, Interest> interests_;
+  std::map<std::tuple<Address, Address, Stage>, Refusal> refusals_;
+  std::optional<Exits> exits_;
 };
 
 }  // namespace
@@ -137,40 +221,24 @@ void leave_out_plain_groups(const Window& window, const Ledger& ledger, std::vec
 }
 
 void excuse_left_groups(Window& window, std::span<Packet> packets) {
-  const Route& route = window.route;
-  if (route.network->multicast.empty()) return;
-  // Hosts leave at the edge, and routers at the hand-off.
-  const NodeSet in_use = route.stages[destination_handoffs] | route.stages[destination_edges];
-  std::map<std::pair<Address, NodeSet>, Interest> interests;
-  // A leave reaches the source only through a hand-off.
-  const NodeSet hearers = at_source(window.to) ? route.arrivals() : in_use;
-  std::optional<Exits> exits;
+  if (window.route.network->multicast.empty()) return;
+  Leaves leaves(window);
+  // Inside the source, a blind hand-off is the nearer reason.
+  const Spells blind(at_source(window.to) ? window.blindness(window.to, window.slots) : std::vector<Blindness>());
+  const auto is_declared = [](const Blindness& span) { return span.reason != Reason::tap_silent; };
   for (Packet& packet : packets) {
     const FlowId flow = packet.group->flow;
-    if ((packet.fate != Fate::missing && !is_in_doubt(window, packet)) || !is_multicast(route, flow)) continue;
-    const auto interest_at = [&](NodeSet taps) -> const Interest& {
-      return interests.try_emplace({route.track->flow(flow).dst, taps}, window, flow, taps).first->second;
-    };
+    if ((packet.fate != Fate::missing && !is_in_doubt(window, packet)) || !is_multicast(window.route, flow)) continue;
     const Time sent = packet.sent->at();
-    if (at_source(window.to)) {
-      if (!exits) exits.emplace(window);
-      // A source that goes on sending the group out was not told to stop. In a longer gap, one of the other receivers
-      // may have been the last to leave, and one have joined.
-      const std::optional<DelayRange> gap = exits->gap_around(route.track->flow(flow).dst, sent);
-      if (gap && (!interest_at(in_use).excuse(sent) || !interest_at(in_use).joins_within(*gap)) &&
-          (gap->most - gap->least <= in_micros(1s) || !has_other_receivers(route, flow)))
-        continue;
-    }
-    const bool has_stopped = !interest_at(in_use).arrives_after(sent);
-    std::optional<Reason> reason = interest_at(in_use).excuse(sent);
-    // A prune may be the very reason why a circuit is idle.
-    if (!reason && has_stopped) reason = interest_at(in_use | with_standbys(route, destination_handoffs)).excuse(sent);
-    if (reason) {
-      packet.give_up(*reason, route.stages[std::max(window.to, route.arrival_stage())]);
-    } else if (const std::optional<Blindness> absent = has_stopped ? absentee(window, hearers) : std::nullopt) {
-      packet.give_up(absent->reason, absent->nodes);
+    if (const std::optional<Blindness> excuse = leaves.excuse(flow, sent)) {
+      const Blindness* nearer = blind.find(sent, sent + window.loss_wait, is_declared);
+      nearer != nullptr ? packet.give_up(nearer->reason, nearer->nodes) : packet.give_up(excuse->reason, excuse->nodes);
     }
   }
+}
+
+std::function<bool(FlowId, Time)> test_of_leaves(Window& window) {
+  return [leaves = Leaves(window)](FlowId flow, Time sent) mutable { return leaves.excuse(flow, sent).has_value(); };
 }
 
 }  // namespace sojourn::match

@@ -1,6 +1,8 @@
 #include "match/fate/twins/onward.h"
 
+#include "config/routes.h"
 #include "match/fate/spells.h"
+#include "match/fate/twins/habits.h"
 #include "match/input/affinity.h"
 
 namespace sojourn::match {
@@ -14,6 +16,12 @@ NodeSet nodes_of(std::span<const Sighting> sightings) {
   NodeSet nodes = 0;
   for (const Sighting& seen : sightings) nodes |= only(seen.node);
   return nodes;
+}
+
+size_t frames_at(Node node, std::span<const Sighting> sightings) {
+  size_t frames = 0;
+  for (const Sighting& seen : sightings) frames += seen.node == node ? 1 + seen.copies : 0;
+  return frames;
 }
 
 /// A tree has one branch to each entry. `wan` reads no hub's records, so of the copies that may lead there it takes the
@@ -124,6 +132,25 @@ int hop_limit_on_arrival(const Window& window, const Group& group) {
   return highest < UINT8_MAX ? highest : 0;
 }
 
+bool FanOut::may_explain(const Window& window, const Track& track, Stage stage, Node node, size_t frames) {
+  if (frames < 2) return false;
+  const auto [usual, is_new] = frames_of_any_packet_.try_emplace(node);
+  if (is_new) {
+    std::vector<size_t> unicast;
+    for (const Block& block : track.blocks(stage, window.slots)) {
+      if (block.node != node) continue;
+      for (const Group* group : block.groups) {
+        if (!config::is_multicast({track.flow(group->flow).dst, 128}))
+          unicast.push_back(frames_at(node, group->within(stage, window.slots)));
+      }
+    }
+    std::ranges::sort(unicast);
+    const bool doubles = doubles_other_lanes(window, node) || copy_lag_of(window, node) > 0;
+    usual->second = !unicast.empty() ? unicast[unicast.size() / 2] : doubles ? 2 : 1;
+  }
+  return frames > usual->second;
+}
+
 bool OnwardCopies::ends_at_a_hub(const Window& window) {
   const Route& route = window.route;
   if (route.network->multicast.empty() || (window.from != handoffs && window.to != handoffs)) return false;
@@ -153,6 +180,13 @@ void OnwardCopies::doubt_copies(const Window& window, const Group& group, NodeSe
 
 const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
   if (!is_multicast(window, whole)) return &whole;
+  const Group* own = trim(window, whole);
+  mixed_ |= nodes_of(whole.within(window.from, window.own_slots)) &
+            ~(own != nullptr ? nodes_of(own->within(window.from, window.slots)) : 0);
+  return own;
+}
+
+const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   const Route& route = window.route;
   const Group* group = ends_at_a_hub(window) ? with_only(window, whole, handoffs, first_to_see(window, whole)) : &whole;
   if (window.from != source_handoffs || is_single(route.departures())) return group;
@@ -258,7 +292,36 @@ void OnwardCopies::find_renamed_goings(const Window& window) {
   }
 }
 
+void OnwardCopies::find_fanned_out(const Window& window) {
+  const Track& track = *window.route.track;
+  FanOut fan_out;
+  for (const Block& block : track.blocks(window.from, window.own_slots)) {
+    for (const Group* group : block.groups) {
+      const auto sent = group->within(window.from, window.slots);
+      const size_t frames = frames_at(block.node, sent);
+      // Identical packets are no such copies, and all of them arrive.
+      if (frames < 2 || !is_multicast(window, *group) || sent.back().at() - sent.front().at() > copy_spacing) continue;
+      const auto far = group->within(window.to, window.slots);
+      if (far.empty() || frames_at(far[0].node, far) >= frames || !has_other_receivers(window.route, group->flow) ||
+          !fan_out.may_explain(window, track, window.from, block.node, frames))
+        continue;
+      mixed_ |= only(block.node);
+      for (const Sighting& seen : sent) {
+        if (seen.node == block.node) fanned_out_.emplace(block.node, seen.at());
+      }
+    }
+  }
+}
+
 bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> unusual) {
+  if (window.route.network->multicast.empty()) return false;
+  if (window.from == source_handoffs) find_fanned_out(window);
+  const bool found = finds_goings(window, unusual);
+  for (const Sighting* going : lone_) mixed_ |= only(going->node);
+  return found || !fanned_out_.empty();
+}
+
+bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> unusual) {
   if (!ends_at_a_hub(window)) return false;
   find_halves(window);
   const bool has_unusual =
@@ -276,6 +339,7 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
       if (seers.first == seers.all) {
         alone.emplace_back(group, seers);
       } else {
+        mixed_ |= seers.all & ~seers.first;
         ways[{group->flow, seers.highest}].in |= seers.first;
         ways[{group->flow, seers.lowest}].out |= seers.all & ~seers.first;
       }
@@ -299,12 +363,13 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
 }
 
 void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
-  if (lone_.empty() && halves_.empty() && unsure_.empty() && maybe_others_.empty()) return;
+  if (lone_.empty() && halves_.empty() && unsure_.empty() && maybe_others_.empty() && fanned_out_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && maybe_others_.contains({+packet.sent->node, packet.sent->at()}))
       packet.give_up(Reason::inconclusive, arrivals_);
-    if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival)))
+    if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival) ||
+                                           fanned_out_.contains({+packet.sent->node, packet.sent->at()})))
       packet.arrival = nullptr;
     const auto unsure = unsure_.find(packet.sent);
     if (unsure != unsure_.end() && packet.fate != Fate::pending) {

@@ -19,16 +19,30 @@ namespace sojourn::match {
 /// That hop limit, or 0 if none of them gives one.
 [[nodiscard]] int hop_limit_on_arrival(const Window& window, const Group& group);
 
+/// A site may send a group into one tunnel or VLAN for each receiver, all past one tap. Nothing then shows which of a
+/// packet's frames there is this receiver's.
+class FanOut {
+ public:
+  /// For a packet of a group that has so many frames at a probe of that stage.
+  [[nodiscard]] bool may_explain(const Window& window, const Track& track, Stage stage, Node node, size_t frames);
+
+ private:
+  std::map<Node, size_t> frames_of_any_packet_;
+};
+
 class OnwardCopies {
  public:
   /// The group, or one without those sightings that lasts as long as this. Null if no copy of the second is left.
   [[nodiscard]] const Group* leave_out(Window& window, const Group& whole);
   /// The hand-offs by which the window shows this multicast flow to come. Nothing unless the destination is a hub.
   [[nodiscard]] std::optional<NodeSet> ways_in(const Window& window, FlowId flow);
-  /// Whether the hand-off that brought some packet missed it, so that only its way out was seen.
+  /// Whether the hand-off that brought some packet missed it, so that only its way out was seen, or the
+  /// source sent several copies past one tap.
   [[nodiscard]] bool has_lone_ones(Window& window, std::span<const Group* const> unusual);
   /// Such a packet did not enter by that hand-off. It did arrive, but at a time that nothing shows.
   void discount_lone_ones(std::vector<Packet>& packets) const;
+  /// The probes that were found to have such copies, which their counts of all packets cannot leave out.
+  [[nodiscard]] NodeSet mixed() const { return mixed_; }
 
  private:
   struct Ways {
@@ -38,6 +52,9 @@ class OnwardCopies {
   };
 
   const Group* with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes);
+  const Group* trim(Window& window, const Group& whole);
+  void find_fanned_out(const Window& window);
+  bool finds_goings(Window& window, std::span<const Group* const> unusual);
   void find_halves(const Window& window);
   void find_renamed_goings(const Window& window);
   void doubt_copies(const Window& window, const Group& group, NodeSet exits);
@@ -52,7 +69,9 @@ class OnwardCopies {
   std::map<const Sighting*, Blindness> unsure_;  // Comings, or goings whose comings that spell hid.
   // Departures that may be for other receivers. They go by probe and time, since Carriers::split copies sightings.
   std::set<std::pair<Node, Time>> maybe_others_;
+  std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
   NodeSet arrivals_ = 0;
+  NodeSet mixed_ = 0;
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 
