@@ -6,7 +6,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 
 - **Severity:** high. A wrong final report, at the default rate, after one ordinary fault.
 - **Promise:** P58, P66, P67.
-- **Shows:** every packet goes over Red and Blue, and Red is dead for 20 s of 52. Its rows lose every sample of those seconds, yet they count as available. The report has 100% availability, no outage and `met`, and the incident is `loss`. It is the same at 20, 100 and 2,000 packets a second. Without the copies it has 61.5%, and `breached`.
+- **Shows:** every packet goes over Red and Blue, and Red is dead for 20 s of 52. Its rows lose every sample of those seconds, yet they count as available. The report has 100% availability, no outage and `met`, and the incident is `loss`. It is the same at 20, 100 and 2,000 packets a second. Without the copies it has 61.5%, and `breached`. Two different flows with the same data, one on each carrier, show it too.
 - **Cause:** `Search::read` (src/match/rows/unsampled.cpp) strikes a witness off `missing_` if any far probe lists it, before it looks at `exits_`. Blue's copies so set `passed` for Red.
 
 **Test.** `tests/finds/assayer/assayer-1.py`.

@@ -1,0 +1,12 @@
+# courier-6: a site that returns on a slower link begins its catch-up at the old link's rate
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** low: one burst on each return.
+- **Promise:** P13, P82. One ordinary fault and an `apply`.
+- **Shows:** a site is cut off, and `link_mbps` is lowered from 2,000 to 20 meanwhile. On three returns, reports took 1.3%, 2.1% and 5.3% of the link in the busiest 100 ms. If the file is applied before the cut, they take 0.75%. The link had no delay, and a real round trip should make it worse.
+- **Cause:** `Uplink::begin_using` (src/probe/uplink/failover.cpp) sends the backlog at the saved file's budget, before the probe has fetched the directory that the pong announces.
+
+**Test.** `tests/finds/courier/courier-6.py`.
