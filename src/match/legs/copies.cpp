@@ -1,97 +1,171 @@
 #include "match/legs/copies.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sojourn::match {
 namespace {
 
-using Visits = std::span<const Visit>;
 using End = CopyStep::End;
 
-NodeSet nodes_of(Visits visits) {
-  NodeSet nodes = 0;
-  for (const Visit& visit : visits) nodes |= visit.nodes;
-  return nodes;
-}
+/// Beyond these, the sightings are left to the rules for identical packets.
+constexpr size_t most_visits = 16;
+constexpr size_t most_tries = 2000;
+constexpr uint8_t no_visit = UINT8_MAX;
 
-/// Whether they can be one side of a site: each at a probe of its own, and all with one hop limit.
-bool are_abreast(Visits visits) {
-  return std::cmp_equal(size_of(nodes_of(visits)), visits.size()) &&
-         (visits.empty() || visits.front().hop_limit == visits.back().hop_limit);
-}
+/// One way to explain the sightings: each one's role, and the one before it on its copy's way.
+struct Reading {
+  std::array<Role, most_visits> roles{};
+  std::array<uint8_t, most_visits> before{};
+};
 
+/// Tries every reading that the carriers, hop limits and times allow, and says only what the simplest all agree on.
 class CopyTracer {
  public:
-  CopyTracer(const Route& route, Time slack) : route_(route), slack_(slack) {}
+  CopyTracer(const Route& route, Time slack, const Burst& burst, NodeSet blind)
+      : route_(route), slack_(slack), visits_(burst.on_the_way), sent_(burst.sent.size()), blind_(blind) {
+    sort_by_hops(visits_);
+    visits_.insert(visits_.begin(), burst.sent.begin(), burst.sent.end());
+    first_arrival_ = visits_.size();
+    visits_.insert(visits_.end(), burst.arrived.begin(), burst.arrived.end());
+    reading_.roles.fill(Role::goes);
+    reading_.before.fill(no_visit);
+  }
 
-  std::vector<CopyStep> run(Visits sent, Visits left, Visits arrived) {
-    if (!are_abreast(sent) || !are_abreast(arrived)) return {};
-    go(sent);
-    while (!left.empty()) {
-      const NodeSet site = route_.taps[left.front().node()].site & route_.on_the_way;
-      const auto elsewhere = std::ranges::find_if(left, [&](const Visit& one) { return !site.contains(one.node()); });
-      const auto routed = std::find_if(left.begin(), elsewhere,
-                                       [&](const Visit& one) { return one.hop_limit < left.front().hop_limit; });
-      const Visits coming(left.begin(), routed);
-      const Visits going(routed, elsewhere);
-      if (!are_abreast(coming) || !are_abreast(going) || (passed_ & site) != 0) return {};
-      if (going.size() > coming.size() || !come(coming)) return {};
-      cross(coming, going);
-      go(going);
-      passed_ |= site;
-      left = {elsewhere, left.end()};
-    }
-    if (!come(arrived)) return {};
-    return std::move(steps_);
+  Copies run() {
+    if (visits_.size() > most_visits || has_repeats()) return {};
+    explain(sent_);
+    const auto has_other_roles = [&](const Reading& one) { return one.roles != simplest_.front().roles; };
+    if (simplest_.empty() || tries_ > most_tries || std::ranges::any_of(simplest_, has_other_roles)) return {};
+    for (size_t index = 0; index < visits_.size(); ++index) visits_[index].role = simplest_.front().roles[index];
+    Copies copies{.are_apart = are_apart(simplest_.front())};
+    for (size_t index = 0; index < first_arrival_; ++index) copies.steps.push_back(step_from(index));
+    return copies;
   }
 
  private:
-  void go(Visits going) {
-    for (const Visit& visit : going) steps_.emplace_back(CopyStep{visit}).from.role = Role::goes;
-  }
+  /// The fewer the simpler: copies that a hub made, legs that lead only back, and legs that pass a hub by.
+  using Oddities = std::array<int, 3>;
 
-  /// Each ends the latest open leg on its own carrier. False if one has none.
-  bool come(Visits coming) {
-    for (const Visit& visit : coming) {
-      const auto leg = std::find_if(steps_.rbegin(), steps_.rend(), [&](const CopyStep& step) {
-        return step.from.role == Role::goes && step.end == End::missing && step.from.at() <= visit.at() + slack_ &&
-               affinity(route_, step.from.node(), visit.node()) > 0;
+  [[nodiscard]] NodeSet site_of(size_t index) const { return route_.taps[visits_[index].node()].site; }
+
+  /// Whether a probe saw the bytes twice on one side of a router.
+  [[nodiscard]] bool has_repeats() const {
+    return std::ranges::any_of(visits_, [&](const Visit& one) {
+      return std::any_of(visits_.data(), &one, [&](const Visit& earlier) {
+        return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
       });
-      if (leg == steps_.rend()) return false;
-      // It may have passed the same hub as the others, unseen.
-      bool skips = false;
-      for_each_node(route_.departures().contains(leg->from.node()) ? passed_ : 0,
-                    [&](Node node) { skips |= affinity(route_, leg->from.node(), node) > 0; });
-      leg->to = visit;
-      leg->end = skips ? End::untimed : End::seen;
-    }
-    return true;
+    });
   }
 
-  /// A copy that left before the next one came is known.
-  void cross(Visits coming, Visits going) {
-    for (; !coming.empty() && !going.empty(); coming = coming.subspan(1), going = going.subspan(1)) {
-      if (coming.size() > 1 && going.front().at() + slack_ >= coming[1].at()) break;
-      steps_.emplace_back(CopyStep{coming.front(), going.front(), End::seen}).to.role = Role::goes;
+  [[nodiscard]] uint8_t first_after(const Reading& reading, size_t index) const {
+    const size_t found = std::ranges::find(reading.before, index) - reading.before.begin();
+    return found < visits_.size() ? found : no_visit;
+  }
+
+  /// The role that a visit has if it follows an earlier one, or nothing if it cannot.
+  [[nodiscard]] std::optional<Role> role_after(size_t earlier, size_t index) const {
+    const Visit& from = visits_[earlier];
+    const Visit& to = visits_[index];
+    if (from.at() > to.at() + slack_) return std::nullopt;
+    if (site_of(earlier).contains(to.node())) {
+      const bool is_routed = reading_.roles[earlier] == Role::comes && to.hop_limit < from.hop_limit;
+      return is_routed ? std::optional(Role::goes) : std::nullopt;
     }
-    End end = going.size() == coming.size() ? End::untimed : End::unclear;
-    if (going.empty()) end = End::missing;
-    for (const Visit& visit : coming) steps_.push_back({.from = visit, .end = end});
+    const bool is_open = reading_.roles[earlier] == Role::goes && first_after(reading_, earlier) == no_visit;
+    return is_open && affinity(route_, from.node(), to.node()) > 0 ? std::optional(Role::comes) : std::nullopt;
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): it is at most most_visits deep.
+  void explain(size_t index) {
+    if (++tries_ > most_tries) return;
+    if (index == visits_.size()) return keep_if_simplest();
+    bool follows_any = false;
+    for (size_t earlier = 0; earlier < std::min(index, first_arrival_); ++earlier) {
+      const std::optional<Role> role = role_after(earlier, index);
+      if (!role) continue;
+      follows_any = true;
+      reading_.roles[index] = *role;
+      reading_.before[index] = earlier;
+      explain(index + 1);
+      reading_.before[index] = no_visit;
+    }
+    if (follows_any || best_affinity(route_, blind_, visits_[index].nodes) <= 0) return;
+    reading_.roles[index] = Role::comes;
+    explain(index + 1);
+  }
+
+  /// Whether a leg from the source passes by a hub that is on its carrier, and that another copy came to before.
+  [[nodiscard]] bool passes_a_hub_by(size_t from, size_t to) const {
+    return from < sent_ && std::ranges::any_of(std::views::iota(sent_, std::min(to, first_arrival_)), [&](size_t hub) {
+             return site_of(hub) != site_of(to) && best_affinity(route_, visits_[from].nodes, site_of(hub)) > 0;
+           });
+  }
+
+  void keep_if_simplest() {
+    Oddities oddities{};
+    for (size_t index = sent_; index < visits_.size(); ++index) {
+      const uint8_t before = reading_.before[index];
+      if (before == no_visit) continue;
+      const NodeSet onward = (route_.on_the_way | route_.arrivals()) & ~site_of(index);
+      const bool goes = reading_.roles[index] == Role::goes;
+      oddities[0] += first_after(reading_, before) != index ? 1 : 0;
+      oddities[1] += goes && best_affinity(route_, visits_[index].nodes, onward) < 0 ? 1 : 0;
+      oddities[2] += passes_a_hub_by(before, index) ? 1 : 0;
+    }
+    if (!simplest_.empty() && oddities > fewest_) return;
+    if (std::exchange(fewest_, oddities) != oddities) simplest_.clear();
+    simplest_.push_back(reading_);
+  }
+
+  [[nodiscard]] CopyStep step_from(size_t index) const {
+    const uint8_t next = first_after(simplest_.front(), index);
+    CopyStep step{.from = visits_[index], .end = next == no_visit ? End::missing : End::seen};
+    for (const Reading& other : simplest_) {
+      const uint8_t theirs = first_after(other, index);
+      if ((theirs == no_visit) != (next == no_visit)) return {.from = step.from, .end = End::unclear};
+      if (theirs != next) step.end = End::untimed;
+    }
+    // It may have passed that hub unseen.
+    if (step.end == End::seen && passes_a_hub_by(index, next)) step.end = End::untimed;
+    if (step.end == End::seen) step.to = visits_[next];
+    return step;
+  }
+
+  [[nodiscard]] bool are_apart(const Reading& reading) const {
+    const auto follows = [&](size_t later, size_t earlier) {
+      while (later != no_visit && later != earlier) later = reading.before[later];
+      return later == earlier;
+    };
+    for (size_t one = sent_; one < visits_.size(); ++one) {
+      for (size_t other = one + 1; other < visits_.size(); ++other) {
+        if (reading.roles[one] == Role::goes || reading.roles[other] == Role::goes) continue;
+        const Time gap = std::abs(visits_[other].at() - visits_[one].at());
+        const auto is_at_its_site = [&](size_t any) { return site_of(any) == site_of(one) && follows(other, any); };
+        if (site_of(one) == site_of(other) ? !follows(other, one) && gap > in_micros(batch::fold_window) + slack_
+                                           : std::ranges::none_of(std::views::iota(sent_, other), is_at_its_site))
+          return true;
+      }
+    }
+    return false;
   }
 
   const Route& route_;
   Time slack_;
-  NodeSet passed_ = 0;  // The probes of the hubs so far.
-  std::vector<CopyStep> steps_;
+  Journey visits_;  // Those of the source, of the hubs by hop limit, and of the destination.
+  size_t sent_;
+  size_t first_arrival_;
+  NodeSet blind_;
+  Reading reading_;
+  size_t tries_ = 0;
+  Oddities fewest_{};
+  std::vector<Reading> simplest_;
 };
 
 }  // namespace
 
-std::vector<CopyStep> trace_copies(const Route& route, Time slack, const Journey& sent, Journey on_the_way,
-                                   const Journey& arrived) {
-  sort_by_hops(on_the_way);
-  const auto all = [](const Journey& visits) { return Visits(visits.data(), visits.size()); };
-  return CopyTracer(route, slack).run(all(sent), all(on_the_way), all(arrived));
+Copies trace_copies(const Route& route, Time slack, const Burst& burst, NodeSet blind) {
+  return CopyTracer(route, slack, burst, blind).run();
 }
 
 }  // namespace sojourn::match

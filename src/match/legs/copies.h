@@ -1,10 +1,10 @@
-// The steps of a packet that left over several carriers at once.
+// The steps of a packet that its source or a hub sent over several carriers at once.
 //
 // A copy keeps to its carrier on each leg, but a hub may pass it on to another. So each leg can be followed, though
 // nothing may show which of the copies that came to a hub is one that left.
 #pragma once
 
-#include "match/legs/journey.h"
+#include "match/legs/burst.h"
 
 namespace sojourn::match {
 
@@ -21,8 +21,13 @@ struct CopyStep {
   End end = End::missing;
 };
 
-/// Empty if the sightings do not fit one copy on each carrier.
-[[nodiscard]] std::vector<CopyStep> trace_copies(const Route& route, Time slack, const Journey& sent,
-                                                 Journey on_the_way, const Journey& arrived);
+struct Copies {
+  std::vector<CopyStep> steps;  ///< Empty if the sightings do not fit one copy on each carrier.
+  /// They went by different sites, or came to one at different times. Taps that see each other's frames show neither.
+  bool are_apart = false;
+};
+
+/// Copies may also have left unseen by the source's `blind` hand-offs.
+[[nodiscard]] Copies trace_copies(const Route& route, Time slack, const Burst& burst, NodeSet blind = 0);
 
 }  // namespace sojourn::match

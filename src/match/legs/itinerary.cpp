@@ -202,15 +202,37 @@ Feeders::Traces Itinerary::trace_groups() {
   return traces;
 }
 
-/// A flow that is always sent over two carriers has no plain journey to show the second copy's roles. False
-/// if its sightings do not fit a copy on each.
+/// A flow that is always sent over two carriers has no plain journey to show the second copy's roles. True if there is
+/// no more to learn, since the copies must not be read as one journey.
 bool Itinerary::learn_from_copies(const Burst& burst) {
-  const std::vector<CopyStep> steps = trace_copies(route_, slack_, burst.sent, burst.on_the_way, burst.arrived);
-  for (const CopyStep& step : steps) {
+  if (burst.sent.empty() || (burst.sent.size() == 1 && is_multicast(route_, burst.group->flow))) return false;
+  const Copies copies = trace_copies(route_, slack_, burst, blind_as_it_left(burst));
+  const bool are_several = copies.are_apart || (burst.sent.size() > 1 && !copies.steps.empty());
+  if (!are_several) return false;
+  for (const CopyStep& step : copies.steps) {
     if (route_.on_the_way.contains(step.from.node()) && step.end != CopyStep::End::missing)
       customs_.learn_role(burst.group->flow, step.from);
   }
-  return !steps.empty();
+  const bool are_apart = copies.are_apart && !is_multicast(route_, burst.group->flow);
+  // Copies that all ended in a hub would pass for one packet that it bridged.
+  if (!are_apart && !is_seen_abreast_once(route_, burst.on_the_way)) return false;
+  if (!shedding_.keeps(*burst.group, *burst.sent.front().seen)) return true;
+  for (const CopyStep& step : copies.steps) {
+    const bool is_seen = step.end == CopyStep::End::seen;
+    slowest_ = std::max(slowest_, (is_seen ? step.to : step.from).at() - burst.sent.back().at());
+    if (!is_seen || !are_apart) continue;
+    customs_.learn(route_, burst.group->flow, {step.from, step.to});
+    if (merged(burst.sent, copy_spacing) && same_bytes(*step.from.seen, *step.to.seen))
+      witnesses_.push_back({*step.from.seen, *step.to.seen});
+  }
+  return true;
+}
+
+NodeSet Itinerary::blind_as_it_left(const Burst& burst) {
+  const Time left = burst.sent.front().at();
+  NodeSet blind = ends_blind()[0].nodes(left - copy_spacing - slack_, left + copy_spacing + slack_);
+  for (const Visit& sent : burst.sent) blind &= ~sent.nodes;
+  return blind;
 }
 
 /// False unless its journey is plain and whole.
@@ -231,12 +253,7 @@ bool Itinerary::survey_plain(GroupPair groups) {
 }
 
 void Itinerary::survey(const Burst& burst) {
-  // Copies that all ended in a hub would pass for one packet that it bridged.
-  if (burst.sent.size() > 1 && learn_from_copies(burst) && is_seen_abreast_once(route_, burst.on_the_way)) {
-    if (shedding_.keeps(*burst.group, *burst.sent.front().seen))
-      slowest_ = std::max(slowest_, burst.on_the_way.back().at() - burst.sent.back().at());
-    return;
-  }
+  if (learn_from_copies(burst)) return;
   const std::optional<Visit> sent = merged(burst.sent, copy_spacing);
   const std::optional<Visit> arrival = merged(burst.arrived, copy_spacing);
   if (sent.has_value() == burst.sent.empty() || arrival.has_value() == burst.arrived.empty()) return;

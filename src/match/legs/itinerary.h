@@ -59,6 +59,8 @@ class Itinerary {
   [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
   /// The same of the source's hand-offs, and of the destination's.
   [[nodiscard]] const std::array<Spells, 2>& ends_blind();
+  /// The source's other hand-offs by which a copy of it may have left unseen.
+  [[nodiscard]] NodeSet blind_as_it_left(const Burst& burst);
   /// No probe on the way was blind, or has been seen to miss a packet so far.
   [[nodiscard]] bool hubs_see_all() const { return leaky() == 0 && blindness().empty(); }
   /// The probes that may lie between a step's two, if one of them may have missed it.

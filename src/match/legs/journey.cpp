@@ -128,6 +128,12 @@ class Tracer {
       return;
     if (going.empty()) return journey_.push_back(with_role(coming, next));
     journey_.push_back(coming);
+    // Of frames on several carriers, the one that went on is the one that fits the next sighting.
+    const auto fit = [&](const Visit& one) {
+      return next != nullptr && one.hop_limit == going.front().hop_limit ? affinity(route_, one.node(), next->node())
+                                                                         : INT_MIN;
+    };
+    std::swap(going.front(), *std::ranges::max_element(going, {}, fit));
     Visit& leaving = journey_.emplace_back(going.front());
     leaving.role = Role::goes;
     for (const Visit& copy : std::span(going.data(), going.size()).subspan(1)) {

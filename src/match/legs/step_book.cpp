@@ -48,6 +48,12 @@ void StepBook::add_step(const Burst& burst, const Visit& from, const Visit* to, 
   }
 }
 
+void StepBook::add_spare_copy(const Burst& burst, const Visit& from) {
+  const size_t known = missing_.size();
+  add_step(burst, from, nullptr, nullptr);
+  if (missing_.size() > known) missing_.back().is_spare = true;
+}
+
 void StepBook::close() {
   for (Followed& followed : steps_.by_role) {
     followed.shedding = itinerary_.shedding();
@@ -169,7 +175,9 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     return packet.give_up(blind->reason, blind->nodes);
   if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
     return packet.give_up(Reason::settings_differ, next);
-  if (is_for_blindness && !missing.from.is_guess && (next & noticed()) == 0 &&
+  // A hub may drop a spare copy on purpose.
+  const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : is_for_blindness;
+  if (is_beyond_wan && !missing.from.is_guess && (next & noticed()) == 0 &&
       itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
     const bool ends_there = (next & route_.arrivals()) != 0;
     if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);

@@ -20,6 +20,8 @@ class StepBook {
   void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
   /// With no `to`, the ruling decides it.
   void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true);
+  /// For a missing copy of a packet that arrived, which `wan` therefore did not look for.
+  void add_spare_copy(const Burst& burst, const Visit& from);
   void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered);
   /// Decides what needs all that the second's journeys show of the taps.
   void close();
@@ -39,6 +41,7 @@ class StepBook {
     Visit from;
     size_t index = 0;  // Among the packets.
     std::optional<Packet> ruling;
+    bool is_spare = false;
   };
 
   void list_steps(const Burst& burst, const Journey& journey, const Packet* ruling);

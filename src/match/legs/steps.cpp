@@ -3,6 +3,7 @@
 #include "match/fate/loss/ledger.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
+#include "match/legs/overhearing.h"
 #include "match/legs/sieve.h"
 #include "match/legs/step_book.h"
 
@@ -387,23 +388,61 @@ class StepFollower {
 
   /// False unless it is one packet with a copy on each of several carriers, and all its sightings fit that.
   bool follow_copies(const Burst& burst, const Senders& senders) {
-    if (!counts_each_copy(burst, senders)) return false;
-    const std::vector<CopyStep> steps =
-        trace_copies(route_, window_.slack, burst.sent, burst.on_the_way, burst.arrived);
     const auto fate_of = [](const Sender& one) { return one.ruling.fate; };
-    if (steps.empty() ||
-        std::cmp_not_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size()))
+    const bool wan_knows_all =
+        counts_each_copy(burst, senders) &&
+        std::cmp_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size());
+    const bool is_unicast = !is_multicast(route_, burst.group->flow);
+    if (!wan_knows_all && !(is_unicast && is_one_packet(burst, senders))) return false;
+    const Copies copies =
+        trace_copies(route_, window_.slack, burst, is_unicast ? itinerary_.blind_as_it_left(burst) : 0);
+    const auto is_doubtful = [&](const CopyStep& step) {
+      return !wan_knows_all && !copies.are_apart && beside(copies, step).has_value();
+    };
+    if (copies.steps.empty() || !(wan_knows_all || copies.are_apart || std::ranges::any_of(copies.steps, is_doubtful)))
       return false;
     // Any missing copy may be the one of which `wan` is least sure.
     const Packet& ruling = std::ranges::max_element(senders, {}, fate_of)->ruling;
-    for (const CopyStep& step : steps) {
+    for (const CopyStep& step : copies.steps) {
       using enum CopyStep::End;
       if (!book_.is_own(step.from)) continue;
-      book_.add_step(burst, step.from, step.end == seen ? &step.to : nullptr,
-                     step.end == missing ? &ruling : &got_across);
+      if (is_doubtful(step) && !is_its_own_frame(burst, step.from, *beside(copies, step))) {
+        book_.add_twin(burst, step.from, 1, true, false);
+      } else if (step.end == missing && (ruling.fate == Fate::delivered || (!wan_knows_all && ruling.is_repeat))) {
+        book_.add_spare_copy(burst, step.from);
+      } else {
+        book_.add_step(burst, step.from, step.end == seen ? &step.to : nullptr,
+                       step.end == missing ? &ruling : &got_across);
+      }
       if (step.end == unclear) book_.packets_of(step.from).back().give_up(Reason::identical_packets, step.from.nodes);
     }
     return true;
+  }
+
+  /// Whether its sightings can only be copies of one packet, however `wan` counted them.
+  [[nodiscard]] bool is_one_packet(const Burst& burst, const Senders& senders) const {
+    const auto is_plain = [](const Sender& one) { return one.ruling.count == 1 && one.ruling.later_fragments == 0; };
+    return !burst.has_twins && std::ranges::all_of(senders, is_plain) &&
+           burst.sent.back().at() - burst.sent.front().at() <= in_micros(batch::fold_window) + window_.slack;
+  }
+
+  /// For a missing leg: the tap of a copy that left the same site by another carrier, and got across. The leg's own
+  /// carrier may be dead, or its tap may see that one's frames.
+  [[nodiscard]] std::optional<Node> beside(const Copies& copies, const CopyStep& step) const {
+    if (step.from.role != Role::goes || step.end != CopyStep::End::missing) return std::nullopt;
+    const Tap& tap = route_.taps[step.from.node()];
+    const auto is_beside_it = [&](const CopyStep& other) {
+      return other.from.role == Role::goes && other.end == CopyStep::End::seen &&
+             tap.site.contains(other.from.node()) && affinity(route_, step.from.node(), other.to.node()) < 0;
+    };
+    const auto other = std::ranges::find_if(copies.steps, is_beside_it);
+    return other != copies.steps.end() ? std::optional(other->from.node()) : std::nullopt;
+  }
+
+  bool is_its_own_frame(const Burst& burst, const Visit& visit, Node other) {
+    const auto [deaf, is_new] = deaf_.try_emplace({visit.node(), other});
+    if (is_new) deaf->second = is_deaf_to(route_, window_.slots, visit.node(), other);
+    return deaf->second || itinerary_.customs().goes_on(burst.group->flow, visit);
   }
 
   /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
@@ -613,7 +652,8 @@ class StepFollower {
   Window& window_;
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
-  std::optional<Fragments> fragments_;  // Of the path's ends.
+  std::optional<Fragments> fragments_;          // Of the path's ends.
+  std::map<std::pair<Node, Node>, bool> deaf_;  // What is_deaf_to() has said.
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
 };
