@@ -1,8 +1,8 @@
 # assayer-10: while one carrier's near tap is blind, the other's direct leg is timed to a hub that it does not pass
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. Delays outside their bound, with a blind tap beside some loss.
 - **Promise:** P69, P182, P189.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `copies_apart` (src/match/legs/branches.cpp) needs two departures. With one departure and one arrival, the hub's sightings of Red's copy join Blue's journey, though no circuit leads from Blue to them.
 
 **Test.** `tests/finds/assayer/assayer-10.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`.

@@ -1,8 +1,8 @@
 # assayer-13: a hub copies unicast onto two carriers, and a dead one's leg delivers the other's copies
 
-State: open.
+State: open, narrowed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** high. Hidden loss, false deliveries and false delays, after one ordinary fault. [hubs-11](hubs-11.md) had this layout for a group.
 - **Promise:** P69, P178, P182, P190.
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `CopyTracer::run` (src/match/legs/copies.cpp) gives up if more copies go than came, and `copies_apart` parts only those that the source made. The hub's two exits then count as one visit, under whichever saw the packet first.
 
 **Test.** `tests/finds/assayer/assayer-13.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`. No copy is now delivered or timed on the dead carrier.
+
+**Left.** `wan` never looks for a copy that a hub made, so nothing rules out a tunnel or a leak for it. It is lost only if a later packet of its flow crosses that leg. Of 400 dropped copies, 100 are lost and 300 unknown.

@@ -1,8 +1,8 @@
 # assayer-14: a hub that passes on the first of two copies leaves every step unknown, and one carrier with no rows
 
-State: open.
+State: fixed.
 
-A model tester found it. No fix has been tried.
+A model tester found it.
 
 - **Severity:** medium. Nothing is measured on the legs, with no fault.
 - **Promise:** P42, P58, P182.
@@ -10,3 +10,5 @@ A model tester found it. No fix has been tried.
 - **Cause:** not traced in full. The two departures are merged, as only one packet arrives. `strands_of` does not part circuits that meet at a hub, so the hub's second coming looks like a twin's.
 
 **Test.** `tests/finds/assayer/assayer-14.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`.

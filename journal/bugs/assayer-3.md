@@ -1,8 +1,8 @@
 # assayer-3: copies through two hubs give a leg the whole path's delay, unless the circuits are named
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** high. Delays outside their bound in every row, with no fault.
 - **Promise:** P69, P176, P182.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `strands_of` (src/match/circuits.cpp) parts copies only by circuits. Otherwise they are traced together, by `trace_copies` (src/match/legs/copies.cpp) or as one journey, with both hubs' sightings in one order. Which of the two goes wrong was not traced.
 
 **Test.** `tests/finds/assayer/assayer-3.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`.

@@ -1,8 +1,8 @@
 # assayer-4: scattered loss of copies through two hubs still blames healthy taps, unless the circuits are named
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. Hidden loss and an untrue reason. It is what is left of [hubs-24](hubs-24.md).
 - **Promise:** P42, P47, P182.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** the fix for hubs-24, `copies_apart`, needs a `circuit` on every departure. With carriers' names alone, the surviving copy still seems to have skipped h.
 
 **Test.** `tests/finds/assayer/assayer-4.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`.

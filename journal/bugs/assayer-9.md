@@ -1,8 +1,8 @@
 # assayer-9: copies that reach a hub with different hop limits have their loss on the wrong leg
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** high. False loss on a leg, and no delay on any, where two carriers merely differ in their number of routers.
 - **Promise:** P178, P182.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `CopyTracer::run` (src/match/legs/copies.cpp) takes a hub's sightings with the highest hop limit as coming, and all others as going. So both copies must arrive with the same hop limit.
 
 **Test.** `tests/finds/assayer/assayer-9.py`.
+
+**Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`.

@@ -1,8 +1,8 @@
 # delays-14: no alert for a source that the collectors have dropped
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - One ordinary fault. P125; docs/monitoring.md ("Its clock source is distrusted").
 - **Trigger:** an edge contradicts its hand-off's source by 2 ms, so all of the site's paths have a bound of 10 ms.
@@ -11,3 +11,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a source under a notice is distrusted.
 
 **Test.** `tests/finds/delays/delays-14.py`.
+
+**Fix.** A probe that holds a notice against its source says so as its clock problem, which the gauge and the status already read. `NoticePad.DoubtsItsSourceUntilItIsInTouchAndTheNoticeHasEnded` tests it.

@@ -1,8 +1,8 @@
 # delays-2: a source that a hub's other hand-off contradicts is trusted on its other paths
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - Wrong answer; one ordinary fault. P228, P69.
 - **Trigger:** a hub has two hand-offs with sources, and hub-blue's is 2 ms wrong. Packets leave the hub before they came, and the status names both probes.
@@ -12,3 +12,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Elsewhere:** a hub whose edge has no source, or no traffic by that hand-off.
 
 **Test.** `tests/finds/delays/delays-2.py`.
+
+**Fix.** Scouts compare every two taps that a packet surely passed in order, so a transit that runs backwards gives both hand-offs a notice (src/match/notices/disputes.cpp). [The design](../disputed-sources.md) has the options and the cost.

@@ -1,8 +1,8 @@
 # delays-6: legs cannot borrow a source from an edge
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - Plain use. P72, P74.
 - **Trigger:** a site's one source is on its edge, over a busy two-way hop of 45 µs, and the path passes a hub.
@@ -12,3 +12,9 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Elsewhere (seen):** a hub whose source is on its edge.
 
 **Test.** `tests/finds/delays/delays-6.py`.
+
+**Fix.** A leg's `Timing` takes in the edges of its path's ends, and the hand-offs in use, if one of them has a source. Blue's bound fell from 10 ms to 54 µs.
+
+**Cost.** Such legs wait for those edges, as their `wan` already did.
+
+**Left.** A hub's edges are no part of a route, so a hub whose only source is on its edge gives degraded legs. No test shows that.

@@ -1,8 +1,8 @@
 # delays-9: a path's `wan` trusts a source that its own leg has disproved
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - Wrong answer; one ordinary fault. P69, P78. It is near B51, which is about a site's *other* paths.
 - **Trigger:** north's source is 15 ms wrong, and the legs take 10 and 30 ms.
@@ -11,3 +11,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a source that is named on a path is trusted in none of its segments. A notice would do that without `wan` waiting for the hub.
 
 **Test.** `tests/finds/delays/delays-9.py`.
+
+**Fix.** A leg that runs backwards gives both of its sites a notice, which `wan` heeds. [The design](../disputed-sources.md) has the options and the cost.
+
+**Left.** `wan` waits for no hub, so for up to 2 s after the source first turns wrong, live rows still trust it (B141).

@@ -39,7 +39,7 @@ class CopiedFlow:
         self.routers = {frozenset(leg): dice.choice([0, 1, 1, 4]) for leg in legs}
         self.sick, self.share = dice.choice(legs), dice.choice([0, 0.1, 1])
         self.truth, self.delay_ms = defaultdict(Counter), {near: self.ms[frozenset((near, far))] for near, far in legs}
-        answers = [way[::-1] for way in self.ways if site_of(way[-1]) == "b" and dice.random() < 0.7]
+        self.answers = answers = [way[::-1] for way in self.ways if site_of(way[-1]) == "b" and dice.random() < 0.7]
         for time in range(T0 + 3 * MS, T0 + SECONDS * S, 20 * MS):
             is_dropped = FAILS < (time - T0) / S < MENDS and dice.random() < self.share
             self.send(time, self.world.packet("a", "b", src_port=7000), self.ways, is_dropped and self.sick, self.truth)
@@ -59,8 +59,14 @@ class CopiedFlow:
             self.world.taps[tap].hear(time, plain(replace(packet, ttl=ttl)))
             truth[tap]["lost" if dead_leg and tap == dead_leg[0] else "delivered"] += 1
 
+    def may_be_unknown(self):
+        """`wan` follows no copy that begins or ends at a hub (assayer-13). And if answers pass only a dead carrier's
+        taps, those may be seeing the other's frames (docs/identical-packets.md#two-carriers)."""
+        is_dead = [self.share == 1 and self.sick[0] in way for way in self.answers]
+        return self.shape.startswith("the hub") or is_dead == [True]
+
     def __str__(self):
-        return f"{self.shape}, named={self.named}, {self.sick} drops {self.share}, {self.delay_ms}, {self.routers}"
+        return f"{self.shape}, named={self.named}, {self.sick} drops {self.share}, answers by {[way[0] for way in self.answers]}"
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("COPY_SEEDS", 25))))
@@ -75,8 +81,7 @@ def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
         assert got["sent"] <= truth.total() <= got["sent"] + got["repeats"], story
         assert got["lost"] <= truth["lost"] and got["delivered"] <= truth["delivered"], story
         assert got["delivered"] >= 0.99 * truth["delivered"], story
-        # Only `wan` can rule out all else, and it follows no copy that begins or ends at a hub.
-        assert flow.shape.startswith("the hub") or got["lost"] >= 0.99 * truth["lost"], story
+        assert flow.may_be_unknown() or got["lost"] >= 0.99 * truth["lost"], story
         for delay in filter(None, (row["delay_us"] for row in rows)):
             assert 1000 * ms <= delay["min"] and delay["max"] <= 1000 * ms + 120 + delay["error_bound"], story
         assert all(why["reason"] != "tap_missed_packets" for row in rows for why in row["unknown_because"]), story

@@ -1,6 +1,9 @@
 #!/usr/bin/python3 -B
 """b's GNSS receiver loses its fix at 5 s, under a chronyd with default settings. The crystal then wanders by 4 ppm,
-within the default `holdover_drift_ppm` of 5. --control: chronyd is stopped as the fix is lost."""
+within the default `holdover_drift_ppm` of 5. --control: chronyd is stopped as the fix is lost.
+--from-the-start: also judges the rows before the first missed update, which nothing can mend."""
+import sys
+
 from chrony import Chrony
 from journeys import CONTROL, Net, main
 
@@ -17,7 +20,10 @@ def case():
     if CONTROL:
         chrony.process.terminate()
     n.until(n.seconds + 1)
-    rows = [row for row in n.final_rows() if row["segment"] == "wan" and row["delay_us"]]
+    # Until an update is overdue, chrony answers exactly as it does with a healthy receiver.
+    first = n.t0 if "--from-the-start" in sys.argv else n.t0 + 5 + 28
+    rows = [row for row in n.final_rows() if row["segment"] == "wan" and row["delay_us"] and row["time"] >= first]
+    assert len(rows) > 80
     n.show(rows)
     wrong = n.wrong(rows)
     unflagged = [(round(by), row["delay_us"]["error_bound"]) for row, _, by in wrong if not row["delay_us"]["degraded"]]
