@@ -23,7 +23,12 @@ struct Reading {
 class CopyTracer {
  public:
   CopyTracer(const Route& route, Time slack, const Burst& burst, NodeSet blind)
-      : route_(route), slack_(slack), visits_(burst.on_the_way), sent_(burst.sent.size()), blind_(blind) {
+      : route_(route),
+        slack_(slack),
+        visits_(burst.on_the_way),
+        sent_(burst.sent.size()),
+        blind_(blind),
+        is_group_(is_multicast(route, burst.group->flow)) {
     sort_by_hops(visits_);
     visits_.insert(visits_.begin(), burst.sent.begin(), burst.sent.end());
     first_arrival_ = visits_.size();
@@ -70,7 +75,9 @@ class CopyTracer {
     if (from.at() > to.at() + slack_) return std::nullopt;
     if (site_of(earlier).contains(to.node())) {
       const bool is_routed = reading_.roles[earlier] == Role::comes && to.hop_limit < from.hop_limit;
-      return is_routed ? std::optional(Role::goes) : std::nullopt;
+      // A group's further copies may be for other receivers.
+      const bool is_for_others = is_group_ && first_after(reading_, earlier) != no_visit;
+      return is_routed && !is_for_others ? std::optional(Role::goes) : std::nullopt;
     }
     const bool is_open = reading_.roles[earlier] == Role::goes && first_after(reading_, earlier) == no_visit;
     return is_open && affinity(route_, from.node(), to.node()) > 0 ? std::optional(Role::comes) : std::nullopt;
@@ -156,6 +163,7 @@ class CopyTracer {
   size_t sent_;
   size_t first_arrival_;
   NodeSet blind_;
+  bool is_group_;
   Reading reading_;
   size_t tries_ = 0;
   Oddities fewest_{};
