@@ -1,8 +1,8 @@
 # assayer-16: a hub's firewall that raises TTLs turns its steps round, and bills the wrong carrier
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. False loss on a carrier, and degraded delays with no fault.
 - **Promise:** P74, P178, P184, P190.
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** a hub's sightings are ordered by hop limit (`sort_by_hops`, src/match/legs), even where both the circuits and the clocks rule that order out. docs/limits.md has such a firewall only for `analyze` with no network file.
 
 **Test.** `tests/finds/assayer/assayer-16.py`.
+
+**Fix.** Where the circuits and the clocks both put a hub's two sightings in the other order, that order holds. Nor does such a packet accuse the hub's clocks.
+
+**Left.** With no circuits named, or a raise on a path with two hubs, the hop limit still decides. The script does not cover those.

@@ -1,8 +1,8 @@
 # assayer-22: a dead second leg delivers every copy of a one-way feed
 
-State: open.
+State: fixed.
 
-A model tester found it. No fix has been tried.
+A model tester found it.
 
 - **Severity:** high. False deliveries in final rows, after one ordinary fault. It is a variation of [hubs-21](hubs-21.md).
 - **Promise:** P178, P182.
@@ -10,3 +10,5 @@ A model tester found it. No fix has been tried.
 - **Cause:** not traced in full. `wan` no longer knows that the carriers are separate, and calls Red's copy a repeat, as documented. The legs then have no loss to place, and seem to take Blue's arrival for a later sighting of Red's copy.
 
 **Test.** `tests/finds/assayer/assayer-22.py`.
+
+**Fix.** That of [assayer-3](assayer-3.md): copies that pass different hubs are traced apart, however `wan` counted them. The dead leg has 1,000 unknown, since `wan` has not called them lost; see [assayer-13](assayer-13.md).

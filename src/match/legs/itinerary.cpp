@@ -68,6 +68,17 @@ bool is_seen_abreast_once(const Route& route, const Journey& on_the_way) {
          });
 }
 
+/// A firewall may raise the hop limit. Where the circuits and the clocks both give a hub's two sightings the other
+/// order, they swap hop limits.
+void undo_a_raised_hop_limit(const Route& route, Burst& burst) {
+  if (burst.sent.size() != 1 || burst.on_the_way.size() != 2) return;
+  Visit& earlier = burst.on_the_way[0];
+  Visit& later = burst.on_the_way[1];
+  const NodeSet entries = route.taps[burst.sent[0].node()].partners;
+  if (earlier.hop_limit < later.hop_limit && entries.contains(earlier.node()) && !entries.contains(later.node()))
+    std::swap(earlier.hop_limit, later.hop_limit);
+}
+
 }  // namespace
 
 Itinerary::Itinerary(const Route& route, Window& window)
@@ -146,6 +157,7 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
     }
   }
   if (!is_multicast(route_, burst.group->flow)) {
+    undo_a_raised_hop_limit(route_, burst);
     routed_mirrors_.drop_copies(route_, burst.on_the_way);
   } else if (!burst.sent.empty()) {
     keep_own_copies(burst);

@@ -9,6 +9,7 @@
 #include "match/fate/lone.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/ledger.h"
+#include "match/input/affinity.h"
 #include "match/legs/hop_limits.h"
 #include "match/rows/timing.h"
 #include "match/ways/chains.h"
@@ -50,11 +51,16 @@ Stops stops_of(const Window& window, const Group& group) {
   const Group* passing = route.through != nullptr ? route.through->groups().find(group.key) : nullptr;
   if (passing == nullptr) return stops;
   const std::span<const Sighting> on_the_way = passing->within(passing_stage, window.slots);
+  // A firewall may have raised the hop limit, if the first tap by that is on another carrier than the packet left by.
+  const auto first = std::ranges::max_element(on_the_way, {}, hop_limit_of);
+  const Node source = group.within(window.from, window.slots).front().node;
+  const bool is_in_order = first != on_the_way.end() && affinity(route, source, first->node) >= 0;
   for (const Sighting& seen : on_the_way) {
     const bool was_routed_on = std::ranges::any_of(on_the_way, [&](const Sighting& other) {
       return route.taps[seen.node].site.contains(other.node) && hop_limit_of(other) != hop_limit_of(seen);
     });
-    stops.push_back({&seen, rank_of(destination_handoffs) - 1 - hop_limit_of(seen), is_copied || !was_routed_on});
+    stops.push_back(
+        {&seen, rank_of(destination_handoffs) - 1 - hop_limit_of(seen), is_copied || !was_routed_on || !is_in_order});
   }
   return stops;
 }
