@@ -79,6 +79,11 @@ class CopyTracer {
       const bool is_for_others = is_group_ && first_after(reading_, earlier) != no_visit;
       return is_routed && !is_for_others ? std::optional(Role::goes) : std::nullopt;
     }
+    // A receiver's way takes a hub's lower hop limits for its own copies (branches.h), and the two must agree.
+    const auto came_before = [&](const Visit& one) {
+      return site_of(index).contains(one.node()) && one.hop_limit > to.hop_limit;
+    };
+    if (is_group_ && std::ranges::any_of(visits_, came_before)) return std::nullopt;
     const bool is_open = reading_.roles[earlier] == Role::goes && first_after(reading_, earlier) == no_visit;
     return is_open && affinity(route_, from.node(), to.node()) > 0 ? std::optional(Role::comes) : std::nullopt;
   }
