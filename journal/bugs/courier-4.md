@@ -1,8 +1,8 @@
 # courier-4: time for which collectors were paused counts towards a probe's 6 hours
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** low: spooled reports are given up, but it takes a pause of over 6 hours.
 - **Promise:** P36, P32.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `DiskUpkeep::keep` (src/cluster/upkeep/disk_upkeep.cpp) adds all steady time since its last call to `running_for`, with no limit.
 
 **Test.** `tests/finds/courier/courier-4.py`.
+
+**Fix.** One round of upkeep adds at most 10 minutes to the time that a collector has run. Only the script tests it.

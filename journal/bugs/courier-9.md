@@ -1,8 +1,8 @@
 # courier-9: with one link between collectors cut, a failure is said to be spare, and no alert can fire
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** low to medium: a restart that the figure allows stops the cluster.
 - **Promise:** P237, P125. One ordinary fault.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `Overview::count_copies` (src/cluster/overview.cpp) counts the copies that this collector reaches, and not whether they reach each other. The rule takes the `min` of all collectors.
 
 **Test.** `tests/finds/courier/courier-9.py`.
+
+**Fix.** Two collectors that do not reach each other count as one copy of the shards that both hold. Only the script tests it.

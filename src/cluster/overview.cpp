@@ -53,8 +53,15 @@ Overview::Overview(const Parts& parts)
 
 void Overview::count_copies() {
   SoundCopies sound{{the_.agreement.self(), the_.peers.condition().settled()}};
+  std::vector<const Peer*> counted;
   for (const Peer* peer : the_.peers.all()) {
-    if (peer->reachable) sound[peer->name] = peer->condition.settled();
+    if (!peer->reachable) continue;
+    ShardSet& shards = sound[peer->name] = peer->condition.settled();
+    // Two that do not reach each other cannot make two copies together, so they count as one.
+    for (const Peer* other : counted) {
+      if (!peer->condition.reaches(other->name) || !other->condition.reaches(peer->name)) shards &= ~sound[other->name];
+    }
+    counted.push_back(peer);
   }
   margin_.note_copies(the_.agreement.charter().seats, the_.agreement.records(), sound, the_.loop.steady_now());
 }

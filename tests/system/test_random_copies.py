@@ -1,4 +1,4 @@
-"""Unicast that a source or a hub copies onto two carriers, in random networks. The truth is each copy's list of taps."""
+"""Unicast that a source or a hub copies onto two carriers, in random networks. The truth is each copy's taps."""
 
 import os
 from collections import Counter, defaultdict
@@ -66,7 +66,7 @@ class CopiedFlow:
         return self.shape.startswith("the hub") or is_dead == [True]
 
     def __str__(self):
-        return f"{self.shape}, named={self.named}, {self.sick} drops {self.share}, answers by {[way[0] for way in self.answers]}"
+        return f"{self.shape}, named={self.named}, {self.sick} drops {self.share}, answers by {self.answers}"
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("COPY_SEEDS", 25))))

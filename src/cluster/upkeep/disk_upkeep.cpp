@@ -154,7 +154,9 @@ void DiskUpkeep::keep() {
   hurried_ = false;
   const Agreement& agreement = the_.agreement;
   const Nanos now = the_.loop.steady_now();
-  memory_.running_for += now - std::exchange(kept_at_, now);
+  // After a longer gap it must have been paused, and no probe could report to it meanwhile.
+  constexpr Nanos longest_round = 10min;
+  memory_.running_for += std::min(now - std::exchange(kept_at_, now), longest_round);
   if (!agreement.founded()) return keep_after(period / 4);
 
   drop_moved_shards();
