@@ -1,27 +1,54 @@
 #include "batch/hub_traces.h"
 
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace sojourn::batch {
+namespace {
+
+constexpr size_t trace_bytes = 7;
+
+/// A hub's address, and the lower of a flow's ports.
+using Service = std::pair<Address, uint16_t>;
+
+/// One trace in a few seconds shows that a NAT is at work, however busy the hub's own hosts are.
+void spare(const boost::unordered_flat_map<Service, packet::Trace>& smallest, size_t most,
+           std::vector<packet::Trace>& traces) {
+  std::vector<packet::Trace> spared;
+  for (const auto& [service, trace] : smallest) spared.emplace_back(trace).kind = packet::OffLane::extra;
+  // The last bits say nothing of how busy a service is, so all have the same chance.
+  std::ranges::sort(spared, {},
+                    [](const packet::Trace& one) { return std::pair(std::rotl(one.digest, 32), one.port); });
+  std::copy_n(spared.begin(), std::min(most, spared.size()), std::back_inserter(traces));
+}
+
+}  // namespace
 
 void add_hub_traces(const config::Network& network, config::SiteId home, std::span<const packet::Sample> samples,
-                    std::vector<packet::Trace>& traces) {
+                    size_t room_bytes, std::vector<packet::Trace>& traces) {
   boost::container::flat_set<config::SiteId> hubs;
   for (const config::Site& site : network.sites) hubs.insert(site.via.begin(), site.via.end());
   if (hubs.empty()) return;
+  const size_t earlier = traces.size();
+  // Thinning keeps the smallest digests, so the packet's source is likeliest to have reported those.
+  boost::unordered_flat_map<Service, packet::Trace> smallest;
   for (const packet::Sample& sample : samples) {
-    const auto trace = [&](config::SiteId hub, uint16_t port_at_other_end) {
+    const auto trace = [&](config::SiteId hub, const Address& at_hub, uint16_t port_at_other_end) {
       if (!hubs.contains(hub)) return;
       traces.push_back({sample.stamp, marked_for_hub(sample.digest, hub, sample.direction), port_at_other_end,
                         packet::OffLane::transit});
+      const Service service{at_hub, std::min(sample.flow.src_port, sample.flow.dst_port)};
+      packet::Trace& least = smallest.try_emplace(service, traces.back()).first->second;
+      if (traces.back().digest < least.digest) least = traces.back();
     };
     if (sample.direction == Direction::inbound) {
-      trace(packet::destination_in(sample.peer), sample.flow.dst_port);
+      trace(packet::destination_in(sample.peer), sample.flow.src, sample.flow.dst_port);
     } else if (sample.direction == Direction::outbound) {
-      trace(packet::destination_in(sample.peer), sample.flow.src_port);
-      trace(home, sample.flow.dst_port);
+      trace(packet::destination_in(sample.peer), sample.flow.dst, sample.flow.src_port);
+      trace(home, sample.flow.src, sample.flow.dst_port);
     }
   }
+  if ((traces.size() - earlier) * trace_bytes > room_bytes) spare(smallest, room_bytes / 2 / trace_bytes, traces);
 }
 
 }  // namespace sojourn::batch

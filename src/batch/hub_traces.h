@@ -15,8 +15,9 @@ namespace sojourn::batch {
   return digest ^ (hash >> (packet::core_bits + most_shed_bits) | 1) << packet::core_bits;
 }
 
-/// Appends one for each sample that `home` exchanged with a hub, or sent as one.
+/// Appends one for each sample that `home` exchanged with a hub, or sent as one. If they will be shed to fit
+/// `room_bytes`, each service of each of the hub's addresses keeps one, as an extra trace.
 void add_hub_traces(const config::Network& network, config::SiteId home, std::span<const packet::Sample> samples,
-                    std::vector<packet::Trace>& traces);
+                    size_t room_bytes, std::vector<packet::Trace>& traces);
 
 }  // namespace sojourn::batch

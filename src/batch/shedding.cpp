@@ -12,6 +12,8 @@ namespace {
 
 /// However short the budget is, watch-only records may keep this share of it, so a scan does not hide a quiet watch.
 constexpr size_t watch_share = 16;
+/// The notes of their torn datagrams come on top, up to this share in all.
+constexpr size_t noted_watch_share = 4;
 
 /// A probe that sheds would otherwise always fill its link, and leave next to nothing for an outage's backlog. With
 /// this part of the budget a backlog is sent in under twice the time that it took to build up.
@@ -50,8 +52,10 @@ NoteKey key_of(const Record& record) { return {packet::core_of(record.digest), r
 /// What some of one slice's records cost at each number of shed bits.
 struct Load {
   std::array<size_t, most_shed_bits + 1> cost_at{};
+  std::array<size_t, most_shed_bits + 1> notes_at{};  ///< The part of that which is for torn datagrams.
   uint8_t shed_bits = 0;
 
+  [[nodiscard]] size_t cost_of_records() const { return cost_at[shed_bits] - notes_at[shed_bits]; }
   [[nodiscard]] size_t cost() const { return cost_at[shed_bits]; }
 };
 
@@ -79,9 +83,13 @@ void weigh(const Draft& draft, Load& base, Load& watch, Load& both) {
     int watch_endurance = -1;
     for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
       const int bits = endurance(slice, run, record);
-      const size_t cost = record_cost + take_note_cost(record);
-      (record.watch_only ? watch : base).cost_at[bits] += cost;
-      if (run.is_watched && !record.watch_only) both.cost_at[bits] += cost;
+      const size_t note_cost = take_note_cost(record);
+      const auto charge = [&](Load& load) {
+        load.cost_at[bits] += record_cost + note_cost;
+        load.notes_at[bits] += note_cost;
+      };
+      charge(record.watch_only ? watch : base);
+      if (run.is_watched && !record.watch_only) charge(both);
       int& longest = record.watch_only ? watch_endurance : base_endurance;
       longest = std::max(longest, bits);
     }
@@ -94,22 +102,31 @@ void weigh(const Draft& draft, Load& base, Load& watch, Load& both) {
     const FlowRun& run = std::ranges::upper_bound(slice.runs, flood.record, {}, &FlowRun::first)[-1];
     (record.watch_only ? watch : base).cost_at[endurance(slice, run, record)] += flood_bits;
   }
-  for (Load* load : {&base, &watch, &both})
-    std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
+  for (Load* load : {&base, &watch, &both}) {
+    for (auto* costs : {&load->cost_at, &load->notes_at})
+      std::partial_sum(costs->rbegin(), costs->rend(), costs->rbegin());
+  }
 }
 
-size_t total_cost(const std::vector<Load>& loads) {
-  return std::transform_reduce(loads.begin(), loads.end(), size_t{0}, std::plus(), std::mem_fn(&Load::cost));
+using Cost = size_t (Load::*)() const;
+
+size_t total_cost(const std::vector<Load>& loads, Cost cost = &Load::cost) {
+  return std::transform_reduce(loads.begin(), loads.end(), size_t{0}, std::plus(), std::mem_fn(cost));
 }
 
 /// Halves the heaviest load again and again, so a lane that is flooded pays before a quiet one does.
-bool lighten(std::vector<Load>& loads, size_t budget) {
-  while (total_cost(loads) > budget) {
-    Load& heaviest = *std::ranges::max_element(loads, {}, &Load::cost);
+bool lighten(std::vector<Load>& loads, size_t budget, Cost cost = &Load::cost) {
+  while (total_cost(loads, cost) > budget) {
+    Load& heaviest = *std::ranges::max_element(loads, {}, cost);
     if (heaviest.shed_bits == most_shed_bits) return false;
     ++heaviest.shed_bits;
   }
   return true;
+}
+
+bool lighten_watches(std::vector<Load>& loads, size_t budget, size_t spare = 0) {
+  return lighten(loads, std::max(spare, budget / watch_share), &Load::cost_of_records) &&
+         lighten(loads, std::max(spare, budget / noted_watch_share));
 }
 
 void remove_shed_records(Slice& slice) {
@@ -203,9 +220,9 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], base[i], watch[i], both[i]);
 
   const size_t spare = budget - std::min(budget, total_cost(base));
-  if (!lighten(watch, std::max(spare, budget / watch_share))) return false;
+  if (!lighten_watches(watch, budget, spare)) return false;
   // A watch that costs little is not shed along with its direction. If no direction is, `base` has paid for it.
-  if (!lighten(both, budget / watch_share)) return false;
+  if (!lighten_watches(both, budget)) return false;
   const size_t rest = budget - total_cost(watch);
   if (total_cost(base) > rest && !lighten(base, rest - total_cost(both))) return false;
   for (size_t i = 0; i < drafts.size(); ++i) {

@@ -446,7 +446,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   const size_t used_bytes = header_bytes + slice_bytes;
   state.traces.assign(sidelights.traces.begin(), sidelights.traces.end());
-  if (state.network) add_hub_traces(*state.network, header.site, samples, state.traces);
+  if (state.network)
+    add_hub_traces(*state.network, header.site, samples, wire_budget_bytes / transit_share, state.traces);
   header.traces = encode_traces(
       state.traces, is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes),
       wire_budget_bytes / transit_share);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "match/fate/copies_across_changes.h"
 #include "match/fate/fragment_counts.h"
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
@@ -32,8 +33,9 @@ class Follower {
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
     const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_may_arrive_twice(far_blind);
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
-    const bool has_odd_copies =
-        followed_.onward.has_lone_ones(window_, others_) || !copied.empty() || may_have_thinned_a_run(blocks);
+    const std::vector<Blindness> changes = spans_of_orphaned_copies(window_);
+    const bool has_odd_copies = !changes.empty() || followed_.onward.has_lone_ones(window_, others_) ||
+                                !copied.empty() || may_have_thinned_a_run(blocks);
     if (has_odd_copies) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
@@ -46,6 +48,7 @@ class Follower {
     doubt_unseen_copies(blind || leaks);
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
+    doubt_orphaned_copies(window_, changes, followed_.packets);
     followed_.onward.discount_lone_ones(followed_.packets);
     followed_.open = patience_.open();
     return std::move(followed_);

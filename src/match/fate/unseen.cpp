@@ -1,5 +1,6 @@
 #include "match/fate/unseen.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
 #include "match/fate/loss/ledger.h"
@@ -14,17 +15,60 @@ namespace {
 constexpr double least_share = 0.1;
 constexpr double squared_deviations = 9;
 
+/// The flows that pass the hand-offs under other bytes: both stages have unpaired packets with one of their addresses
+/// and its port. If the hand-offs see fewer of those, the device that edits them has dropped some.
+class EditedFlows {
+ public:
+  explicit EditedFlows(const Window& window)
+      : track_(*window.route.track), ends_(unpaired_ends(window, window.to, window.from)) {
+    if (ends_.empty()) return;
+    const Ends at_edges = unpaired_ends(window, window.from, window.to);
+    // A few strays do not speak for a busy server's packets.
+    erase_if(ends_, [&](const auto& end) {
+      const auto sent = at_edges.find(end.first);
+      return sent == at_edges.end() || sent->second > like_numbers * end.second + more_than_strays;
+    });
+  }
+
+  [[nodiscard]] bool has(FlowId flow) const {
+    return ends_.contains(end_of(track_.flow(flow), packet::Side::source)) ||
+           ends_.contains(end_of(track_.flow(flow), packet::Side::destination));
+  }
+
+ private:
+  using Ends = boost::unordered_flat_map<uint32_t, size_t>;  // With the number of samples.
+
+  static Ends unpaired_ends(const Window& window, Stage stage, Stage other) {
+    const Track& track = *window.route.track;
+    const Shedding shedding(track, {window.from, window.to}, window.slots);
+    Ends ends;
+    for (const Block& block : track.blocks(stage, window.witness_slots())) {
+      for_each_group(block.groups, [&](const Group& group) {
+        if (!group.within(other, window.slots).empty() ||
+            !shedding.is_even(group, group.within(stage, window.slots).front()))
+          return;
+        for (const packet::Side side : {packet::Side::source, packet::Side::destination})
+          ++ends[end_of(track.flow(group.flow), side)];
+      });
+    }
+    return ends;
+  }
+
+  const Track& track_;
+  Ends ends_;
+};
+
 /// What one stage saw up to the end of the second.
 struct Census {
   double packets = 0;   ///< Kept or not.
   double unpaired = 0;  ///< Samples that the segment's other stage lacks.
 
-  Census(const Window& window, Stage stage, Stage other, const Shedding& shedding) {
+  Census(const Window& window, Stage stage, Stage other, const Shedding& shedding, const EditedFlows& edited) {
     for (const Block& block : window.route.track->blocks(stage, {window.witness_slots().begin, window.own_slots.end})) {
       const bool doubles = doubles_other_lanes(window, block.node) || copy_lag_of(window, block.node) > 0;
       packets += static_cast<double>(block.evidence.traffic.value_or(batch::Traffic()).packets) / (doubles ? 2 : 1);
       for_each_group(block.groups, [&](const Group& group) {
-        if (!group.within(other, window.slots).empty()) return;
+        if (!group.within(other, window.slots).empty() || edited.has(group.flow)) return;
         for (const Sighting& seen : group.within(stage, {block.slot, block.slot + 1}))
           unpaired += block.holds(seen) && shedding.is_even(group, seen) ? 1 : 0;
       });
@@ -34,10 +78,10 @@ struct Census {
 
 /// Behind a NAT or a tunnel whose addresses are the sites' own, `wan` has the packets under other bytes. Returns the
 /// share of the edges' unpaired packets for which the hand-offs have no such stand-in.
-double share_with_no_stand_in(const Window& window, Node edge) {
+double share_with_no_stand_in(const Window& window, Node edge, const EditedFlows& edited) {
   const Shedding shedding(*window.route.track, {window.from, window.to}, window.slots);
-  const Census edges(window, window.from, window.to, shedding);
-  const Census handoffs(window, window.to, window.from, shedding);
+  const Census edges(window, window.from, window.to, shedding, edited);
+  const Census handoffs(window, window.to, window.from, shedding, edited);
   const double one_in = std::ldexp(1, window.one_in_log2(edge) + shedding.base_bits);
   double surplus = edges.unpaired - handoffs.unpaired;
   // A few samples may differ by chance, and then the counts of all packets tell.
@@ -85,7 +129,10 @@ void find_unseen(Window& window, std::span<Packet> packets) {
     return packet->sight == Sight::missed;
   });
   if (absent.empty()) return;
-  const double share = share_with_no_stand_in(window, absent.front()->sent->node);
+  const EditedFlows edited(window);
+  std::erase_if(absent, [&](const Packet* packet) { return edited.has(packet->group->flow); });
+  if (absent.empty()) return;
+  const double share = share_with_no_stand_in(window, absent.front()->sent->node, edited);
   // Nothing says which of them have a stand-in, so each flow gets its share.
   for (double due = 0.5; Packet * packet : absent) {
     due += share;

@@ -206,6 +206,8 @@ SOJOURN_VECTORISED void GroupTable::place(size_t record, const size_t end, const
     *listed = group;
     const StageSet sole = group->sole;
     if (((sole | group->crowded) & bit) != 0) [[unlikely]] {
+      // A stream of identical strangers stays in one group for as long as it lasts.
+      if (((sole | group->crowded) & (bit - 1)) == 0) last_begun_[stage] = newest;
       listed += put_in_crowd(id, stage, sightings[record]) ? 1 : 0;
       continue;
     }

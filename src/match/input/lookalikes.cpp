@@ -32,6 +32,8 @@ bool same_ends(const FlowKey& a, const FlowKey& b) { return same_source(a, b) &&
 
 bool same_ports(const FlowKey& a, const FlowKey& b) { return a.src_port == b.src_port && a.dst_port == b.dst_port; }
 
+bool share_a_port(const FlowKey& a, const FlowKey& b) { return a.src_port == b.src_port || a.dst_port == b.dst_port; }
+
 /// A NAT that must change one flow's port may give it another's, so ports tell only if none seems to have changed.
 bool all_keep_their_ports(Kin kin) {
   return kin.size() > 2 && std::ranges::all_of(kin, [&](const Look* look) {
@@ -58,9 +60,8 @@ int likeness(const Look& a, const Look& b, bool keeps_ports) {
   if (one.proto != other.proto) return 0;
   const int ends = (same_source(one, other) ? 1 : 0) + (same_destination(one, other) ? 1 : 0);
   const int kept = keeps_ports && same_ports(one, other) ? 1 : 0;
-  if (a.portable == b.portable)
-    return ends > 0 || one.src_port == other.src_port || one.dst_port == other.dst_port ? 3 + ends + kept : 0;
-  return may_be_one_renumbered(a, b) ? ends : 0;
+  if (a.portable == b.portable) return share_a_port(one, other) ? 4 + ends + kept : 1;
+  return may_be_one_renumbered(a, b) ? 1 + ends : 0;
 }
 
 uint32_t hash_of(uint64_t kinship) { return kinship * 0x9e3779b97f4a7c15 >> 32; }
@@ -309,7 +310,9 @@ class Matchmaker {
   [[nodiscard]] double chances_of_lone_pairs(double most) {
     // A false pair has taken two that would have been loose.
     auto chances = static_cast<double>(loose_.size() + 1);
-    if (const double bound = std::ldexp(chances * chances, rules_.even_bits); bound <= most / 16) return bound;
+    const double bound = std::ldexp(chances * chances, rules_.even_bits);
+    has_few_loose_ = bound <= most / 16;
+    if (has_few_loose_) return bound;
     std::ranges::sort(loose_, {}, [&](const Look* look) {
       return std::pair(look->seen->at() + (look->sides == Look::came ? rules_.slack + 1 : 0), look->sides);
     });
@@ -343,6 +346,7 @@ class Matchmaker {
 
     // No other packet bears it out.
     if (is_crowded_ || pair.came->seen->at() < pair.left->seen->at() - rules_.slack - 1) return false;
+    if (!share_a_port(*pair.left->key, *pair.came->key) && !(has_few_loose_ && rules_.shows_translation)) return false;
     const int names_at_both = (near.sides == Look::crossed ? 1 : 0) + (far.sides == Look::crossed ? 1 : 0);
     if (rules_.shows_translation) return !is_renamed || names_at_both < 2;
     const auto may_hide_a_sender = [&](const Blindness& span) {
@@ -373,6 +377,7 @@ class Matchmaker {
   }
 
   LookRules rules_;
+  bool has_few_loose_ = false;       // So few that a lone pair is no chance even if it shares no port.
   bool is_crowded_ = false;          // With so many losses and orphans that a lone pair may be chance.
   std::vector<const Look*> sorted_;  // Kin lie together, and within them those with the same bytes.
   std::vector<uint32_t> kin_ends_;

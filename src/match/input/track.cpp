@@ -21,6 +21,20 @@ size_t bytes_of(const Block& block) {
 
 bool share_only_a_core(uint64_t a, uint64_t b) { return a != b && packet::core_of(a) == packet::core_of(b); }
 
+/// Each digest is compared with the last that took its place in a table. That finds all neighbours, and misses a lone
+/// pair that lies far apart up to one time in five.
+bool repeats_a_core(std::span<const uint64_t> digests) {
+  thread_local std::vector<uint64_t> table;
+  // It makes earlier calls' entries differ, which saves clearing them.
+  thread_local uint64_t salt = 0;
+  salt += uint64_t{0x9e3779b1} << packet::core_bits;
+  const size_t places = std::bit_ceil(4 * digests.size());
+  if (table.size() < places) table.resize(places);
+  return std::ranges::any_of(digests, [last = table.data(), places, mask = salt](uint64_t digest) {
+    return share_only_a_core(std::exchange(last[packet::core_of(digest) & (places - 1)], digest ^ mask), digest ^ mask);
+  });
+}
+
 }  // namespace
 
 void Track::add(Stage stage, Block block) {
@@ -109,7 +123,7 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   groups_.add(*slice, stage, {.node = block.node, .slot = block.slot}, block.groups, upcoming.data());
   for (const batch::MarkedRecords& some : slice->marked) block.most_copies = std::max(block.most_copies, some.copies);
   block.has_copies = block.most_copies > 0;
-  block.repeats_a_core = std::ranges::adjacent_find(slice->digests, share_only_a_core) != slice->digests.end();
+  block.repeats_a_core = repeats_a_core(slice->digests);
   block.shed_bits = slice->shed_bits;
   block.watch_shed_bits = slice->watch_shed_bits;
   block.largest_segment = slice->largest_segment;

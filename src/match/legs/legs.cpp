@@ -47,7 +47,7 @@ class LegJudge {
     for (Slot horizon = progress_.horizon.value_or(first); open_window(horizon);) {
       itinerary_.emplace(route_, *window_);
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
-      for (Followed& followed : steps_.by_role) doubt_steps_off_the_lane(route_, window_->slots, followed.packets);
+      for (Followed& followed : steps_.by_role) doubt_steps_off_the_lane(*window_, followed.packets);
       if (const auto& renamed = itinerary_->renamed()) {
         for (Followed& followed : steps_.by_role) {
           renamed->doubt_unruled_losses(followed.packets);

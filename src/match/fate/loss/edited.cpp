@@ -35,6 +35,11 @@ struct Kin {
     return !suspects.empty() && strangers[strangers.size() / 2]->at <= suspects.back().at + one_second;
   }
 
+  /// For one flow, where every packet is listed. A few at the window's ends have their senders outside it.
+  [[nodiscard]] bool stand_for_their_own() const {
+    return matched == 0 && !suspects.empty() && strangers.size() < suspects.size() + more_than_strays;
+  }
+
   [[nodiscard]] bool shows_whole_flows_edited() const {
     const size_t count = strangers.size() - crossing_strangers;
     const size_t most = matched == 0 ? like_numbers * count + long_run : 2 * count;
@@ -95,6 +100,7 @@ void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const
   boost::unordered_flat_set<const Account*> edited;
   for (const Loose* one : strangers) edited.insert(one->account);
   boost::unordered_flat_set<const Account*> spent;
+  boost::unordered_flat_set<const Account*> edited_in_place;
   const bool lists_all = ledger.lists_all();
   for (const Trails::Key key : policies) {
     for (const auto& [name, kin] : kin_by(key, ledger, strangers, suspects)) {
@@ -125,13 +131,17 @@ void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const
           excuse(one, *kin.strangers.front(), is_proved);
       }
       if (key == by_flow) pair_off(ledger, kin.strangers, kin.suspects, excuse);
+      if (key == by_flow && lists_all && kin.stand_for_their_own())
+        edited_in_place.insert(kin.strangers.front()->account);
       if (!takes_whole || !is_proved || kin.strangers.size() > kin.suspects.size() + kin.suspects.size() / like_numbers)
         continue;
       for (const Loose* one : kin.strangers) spent.insert(one->account);
       for (const Suspect& one : kin.suspects) spent.insert(one.account);
     }
   }
-  std::erase_if(strangers, [&](const Loose* one) { return spent.contains(one->account); });
+  std::erase_if(strangers, [&](const Loose* one) {
+    return spent.contains(one->account) || edited_in_place.contains(one->account);
+  });
   std::erase_if(suspects, [&](const Suspect& one) { return spent.contains(one.account); });
 }
 

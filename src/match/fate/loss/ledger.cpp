@@ -263,11 +263,9 @@ void Ledger::enter_records() {
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
   drop_copies_and_leavers(stretch_, strangers);
   StrangersByCore partners(track, strangers);
-  const auto traces_at = [&](Stage stage) {
-    return StageTraces(window_.route, window_.route.stages[window_.stage_of(track, stage)], slots);
-  };
+  const auto probes_at = [&](Stage stage) { return window_.route.stages[window_.stage_of(track, stage)]; };
   const DisputedOwnTraffic own_traffic(window_, track, stretch_.from, slots, stretch_.to, slots);
-  const StageTraces far_traces = traces_at(stretch_.to);
+  const StageTraces far_traces(window_, probes_at(stretch_.to), slots);
   std::vector<Account*> by_flow(track.groups().flows().size());
   for (const Block& block : near) {
     const auto enter_any = [&](const Group& group) {
@@ -318,7 +316,7 @@ void Ledger::enter_records() {
   }
   if (strangers.empty()) return;
   find_other_partners(partners);
-  const StageTraces near_traces = traces_at(stretch_.from);
+  const StageTraces near_traces(window_.route, probes_at(stretch_.from), slots);
   for (const auto& [group, sighting] : strangers) {
     if (partners.was_found({group, sighting})) continue;
     // Its sender was thinned under the flow's first name. If that is not known, it may have had any rate.

@@ -1,6 +1,7 @@
 #include "match/fate/loss/partners.h"
 
 #include "batch/hub_traces.h"
+#include "match/fate/loss/hub_sightings.h"
 #include "packet/extra_traces.h"
 
 namespace sojourn::match {
@@ -77,6 +78,18 @@ StageTraces::StageTraces(const Route& route, NodeSet nodes, SlotRange slots) : r
   std::ranges::stable_sort(batches_, {}, [](const auto& one) { return one.second->slot; });
 }
 
+StageTraces::StageTraces(Window& window, NodeSet nodes, SlotRange slots) : StageTraces(window.route, nodes, slots) {
+  window_ = &window;
+  // No hub lies within a site.
+  if (at_source(window.from) == at_source(window.to)) hubs_.clear();
+}
+
+bool StageTraces::a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent) const {
+  if (window_ == nullptr || &track != route_.track) return true;
+  if (!at_hubs_) at_hubs_ = std::make_shared<HubSightings>(*window_);
+  return at_hubs_->may_have_moved(group, sent);
+}
+
 StageTraces::Found StageTraces::find(const Track& track, const Group& group, const Sighting& sighting,
                                      SlotRange slots) const {
   Found found;
@@ -88,7 +101,8 @@ StageTraces::Found StageTraces::find(const Track& track, const Group& group, con
     batch::Likeness likeness = held->traces->likeness_of(digest, flow);
     for (const config::SiteId hub : hubs_) {
       const uint64_t marked = batch::marked_for_hub(digest, hub, direction_at(route_, track, node));
-      likeness = std::max(likeness, held->traces->likeness_of(marked, flow));
+      const batch::Likeness at_hub = held->traces->likeness_of(marked, flow);
+      if (at_hub > likeness && a_hub_may_have_moved(track, group, sighting)) likeness = at_hub;
     }
     if (likeness == batch::Likeness::whole) return {only(node), true, true};
     if (likeness == batch::Likeness::core) found = {only(node), flow.proto != tcp};

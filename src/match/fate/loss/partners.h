@@ -37,10 +37,14 @@ class StrangersByCore {
   boost::unordered_flat_map<uint32_t, Partner> partners_;
 };
 
+class HubSightings;
+
 /// The traces of some probes.
 class StageTraces {
  public:
   StageTraces(const Route& route, NodeSet nodes, SlotRange slots);
+  /// Takes what a hub sent for a packet of the route only if the hub may have moved that one (hub_sightings.h).
+  StageTraces(Window& window, NodeSet nodes, SlotRange slots);
 
   struct Found {
     NodeSet node = 0;       ///< Empty if no probe traced the packet.
@@ -56,6 +60,12 @@ class StageTraces {
   [[nodiscard]] bool may_show_proxy(const FlowKey& flow) const {
     return std::ranges::any_of(batches_, [&](const auto& one) { return one.second->traces->may_show_proxy(flow); });
   }
+  /// The same, less the traces of what hubs sent.
+  [[nodiscard]] StageTraces without_hubs() const {
+    StageTraces others = *this;
+    others.hubs_.clear();
+    return others;
+  }
   [[nodiscard]] bool empty() const { return batches_.empty(); }
   /// Whether it would have left a trace, had it left the lanes.
   [[nodiscard]] bool would_list(const Group& group, const Sighting& sent) const {
@@ -69,7 +79,11 @@ class StageTraces {
   [[nodiscard]] bool were_kept() const { return were_kept_; }
 
  private:
+  [[nodiscard]] bool a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent) const;
+
   const Route& route_;
+  Window* window_ = nullptr;
+  mutable std::shared_ptr<HubSightings> at_hubs_;  // Made when first needed.
   boost::container::flat_set<config::SiteId> hubs_;
   int hub_shed_bits_ = 0;
   std::vector<std::pair<Node, const Held*>> batches_;  // Those that have any, in order of slot.

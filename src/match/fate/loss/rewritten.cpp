@@ -5,6 +5,7 @@
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/partners.h"
 #include "match/fate/loss/proxied.h"
+#include "match/fate/loss/renamed_at_hubs.h"
 #include "match/fate/loss/suspects.h"
 #include "match/fate/loss/translated_errors.h"
 #include "match/fate/loss/unknown_names.h"
@@ -143,7 +144,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   StrangersByCore partners(track, strangers_like(window, strangers, packets));
   // Under other addresses a packet is in another flow, which may have been thinned more than its own.
   const Shedding far_rates(track, {window.to}, window.slots);
-  const StageTraces traces(window.route, far, window.slots);
+  const StageTraces traces(window, far, window.slots);
   const StageTraces near_traces(window.route, window.from != source_edges ? window.route.stages[window.from] : 0,
                                 seen_in);
   const bool splits_datagrams = may_split_datagrams(window);
@@ -200,9 +201,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
                    seen | traces.find_edited_syn(window, *packet.group, *packet.sent, slots_due(window, wait, sent));
                unsure != 0) {
       packet.give_up(Reason::inconclusive, unsure);
-    } else if ((!traces.would_list(*packet.group, *packet.sent) ||
-                !traces.would_list_from_a_hub(*packet.group, *packet.sent) ||
-                !far_rates.is_even(*packet.group, *packet.sent)) &&
+    } else if ((!traces.would_list(*packet.group, *packet.sent) || !far_rates.is_even(*packet.group, *packet.sent)) &&
                needs_the_ledger(window, traces, packet, is_rewriting) &&
                may_have_passed_untraced(window, traces, ledger(), packet)) {
       packet.give_up(Reason::inconclusive, far);
@@ -210,6 +209,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   }
   excuse_beside_rewriting(window, with_lookalikes, packets);
   excuse_thinned_elsewhere(window, far_rates, seen_in, ledger, packets);
+  excuse_untraced_at_hubs(window, traces, ledger, packets);
   excuse_translated_errors(window, ledger, packets);
   // A pair from any part of the window gives its flow a match in the ledger, so any must be able to show new IDs.
   excuse_proxied(window, traces, Strangers(window, forth, window.slots, -wait.least), packets);

@@ -295,6 +295,9 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
   narrow.lacks_neighbours = spread.packets < Spread::fewest;
   if (senders.size() > 1 && !all_strayed(senders, arrivals, spread.narrow(rules.delays)))
     narrow.delays = spread.narrow(rules.delays);
+  const auto own_route =
+      narrow.lacks_neighbours ? std::nullopt : better_fit_than(spread.narrow(rules.delays), senders, arrivals, rules);
+  if (own_route) narrow.delays = *own_route;
   if (senders.size() >= fewest_in_a_rhythm) {
     // A stream's earlier packets met other queues, and their arrivals would shift the count.
     if (spread.packets >= Spread::fewest)
@@ -308,7 +311,7 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
   }
   pair_up(senders, arrivals, narrow, pairing);
   if (narrow.lacks_neighbours) return pair_by_rhythm(senders, arrivals, rules, pairing);
-  untime_the_too_fast(senders, arrivals, spread.range.least, rules.possible.most, pairing);
+  if (!own_route) untime_the_too_fast(senders, arrivals, spread.range.least, rules.possible.most, pairing);
 }
 
 /// Pairs at each steady delay, and claims what holds for all of them.

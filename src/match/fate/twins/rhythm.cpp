@@ -73,4 +73,40 @@ std::vector<Spread> steady_delays(std::span<const Passage> senders, std::span<co
   return found;
 }
 
+std::optional<DelayRange> better_fit_than(DelayRange usual, std::span<const Passage> senders,
+                                          std::span<const Passage> arrivals, const PairingRules& rules) {
+  if (senders.size() < fewest_in_a_rhythm || senders.size() * arrivals.size() > most_steps) return std::nullopt;
+  std::vector<std::pair<ptrdiff_t, Time>> pairs;  // The last sender that is usual for an arrival, and when that came.
+  for (const Passage& arrival : arrivals) {
+    const auto next = std::ranges::upper_bound(senders, arrival.at - usual.least, {}, &Passage::at);
+    if (!arrival.contested && next != senders.begin() && arrival.at - next[-1].at <= usual.most)
+      pairs.emplace_back(next - senders.begin() - 1, arrival.at);
+  }
+  const auto delays_from = [&](ptrdiff_t beats_later, Time widest) {
+    Spread delays;
+    for (const auto& [sender, came] : pairs) {
+      const ptrdiff_t other = sender + beats_later;
+      if (other < 0 || other >= std::ssize(senders)) continue;
+      delays.include(came - senders[other].at);
+      if (delays.width() > widest) return Spread();
+    }
+    return delays;
+  };
+  if (pairs.size() < fewest_in_a_rhythm) return std::nullopt;
+  const Time half_a_beat = shortest_gap(senders) / 2;
+  const Time widest = std::min((delays_from(0, INT64_MAX).width() - stamp_noise) / worse_fit, half_a_beat / worse_fit);
+  std::optional<DelayRange> found;
+  for (ptrdiff_t beats = -std::ssize(senders); widest > 0 && beats < std::ssize(senders); ++beats) {
+    const Spread delays = delays_from(beats, widest);
+    if (delays.packets < std::max(fewest_in_a_rhythm, pairs.size() / 2) || delays.range.least < rules.delays.least ||
+        delays.range.most > rules.timely)
+      continue;
+    // A rhythm that repeats fits several delays.
+    if (found) return std::nullopt;
+    found = {std::max(delays.range.least - half_a_beat, rules.delays.least),
+             std::min(delays.range.most + half_a_beat, rules.delays.most)};
+  }
+  return found;
+}
+
 }  // namespace sojourn::match

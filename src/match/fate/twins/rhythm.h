@@ -14,4 +14,9 @@ namespace sojourn::match {
 [[nodiscard]] std::vector<Spread> steady_delays(std::span<const Passage> senders, std::span<const Passage> arrivals,
                                                 const PairingRules& rules);
 
+/// For a stream that takes another route than its neighbours, whose delays are `usual`. If the arrivals keep its uneven
+/// rhythm far better a whole number of beats from there, returns the delays within half a beat of that.
+[[nodiscard]] std::optional<DelayRange> better_fit_than(DelayRange usual, std::span<const Passage> senders,
+                                                        std::span<const Passage> arrivals, const PairingRules& rules);
+
 }  // namespace sojourn::match

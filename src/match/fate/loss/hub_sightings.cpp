@@ -1,0 +1,91 @@
+#include "match/fate/loss/hub_sightings.h"
+
+#include "match/input/affinity.h"
+
+namespace sojourn::match {
+
+HubSightings::HubSightings(Window& window) : window_(window), through_(*window.route.through) {
+  const Route& route = window.route;
+  if (!window.require(route.on_the_way, window.slots)) return;
+  route.through->join(window.second, window.slots);
+  traces_.emplace(route, route.on_the_way, window.slots);
+  for_each_node(route.on_the_way,
+                [&](Node node) { traces_by_tap_.emplace_back(node, StageTraces(route, only(node), window.slots)); });
+  Route way = route;
+  way.stages = {route.on_the_way};
+  way.track = route.through;
+  const Window at_hubs(way, passing_stage, passing_stage, window.second, window.slots.end);
+  blind_ = Spells(at_hubs.blindness(passing_stage, window.slots));
+  rates_ = Shedding(*route.track, {}, window.slots);
+  rates_.include(through_, passing_stage);
+  for (const Block& block : through_.blocks(passing_stage, window.slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& seen = group.within(passing_stage, window.slots).front();
+      if (!block.holds(seen)) return;
+      sees_both_sides_ = sees_both_sides_ || came_and_went(group);
+      if (went_beside_its_like(group)) ++sent_twice_[through_.flow(group.flow)];
+      const Group* own = route.track->groups().find(group.key);
+      if (own == nullptr || own->within(window.from, window.slots).empty())
+        by_core_[packet::core_of(through_.groups().digest_of(group, seen))].push_back(&group);
+    });
+  }
+}
+
+bool HubSightings::may_have_moved(const Group& group, const Sighting& sent) const {
+  if (!traces_) return true;
+  const Track& track = *window_.route.track;
+  const auto is_sent_twice = [&](const FlowKey& flow) {
+    const auto found = sent_twice_.find(flow);
+    return found != sent_twice_.end() && found->second > 1;
+  };
+  if (is_sent_twice(track.flow(group.flow))) return false;
+  const Group* passing = through_.groups().find(group.key);
+  if (passing != nullptr && !passing->within(passing_stage, window_.slots).empty())
+    return !went_beside_its_like(*passing);
+  // A device before the hub may have changed it already.
+  if (const auto alike = by_core_.find(packet::core_of(track.groups().digest_of(group, sent)));
+      alike != by_core_.end()) {
+    const Group& last = *alike->second.back();
+    if (last.within(passing_stage, window_.slots).back().at() >= sent.at() - window_.slack)
+      return !is_sent_twice(through_.flow(last.flow));
+  }
+  return !would_have_seen_it_come(group, sent);
+}
+
+/// Two taps on one side of the hub's router see the same hop limit.
+bool HubSightings::came_and_went(const Group& passing) const {
+  const auto seen = passing.within(passing_stage, window_.slots);
+  const auto remark_of = [&](const Sighting& one) {
+    return remark_on(through_.blocks(passing_stage, {one.slot, one.slot + 1}), passing, one);
+  };
+  // It is the last hub to have seen it that may have moved it.
+  const auto hop_limit = [&](const Sighting& one) { return remark_of(one) != nullptr ? remark_of(one)->hop_limit : 0; };
+  const Sighting& last = *std::ranges::min_element(seen, {}, hop_limit);
+  if (hop_limit(last) == 0) return false;
+  return remark_of(last)->fall.copies > 0 || std::ranges::any_of(seen, [&](const Sighting& one) {
+           return window_.route.taps[last.node].site.contains(one.node) && hop_limit(one) > hop_limit(last);
+         });
+}
+
+bool HubSightings::went_beside_its_like(const Group& passing) const {
+  const Sighting& seen = passing.within(passing_stage, window_.slots).front();
+  return came_and_went(passing) && traces_->find(through_, passing, seen, window_.slots).is_sure;
+}
+
+bool HubSightings::would_have_seen_it_come(const Group& group, const Sighting& sent) const {
+  const Route& route = window_.route;
+  if (!window_.slots.contains(sent.slot) || !rates_.keeps(group, sent) ||
+      !window_.run_alike(route.on_the_way | only(sent.node), window_.slots) ||
+      blind_.find(sent.at() - window_.slack, sent.at() + window_.loss_wait + window_.slack) != nullptr)
+    return false;
+  // A hub may be tapped only beyond its NAT. A tap with no trace of the packet is not there.
+  const auto is_before_the_nat = [&](const auto& tap) {
+    const auto& [node, traces] = tap;
+    return affinity(route, sent.node, node) >= 0 && traces.would_list_from_a_hub(group, sent) &&
+           traces.find(*route.track, group, sent, window_.slots).node == 0 &&
+           (traces_->find(*route.track, group, sent, window_.slots).node & route.taps[node].site) != 0;
+  };
+  return sees_both_sides_ || std::ranges::any_of(traces_by_tap_, is_before_the_nat);
+}
+
+}  // namespace sojourn::match

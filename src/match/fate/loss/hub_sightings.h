@@ -1,0 +1,36 @@
+// A trace of what a hub sent may be that of another site's packet, which the hub's NAT moved to the hub's own lane. Or
+// a host at the hub may have sent the same data. What the hub's taps saw of the packet tells the two apart
+// (journal/bugs/gleaner-1.md).
+#pragma once
+
+#include "match/fate/loss/partners.h"
+#include "match/fate/spells.h"
+
+namespace sojourn::match {
+
+class HubSightings {
+ public:
+  /// Requires the probes on the way, so only a verdict that has found such a trace should make one.
+  explicit HubSightings(Window& window);
+
+  /// For a packet of the route's track. False if it reached no hub, or the hub is seen to send its data separately.
+  [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent) const;
+
+ private:
+  [[nodiscard]] bool came_and_went(const Group& passing) const;
+  /// Whether it left a hub under its own name, and the hub sent its like as well.
+  [[nodiscard]] bool went_beside_its_like(const Group& passing) const;
+  [[nodiscard]] bool would_have_seen_it_come(const Group& group, const Sighting& sent) const;
+
+  const Window& window_;
+  const Track& through_;
+  std::optional<StageTraces> traces_;  // Unset while a hub's batches are awaited.
+  std::vector<std::pair<Node, StageTraces>> traces_by_tap_;
+  Spells blind_;
+  Shedding rates_;
+  bool sees_both_sides_ = false;
+  boost::unordered_flat_map<uint32_t, boost::container::small_vector<const Group*, 1>> by_core_;
+  boost::unordered_flat_map<FlowKey, size_t> sent_twice_;  // How many of each flow's packets went beside their like.
+};
+
+}  // namespace sojourn::match
