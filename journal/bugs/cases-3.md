@@ -1,8 +1,8 @@
 # cases-3: drops at a firewall are reported as a tunnel round the hand-off
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Promise:** P110, and the meaning of `unseen` in docs/results.md.
 - **Trigger:** a firewall between edge and hand-off changes IP IDs, and drops 40% for 3 s. Every packet that leaves the site passes the hand-off's tap.
@@ -11,4 +11,10 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a packet went round the hand-off only if a later stage got more than the hand-off saw.
 - **Elsewhere:** drops at a proxy, or at a tunnel whose addresses are the sites' own.
 
+**Fix.** Where both stages have unpaired packets with one address and port, that flow passes the hand-off under other bytes. Its packets are never `unseen`, and stay out of the census.
+
+**Cost.** Two more passes over a window that has packets which the hand-offs lack.
+
 **Test.** `tests/finds/cases/cases-3.py`.
+
+**Limit.** If the firewall drops over three quarters of a flow for the whole window, its few arrivals count as strays, and the rest may be `unseen` again.

@@ -1,8 +1,8 @@
 # cases-4: edited TCP segments hide the loss of UDP datagrams
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Promise:** P42.
 - **Trigger:** a firewall renumbers TCP and changes its IP IDs, and leaves UDP alone. There is a short connection every 2 s, thirty UDP flows of a packet a second, and 2% loss. Sampling is 1 in 1.
@@ -11,4 +11,10 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a stranger that stands for a missing packet of its own flow carries no other.
 - **Elsewhere:** any device that edits short flows in place.
 
+**Fix.** Where every packet is listed, the strangers of a flow with no match, and about as many missing packets, are spent on that flow however few they are.
+
+**Cost.** None.
+
 **Test.** `tests/finds/cases/cases-4.py`.
+
+**Limit.** Under sampling a stranger stands for other short flows too, so it is still cover there.

@@ -1,8 +1,8 @@
 # rates-7: one message to many hosts counts as many independent samples
 
-State: open.
+State: fixed for paths and classes.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer (range, and untrue reason). Plain use.** P65, P47, P210.
 - **Trigger:** a server sends each UDP message to 50 hosts, and 5% of those bursts are lost.
@@ -12,4 +12,10 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** samples that were selected together are companions in the path's row, whatever their flows.
 - **Elsewhere:** a watch's sum.
 
-**Test.** `tests/finds/rates/rates-7.py`.
+**Fix.** Paths and classes count a block's even samples by core, whatever their flows. The range now misses in 3 of 37 seconds with IPv4, and 4 with IPv6.
+
+**Cost.** One table look-up for each record that is joined, and two sorts for a block that repeats a core. It was not timed.
+
+**Test.** `tests/finds/rates/rates-7.py`. `test_one_message_to_many_hosts_widens_the_paths_range`.
+
+**Left.** A watch's sum adds up its flows' rows, so it lacks companions in other flows. Under `auto`, 9 of the 37 seconds still have `over_budget`, since they got far too few samples.

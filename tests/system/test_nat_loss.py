@@ -120,6 +120,45 @@ def test_no_segment_loses_what_a_hubs_nat_delivers_though_few_packets_leave_a_tr
     assert fates(rows)["unknown"] > 400 and not any(row["lost"] for row in rows)
 
 
+def test_a_quiet_flow_through_the_nat_of_a_busy_hub_is_not_lost(tmp_path):
+    world = Translated("auto", {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]', "b": "link_mbps = 50"})
+    for n in range(48_000):
+        world.send(T0 + n * S // 6000, "c", "b", world.packet("c", "b", src_port=6000), via=1)
+    for n in range(16):
+        packet = world.packet("a", "b", ip_id=n + 1)
+        public = replace(packet, src="198.51.3.1")
+        world.carry(T0 + n * S // 2, ("a-h1", packet), ("c-h1", packet), ("c-h2", public), ("b-h1", public))
+    world.chatter(T0 - S, T0 + 12 * S)
+    rows = analyze(world, tmp_path)
+    assert fates(rows)["unknown"] == 16 and not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
+@pytest.mark.parametrize("taps_passed, segment", [(1, "wan"), (1, "leg"), (3, "wan"), (3, "leg"), (4, "ingress")])
+def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segment, has_ids):
+    world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
+    for n in range(700):
+        time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=(n + 1) * has_ids)
+        world.carry(time, *[(tap, packet) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
+        own = replace(packet, src=world.host("c"), ip_id=(n + 9000) * has_ids)
+        world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
+    world.chatter(T0 - S, T0 + 18 * S)
+    assert fates(analyze(world, tmp_path), segment)["lost"] == 500
+
+
+def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):
+    world = Translated(4)
+    for n in range(400):
+        message = world.packet("a", "b")
+        for host in range(1, 11):
+            copy = replace(message, src="fd00:1::1", dst=f"fd00:2::{host}")
+            world.send(T0 + n * 10 * MS + host * 1000, "a", "b", copy)
+    world.chatter(T0 - S, T0 + 8 * S)
+    rows = [row for row in analyze(world, tmp_path) if row["sent"]]
+    assert {(bool(row["flow"]), row.get("companions", 0) / row["sent"]) for row in rows} == {(True, 0), (False, 9)}
+
+
 def test_a_routers_pings_hide_no_loss_of_a_hosts_where_there_is_no_nat(tmp_path):
     world = Translated()
     world.background(8)

@@ -28,7 +28,7 @@ struct Block {
   bool damaged = false;
   bool has_copies = false;
   uint8_t most_copies = 0;      ///< That any one record has.
-  bool repeats_a_core = false;  ///< In two records in a row, of different packets.
+  bool repeats_a_core = false;  ///< In two records of different packets.
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
   uint8_t most_thinned = 0;  ///< The most shed bits in `thinned`.

@@ -23,16 +23,21 @@ bool share_only_a_core(uint64_t a, uint64_t b) { return a != b && packet::core_o
 
 /// Each digest is compared with the last that took its place in a table. That finds all neighbours, and misses a lone
 /// pair that lies far apart up to one time in five.
-bool repeats_a_core(std::span<const uint64_t> digests) {
+bool repeats_a_core(std::span<const uint64_t> digests, size_t twins) {
   thread_local std::vector<uint64_t> table;
   // It makes earlier calls' entries differ, which saves clearing them.
   thread_local uint64_t salt = 0;
   salt += uint64_t{0x9e3779b1} << packet::core_bits;
   const size_t places = std::bit_ceil(4 * digests.size());
   if (table.size() < places) table.resize(places);
-  return std::ranges::any_of(digests, [last = table.data(), places, mask = salt](uint64_t digest) {
-    return share_only_a_core(std::exchange(last[packet::core_of(digest) & (places - 1)], digest ^ mask), digest ^ mask);
-  });
+  size_t equal = 0;
+  for (const uint64_t digest : digests) {
+    const uint64_t last = std::exchange(table[packet::core_of(digest) & (places - 1)], digest ^ salt) ^ salt;
+    if (share_only_a_core(last, digest)) return true;
+    equal += last == digest ? 1 : 0;
+  }
+  // Short digests do not tell flows apart.
+  return equal > twins;
 }
 
 }  // namespace
@@ -123,7 +128,7 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   groups_.add(*slice, stage, {.node = block.node, .slot = block.slot}, block.groups, upcoming.data());
   for (const batch::MarkedRecords& some : slice->marked) block.most_copies = std::max(block.most_copies, some.copies);
   block.has_copies = block.most_copies > 0;
-  block.repeats_a_core = repeats_a_core(slice->digests);
+  block.repeats_a_core = repeats_a_core(slice->digests, slice->digests.size() - block.groups.size());
   block.shed_bits = slice->shed_bits;
   block.watch_shed_bits = slice->watch_shed_bits;
   block.largest_segment = slice->largest_segment;

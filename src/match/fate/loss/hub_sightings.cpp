@@ -1,6 +1,7 @@
 #include "match/fate/loss/hub_sightings.h"
 
 #include "match/input/affinity.h"
+#include "match/legs/hop_limits.h"
 
 namespace sojourn::match {
 
@@ -55,16 +56,12 @@ bool HubSightings::may_have_moved(const Group& group, const Sighting& sent) cons
 /// Two taps on one side of the hub's router see the same hop limit.
 bool HubSightings::came_and_went(const Group& passing) const {
   const auto seen = passing.within(passing_stage, window_.slots);
-  const auto remark_of = [&](const Sighting& one) {
-    return remark_on(through_.blocks(passing_stage, {one.slot, one.slot + 1}), passing, one);
-  };
   // It is the last hub to have seen it that may have moved it.
-  const auto hop_limit = [&](const Sighting& one) { return remark_of(one) != nullptr ? remark_of(one)->hop_limit : 0; };
-  const Sighting& last = *std::ranges::min_element(seen, {}, hop_limit);
-  if (hop_limit(last) == 0) return false;
-  return remark_of(last)->fall.copies > 0 || std::ranges::any_of(seen, [&](const Sighting& one) {
-           return window_.route.taps[last.node].site.contains(one.node) && hop_limit(one) > hop_limit(last);
-         });
+  const Sighting& last = *std::ranges::min_element(seen, {}, hop_limit_of);
+  const auto is_its_coming = [&](const Sighting& one) {
+    return window_.route.taps[last.node].site.contains(one.node) && hop_limit_of(one) > hop_limit_of(last);
+  };
+  return std::ranges::any_of(seen, is_its_coming) || through_.fall_of(passing, passing_stage, last).copies > 0;
 }
 
 bool HubSightings::went_beside_its_like(const Group& passing) const {
