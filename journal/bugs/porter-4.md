@@ -14,4 +14,6 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/porter/porter-4.py`.
 
+**Failed attempt.** Comparing the widths of the two fits gave wrong delays in three stored mixes. A shift leaves out the arrivals at one end, and with them any outlier there.
+
 **Limit.** A stream that is as regular as its path, or has under 16 beats in the window, still takes its neighbours' delay (B42).

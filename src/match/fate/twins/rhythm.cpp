@@ -94,12 +94,19 @@ std::optional<DelayRange> better_fit_than(DelayRange usual, std::span<const Pass
   };
   if (pairs.size() < fewest_in_a_rhythm) return std::nullopt;
   const Time half_a_beat = shortest_gap(senders) / 2;
-  const Time widest = std::min((delays_from(0, INT64_MAX).width() - stamp_noise) / worse_fit, half_a_beat / worse_fit);
+  // One outlier, or one change of route, must not count against the usual delay. So it is judged by its median step.
+  std::vector<Time> steps;
+  const auto usual_delay = [&](size_t pair) { return pairs[pair].second - senders[pairs[pair].first].at; };
+  for (size_t pair = 1; pair < pairs.size(); ++pair)
+    steps.push_back(std::abs(usual_delay(pair) - usual_delay(pair - 1)));
+  const auto median = steps.begin() + std::ssize(steps) / 2;
+  std::ranges::nth_element(steps, median);
+  const Time widest = std::min(*median - stamp_noise, half_a_beat) / worse_fit;
   std::optional<DelayRange> found;
   for (ptrdiff_t beats = -std::ssize(senders); widest > 0 && beats < std::ssize(senders); ++beats) {
     const Spread delays = delays_from(beats, widest);
-    if (delays.packets < std::max(fewest_in_a_rhythm, pairs.size() / 2) || delays.range.least < rules.delays.least ||
-        delays.range.most > rules.timely)
+    if (delays.packets < std::max(fewest_in_a_rhythm, pairs.size() * 3 / 4) ||
+        delays.range.least < rules.delays.least || delays.range.most > rules.timely)
       continue;
     // A rhythm that repeats fits several delays.
     if (found) return std::nullopt;
