@@ -9,6 +9,7 @@
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
+#include "api/http/message.h"
 #include "results/omission_json.h"
 #include "results/row_text.h"
 
@@ -48,7 +49,7 @@ class Link {
     };
     buffer_.reserve(size_t{1} << 16);
     tls_ ? over(*tls_) : over(tcp_);
-    return {parser.get().result_int(), std::move(parser.get().body())};
+    return {parser.get().result_int(), std::move(parser.get().body()), parser.get().count(out_of_reach_header) > 0};
   }
 
  private:

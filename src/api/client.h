@@ -51,6 +51,7 @@ class Client {
   struct Reply {
     unsigned status = 0;
     std::string body;
+    bool is_partial = false;  ///< It has out_of_reach_header.
   };
   /// Fails only if no answer came.
   [[nodiscard]] Result<Reply> request(const std::string& target);

@@ -63,7 +63,8 @@ ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& s
 void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done) {
   service_loop_.post([this, done = back_here(std::move(done))] {
     service_.status([this, done](cluster::Status status) {
-      done(std::make_shared<const Overview>(Overview{std::move(status), service_.self(), service_.network()}));
+      done(std::make_shared<const Overview>(
+          Overview{std::move(status), service_.self(), service_.network(), service_loop_.steady_now()}));
     });
   });
 }

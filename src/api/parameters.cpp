@@ -8,6 +8,8 @@
 
 #include "config/dscp.h"
 #include "config/history.h"
+#include "reports/file_terms.h"
+#include "reports/sla/watch_record.h"
 
 namespace sojourn::api {
 namespace {
@@ -60,6 +62,16 @@ std::vector<FlowFilter> intersect(const std::vector<FlowFilter>& any, const std:
   return both;
 }
 
+/// Whether each of `some` lies within one of `all`.
+bool are_among(const reports::WatchFlows& some, const reports::WatchFlows& all) {
+  return std::ranges::all_of(some, [&](const auto& one) {
+    return all.contains(one) || std::ranges::any_of(all, [&](const auto& wider) {
+             return (!wider.second || wider.second == one.second) &&
+                    intersect({one.first}, {wider.first}) == std::vector{one.first};
+           });
+  });
+}
+
 std::optional<uint8_t> read_protocol(Parameters& parameters) {
   const auto text = parameters.text("proto");
   if (!text) return std::nullopt;
@@ -84,7 +96,8 @@ std::vector<FlowFilter> read_flow_filters(Parameters& parameters, const config::
     for (const config::Watch& watch : network.watches) {
       if (watch.name == *name) watched.push_back(watch.flows);
     }
-    if (watched.empty()) parameters.refuse("watch: the network file has no watch named \"{}\"", *name);
+    if (watched.empty())
+      parameters.refuse_name(fmt::format("watch: the network file has no watch named \"{}\"", *name));
     filters = intersect(filters, watched);
   }
   if (filters.empty()) parameters.refuse("the filters on addresses, ports, proto and watch contradict each other");
@@ -163,6 +176,12 @@ std::optional<size_t> Parameters::index_among(std::string_view name, std::initia
   return std::nullopt;
 }
 
+void Parameters::refuse_name(std::string why) {
+  if (problem_) return;
+  problem_ = std::move(why);
+  lacks_a_name_ = true;
+}
+
 Result<> Parameters::check() const {
   for (const auto& [name, value] : request_.parameters) {
     if (taken_.contains(name)) continue;
@@ -226,6 +245,19 @@ Result<> check_names(const results::Query& query, const config::History& history
   if (carrier && never(has_carrier))
     return fail("carrier: no probe in the network file has carrier = \"{}\"", *carrier);
   return {};
+}
+
+results::Omissions former_flows(const std::string& watch, const config::History& history, SlotRange period) {
+  const reports::WatchFlows newest = reports::watches_of(*history.back().network)[watch];
+  RangeSet seconds;
+  for (const auto& [network, term] : reports::terms_during(history, {period.begin, INT64_MAX})) {
+    if (term.begin >= period.end && !seconds.contains(term.begin - 1)) break;
+    if (!are_among(reports::watches_of(*network)[watch], newest)) seconds.add(term);
+  }
+  if (!seconds.overlaps(period)) return {};
+  return {{fmt::format("the flows that watch \"{}\" had until second {}; ask for them by address and port", watch,
+                       seconds.hull().end),
+           results::Omission::Kind::renamed, seconds & period}};
 }
 
 results::Omissions renamings(const results::Query& query, const config::History& history) {

@@ -34,6 +34,9 @@ class Parameters {
   }
   /// Fails on a parameter that was never read, or else with the first bad value.
   [[nodiscard]] Result<> check() const;
+  /// For a name that this collector's network file lacks, and a newer one may have.
+  void refuse_name(std::string why);
+  [[nodiscard]] bool lacks_a_name() const { return lacks_a_name_; }
 
  private:
   std::optional<size_t> index_among(std::string_view name, std::initializer_list<std::string_view> names);
@@ -41,6 +44,7 @@ class Parameters {
   const Request& request_;
   std::set<std::string_view> taken_;
   std::optional<std::string> problem_;
+  bool lacks_a_name_ = false;
 };
 
 /// The seconds that a request asks about.
@@ -65,5 +69,9 @@ void read_grouping(Parameters& parameters, results::Query& query);
                                    const std::optional<std::string>& carrier = {});
 /// For `unavailable`: the other names under which the query's sites have rows in its window.
 [[nodiscard]] results::Omissions renamings(const results::Query& query, const config::History& history);
+
+/// Rows are chosen by the newest file. This names the time in which the watch had flows that it no longer has.
+[[nodiscard]] results::Omissions former_flows(const std::string& watch, const config::History& history,
+                                              SlotRange period);
 
 }  // namespace sojourn::api

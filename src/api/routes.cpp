@@ -6,10 +6,8 @@
 #include "config/history.h"
 #include "console/assets.h"
 #include "openapi.h"
-#include "reports/file_terms.h"
 #include "reports/proof/report_evidence.h"
 #include "reports/sla/report_job.h"
-#include "reports/sla/watch_record.h"
 #include "reports/undeclared_groups.h"
 #include "results/evidence.h"
 #include "results/omission_json.h"
@@ -39,16 +37,24 @@ constexpr std::array<ReportForm, 4> report_forms{{{json_type, reports::report_js
                                                   {"text/html; charset=utf-8", reports::report_html},
                                                   {"application/octet-stream", nullptr}}};
 
-Response write_report(const ReportForm& form, uint64_t network_version, const reports::ReportRequest& request,
-                      const reports::ReportInput& input) {
+Response marked_by(const results::Omissions& gaps, Response response) {
+  using enum results::Omission::Kind;
+  if (has_any(gaps, {cut_off, unreachable})) response.headers.emplace_back(out_of_reach_header, "true");
+  return response;
+}
+
+/// Fails for a name that no network file has.
+Result<Response> write_report(const ReportForm& form, uint64_t network_version, const reports::ReportRequest& request,
+                              const reports::ReportInput& input) {
   reports::SlaReport report = reports::make_report(request, input);
   report.network_version = network_version;
   const Result<> names = check_names(request.query, request.history, request.carrier);
   if (!names && std::ranges::all_of(report.lines, [](const reports::ReportLine& line) { return line.from.empty(); }))
-    return error_response(400, names.error().message);
-  return make_response(form.content_type, request.query.sums
-                                              ? std::string(text_of(encode_report_evidence(request, input)))
-                                              : form.write(report));
+    return fail(names.error());
+  return marked_by(
+      report.unavailable,
+      make_response(form.content_type, request.query.sums ? std::string(text_of(encode_report_evidence(request, input)))
+                                                          : form.write(report)));
 }
 
 Result<> check_one_row(const Window& window) {
@@ -97,22 +103,18 @@ bool read_cursor(Parameters& parameters, results::Query& query, Window& window) 
   return true;
 }
 
+void refuse_unknown_names(Parameters& parameters, const results::Query& query, const Window& window,
+                          const config::History& history) {
+  if (!window.last && !is_remembered(history, window.start)) return;
+  if (const Result<> names = check_names(query, history); !names) parameters.refuse_name(names.error().message);
+}
+
 /// The share of its window, up to the present, that lies before a cursor.
 std::optional<double> progress_of(const std::optional<Cursor>& next, Second now) {
   if (!next) return std::nullopt;
   const Second reached = results::resume_position({.cursor = next->position}).value_or(results::Position{}).time;
   const Second length = std::max<Second>(std::min(next->end, now) - next->start, 1);
   return std::clamp(static_cast<double>(reached - next->start) / static_cast<double>(length), 0.0, 0.99);
-}
-
-/// Those of `period` in which the watch had other flows than in the newest file, by which rows are chosen.
-RangeSet seconds_with_other_flows(const std::string& watch, const config::History& history, SlotRange period) {
-  const auto newest = reports::watches_of(*history.back().network)[watch];
-  RangeSet others;
-  for (const auto& [network, seconds] : reports::terms_during(history, period)) {
-    if (const auto then = reports::watches_of(*network)[watch]; !then.empty() && then != newest) others.add(seconds);
-  }
-  return others;
 }
 
 /// What an answer cannot cover, as far as the question alone shows.
@@ -128,11 +130,7 @@ results::Omissions foreseen_gaps(const results::Query& query, const std::optiona
   }
   if (!undeclared.empty())
     gaps.push_back({"multicast, which is not measured", results::Omission::Kind::unmeasured, std::move(undeclared)});
-  if (RangeSet others = watch ? seconds_with_other_flows(*watch, history, period) : RangeSet(); !others.empty()) {
-    std::string text = fmt::format("the flows that watch \"{}\" had until second {}; ask for them by address and port",
-                                   *watch, others.hull().end);
-    gaps.push_back({std::move(text), results::Omission::Kind::renamed, std::move(others)});
-  }
+  if (watch) add_omissions(gaps, former_flows(*watch, history, period));
   return gaps;
 }
 
@@ -185,7 +183,7 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                }),
       lately_unseen_(loop, 5s, 10s, [this](auto done) {
         with_window({.last = usual_matrix_window}, {.state = results::State::final},
-                    [this, done](const results::Query& lately) {
+                    [this, done](const results::Query& lately, const results::Omissions&) {
                       find_unseen(cluster_, lately, [done](results::Answer found) { done(std::move(found.unseen)); });
                     });
       }) {
@@ -230,7 +228,9 @@ void Routes::handle(const Request& request, const Reply& reply) {
       if (!network) return reply(error_response(503, "this collector is still starting"));
       Parameters parameters(request);
       const Result<> accepted = (this->*route)({parameters, network, history, reply});
-      if (!accepted) reply(error_response(400, accepted.error().message));
+      if (accepted) return;
+      parameters.lacks_a_name() ? refuse_name(accepted.error(), network, reply)
+                                : reply(error_response(400, accepted.error().message));
     });
   };
   constexpr std::array may_take_long{&Routes::paths, &Routes::flows, &Routes::matrix, &Routes::report,
@@ -238,17 +238,34 @@ void Routes::handle(const Request& request, const Reply& reply) {
   std::ranges::count(may_take_long, route) > 0 ? long_requests_.handle(request, reply, follow) : follow(request, reply);
 }
 
-void Routes::with_window(Window window, results::Query query, std::function<void(results::Query)> next) {
+void Routes::refuse_name(const Error& why, const config::NetworkPtr& network,
+                         const std::function<void(Response)>& send) {
+  // Even a query for no time learns what the cluster knows, or says that it could not.
+  cluster_.query(
+      {.state = results::State::final, .directions = std::vector<results::SitePair>()},
+      [=, this](const results::Answer& answer) {
+        const bool is_cut_off = has_any(answer.unavailable, {results::Omission::Kind::cut_off});
+        cluster_.history_at(std::nullopt, [=](uint64_t, const Result<config::History>& history) {
+          if (!is_cut_off && history && history->back().network->text == network->text)
+            return send(error_response(400, why.message));
+          send(error_response(
+              503, why.message + ", but this collector's copy may be out of date; ask another, or ask again"));
+        });
+      });
+}
+
+void Routes::with_window(Window window, results::Query query, Windowed next) {
   if (!window.last) {
     query.start = window.start;
     query.end = window.end;
-    return next(std::move(query));
+    return next(std::move(query), {});
   }
-  cluster_.overview([this, window, query = std::move(query), next = std::move(next)](const auto& overview) {
-    Second end = overview->newest();
-    if (window.least_age > 0) end = std::min<Second>(end, overview->status.now / 1s - window.least_age);
-    const Second start = end - *window.last;
-    with_window({query.step == 0 ? start_of_long_row(start, end, query.kind) : start, end}, query, next);
+  cluster_.overview([this, window, query = std::move(query), next = std::move(next)](const auto& overview) mutable {
+    query.end = overview->newest();
+    if (window.least_age > 0) query.end = std::min<Second>(query.end, overview->status.now / 1s - window.least_age);
+    query.start = query.end - *window.last;
+    if (query.step == 0) query.start = start_of_long_row(query.start, query.end, query.kind);
+    next(std::move(query), overview->doubt_of_newest(loop_.steady_now()));
   });
 }
 
@@ -280,18 +297,21 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   const Result<> names = resumed ? Result<>() : check_names(query, *call.history);
   with_window(
       window, std::move(query),
-      [this, open_ended, resumed, names, may_miss, watch, history = call.history,
-       reply = call.reply](results::Query query) {
-        if (open_ended && !resumed && query.step != 0) query.end = last_second;
+      [this, open_ended, resumed, names, may_miss, watch, history = call.history, reply = call.reply](
+          results::Query query, results::Omissions notes) {
+        if (open_ended && !resumed && query.step != 0) {
+          query.end = last_second;
+          notes.clear();
+        }
+        add_omissions(notes, foreseen_gaps(query, watch, *history));
         const Cursor place{query.start, query.end};
         const bool may_be_renamed =
             !resumed && (query.src_site || query.dst_site) && !is_remembered(*history, query.start);
-        auto respond = [this, names, place, may_be_renamed, has_steps = query.step != 0,
-                        notes = foreseen_gaps(query, watch, *history)](results::Answer answer,
-                                                                       std::function<void(Response)> send) {
+        auto respond = [this, names, place, may_be_renamed, has_steps = query.step != 0, notes, history](
+                           results::Answer answer, std::function<void(Response)> send) {
           answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
           if (!names && answer.rows.empty() && answer.next.empty())
-            return send(error_response(400, names.error().message));
+            return refuse_name(names.error(), history->back().network, send);
           if (may_be_renamed && answer.rows.empty() && answer.next.empty())
             answer.unavailable.push_back(
                 {"rows under a site's former name: this period's network file is no longer kept",
@@ -339,11 +359,12 @@ Result<> Routes::stream(const Call& call) {
   read_limit(parameters, query);
   query.after.emplace();
   read_cursor(parameters, query, window);
+  refuse_unknown_names(parameters, query, window, *call.history);
   SOJOURN_TRY(parameters.check());
-  if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
   const bool may_miss = may_miss_traffic(query, *call.network);
   with_window(window, std::move(query),
-              [this, window, wait, may_miss, watch, history = call.history, reply = call.reply](results::Query query) {
+              [this, window, wait, may_miss, watch, history = call.history, reply = call.reply](
+                  results::Query query, const results::Omissions&) {
                 if (window.last) query.end = last_second;
                 const results::Omissions gaps = foreseen_gaps(query, watch, *history);
                 if (!may_miss) return stream_.read(std::move(query), wait, std::nullopt, gaps, reply);
@@ -364,17 +385,23 @@ Result<> Routes::evidence(const Call& call) {
                        .evidence = true};
   Window window = read_window(parameters, usual_rows_window);
   read_cursor(parameters, query, window);
+  refuse_unknown_names(parameters, query, window, *call.history);
   SOJOURN_TRY(parameters.check());
-  if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
-  with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
-    cluster_.queue_query(query, reply, [this, query](results::Answer answer, auto send) {
-      const bool finished = answer.evidence.empty() && answer.heights == query.after;
-      results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
-                                 finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
-      auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
-      render("application/octet-stream", std::move(write), std::move(send));
-    });
-  });
+  with_window(
+      window, std::move(query),
+      [this, reply = call.reply](const results::Query& query, const results::Omissions& notes) {
+        cluster_.queue_query(query, reply, [this, query, notes](results::Answer answer, auto send) {
+          add_omissions(answer.unavailable, notes);
+          auto mark = [gaps = answer.unavailable, send = std::move(send)](Response page) {
+            send(marked_by(gaps, std::move(page)));
+          };
+          const bool finished = answer.evidence.empty() && answer.heights == query.after;
+          results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
+                                     finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
+          auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
+          render("application/octet-stream", std::move(write), std::move(mark));
+        });
+      });
   return {};
 }
 
@@ -405,8 +432,9 @@ void Routes::fetch_matrix(Window window, results::Segment segment, const Errand&
                              .limit = results::no_limit,
                              .with_egress = segment == results::Segment::wan,
                              .focus = ""};
-  with_window(window, cells, [this, errand, done](results::Query query) {
-    cluster_.query_all_pages(query, errand, [this, query, done](results::Answer answer) {
+  with_window(window, cells, [this, errand, done](results::Query query, const results::Omissions& notes) {
+    cluster_.query_all_pages(query, errand, [this, query, notes, done](results::Answer answer) {
+      add_omissions(answer.unavailable, notes);
       auto rows = std::make_shared<const results::Answer>(std::move(answer));
       cluster_.history([this, query, rows, done](const HistoryPtr& history) {
         render(
@@ -424,12 +452,15 @@ Result<> Routes::report(const Call& call) {
   query.step = 0;
   const auto carrier = call.parameters.text("carrier");
   const std::optional<uint64_t> version = call.parameters.integer("network_version", 1, INT64_MAX);
+  const auto rules =
+      call.parameters.choice<reports::Rules>("rules", {"newest", "0.7.0"}).value_or(reports::Rules::newest);
   Window window = read_window(call.parameters, usual_report_window);
   // A line that awaits any record is inconclusive, so the seconds that are merely young are left out.
   window.least_age = (call.network->loss_wait + 8s) / 1s;
   const ReportForm form =
       report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html", "evidence"}).value_or(0));
   query.sums = form.write == nullptr;
+  if (rules != reports::Rules::newest && !query.sums) call.parameters.refuse("rules is only for format=evidence");
   SOJOURN_TRY(call.parameters.check());
   SOJOURN_TRY(check_one_row(window));
   const auto send = [reply = call.reply](Response response) {
@@ -438,23 +469,26 @@ Result<> Routes::report(const Call& call) {
                                   "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
     reply(std::move(response));
   };
-  const auto gather = [this, form, send, carrier, reply = call.reply](results::Query asked, uint64_t judged_by,
-                                                                      Result<config::History> history) {
-    if (!history) return reply(error_response(400, "network_version: " + history.error().message));
+  const auto gather = [this, form, send, carrier, rules, network = call.network, reply = call.reply](
+                          results::Query asked, const results::Omissions& notes, uint64_t judged_by,
+                          Result<config::History> history) {
+    if (!history) return refuse_name({"network_version: " + history.error().message}, network, reply);
     const auto read_all = [this, reply](const results::Query& query, const Errand& errand,
                                         ClusterReader::Answered done) {
       cluster_.query_all_pages(query, reply, errand, std::move(done));
     };
-    const auto write = [this, form, send, judged_by](reports::ReportRequest request, reports::ReportInput input) {
-      loop_.compute(Pool::read, std::bind_front(write_report, form, judged_by, std::move(request), std::move(input)),
-                    send);
+    const auto write = [=, this](reports::ReportRequest request, reports::ReportInput input) {
+      add_omissions(input.paths.unavailable, notes);
+      loop_.compute(
+          Pool::read, std::bind_front(write_report, form, judged_by, std::move(request), std::move(input)),
+          [=, this](const Result<Response>& page) { page ? send(*page) : refuse_name(page.error(), network, send); });
     };
     reports::gather_report(cluster_, finder_,
-                           {std::move(asked), carrier, std::move(*history), {}, loop_.wall_now() / 1s}, read_all,
-                           errand_of({reply}), write);
+                           {std::move(asked), carrier, std::move(*history), {}, loop_.wall_now() / 1s, {}, rules},
+                           read_all, errand_of({reply}), write);
   };
-  with_window(window, query, [this, version, gather](results::Query asked) {
-    cluster_.history_at(version, std::bind_front(gather, std::move(asked)));
+  with_window(window, query, [this, version, gather](results::Query asked, results::Omissions notes) {
+    cluster_.history_at(version, std::bind_front(gather, std::move(asked), std::move(notes)));
   });
   return {};
 }
@@ -470,25 +504,29 @@ Result<> Routes::incidents(const Call& call) {
       .segment = read_segment(parameters),
       .kind =
           parameters.choice<results::Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock", "moved"}),
-      .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows))};
+      .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows)),
+      .names_overdue_time = true};
   SOJOURN_TRY(parameters.check());
   Result<> names = check_names(ends, *call.history, wanted.carrier);
   if (site && !check_names({.src_site = site}, *call.history))
     names = fail("site: the network file has no site named \"{}\"", *site);
-  with_window(window, ends,
-              [this, wanted = wanted, site, names, history = call.history,
-               reply = call.reply](const results::Query& period) mutable {
-                wanted.start = period.start;
-                wanted.end = period.end;
-                wanted.src_site = config::all_names(*history, period.src_site, period.start, period.end);
-                wanted.dst_site = config::all_names(*history, period.dst_site, period.start, period.end);
-                wanted.site = config::all_names(*history, site, period.start, period.end);
-                finder_.find(wanted, errand_of({reply}), [this, period, names, reply](reports::IncidentList list) {
-                  if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
-                  render(
-                      json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);
-                });
-              });
+  with_window(
+      window, ends,
+      [this, wanted = wanted, site, names, history = call.history, reply = call.reply](
+          const results::Query& period, const results::Omissions& notes) mutable {
+        wanted.start = period.start;
+        wanted.end = period.end;
+        wanted.src_site = config::all_names(*history, period.src_site, period.start, period.end);
+        wanted.dst_site = config::all_names(*history, period.dst_site, period.start, period.end);
+        wanted.site = config::all_names(*history, site, period.start, period.end);
+        finder_.find(wanted, errand_of({reply}), [=, this](reports::IncidentList list) {
+          if (!names && list.incidents.empty()) return refuse_name(names.error(), history->back().network, reply);
+          add_omissions(list.unavailable, notes);
+          auto mark = [gaps = list.unavailable, reply](Response page) { reply(marked_by(gaps, std::move(page))); };
+          render(
+              json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, std::move(mark));
+        });
+      });
   return {};
 }
 

@@ -47,8 +47,11 @@ class Routes {
   Result<> metrics(const Call& call);
   Result<> health(const Call& call);
 
-  /// Calls `next` with the query's start and end set.
-  void with_window(Window window, results::Query query, std::function<void(results::Query)> next);
+  using Windowed = std::function<void(results::Query, results::Omissions)>;
+  /// Calls `next` with the query's start and end set, and with a note if `last` may end before the newest results.
+  void with_window(Window window, results::Query query, Windowed next);
+  /// For a name that `network` lacks. That is the reader's mistake only if no newer file can have it.
+  void refuse_name(const Error& why, const config::NetworkPtr& network, const std::function<void(Response)>& send);
   void fetch_matrix(Window window, results::Segment segment, const Errand& errand,
                     const std::function<void(Response)>& done);
   /// Makes the body on another thread, since it may be large.

@@ -68,6 +68,36 @@ std::string cursor_before(const api::Page& first, Nanos took) {
   return api::format_cursor({std::max<Second>(next.start - late, 0), next.end, {}, results::Heights()});
 }
 
+/// Whether the output is a file that an earlier run left in the middle of a row, as when its disk filled.
+bool output_ends_inside_a_line() {
+  const std::filesystem::path output = "/proc/self/fd/1";
+  if (std::error_code unknown; !is_regular_file(output, unknown)) return false;
+  char last = '\n';
+  std::ifstream(output, std::ios::binary).seekg(-1, std::ios::end).get(last);
+  return last != '\n';
+}
+
+/// Warns once of each thing that pages lack, and of each further stretch that has expired or is lost.
+class Gaps {
+ public:
+  void note(const results::Omission& gap) {
+    using enum results::Omission::Kind;
+    const auto [known, is_new] = seconds_.try_emplace(gap.text);
+    const RangeSet more =
+        gap.kind == expired || gap.kind == lost ? gap.seconds.value_or(RangeSet()) - known->second : RangeSet();
+    known->second |= more;
+    if (!more.empty()) {
+      spdlog::warn("unavailable: {} (between seconds {} and {})", gap, more.hull().begin, more.hull().end);
+    } else if (is_new) {
+      spdlog::warn("unavailable: {}", gap);
+    }
+  }
+  [[nodiscard]] bool empty() const { return seconds_.empty(); }
+
+ private:
+  std::map<std::string, RangeSet> seconds_;  // By text.
+};
+
 /// Moves past rows only once they are sure to have arrived, so a failure may repeat some but never skips one.
 class Bookmark {
  public:
@@ -165,6 +195,7 @@ Result<api::Client::Reply> Collectors::wait_on(api::Target target) {
 }
 
 std::string Collectors::get(const std::function<api::Target()>& target) {
+  std::optional<std::string> fullest;
   for (size_t tries = 1;; ++tries, current_ = (current_ + 1) % clients_.size()) {
     const auto began = std::chrono::steady_clock::now();
     auto reply = wait_on(target());
@@ -172,9 +203,16 @@ std::string Collectors::get(const std::function<api::Target()>& target) {
     if (!reply) page_rows_ = std::max(page_rows_ / 4, least_page_rows);
     if (reply && std::chrono::steady_clock::now() - began < quick_page)
       page_rows_ = std::min(2 * page_rows_, most_page_rows);
-    if (reply && reply->status == 200) return std::move(reply->body);
-    const Error error = reply ? clients_[current_].refusal(*reply) : reply.error();
+    const bool is_answered = reply && reply->status == 200;
+    if (is_answered && !reply->is_partial) return std::move(reply->body);
+    if (is_answered && (!fullest || reply->body.size() > fullest->size())) fullest = std::move(reply->body);
     const bool tried_all = tries % clients_.size() == 0;
+    if (tried_all && fullest) {
+      has_fallen_short_ = true;
+      return std::move(*fullest);
+    }
+    if (is_answered) continue;
+    const Error error = reply ? clients_[current_].refusal(*reply) : reply.error();
     if ((reply && reply->status < 500) || (tried_all && !persist_)) throw std::runtime_error(error.message);
     if (tries <= clients_.size()) spdlog::warn("{}", error.message);
     if (tried_all) std::this_thread::sleep_for(1s);
@@ -278,7 +316,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
   const bool ranked = parameters.contains("order") && parameters["order"] != "time";
   size_t wanted = ranked && options.limit == SIZE_MAX ? usual_ranking_rows : options.limit;
 
-  std::set<std::string> gaps;
+  Gaps gaps;
   std::set<std::pair<std::string, std::string>> unseen;
   const auto began = std::chrono::steady_clock::now();
   while (wanted > 0) {
@@ -295,9 +333,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
       continue;
     }
     wanted -= std::min(wanted, rows.size());
-    for (const results::Omission& gap : page.unavailable) {
-      if (gaps.insert(gap.text).second) spdlog::warn("unavailable: {}", gap);
-    }
+    for (const results::Omission& gap : page.unavailable) gaps.note(gap);
     for (const auto& path : page.unseen) {
       if (!unseen.insert(path).second) continue;
       spdlog::warn("{}", unseen_warning(path.first, path.second));
@@ -328,7 +364,7 @@ void add_listing_command(CLI::App& app, results::RowKind kind) {
       ->check(CLI::Range(1, INT32_MAX).description(""));
   add_format_option(command, options->format);
   command.callback([options, kind] {
-    std::string text = results::heading(options->format);
+    std::string text = (options->follow && output_ends_inside_a_line() ? "\n" : "") + results::heading(options->format);
     read_rows(*options, kind, {[&](std::span<const results::Row> rows) {
       for (const results::Row& row : rows) results::append_line(text, row, options->format);
       write_out(std::exchange(text, ""));

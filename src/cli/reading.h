@@ -23,7 +23,7 @@ struct ApiOptions {
 };
 void add_api_options(CLI::App& command, ApiOptions& options);
 
-/// Asks one collector, and moves on to the next when it gets no answer.
+/// Asks one collector, and moves on to the next when it gets no answer, or one that is marked as partial.
 class Collectors {
  public:
   /// With `persist`, it waits for as long as no collector answers. Throws, as do the other members.
@@ -35,6 +35,8 @@ class Collectors {
   /// Also moves on from one that answers, but is cut off from the rest.
   /// Adds a `limit` of at most `most_rows`, which falls while pages fail to arrive, unless the answer is `ranked`.
   [[nodiscard]] api::Page get_page(const api::Target& target, size_t most_rows, bool ranked);
+  /// Whether some answer lacked results that no collector could reach.
+  [[nodiscard]] bool has_fallen_short() const { return has_fallen_short_; }
 
  private:
   [[nodiscard]] std::string get(const std::function<api::Target()>& target);
@@ -47,6 +49,7 @@ class Collectors {
   std::vector<api::Client> clients_;
   size_t current_ = 0;
   bool persist_;
+  bool has_fallen_short_ = false;
 };
 
 /// Options that go to the API as the parameters of the same name, so that it alone judges their values.

@@ -20,7 +20,10 @@ void add_report_command(CLI::App& app) {
   command.add_option("--format", options->parameters["format"], "The default is csv; html is a page to print")
       ->check(CLI::IsMember({"csv", "html", "json"}));
   command.callback([options] {
-    write_out(Collectors(options->api, /*persist=*/false).await(target_of("/api/v1/report", options->parameters)));
+    Collectors collectors(options->api, /*persist=*/false);
+    write_out(collectors.await(target_of("/api/v1/report", options->parameters)));
+    if (collectors.has_fallen_short())
+      throw std::runtime_error("the report is incomplete: some results were out of reach");
   });
 }
 

@@ -251,10 +251,8 @@ void run(const Options& options) {
   for (const auto& [line, problem] : std::span(findings).first(std::min(findings.size(), most_findings_shown))) {
     write_out(fmt::format("line {}: {}\n", line, problem));
   }
-  if (!findings.empty()) {
-    for (const results::Omission& cause : unavailable) write_out(fmt::format("evidence may be missing: {}\n", cause));
-    throw std::runtime_error(fmt::format("{} of {} rows do not match the chain", findings.size(), audit.rows()));
-  }
+  if (!findings.empty())
+    refuse_claims(fmt::format("{} of {} rows", findings.size(), audit.rows()), "the chain", unavailable);
   // Not before: once the blocks have expired, the file of an earlier run is the only proof.
   if (!options.save_evidence.empty()) {
     save_evidence(options.save_evidence, pack(evidence_file_format, pages));

@@ -14,17 +14,18 @@ struct Attempt {
   std::vector<std::string> findings;
 };
 
-Attempt check(const reports::Claims& claims, const SharedBytes& evidence) {
-  Attempt attempt{evidence, or_throw(reports::prove_report(evidence))};
+Attempt check(const reports::Claims& claims, const SharedBytes& evidence, reports::Rules rules) {
+  Attempt attempt{evidence, or_throw(reports::prove_report(evidence, rules))};
   attempt.findings = claims.findings(attempt.proven.report);
   return attempt;
 }
 
-Attempt check_against_cluster(const reports::Claims& claims, const ApiOptions& api) {
+Attempt check_against_cluster(const reports::Claims& claims, const ApiOptions& api, reports::Rules rules) {
   const auto ask = [&](ApiParameters parameters) {
     parameters["format"] = "evidence";
+    if (rules == reports::Rules::of_0_7) parameters["rules"] = "0.7.0";
     const std::string body = Collectors(api, false).get(target_of("/api/v1/report", parameters));
-    return check(claims, Bytes(body.begin(), body.end()));
+    return check(claims, Bytes(body.begin(), body.end()), rules);
   };
   const std::vector<ApiParameters> requests = claims.possible_requests();
   Attempt best = ask(requests.front());
@@ -40,20 +41,49 @@ Attempt check_against_cluster(const reports::Claims& claims, const ApiOptions& a
   return best;
 }
 
+void show(std::span<const std::string> findings) {
+  for (const std::string& finding : findings.first(std::min(findings.size(), most_findings_shown)))
+    write_out(finding + "\n");
+}
+
+/// Set if the report is just what 0.7.0 made of the same sums. `api` is null if `evidence` is all there is.
+std::optional<Attempt> proof_as_of_0_7(const reports::Claims& claims, const SharedBytes& evidence,
+                                       const ApiOptions* api) {
+  Attempt attempt = check(claims, evidence, reports::Rules::of_0_7);
+  try {
+    if (api != nullptr && !attempt.findings.empty())
+      attempt = check_against_cluster(claims, *api, reports::Rules::of_0_7);
+  } catch (const std::runtime_error&) {
+    // A collector of 0.7.0 knows no choice of rules, and has already given all that it can.
+    return std::nullopt;
+  }
+  return attempt.findings.empty() ? std::optional(std::move(attempt)) : std::nullopt;
+}
+
 }  // namespace
+
+void refuse_claims(std::string_view which, std::string_view source, const results::Omissions& unavailable) {
+  using enum results::Omission::Kind;
+  for (const results::Omission& gap : unavailable) write_out(fmt::format("evidence may be missing: {}\n", gap));
+  throw std::runtime_error(has_any(unavailable, {cut_off, unreachable, starting})
+                               ? fmt::format("{} could not be checked, since some results are out of reach", which)
+                               : fmt::format("{} do not match {}", which, source));
+}
 
 SharedBytes verify_report(const std::string& name, std::string_view text, const ApiOptions& api,
                           const std::optional<SharedBytes>& saved) {
   const auto claims = reports::Claims::read(text);
   if (!claims) throw std::runtime_error(fmt::format("{}: {}", name, claims.error().message));
-  const auto [evidence, proven, findings] = saved ? check(*claims, *saved) : check_against_cluster(*claims, api);
-  for (const std::string& finding : std::span(findings).first(std::min(findings.size(), most_findings_shown)))
-    write_out(finding + "\n");
-  if (!findings.empty()) {
-    for (const results::Omission& gap : proven.report.unavailable)
-      write_out(fmt::format("evidence may be missing: {}\n", gap));
-    throw std::runtime_error(fmt::format("{} of {} lines do not match the sums", findings.size(), claims->lines()));
-  }
+  Attempt attempt = saved ? check(*claims, *saved, reports::Rules::newest)
+                          : check_against_cluster(*claims, api, reports::Rules::newest);
+  const std::vector<std::string> differences = attempt.findings;
+  if (!differences.empty())
+    attempt = proof_as_of_0_7(*claims, attempt.evidence, saved ? nullptr : &api).value_or(attempt);
+  const auto& [evidence, proven, findings] = attempt;
+  show(findings);
+  if (!findings.empty())
+    refuse_claims(fmt::format("{} of {} lines", findings.size(), claims->lines()), "the sums",
+                  proven.report.unavailable);
   write_out(fmt::format("All {} lines match the sums that have this hash:\n{}\n", claims->lines(),
                         results::to_hex(proven.hash)));
   for (const auto& [filter, value] : proven.report.total ? proven.report.filters : reports::ReportFilters())
@@ -65,6 +95,11 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
         fmt::format("{} of the lines are provisional. They and the hash change if more seconds turn final.\n", open));
   for (const results::Omission& gap : proven.report.unavailable)
     write_out(fmt::format("no line covers this: {}\n", gap));
+  for (const std::string& kind : proven.report.unmeasured)
+    write_out(fmt::format("no line covers this: {}, which is not measured\n", kind));
+  if (!differences.empty())
+    write_out("The report follows rules of 0.7.0 that have since been mended. Made again, it would differ:\n");
+  show(differences);
   return evidence;
 }
 

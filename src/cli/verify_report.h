@@ -10,4 +10,7 @@ namespace sojourn::cli {
 [[nodiscard]] SharedBytes verify_report(const std::string& name, std::string_view text, const ApiOptions& api,
                                         const std::optional<SharedBytes>& saved);
 
+/// Says what the evidence lacks, and throws. What could not be reached is unchecked, and need not be wrong.
+[[noreturn]] void refuse_claims(std::string_view which, std::string_view source, const results::Omissions& unavailable);
+
 }  // namespace sojourn::cli

@@ -165,7 +165,8 @@ class Node final : public Collector {
   [[nodiscard]] config::History history() const override { return history_of(*agreement_->atlas()); }
   [[nodiscard]] NetworkFiles network_files() const override {
     const Charter& charter = agreement_->charter();
-    return {charter.revisions.back().version, history(), charter.former_files};
+    return {charter.revisions.back().version, history(), charter.former_files,
+            charter.former_files.empty() ? charter.revisions : std::vector<config::Revision>()};
   }
 
   void note_certificate(Second expires, std::optional<std::string> warning) override {

@@ -60,6 +60,11 @@ void keep_as_former(FormerFiles& former, std::span<const config::Revision> revis
 
 Result<config::History> NetworkFiles::history_at(uint64_t version) const {
   if (version == newest_version) return history;
+  if (former.empty() && revisions.size() > 1) {
+    NetworkFiles whole{newest_version, history};
+    keep_as_former(whole.former, std::span(revisions).first(revisions.size() - 1), revisions.back());
+    return whole.history_at(version);
+  }
   const auto asked = std::ranges::find(former, version, &FormerFile::version);
   if (asked == former.end()) {
     return fail("this cluster has no version {} of the network file; its oldest is {} and its newest {}", version,

@@ -23,6 +23,8 @@ struct NetworkFiles {
   uint64_t newest_version = 0;
   config::History history;
   FormerFiles former;
+  /// The charter's, if it has no former files yet, as after an upgrade from 0.6.0.
+  std::vector<config::Revision> revisions;
 
   /// What `history` was while that version was the newest. It may parse many files.
   [[nodiscard]] Result<config::History> history_at(uint64_t version) const;

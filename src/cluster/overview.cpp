@@ -10,6 +10,7 @@ namespace sojourn::cluster {
 namespace {
 
 constexpr Nanos digest_period = 500ms;
+constexpr Nanos oldest_fresh_echo = 2s;
 constexpr size_t most_listed = 1000;
 constexpr size_t most_in_a_digest = 256;
 
@@ -38,6 +39,7 @@ Overview::Overview(const Parts& parts)
   the_.peers.greet_with([this](Peer& peer) { the_.peers.send(peer, digest()); });
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
     the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
+    note_progress(digest.shards, digest.oldest_unfinished);
     digests_[peer.name] = std::move(digest);
   });
   the_.peers.serve<FindUnfinished>([this](FindUnfinished request, const Peers::Respond<FindUnfinished>& respond) {
@@ -48,7 +50,27 @@ Overview::Overview(const Parts& parts)
   repeat(the_.loop, digest_period, [this] {
     count_copies();
     the_.peers.broadcast(digest());
+    ask_about_undescribed();
   });
+}
+
+void Overview::note_progress(ShardSet shards, std::optional<Second> oldest_open) {
+  for (const Shard shard : each(shards)) finished_before_[shard] = oldest_open.value_or(the_.peers.wall_now() / 1s);
+}
+
+void Overview::ask_about_undescribed() {
+  ShardSet undescribed = all_shards & ~the_.peers.condition().able;
+  for (const Peer* peer : the_.peers.all()) undescribed &= peer->reachable ? ~digests_[peer->name].shards : all_shards;
+  for (Peer* peer : the_.peers.all()) {
+    const ShardSet shards = peer->reachable ? undescribed & peer->condition.able : 0;
+    if (shards == 0) continue;
+    undescribed &= ~shards;
+    the_.peers.call(*peer, FindUnfinished{shards}, digest_period,
+                    [this, shards, name = peer->name](const std::optional<FindUnfinished::Reply>& reply) {
+                      const Peer* replica = the_.peers.find(name);
+                      if (reply && replica != nullptr) note_progress(shards & replica->condition.able, reply->oldest);
+                    });
+  }
 }
 
 void Overview::count_copies() {
@@ -197,6 +219,10 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
   status.unlisted_holdups += status.holdups.size() - std::min(status.holdups.size(), most_listed);
   status.holdups.resize(std::min(status.holdups.size(), most_listed));
   status.unlisted_degraded += keep_every_fault(status.degraded, most_listed);
+  const auto has_just_echoed = [this](const Peer* peer) {
+    return peer->reachable && the_.loop.steady_now() - peer->heard_through < oldest_fresh_echo;
+  };
+  status.is_out_of_touch = 2 * std::ranges::count_if(the_.peers.all(), has_just_echoed) < std::ssize(the_.peers.all());
   count_copies();
   margin_.describe(status);
   status.thinning = the_.scheduler.allowance().thinning;
@@ -223,8 +249,13 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
   }
   RangeSet open;
   const auto reported_by = [&](config::SiteId site) -> const RangeSet& { return reported.at(site); };
-  for (const Shard shard : each(shards))
-    open |= open_seconds(atlas, shard, *the_.chains.tip(shard).final, reported_by).any;
+  for (const Shard shard : each(shards)) {
+    RangeSet seconds = open_seconds(atlas, shard, *the_.chains.tip(shard).final, reported_by).any;
+    if (const auto word = finished_before_.find(shard);
+        word != finished_before_.end() && !has(the_.peers.condition().able, shard))
+      seconds -= SlotRange{earliest_slot, word->second};
+    open |= seconds;
+  }
   return open.empty() ? known : open.hull().begin;
 }
 

@@ -40,12 +40,17 @@ class Overview {
 
  private:
   void count_copies();
+  void note_progress(ShardSet shards, std::optional<Second> oldest_open);
+  /// Asks their other replicas about the shards that are neither held here nor in the digest of a collector in reach.
+  void ask_about_undescribed();
   [[nodiscard]] Digest digest() const;
   [[nodiscard]] std::optional<Second> oldest_unfinished(ShardSet shards, std::optional<Second> known) const;
   [[nodiscard]] ProbeView view_of(const config::Probe& probe) const;
 
   Parts the_;
   std::map<std::string, Digest> digests_;
+  /// By another replica's last word. It stands in for the chain of a shard that is not held here.
+  std::map<Shard, Second> finished_before_;
   Paced early_digest_;
   MarginGauge margin_;
   uint64_t batches_too_late_ = 0;

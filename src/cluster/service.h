@@ -100,6 +100,8 @@ struct Status {
   Margin margin;
   batch::Thinning thinning;  ///< What probes are asked for.
   LevelView level;
+  /// Too few of the others have just echoed it for it to know what the probes have reported.
+  bool is_out_of_touch = false;
 };
 
 /// Whether it sums or ranks a long period, all in one page. That may take any time.

@@ -21,4 +21,14 @@ Second Overview::newest() const {
   return std::clamp(status.oldest_unfinished.value_or(end), end - usual_lag, end);
 }
 
+results::Omissions Overview::doubt_of_newest(Nanos steady_now) const {
+  const Nanos age = steady_now - made_at;
+  const Second due = (status.now + age - network->loss_wait) / 1s - youngest_seconds;
+  if (newest() >= due || (!status.is_out_of_touch && age < youngest_seconds * 1s)) return {};
+  return {
+      {fmt::format("any newer results: {} has not heard from most collectors lately, so this period may end too early",
+                   status.answered_by),
+       results::Omission::Kind::cut_off}};
+}
+
 }  // namespace sojourn::reports

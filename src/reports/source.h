@@ -18,10 +18,13 @@ struct Overview {
   cluster::Status status;
   cluster::CollectorView self;
   config::NetworkPtr network;
+  Nanos made_at{};  ///< On the steady clock.
 
   /// The end of the newest second that is, or should by now be, final on every path. It follows the probes' time, not
   /// this machine's, so it also suits captures that are played back.
   [[nodiscard]] Second newest() const;
+  /// A note if there may be much newer results than that, as after a pause of this collector.
+  [[nodiscard]] results::Omissions doubt_of_newest(Nanos steady_now) const;
 };
 
 using OverviewPtr = std::shared_ptr<const Overview>;

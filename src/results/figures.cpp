@@ -319,8 +319,13 @@ void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
 }
 
 void Figures::add_trace(const Figures& part, Second time, const Labels& labels) {
-  if (part.rolled_up) return trace.add_stored(part.stored_trace, time, part.mixture ? 0 : part.terms.one_in, part.lost);
-  trace.add_counts(time, part.sent(), part.lost, part.terms.one_in);
+  using enum Trace::Way;
+  const Trace::Way way = !labels[part.terms.label].other_carriers.empty() ? other_carriers
+                         : part.delivered > 0                             ? own_carrier
+                                                                          : nothing_arrived;
+  if (part.rolled_up)
+    return trace.add_stored(part.stored_trace, time, part.mixture ? 0 : part.terms.one_in, part.lost, way);
+  trace.add_counts(time, part.sent(), part.lost, part.terms.one_in, way);
   // The median of several carriers' packets flips between their delays, which costs room and shows nothing new.
   if (part.delay.count() > 0 && labels[part.terms.label].segment != Segment::end_to_end) {
     const Nanos error(part.terms.delay_error_ns + mean_rounding_ns);

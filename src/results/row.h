@@ -3,11 +3,13 @@
 
 #include <functional>
 
+#include "base/level.h"
 #include "clock/solver.h"
 #include "match/verdict.h"
 #include "results/episodes/episode.h"
 #include "results/estimates.h"
 #include "results/timeline.h"
+#include "results/trace.h"
 
 namespace sojourn::results {
 
@@ -117,6 +119,8 @@ struct Row {
   bool is_in_doubt = false;  ///< It sums the time that an Exclusion in doubt took from the row with the same key.
   std::optional<batch::Traffic> traffic;  ///< In a path row: all packets that `from` saw, if they were counted.
   std::optional<uint8_t> dscp;            ///< Set in the row of one class of a path.
+  /// With episodes, if the query lists its directions: a second of each minute that had samples, and that minute's way.
+  Since<2, std::vector<std::pair<Second, Trace::Way>>> ways;
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] Estimates estimates() const {

@@ -152,8 +152,9 @@ void append_table(std::string& out, const Row& row) {
 }  // namespace
 
 std::string csv_cell(std::string_view text) {
-  const bool looks_like_formula =
-      !text.empty() && std::string_view("=+-@\t\r").find(text.front()) != std::string_view::npos;
+  // One that already begins with the apostrophe gets another, so that no two texts share a cell.
+  const size_t first = text.find_first_not_of('\'');
+  const bool looks_like_formula = first != std::string_view::npos && text.find_first_of("=+-@\t\r") == first;
   if (!looks_like_formula && text.find_first_of(",;\"\r\n") == std::string_view::npos) return std::string(text);
   std::string cell = looks_like_formula ? "\"'" : "\"";
   for (const char c : text) cell.append(c == '"' ? 2 : 1, c);

@@ -27,7 +27,7 @@ bool blinds_a_tap(Reason reason) {
 bool join(Trace::Volume& last, const Trace::Volume& more) {
   if (minute_of(last.begin) != minute_of(more.begin)) return false;
   last = {std::min(last.begin, more.begin), std::max(last.end, more.end), last.sent + more.sent,
-          last.packets == 0 || more.packets == 0 ? 0 : last.packets + more.packets};
+          last.packets == 0 || more.packets == 0 ? 0 : last.packets + more.packets, std::max(last.way, more.way)};
   return true;
 }
 
@@ -102,6 +102,22 @@ void read_weights(BitReader& in, std::span<Trace::Volume> volumes, std::span<Tra
   }
 }
 
+/// Nothing is written if the roll-up's own names and counts tell them.
+void write_ways(BitWriter& out, std::span<const Trace::Volume> volumes) {
+  const auto is_told = [&](const Trace::Volume& one) {
+    return one.way == volumes.front().way && one.way != Trace::Way::other_carriers;
+  };
+  if (volumes.size() < 2 || std::ranges::all_of(volumes, is_told)) return;
+  out.bits(1, 1);
+  for (const Trace::Volume& volume : volumes) out.bits(static_cast<unsigned>(volume.way), 2);
+}
+
+void read_ways(BitReader& in, std::span<Trace::Volume> volumes, Trace::Way of_all) {
+  const bool are_stored = in.bits(1) != 0;
+  if (of_all == Trace::Way::other_carriers && volumes.size() > 1) of_all = Trace::Way::unrecorded;
+  for (Trace::Volume& volume : volumes) volume.way = are_stored ? static_cast<Trace::Way>(in.bits(2)) : of_all;
+}
+
 }  // namespace
 
 void Trace::clear() {
@@ -112,9 +128,9 @@ void Trace::clear() {
   faults.clear();
 }
 
-void Trace::add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in) {
+void Trace::add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in, Way way) {
   if (sent == 0) return;
-  append(volumes, {time, time + 1, sent, sent * one_in});
+  append(volumes, {time, time + 1, sent, sent * one_in, way});
   if (lost * most_samples_for_a_loss >= sent) {
     losses.push_back({time, static_cast<uint32_t>(sent), static_cast<uint32_t>(lost), one_in});
   } else if (lost > 0) {
@@ -165,6 +181,7 @@ void Trace::write(ByteWriter& out, Second time, bool with_weights) const {
     before = level;
   }
   if (with_weights) write_weights(bits, *this);
+  write_ways(bits, volumes);
   out.sized(bits.view());
   for (const Fault* before = nullptr; const Fault& fault : faults) {
     const bool is_new = before == nullptr || before->cause != fault.cause;
@@ -175,7 +192,7 @@ void Trace::write(ByteWriter& out, Second time, bool with_weights) const {
   }
 }
 
-void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in, uint64_t all_lost) {
+void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in, uint64_t all_lost, Way way) {
   ByteReader in(bytes);
   BitReader bits(in.sized());
   std::vector<Volume> minutes;
@@ -206,6 +223,7 @@ void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in, uint64_t al
     append(levels, level);
   });
   read_weights(bits, minutes, std::span(losses).subspan(earlier_losses), one_in);
+  read_ways(bits, minutes, way);
   for (const Volume& minute : minutes) append(volumes, minute);
   for (Fault fault{.end = time}; !in.rest().empty();) {
     const auto code = static_cast<uint32_t>(in.varint());

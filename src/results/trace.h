@@ -21,12 +21,17 @@ struct Trace {
   static constexpr int64_t level_us = 2000;
   static constexpr int32_t no_level = 0;
 
+  /// By which carrier a minute's samples arrived. Of two parts of a minute, the later in this order stands.
+  /// `unrecorded`: 0.7.0 rolled up its hour, and some minute of that crossed another carrier.
+  enum class Way : uint8_t { nothing_arrived, own_carrier, unrecorded, other_carriers };
+
   /// The samples of one minute.
   struct Volume {
     Second begin = 0;
     Second end = 0;
     uint64_t sent = 0;
     uint64_t packets = 0;  ///< Weighed by their rate. 0 if a release that did not keep this rolled up several rates.
+    Way way = Way::own_carrier;
   };
   /// A second that lost at least one sample in 200.
   struct Loss {
@@ -59,13 +64,13 @@ struct Trace {
   std::vector<Fault> faults;  ///< In order of cause first.
 
   void clear();
-  void add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in = 1);
+  void add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in = 1, Way way = Way::own_carrier);
   /// `error` is unset if it has no bound.
   void add_delay(Second time, int64_t median_us, std::optional<Nanos> error);
   void add_fault(Second time, Reason reason, const std::string& probe);
   /// Adds what write() wrote for the same `time`. Damage ends the reading, and leaves the lists usable.
-  /// `one_in` is the roll-up's if it has only one, and otherwise 0.
-  void add_stored(ByteView bytes, Second time, uint32_t one_in = 1, uint64_t all_lost = 0);
+  /// `one_in` is the roll-up's if it has only one, and otherwise 0. `way` is that of the roll-up as a whole.
+  void add_stored(ByteView bytes, Second time, uint32_t one_in = 1, uint64_t all_lost = 0, Way way = Way::own_carrier);
   void settle();
 
   /// A roll-up at one rate needs no weights.

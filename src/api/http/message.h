@@ -27,6 +27,9 @@ struct Response {
   std::vector<std::pair<std::string, std::string>> headers;  ///< These replace the usual ones of the same name.
 };
 
+/// On a report, a list of incidents or evidence that another collector may be able to give more of.
+inline constexpr const char* out_of_reach_header = "Sojourn-Out-Of-Reach";
+
 inline constexpr std::string_view json_type = "application/json";
 
 [[nodiscard]] Response make_response(std::string_view content_type, std::string body);

@@ -313,7 +313,7 @@ Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional
   return found;
 }
 
-void Answerer::Found::finish(const Atlas& atlas, const results::Query& query, bool packs) {
+void Answerer::Found::finish(const Atlas& atlas, const results::Query& query, bool packs, Level level) {
   name_silences(answer, atlas);
   if (!incomplete.empty()) {
     answer.unavailable.push_back(
@@ -321,7 +321,7 @@ void Answerer::Found::finish(const Atlas& atlas, const results::Query& query, bo
     answer.unavailable.back().text.insert(0, "some provisional rows of ");
   }
   is_whole = answer.unavailable.empty();
-  if (packs) packed = pack(answer_format, std::exchange(answer, {}));
+  if (packs) packed = pack(answer_format, std::exchange(answer, {}), level);
 }
 
 bool Answerer::start(Waiting& waiting, ShardSet shards) {
@@ -359,14 +359,14 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   loop_.compute(
       pulse ? Pool::survey : Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
-       budget, pulse, end_judging, atlas = agreement_.atlas()]() mutable {
+       budget, pulse, end_judging, atlas = agreement_.atlas(), level = agreement_.level()]() mutable {
         size_t judged_bytes = 0;
         // A survey may go on for minutes, in which others must be able to judge.
         const auto judged = [&](size_t bytes) {
           pulse ? loop_.post(std::bind_front(end_judging, bytes)) : void(judged_bytes = bytes);
         };
         Found found = read(request, shards, std::move(provisional), budget, *atlas, pulse.get(), judged);
-        if (!pulse) found.finish(*atlas, request.query, packs);
+        if (!pulse) found.finish(*atlas, request.query, packs, level);
         return std::pair(std::move(found), judged_bytes);
       },
       [this, shards, declined, weight, work, began, pulse, end_judging, drops = chains_.drops(shards),

@@ -17,7 +17,7 @@ class Answerer {
     std::optional<ShardSet> unread;     ///< As in ShardQuery::Reply.
 
     /// Names the silences and the incomplete lanes, once all shards are in the answer.
-    void finish(const Atlas& atlas, const results::Query& query, bool packs);
+    void finish(const Atlas& atlas, const results::Query& query, bool packs, Level level);
   };
   /// What the readings of one survey's shards share.
   struct Pulse {

@@ -315,8 +315,16 @@ class Tallier {
       row.situation.to |= packet.to;
       if (packet.delay_us) row.situation.timed_to |= only(packet.arrival->node);
     } else if (packet.fate == Fate::unknown) {
-      row.situation.causes |= cause_bit(packet.reason, packet.blamed);
+      row.situation.causes |= cause_bit(packet.reason, probes_to_name(packet));
     }
+  }
+
+  /// A row that names its own `from` says that packets may have gone uncounted there, which costs a whole second of
+  /// coverage. Doubt about what became of one that it did count names those who did not see it arrive.
+  [[nodiscard]] NodeSet probes_to_name(const Packet& packet) const {
+    const bool is_of_its_fate = packet.reason == Reason::ttl_expired || packet.reason == Reason::inconclusive;
+    const NodeSet far = window_.route.stages[window_.to] & ~only(from_);
+    return is_of_its_fate && packet.blamed == only(from_) && far != 0 ? far : packet.blamed;
   }
 
   uint32_t cause_bit(Reason reason, NodeSet nodes) {

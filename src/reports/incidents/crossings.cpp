@@ -55,6 +55,20 @@ struct Looking {
   size_t looks = 0;
 };
 
+/// The way of a path in the minutes around an episode. `sum` covers those, and may be of whole hours.
+results::Trace::Way way_around(const Doubt& doubt, const results::Row& sum) {
+  using enum results::Trace::Way;
+  // Below level 2, another collector's rows come without their minutes.
+  if (sum.ways.value.empty()) {
+    if (sum.other_carriers.empty()) return sum.delivered > 0 ? own_carrier : nothing_arrived;
+    return doubt.unit > 60 ? unrecorded : other_carriers;
+  }
+  const SlotRange around = time_around({doubt.episode.start, doubt.episode.end}, 60);
+  results::Trace::Way all = nothing_arrived;
+  for (const auto& [time, way] : sum.ways.value) all = around.contains(time) ? std::max(all, way) : all;
+  return all;
+}
+
 void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
   results::Row& row = looking.answer.rows[doubt.row];
   const auto sum = std::ranges::find_if(then.rows, [&](const results::Row& one) {
@@ -66,11 +80,11 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
         {doubt.row, doubt.episode, 3600});
   } else if (sum == then.rows.end()) {
     looking.is_short |= lacks_rows(then.unavailable);
-  } else if (sum->delivered > 0 && sum->other_carriers.empty()) {
+  } else if (const auto way = way_around(doubt, *sum); way == results::Trace::Way::own_carrier) {
     std::erase(row.episodes, doubt.episode);
     looking.answer.rows.emplace_back(*sum).episodes = {doubt.episode};
   } else {
-    looking.is_short |= doubt.unit > 60;
+    looking.is_short |= way == results::Trace::Way::unrecorded;
   }
 }
 

@@ -34,11 +34,13 @@ std::optional<std::string> sole(const SiteNames& names) {
   return names.size() == 1 ? std::optional(names.front()) : std::nullopt;
 }
 
+bool wants_path(const IncidentQuery& query, const std::string& from, const std::string& to) {
+  return is_among(query.src_site, from) && is_among(query.dst_site, to) &&
+         (is_among(query.site, from) || is_among(query.site, to));
+}
+
 bool is_wanted(const Incident& incident, const IncidentQuery& query) {
-  const auto is_hit = [&](const PathHit& path) {
-    return is_among(query.src_site, path.src_site) && is_among(query.dst_site, path.dst_site) &&
-           (is_among(query.site, path.src_site) || is_among(query.site, path.dst_site));
-  };
+  const auto is_hit = [&](const PathHit& path) { return wants_path(query, path.src_site, path.dst_site); };
   const auto is_troubled = [&](const PathHit& path) {
     return path.troubled.overlaps(SlotRange{query.start, query.end});
   };
@@ -93,6 +95,35 @@ bool is_cut_short(const Incident& incident, const Overview& overview) {
   // Lanes that are not yet overdue, or too many, are not listed.
   return status.oldest_unfinished && (!is_oldest_listed || status.unlisted_holdups > 0) &&
          is_inside(*status.oldest_unfinished);
+}
+
+/// The lanes and seconds of the query that should be final, and are not.
+results::Omissions overdue_time(const IncidentQuery& query, const Overview& overview) {
+  constexpr size_t most_named = 10;
+  const cluster::Status& status = overview.status;
+  const bool has_unlisted = status.unlisted_holdups > 0 && status.oldest_unfinished.value_or(query.end) < query.end;
+  Second since = has_unlisted ? status.oldest_unfinished.value_or(0) : query.end;
+  std::set<results::Omission::Lane> lanes;
+  for (const cluster::Holdup& holdup : status.holdups) {
+    if (holdup.since >= query.end ||
+        !(wants_path(query, holdup.site, holdup.other_site) || wants_path(query, holdup.other_site, holdup.site)) ||
+        (query.segment == results::Segment::wan && spares_wan(holdup, overview, query.end)))
+      continue;
+    since = std::min(since, holdup.since);
+    lanes.emplace(std::minmax(holdup.site, holdup.other_site));
+  }
+  since = std::max(since, query.start);
+  if (since >= query.end) return {};
+  std::vector<std::string> names;
+  for (const auto& [one, other] : lanes | std::views::take(most_named))
+    names.push_back(fmt::format("{} <-> {}", one, other));
+  if (has_unlisted || lanes.size() > most_named) names.emplace_back("other site pairs");
+  results::Omission overdue{
+      fmt::format("incidents of {} from second {} on: some records have yet to come or be matched",
+                  fmt::join(names, ", "), since),
+      results::Omission::Kind::awaited, RangeSet(SlotRange{since, query.end})};
+  if (!has_unlisted) overdue.lanes.emplace(lanes.begin(), lanes.end());
+  return {std::move(overdue)};
 }
 
 Second reported_until(const std::string& site, const Overview& overview) {
@@ -192,6 +223,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   auto& list = lists_.try_emplace(context, loop_, 1s, 1s, fetch_anew, busy_share).first->second;
   list.get(errand, [this, query, context, widenings, errand, done = std::move(done)](const Shared& all) {
     IncidentList wanted{.unavailable = all->unavailable};
+    if (query.names_overdue_time) add_omissions(wanted.unavailable, overdue_time(query, *all->overview));
     Context wider = context;
     const Second more = 3 * (context.end - context.start);
     for (const Incident& incident : all->incidents) {
@@ -244,7 +276,7 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
                                const OverviewPtr& overview, const std::function<void(Shared)>& done) {
   const Second lately = (overview->status.now - history->back().network->loss_wait - usual_lag) / 1s;
   const auto group = [rows, history, overview, lately] {
-    IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+    IncidentList list{group_incidents(rows->rows, *history), rows->unavailable, overview};
     const auto heard_until = [&](const std::string& site) { return std::min(reported_until(site, *overview), lately); };
     std::ranges::move(group_moves(rows->rows, heard_until), std::back_inserter(list.incidents));
     std::ranges::stable_sort(list.incidents, std::greater(), &Incident::start);

@@ -32,11 +32,13 @@ struct IncidentQuery {
   std::optional<Trouble> kind;
   uint32_t flows = 0;  ///< How many of its worst flows each of the newest incidents names.
   PathFilter only;     ///< Incidents are made from these paths alone, so their times and figures are no other's.
+  bool names_overdue_time = false;  ///< In `unavailable`, since seconds that are not final show no incident.
 };
 
 struct IncidentList {
   std::vector<Incident> incidents;  ///< The newest first.
   results::Omissions unavailable;
+  OverviewPtr overview;  ///< From before the rows were read.
 };
 
 /// Use only on the loop's thread.

@@ -20,7 +20,9 @@ std::vector<std::vector<std::string>> cells_in(std::string_view text) {
       lines.back().back() += text[at++];
     } else if (c == '"') {
       is_quoted = !is_quoted;
-      if (is_quoted && text.substr(at + 1).starts_with('\'') && text.find_first_of("=+-@\t\r", at + 2) == at + 2) ++at;
+      if (is_quoted && text.substr(at + 1).starts_with('\'') &&
+          text.find_first_of("=+-@\t\r", at + 1) == text.find_first_not_of('\'', at + 1))
+        ++at;
     } else if (is_quoted || (c != ',' && c != '\n' && c != '\r')) {
       lines.back().back() += c;
     } else if (c == ',') {
@@ -31,6 +33,17 @@ std::vector<std::vector<std::string>> cells_in(std::string_view text) {
   }
   std::erase(lines, std::vector<std::string>{""});
   return lines;
+}
+
+/// How many members all the objects of a valid JSON text have. A parser keeps only one of those with the same key.
+size_t members_in(std::string_view text) {
+  size_t members = 0;
+  bool is_quoted = false;
+  for (size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
+    is_quoted ^= text[at] == '"';
+    members += text[at] == ':' && !is_quoted ? 1 : 0;
+  }
+  return members;
 }
 
 /// Empty if it is missing or null.
@@ -47,6 +60,11 @@ ReportFilters filters_in(const json::object& fields) {
       filters[name] = std::move(value);
   }
   return filters;
+}
+
+bool has_note(const json::object& fields, const char* name) {
+  const std::string note = field_of(fields, name);
+  return note.find_first_not_of("[]\", ") != std::string::npos;
 }
 
 bool is_a_total(const json::object& line) { return field_of(line, "src_site").empty(); }
@@ -93,6 +111,7 @@ Result<> Claims::read_csv(std::string_view text) {
     if (number > 2 && filters_in(line) != filters_)
       return fail("line {} has other filters than those before it", number);
     filters_ = filters_in(line);
+    names_gaps_ &= has_note(line, "unavailable");
     for (const char* note :
          {"unmeasured", "unavailable", "network_version", "only_src_site", "only_dst_site", "only_from"})
       line.erase(note);
@@ -111,6 +130,8 @@ Result<> Claims::read_json(std::string_view text) {
   const json::object* const report = value.if_object();
   if (report == nullptr || !report->contains("lines") || !report->at("lines").is_array())
     return fail("not a report: it has no list of lines");
+  if (members_in(text) != members_in(json::serialize(value))) return fail("the report gives a key twice");
+  names_gaps_ = has_note(*report, "unavailable");
   network_version_ = field_of(*report, "network_version");
   const auto add = [&](const json::value& given, std::initializer_list<const char*> from_the_report) -> Result<> {
     if (!given.is_object()) return fail("not a report: one of its lines is not an object");
@@ -170,6 +191,9 @@ std::vector<std::string> Claims::findings(const SlaReport& truth) const {
   std::vector<std::string> findings;
   if (!filters_.empty() && filters_ != truth.filters)
     findings.emplace_back("the report is for other sites or another probe than its evidence");
+  // Other notes come and go with the state of the cluster.
+  if (!names_gaps_ && has_any(truth.unavailable, {results::Omission::Kind::unwatched, results::Omission::Kind::lost}))
+    findings.emplace_back("unavailable is blank, but the evidence lacks some of the period");
   for (const json::object& line : lines_) {
     const auto [first, last] = unmatched.equal_range(describe(line));
     const auto problem = [&](const auto& own) { return results::first_difference(own.second, line, "the evidence"); };

@@ -32,6 +32,7 @@ class Claims {
 
   ReportFilters filters_;
   bool is_csv_ = false;
+  bool names_gaps_ = true;  ///< False if any line, or the report, leaves `unavailable` blank.
   std::string network_version_;
   std::vector<json::object> lines_;  ///< Never empty. Each has the report's period and segment.
 };

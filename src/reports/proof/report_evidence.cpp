@@ -113,15 +113,17 @@ Bytes encode_report_evidence(const ReportRequest& request, const ReportInput& in
   return pack(evidence_format, evidence);
 }
 
-Result<ProvenReport> prove_report(const SharedBytes& evidence) {
+Result<ProvenReport> prove_report(const SharedBytes& evidence, Rules rules) {
   if (evidence.empty() || evidence.view().front() != evidence_format.version)
     return fail("this is not the evidence of a report, or a later release made it");
   auto read = unpack<Evidence>(evidence_format, evidence);
   SOJOURN_TRY(read);
-  ReportRequest request{read->query, read->carrier, {}, read->maintenance, read->now, read->crossings};
+  ReportRequest request{read->query, read->carrier, {}, read->maintenance, read->now, read->crossings, rules};
   bool is_whole = is_sound(request.query) && !read->history.empty();
   for (auto& [since, network] : read->history) {
     is_whole &= is_sound(network);
+    // That release took a watch to have been recorded at all times.
+    if (rules == Rules::of_0_7) network.watches.clear();
     request.history.push_back({since, std::make_shared<const config::Network>(std::move(network))});
   }
   if (!is_whole) return fail("{} is damaged", evidence_format.name);

@@ -15,6 +15,6 @@ struct ProvenReport {
 };
 
 /// The evidence may come from anyone.
-[[nodiscard]] Result<ProvenReport> prove_report(const SharedBytes& evidence);
+[[nodiscard]] Result<ProvenReport> prove_report(const SharedBytes& evidence, Rules rules = Rules::newest);
 
 }  // namespace sojourn::reports

@@ -37,6 +37,7 @@ results::Missed LineSet::unseen_of(const LineKey& key) const {
   const auto unseen = all_unseen.find({key.src_site, key.dst_site});
   if (unseen == all_unseen.end()) return {};
   if (key.hub == 0) return unseen->second;
+  if (request_.rules == Rules::of_0_7) return {};
   // A hub sees what a blind hand-off at the source missed. It sees into a tunnel only if that ends there, and it then
   // sends on more than the source was seen to send.
   uint64_t at_source = 0;
@@ -203,7 +204,7 @@ void LineSet::add_carriers_lines(const results::Direction& direction, const std:
     if (!own.empty()) keys.insert({src_site, dst_site, std::move(own), std::move(others), watch});
   }
   if (keys.empty()) keys.insert({src_site, dst_site, "", {}, watch});
-  if (query_.segment == results::Segment::wan) {
+  if (query_.segment == results::Segment::wan && request_.rules != Rules::of_0_7) {
     for (const config::Probe* exit : exits_of_hubs(then, id_of(src_site), id_of(dst_site)))
       keys.insert({src_site, dst_site, exit->carrier, {}, watch, exit->site});
   }

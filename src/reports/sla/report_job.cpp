@@ -122,7 +122,7 @@ class Job : public std::enable_shared_from_this<Job> {
       }
       if (!rows.empty()) return place_window(reading, window, std::move(rows));
     }
-    while (reading->windows_placed_at_hubs < request_.maintenance.size()) {
+    while (request_.rules != Rules::of_0_7 && reading->windows_placed_at_hubs < request_.maintenance.size()) {
       const config::Maintenance& window = request_.maintenance[reading->windows_placed_at_hubs++];
       std::vector<const results::Row*> rows;
       for (const results::Row& row : reading->answer.rows) {
@@ -193,8 +193,12 @@ class Job : public std::enable_shared_from_this<Job> {
     const Second more = reach - results::longest_silence;
     const results::Query& period = request_.query;
     const Second unit = reach > hour || (period.start % hour == 0 && period.end % hour == 0) ? hour : 60;
-    const results::Query query{.start = time_around({period.start - more, period.end}, unit).begin,
-                               .end = period.end,
+    const SlotRange around =
+        request_.rules == Rules::of_0_7
+            ? time_around({period.start - more, std::min(period.end, request_.now) + more}, reach > hour ? hour : 60)
+            : SlotRange{time_around({period.start - more, period.end}, unit).begin, period.end};
+    const results::Query query{.start = around.begin,
+                               .end = around.end,
                                .step = 0,
                                .segment = request_.query.segment,
                                .limit = results::no_limit,

@@ -18,14 +18,6 @@ namespace {
 
 using config::id_of;
 
-/// Whether the same question may have had, or may yet get, other rows. What is lost stays as it is.
-bool may_change(const results::Answer& answer) {
-  using enum results::Omission::Kind;
-  return std::ranges::any_of(answer.unavailable, [](const results::Omission& one) {
-    return !one.is_silence() && one.kind != lost && one.kind != former_cluster;
-  });
-}
-
 /// Leaves out the incidents that lie wholly in maintenance. Incidents are made from a longer time than the period, so
 /// the period's own lines say which paths are the carrier's.
 void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions) {
@@ -119,6 +111,15 @@ class Reporter {
   }
 
  private:
+  /// Whether the same question may have had, or may yet get, other rows. What is lost stays as it is.
+  [[nodiscard]] bool may_change(const results::Answer& answer) const {
+    using enum results::Omission::Kind;
+    return std::ranges::any_of(answer.unavailable, [this](const results::Omission& one) {
+      return !one.is_silence() && one.kind != lost && one.kind != former_cluster &&
+             (one.kind != expired || request_.rules != Rules::of_0_7);
+    });
+  }
+
   /// Whether only versions of the network file that are gone say what the line should be held to, or be made from.
   [[nodiscard]] bool has_forgotten(const ReportLine& line) const {
     if (config::is_remembered(request_.history, query_.start)) return false;

@@ -80,6 +80,10 @@ struct SlaReport {
   ReportFilters filters;
 };
 
+/// A report stays provable after the rules that made it have been mended, so a change that alters a line keeps the old
+/// rule under the last release's name. Those serve only to verify.
+enum class Rules : uint8_t { newest, of_0_7 };
+
 struct ReportRequest {
   results::Query query;  ///< Its window, its segment, and any sites and `from`.
   std::optional<std::string> carrier;
@@ -89,6 +93,7 @@ struct ReportRequest {
   /// By crossing_key(), for paths on which nothing arrived in the period: the other carriers that they crossed around
   /// it.
   std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
+  Rules rules = Rules::newest;
 };
 
 struct SummedReading {

@@ -85,6 +85,10 @@ bool RowMaker::take_row(const FlowKey& flow, const Figures& figures, std::option
   Row row = row_of(flow, figures, false);
   row.dscp = dscp;
   if (query_.episodes) row.episodes = std::move(episodes);
+  if (query_.episodes && query_.directions) {
+    for (const results::Trace::Volume& minute : figures.trace.volumes)
+      row.ways.value.emplace_back(minute.begin, minute.way);
+  }
   const auto doubtful = in_doubt_.empty() ? in_doubt_.end() : in_doubt_.find(row_name(figures, labels_));
   if (doubtful != in_doubt_.end()) allow_for(doubtful->second, figures, row);
   return visit_(row);
