@@ -4,80 +4,93 @@ groups:
     rules:
       # increase() counts from a series' first sample, and a path's series often begins with the very burst that matters.
       # So a series that is under 5 minutes old counts whole, unless it is only Prometheus that has just met it.
+      # A path that has just left its pool also brings along what it had there.
       - record: instance:sojourn_newly_scraped:bool
         expr: sojourn_collector_uptime_seconds > 600 unless sojourn_collector_uptime_seconds offset 5m
       - record: path:sojourn_lost_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_lost_packets_total unless sojourn_path_lost_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_lost_packets_total[5m]))
+            or increase(sojourn_path_lost_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="lost_packets"})
       - record: path:sojourn_delivered_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_delivered_packets_total unless sojourn_path_delivered_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_delivered_packets_total[5m]))
+            or increase(sojourn_path_delivered_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="delivered_packets"})
       - record: path:sojourn_unknown_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_unknown_packets_total unless sojourn_path_unknown_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_unknown_packets_total[5m]))
+            or increase(sojourn_path_unknown_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="unknown_packets"})
       - record: path:sojourn_estimated_lost_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_estimated_lost_packets_total unless sojourn_path_estimated_lost_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_estimated_lost_packets_total[5m]))
+            or increase(sojourn_path_estimated_lost_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="estimated_lost_packets"})
       - record: path:sojourn_estimated_delivered_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_estimated_delivered_packets_total unless sojourn_path_estimated_delivered_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_estimated_delivered_packets_total[5m]))
+            or increase(sojourn_path_estimated_delivered_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="estimated_delivered_packets"})
       - record: path:sojourn_slow_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_slow_packets_total unless sojourn_path_slow_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_slow_packets_total[5m]))
+            or increase(sojourn_path_slow_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="slow_packets"})
       - record: path:sojourn_bounded_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_bounded_packets_total unless sojourn_path_bounded_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_bounded_packets_total[5m]))
+            or increase(sojourn_path_bounded_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="bounded_packets"})
       - record: path:sojourn_down_seconds:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_down_seconds_total unless sojourn_path_down_seconds_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_down_seconds_total[5m]))
+            or increase(sojourn_path_down_seconds_total[5m])
+            or sojourn_path_recently_pooled{counter="down_seconds"})
       - record: path:sojourn_up_seconds:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_up_seconds_total unless sojourn_path_up_seconds_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_up_seconds_total[5m]))
+            or increase(sojourn_path_up_seconds_total[5m])
+            or sojourn_path_recently_pooled{counter="up_seconds"})
       - record: path:sojourn_varying_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_varying_packets_total unless sojourn_path_varying_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_varying_packets_total[5m]))
+            or increase(sojourn_path_varying_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="varying_packets"})
       - record: path:sojourn_timed_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_timed_packets_total unless sojourn_path_timed_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_timed_packets_total[5m]))
+            or increase(sojourn_path_timed_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="timed_packets"})
       - record: path:sojourn_compared_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_compared_packets_total unless sojourn_path_compared_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
-            or increase(sojourn_path_compared_packets_total[5m]))
+            or increase(sojourn_path_compared_packets_total[5m])
+            or sojourn_path_recently_pooled{counter="compared_packets"})
       # How many packets a sample stands for.
       - record: path:sojourn_weight:ratio5m
         expr: path:sojourn_estimated_delivered_packets:increase5m / (path:sojourn_delivered_packets:increase5m > 0)
@@ -94,19 +107,30 @@ groups:
         expr: >
           path:sojourn_estimated_lost_packets:increase5m + path:sojourn_estimated_delivered_packets:increase5m
           or path:sojourn_decided_packets:increase5m
+      - record: path:sojourn_own_max_loss:ratio
+        expr: max by (src_site, dst_site, segment, carrier, hub) (last_over_time(sojourn_path_max_loss_ratio[10m]))
       # end_to_end answers only for loss that no other segment shows, such as that inside a tunnel.
+      # So does a wan with legs and no threshold of its own, for loss that no leg or transit shows.
       - record: path:sojourn_loss:ratio5m
         expr: >
           (
             clamp_min(
               path:sojourn_weighed_lost:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
                 sum by (src_site, dst_site) (path:sojourn_weighed_lost:increase5m{segment!~"end_to_end|leg|transit"}), 0)
+            or clamp_min(
+              (path:sojourn_weighed_lost:increase5m{segment="wan",carrier=""} unless path:sojourn_own_max_loss:ratio)
+                - on (src_site, dst_site) group_left
+                sum by (src_site, dst_site) (path:sojourn_weighed_lost:increase5m{segment=~"leg|transit"}), 0)
             or path:sojourn_weighed_lost:increase5m
           ) / (path:sojourn_weighed_decided:increase5m > 0)
       # The threshold from the network file, or else 1%.
       - record: path:sojourn_max_loss:ratio
         expr: >
-          max by (src_site, dst_site, segment, carrier) (last_over_time(sojourn_path_max_loss_ratio[10m]))
+          path:sojourn_own_max_loss:ratio
+          or (
+            path:sojourn_decided_packets:increase5m{segment="wan",carrier=""} * 0 + on (src_site, dst_site) group_left
+              max by (src_site, dst_site) (path:sojourn_own_max_loss:ratio{segment=~"leg|transit"})
+          )
           or (
             path:sojourn_decided_packets:increase5m{segment="end_to_end"} * 0 + on (src_site, dst_site) group_left
               max by (src_site, dst_site) (last_over_time(sojourn_path_max_loss_ratio[10m]))
@@ -115,6 +139,9 @@ groups:
       - record: site:sojourn_probe_trouble:bool
         expr: min by (site) (max by (site, probe) (sojourn_cluster_probe_reporting)) == 0
           or min by (site) (min_over_time(sojourn_cluster_probe_capture_healthy[5m])) == 0
+          or max by (site) (sojourn_cluster_probe_retired)
+      - record: hub:sojourn_probe_trouble:bool
+        expr: label_replace(site:sojourn_probe_trouble:bool, "hub", "$1", "site", "(.*)")
 
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
       # So they do once a probe has been retired, which takes its series away.
@@ -125,10 +152,10 @@ groups:
           and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0
             or count(max by (probe) (max_over_time(sojourn_cluster_probe_reporting[6m]))
               unless max by (probe) (sojourn_cluster_probe_reporting)))
-          unless on (src_site, dst_site, segment, carrier) (
+          unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_delivered_packets_total > 0
               unless sojourn_path_delivered_packets_total == sojourn_path_delivered_packets_total offset 1m)
-          unless on (src_site, dst_site, segment, carrier) (
+          unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_lost_packets_total > 0
               unless sojourn_path_lost_packets_total == sojourn_path_lost_packets_total offset 1m)
       - record: site:sojourn_probe_alert:bool
@@ -136,7 +163,7 @@ groups:
 
       # The counters lack what a collector counted between its last scrape and its end, so the others then read the rows.
       - record: path:sojourn_recounted:bool
-        expr: max by (kind, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch=""})
+        expr: max by (kind, src_site, dst_site, segment, carrier, hub) (sojourn_cluster_recounted_breach{watch=""})
 
       - record: site:sojourn_probes:count
         expr: >
@@ -145,7 +172,7 @@ groups:
       # A thin path's stray losses are down seconds too. Those of an outage are many, close together, or most of all.
       - record: path:sojourn_down_seconds:increase1m
         expr: >
-          sum by (src_site, dst_site, segment, carrier) (
+          sum by (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_down_seconds_total - sojourn_path_down_seconds_total offset 1m >= 0
             or (sojourn_path_down_seconds_total unless sojourn_path_down_seconds_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool))
@@ -191,11 +218,11 @@ groups:
           and path:sojourn_decided_packets:increase5m >= 20
           unless path:sojourn_held_up:bool
       - record: path:sojourn_loss_alert:bool
-        expr: max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        expr: max by (src_site, dst_site, segment, carrier, hub) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
       # A collector that takes a path over counts it in the pool. Until then, the pool's packets are other paths'.
       - record: path:sojourn_taken_over:bool
         expr: >
-          (path:sojourn_loss_alert:bool unless on (src_site, dst_site, segment, carrier) sojourn_path_lost_packets_total)
+          (path:sojourn_loss_alert:bool unless on (src_site, dst_site, segment, carrier, hub) sojourn_path_lost_packets_total)
           or (path:sojourn_loss_alert:bool and on () changes(sojourn_collector_shards_led[15m]) > 0)
       # Traffic has left a path that has no packets while another carrier or the pool that took it has some, or that has
       # had none for half an hour. A silence that is the monitor's own fault does not count.
@@ -204,14 +231,16 @@ groups:
           (
             (path:sojourn_loss_alert:bool unless path:sojourn_sent_packets:increase5m > 0) and (
               path:sojourn_loss_alert:bool
-                and on (src_site, dst_site, segment) path:sojourn_decided_packets:increase5m > 0
+                and on (src_site, dst_site, segment, hub) path:sojourn_decided_packets:increase5m > 0
               or path:sojourn_taken_over:bool
-                and on (src_site, segment, carrier) path:sojourn_decided_packets:increase5m{dst_site=""} > 0
+                and on (src_site, segment, carrier, hub) path:sojourn_decided_packets:increase5m{dst_site=""} > 0
               or path:sojourn_loss_alert:bool unless max_over_time(path:sojourn_sent_packets:increase5m[25m]) > 0
             )
           )
           unless on (src_site) label_replace(site:sojourn_probe_trouble:bool, "src_site", "$1", "site", "(.*)")
           unless on (dst_site) label_replace(site:sojourn_probe_trouble:bool, "dst_site", "$1", "site", "(.*)")
+          unless on (src_site, dst_site) (
+            (path:sojourn_sent_packets:increase5m or path:sojourn_loss_alert:bool) and on (hub) hub:sojourn_probe_trouble:bool)
           unless on () (absent(sojourn_collector_ready == 1) and absent(path:sojourn_sent_packets:increase5m))
           unless on () max(sojourn_collector_reaches_etcd) == 0
 
@@ -220,14 +249,14 @@ groups:
         expr: >
           (path:sojourn_lossy:bool unless (
             (path:sojourn_held_up:bool or path:sojourn_lossy_in_a_step:bool)
-              unless on (src_site, dst_site, segment, carrier) ALERTS{alertname="SojournPathLoss"}))
+              unless on (src_site, dst_site, segment, carrier, hub) ALERTS{alertname="SojournPathLoss"}))
           or (path:sojourn_loss_alert:bool unless path:sojourn_mended:bool unless path:sojourn_deserted:bool)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: >-
             Loss from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} in the {{ $labels.segment }}
-            segment{{ with $labels.carrier }}, on {{ . }}{{ end }}
+            segment{{ with $labels.hub }} from {{ . }}{{ end }}{{ with $labels.carrier }}, on {{ . }}{{ end }}
 
       # A thin path can be dead and lose no sample. Senders soon back off too far to raise it, but each try keeps it up.
       - alert: SojournPathOutageSuspected
@@ -236,10 +265,10 @@ groups:
               > path:sojourn_max_loss:ratio
             or max without (kind) (path:sojourn_recounted:bool{kind="suspected"})
             or (
-              max by (src_site, dst_site, segment, carrier) (
+              max by (src_site, dst_site, segment, carrier, hub) (
                 ALERTS{alertname="SojournPathOutageSuspected", alertstate="firing"})
               and path:sojourn_down_seconds:increase5m > 0
-              unless sum by (src_site, dst_site, segment, carrier) (increase(sojourn_path_up_seconds_total[3m])) > 0))
+              unless sum by (src_site, dst_site, segment, carrier, hub) (increase(sojourn_path_up_seconds_total[3m])) > 0))
           unless path:sojourn_lossy:bool
         for: 1m
         labels: {severity: warning}
@@ -297,25 +326,25 @@ groups:
     rules:
       - record: watch:sojourn_lost_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_lost_packets_total unless sojourn_watch_lost_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_lost_packets_total[5m]))
       - record: watch:sojourn_estimated_lost_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_estimated_lost_packets_total unless sojourn_watch_estimated_lost_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_estimated_lost_packets_total[5m]))
       - record: watch:sojourn_estimated_delivered_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_estimated_delivered_packets_total unless sojourn_watch_estimated_delivered_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_estimated_delivered_packets_total[5m]))
       - record: watch:sojourn_delivered_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_delivered_packets_total unless sojourn_watch_delivered_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_delivered_packets_total[5m]))
@@ -323,41 +352,51 @@ groups:
         expr: watch:sojourn_estimated_delivered_packets:increase5m / (watch:sojourn_delivered_packets:increase5m > 0)
       - record: watch:sojourn_slow_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_slow_packets_total unless sojourn_watch_slow_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_slow_packets_total[5m]))
       - record: watch:sojourn_varying_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_varying_packets_total unless sojourn_watch_varying_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_varying_packets_total[5m]))
       - record: watch:sojourn_timed_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_timed_packets_total unless sojourn_watch_timed_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_timed_packets_total[5m]))
       - record: watch:sojourn_compared_packets:increase5m
         expr: >
-          sum by (watch, src_site, dst_site, segment, carrier) (
+          sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_compared_packets_total unless sojourn_watch_compared_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_compared_packets_total[5m]))
+      - record: watch:sojourn_own_max_loss:ratio
+        expr: max by (watch, src_site, dst_site, segment, carrier, hub) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
       # A watched flow may be thin, so three samples are enough. end_to_end names no carrier, and borrows a threshold.
+      # So does a wan with legs, which then answers only for loss that they do not show.
       - record: watch:sojourn_lossy:bool
         expr: >
-          watch:sojourn_estimated_lost_packets:increase5m
+          (
+            (watch:sojourn_estimated_lost_packets:increase5m{segment="wan",carrier=""} unless watch:sojourn_own_max_loss:ratio)
+              - on (watch, src_site, dst_site) group_left
+              sum by (watch, src_site, dst_site) (watch:sojourn_estimated_lost_packets:increase5m{segment=~"leg|transit"})
+            or watch:sojourn_estimated_lost_packets:increase5m
+          )
             / (watch:sojourn_estimated_lost_packets:increase5m + watch:sojourn_estimated_delivered_packets:increase5m)
           > (
-            max by (watch, src_site, dst_site, segment, carrier) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
+            watch:sojourn_own_max_loss:ratio
+            or watch:sojourn_lost_packets:increase5m{segment="wan",carrier=""} * 0 + on (watch, src_site, dst_site) group_left
+              max by (watch, src_site, dst_site) (watch:sojourn_own_max_loss:ratio{segment=~"leg|transit"})
             or watch:sojourn_lost_packets:increase5m{segment="end_to_end"} * 0 + on (watch, src_site, dst_site) group_left
               max by (watch, src_site, dst_site) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
             or watch:sojourn_lost_packets:increase5m * 0 + 0.01
           )
           and watch:sojourn_lost_packets:increase5m >= 3
-          or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind="loss"})
+          or max by (watch, src_site, dst_site, segment, carrier, hub) (sojourn_cluster_recounted_breach{watch!="",kind="loss"})
       - record: watch:sojourn_late:bool
         expr: >
           watch:sojourn_slow_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
@@ -365,7 +404,7 @@ groups:
           or watch:sojourn_varying_packets:increase5m >= 3
             > (watch:sojourn_compared_packets:increase5m or watch:sojourn_timed_packets:increase5m) / 100
             unless watch:sojourn_varying_packets:increase5m <= 2.5 * watch:sojourn_weight:ratio5m
-          or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
+          or max by (watch, src_site, dst_site, segment, carrier, hub) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
 
       # Only wan names a carrier, so end_to_end speaks only where wan does not.
       - alert: SojournWatchLoss

@@ -187,19 +187,21 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                       find_unseen(cluster_, lately, [done](results::Answer found) { done(std::move(found.unseen)); });
                     });
       }) {
-  service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
-                         .on_own_commit =
-                             [this, &service](auto verdicts) {
-                               std::ranges::stable_sort(verdicts, {}, &match::Verdict::time);
-                               loop_.post([this, verdicts = std::move(verdicts), network = service.network()] {
-                                 for (const auto& verdict : verdicts) {
-                                   ways_.pass(verdict, network, [this, network](const match::Verdict& named) {
-                                     counters_.add(named, *network);
-                                     watch_counters_.add(named, *network);
-                                   });
-                                 }
-                               });
-                             }});
+  service.watch_commits(
+      {.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
+       .on_own_commit =
+           [this, &service](auto verdicts) {
+             std::ranges::stable_sort(verdicts, {}, &match::Verdict::time);
+             loop_.post([this, verdicts = std::move(verdicts),
+                         history = std::make_shared<const config::History>(service.history())] {
+               for (const auto& verdict : verdicts) {
+                 ways_.pass(verdict, history->back().network, [this, history](const match::Verdict& named) {
+                   counters_.add(named, *history->back().network);
+                   watch_counters_.add(named, *versions_during(*history, named.time, named.time + 1).front().network);
+                 });
+               }
+             });
+           }});
 }
 
 void Routes::handle(const Request& request, const Reply& reply) {

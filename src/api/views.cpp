@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/describe/enum_to_string.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 
 #include "reports/json_values.h"
 #include "reports/sla/sla_report.h"
@@ -137,10 +138,11 @@ json::object collector_json(const cluster::CollectorView& collector) {
           {"certificate_expires", or_null(collector.certificate_expires)}};
 }
 
+constexpr double notable_loss = 0.003;
+
 /// Whether the row's entry probe is late, or was blind for long enough to hide a notable loss. Nobody has counted what
 /// entered there meanwhile, so the rows of the path's other probes do not speak for it.
 bool lacks_packets(const results::Row& row) {
-  constexpr double notable_loss = 0.003;
   return std::ranges::count(row.waiting_for, row.from) > 0 || row.blind_seconds > notable_loss * row.active_seconds;
 }
 
@@ -161,12 +163,11 @@ struct Cell {
   std::optional<double> variation_error;
   unsigned flags = 0;
 
-  /// Percentiles cannot be merged, so a cell shows its worst carrier's.
+  /// Adds all but its counts. Percentiles cannot be merged, so a cell shows its worst carrier's.
   void add(const results::Row& row) {
     const auto raise = [](std::optional<double>& worst, double value) {
       worst = std::max(worst.value_or(value), value);
     };
-    sum.add(row);
     if (row.state == results::State::provisional) flags |= provisional;
     if (!row.unknown_because.empty()) flags |= partly_unknown;
     if (lacks_packets(row)) flags |= partly_uncounted;
@@ -191,6 +192,24 @@ struct Cell {
     if (sum.unseen_share() < results::notable_unseen) sum.unseen = 0;
   }
 };
+
+/// Of one direction's rows. Carriers side by side count different packets, and are added. Legs or transits in a row
+/// count the same ones, so this takes the site whose step lost the most, or else has the most that is not delivered.
+results::RowSum counts_of(std::span<const results::Row* const> rows, const config::Network& network) {
+  std::map<uint32_t, results::RowSum> steps;
+  for (const results::Row* row : rows) {
+    const config::Probe* probe = network.probe(config::id_of(row->from));
+    steps[!match::is_part_of_wan(row->segment) ? 0
+          : probe != nullptr                   ? probe->site
+                                               : config::id_of(row->from)]
+        .add(*row);
+  }
+  return std::ranges::max(std::views::values(steps), {}, [](const results::RowSum& step) {
+    const double loss = step.loss().value_or(0);
+    return std::tuple(loss > notable_loss ? step.packets.lost : 0, step.packets.sent() - step.packets.delivered,
+                      step.sent());
+  });
+}
 
 /// The share lost, and the two ends of its range.
 std::array<std::string, 3> loss_figures(const results::RowSum& sum) {
@@ -313,11 +332,17 @@ std::string matrix_json(const results::Query& query, const results::Answer& answ
   };
   for (const config::Site& site : by_name(network.sites)) index_of(site.name);
   std::map<std::pair<size_t, size_t>, Cell> cells;
-  results::RowSum total;
+  std::map<std::pair<size_t, size_t>, std::vector<const results::Row*>> rows;
   for (const results::Row& row : answer.rows) {
     if (row.segment != query.segment) continue;
-    cells[{index_of(row.src_site), index_of(row.dst_site)}].add(row);
-    total.add(row);
+    rows[{index_of(row.src_site), index_of(row.dst_site)}].push_back(&row);
+  }
+  results::RowSum total;
+  for (const auto& [path, own] : rows) {
+    Cell& cell = cells[path];
+    for (const results::Row* row : own) cell.add(*row);
+    cell.sum = counts_of(own, network);
+    total += cell.sum;
   }
   for (const auto& [direction, packets] :
        query.with_egress ? results::unseen_by_wan(answer.rows) : std::map<results::Direction, results::Missed>()) {
@@ -328,14 +353,14 @@ std::string matrix_json(const results::Query& query, const results::Answer& answ
   const auto [loss, low, high] = loss_figures(total);
   std::string body = fmt::format(
       R"({{"start":{},"end":{},"segment":"{}","sites":{},{},"total":{{"sent":{},"lost":{},"unknown":{},)"
-      R"("pending":{},"repeats":{},"loss":{},"loss_low":{},"loss_high":{}}},)"
+      R"("pending":{},"repeats":{},"loss":{},"loss_low":{},"loss_high":{},"unseen":{:.3g}}},)"
       R"("columns":["src","dst","sent","lost","unknown",)"
       R"("pending","delay_p50_us","delay_p99_us","variation_p99_us","error_bound_us","flags","loss","loss_low",)"
       R"("loss_high","estimated","estimated_decided","unseen","percentile_error_us","variation_error_us",)"
       R"("repeats"],"cells":[)",
       query.start, query.end, results::name_of(*query.segment), json::serialize(sites),
       omission_members(answer.unavailable), total.sent(), total.lost, total.unknown, total.pending, total.repeats, loss,
-      low, high);
+      low, high, total.unseen_share());
   const auto figure = [](std::optional<double> value) { return value ? fmt::format("{:.12g}", *value) : "null"; };
   for (const auto& [path, cell] : cells) {
     const results::RowSum& sum = cell.sum;

@@ -40,6 +40,10 @@ Overview::Overview(const Parts& parts)
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
     the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
     note_progress(digest.shards, digest.oldest_unfinished);
+    const Digest& before = digests_[peer.name];
+    const bool has_committed = digest.view.blocks_committed != before.view.blocks_committed;
+    for (const Shard shard : each(has_committed ? digest.shards | before.shards : 0))
+      led_elsewhere_at_[shard] = the_.loop.steady_now();
     digests_[peer.name] = std::move(digest);
   });
   the_.peers.serve<FindUnfinished>([this](FindUnfinished request, const Peers::Respond<FindUnfinished>& respond) {
@@ -223,6 +227,9 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
     return peer->reachable && the_.loop.steady_now() - peer->heard_through < oldest_fresh_echo;
   };
   status.is_out_of_touch = 2 * std::ranges::count_if(the_.peers.all(), has_just_echoed) < std::ssize(the_.peers.all());
+  for (const auto& [shard, time] : led_elsewhere_at_) {
+    if (the_.loop.steady_now() - time < 2min) status.shards_lately_led_elsewhere.insert(shard);
+  }
   count_copies();
   margin_.describe(status);
   status.thinning = the_.scheduler.allowance().thinning;

@@ -51,6 +51,7 @@ class Overview {
   std::map<std::string, Digest> digests_;
   /// By another replica's last word. It stands in for the chain of a shard that is not held here.
   std::map<Shard, Second> finished_before_;
+  std::map<Shard, Nanos> led_elsewhere_at_;
   Paced early_digest_;
   MarginGauge margin_;
   uint64_t batches_too_late_ = 0;

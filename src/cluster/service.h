@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <set>
 
 #include "base/etcd_member.h"
 #include "batch/link/report_sink.h"
@@ -102,6 +103,8 @@ struct Status {
   LevelView level;
   /// Too few of the others have just echoed it for it to know what the probes have reported.
   bool is_out_of_touch = false;
+  /// Another collector may have committed to these in the last two minutes.
+  std::set<results::Shard> shards_lately_led_elsewhere;
 };
 
 /// Whether it sums or ranks a long period, all in one page. That may take any time.

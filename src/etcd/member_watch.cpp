@@ -41,7 +41,7 @@ void MemberWatch::open_lines() {
   }
   std::erase_if(lines_, [&](const auto& line) { return !addresses.contains(line.first); });
   for (const std::string& address : addresses) {
-    Line& line = lines_.try_emplace(address, Line{.sound_at = loop_.steady_now()}).first->second;
+    Line& line = lines_[address];
     if (line.gateway) continue;
     auto gateway = parse_endpoint(address).and_then(
         [this](const Endpoint& member) { return Gateway::open(loop_, {member}, credentials_); });
@@ -88,7 +88,8 @@ std::string MemberWatch::fault_of(const Seat& seat) const {
   std::string fault;
   for (const auto& [address, line] : lines_) {
     const bool is_its_own = line.member_id.empty() ? address == seat.member.address : line.member_id == seat.id;
-    if (is_its_own && (line.failure.empty() || loop_.steady_now() - line.sound_at < patience)) return {};
+    if (is_its_own && (line.failure.empty() || (line.sound_at && loop_.steady_now() - *line.sound_at < patience)))
+      return {};
     if (is_its_own || address == seat.member.address)
       fault = line.failure.empty() ? "another etcd answers at " + address : line.failure;
   }

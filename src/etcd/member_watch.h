@@ -18,9 +18,9 @@ class MemberWatch {
   /// One address. A member may have two: the one given, and the one that it advertises.
   struct Line {
     std::unique_ptr<Gateway> gateway;
-    std::string member_id;  ///< Of whoever last answered there.
-    std::string failure;    ///< Of the last look.
-    Nanos sound_at{};       ///< When it last answered, or was first asked.
+    std::string member_id;          ///< Of whoever last answered there.
+    std::string failure;            ///< Of the last look.
+    std::optional<Nanos> sound_at;  ///< When it last answered.
   };
   struct Seat {
     std::string id;

@@ -16,6 +16,16 @@ void RowSum::add(const Row& row) {
   coarsest = std::max(coarsest, row.one_in);
 }
 
+RowSum& RowSum::operator+=(const RowSum& more) {
+  for (const auto count : {&RowSum::delivered, &RowSum::lost, &RowSum::unknown, &RowSum::pending, &RowSum::repeats,
+                           &RowSum::missed, &RowSum::unseen})
+    this->*count += more.*count;
+  packets += more.packets;
+  overweight += more.overweight;
+  coarsest = std::max(coarsest, more.coarsest);
+  return *this;
+}
+
 void RowSum::add_unseen(Missed more) {
   missed += more.all;
   unseen += more.bypassing;

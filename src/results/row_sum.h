@@ -26,6 +26,7 @@ struct RowSum {
   uint32_t coarsest = 1;
 
   void add(const Row& row);
+  RowSum& operator+=(const RowSum& more);
   void add_unseen(Missed more);
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }

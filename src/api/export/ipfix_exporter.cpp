@@ -58,9 +58,11 @@ struct Shape {
   bool has_delay = false;
   bool has_weights = true;
   bool has_traffic = false;
+  bool is_counted_elsewhere = false;
 
   [[nodiscard]] uint16_t template_id() const {
-    return first_template + (has_traffic ? 12 : 0) + (has_weights ? 0 : 6) + 2 * family + (has_delay ? 1 : 0);
+    return first_template + (is_counted_elsewhere ? 24 : 0) + (has_traffic ? 12 : 0) + (has_weights ? 0 : 6) +
+           2 * family + (has_delay ? 1 : 0);
   }
 };
 
@@ -90,7 +92,8 @@ void describe(const results::Row& row, Shape shape, Field field) {
   field("flowStartMilliseconds", row.time * 1000);
   field("flowEndMilliseconds", (row.time + row.seconds) * 1000);
   // Many receivers ignore a record's sampling rate, so the one count that they all read is already scaled.
-  if (shape.has_weights) field("packetDeltaCount", row.estimates().sent());
+  const bool has_count = shape.has_weights && !shape.is_counted_elsewhere;
+  if (has_count) field("packetDeltaCount", row.estimates().sent());
   field("deliveredPackets", row.delivered);
   field("lostPackets", row.lost);
   field("unknownPackets", row.unknown);
@@ -117,7 +120,7 @@ void describe(const results::Row& row, Shape shape, Field field) {
     field("pathDelayMinDeltaMicroseconds", micros(delay.min));
     field("pathDelayMaxDeltaMicroseconds", micros(delay.max));
     // Readers get the mean by dividing this by packetDeltaCount, so a packet that was not timed counts at the mean.
-    if (shape.has_weights)
+    if (has_count)
       field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(row.estimates().sent())));
     field("timedPackets", delay.count);
     field("delayP50Microseconds", micros(delay.p50));
@@ -261,6 +264,7 @@ struct IpfixExporter::State {
   }
 
   std::string destination;
+  std::shared_ptr<GroupCounts> group_counts;
   Nanos template_interval{};
   size_t udp_message_bytes = 0;
   size_t message_bytes = header_bytes;  // At most, in the one being written.
@@ -278,6 +282,7 @@ struct IpfixExporter::State {
 Result<std::unique_ptr<IpfixExporter>> IpfixExporter::open(const IpfixSettings& settings) {
   auto state = std::make_unique<State>();
   state->destination = settings.destination;
+  state->group_counts = settings.group_counts;
   state->template_interval = settings.template_interval;
   state->udp_message_bytes = settings.udp_message_bytes;
   add_elements(state->model.get(), delay_elements, 0);
@@ -311,7 +316,8 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
   }
   fBuf_t* buffer = state.buffer.get();
   for (const results::Row& row : rows) {
-    const Shape shape = shape_of(row);
+    Shape shape = shape_of(row);
+    shape.is_counted_elsewhere = state.group_counts->is_counted_elsewhere(row);
     // An export of flows seldom needs the other templates, so they go only when they are needed.
     if (!state.shapes.contains(shape.template_id())) {
       SOJOURN_TRY(state.make_room(most_template_bytes(shape)));

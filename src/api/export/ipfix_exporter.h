@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "results/row.h"
+#include "api/export/group_counts.h"
 
 namespace sojourn::api {
 
@@ -21,6 +21,8 @@ struct IpfixSettings {
   /// Over UDP. A receiver that starts later can read nothing until it has the templates.
   Nanos template_interval = 30s;
   size_t udp_message_bytes = most_udp_message_bytes;
+  /// Shared by the exporters of one export, which opens another after a broken connection.
+  std::shared_ptr<GroupCounts> group_counts = std::make_shared<GroupCounts>();
 };
 
 class IpfixExporter {

@@ -8,6 +8,7 @@
 
 #include "api/views.h"
 #include "reports/json_values.h"
+#include "store/inventory.h"
 
 namespace sojourn::api {
 namespace {
@@ -111,9 +112,9 @@ void add_margin(Exposition& out, const cluster::Status& status) {
 }
 
 void add_probe(Exposition& out, const cluster::ProbeView& probe) {
-  if (probe.retired) return;
   const auto add = [&, labels = Labels{{"probe", probe.name}, {"site", probe.site}}](
                        auto name, auto help, double value) { out.add(name, help, labels, value); };
+  if (probe.retired) return add("cluster_probe_retired", "1 for a retired probe that is still in the network file.", 1);
   const bool reporting = state_of(probe) == "ok" || state_of(probe) == "unhealthy";
   add("cluster_probe_reporting", "1 if a collector hears from the probe. Absent for a retired probe.", reporting);
   // What a dead probe last said must not raise further alerts.
@@ -142,6 +143,14 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
                 {"segment", results::name_of(path.segment)},
                 {"carrier", path.carrier}};
   if (!path.watch.empty()) labels.push_back({"watch", path.watch});
+  if (!path.hub.empty()) labels.push_back({"hub", path.hub});
+  for (const auto& [name, counter] : alerting_counters) {
+    if (path.recently_pooled.*counter == 0) continue;
+    Labels own = labels;
+    own.push_back({"counter", name});
+    out.add("path_recently_pooled", "What its pool's counter took of this path in the last 5 minutes.", std::move(own),
+            path.recently_pooled.*counter);
+  }
   const auto add = [&, family = std::string(path.watch.empty() ? "path_" : "watch_")](
                        auto name, auto help, double value) { out.add(family + name, help, labels, value); };
   add("delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);
@@ -193,6 +202,13 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   }
 }
 
+/// Whether another collector may have committed some of the seconds that its percentiles should cover.
+bool lacks_recent_seconds(const Series& path, const cluster::Status& status) {
+  const auto lane = config::Lane::between(config::id_of(path.src_site), config::id_of(path.dst_site));
+  return status.is_out_of_touch ||
+         (!path.dst_site.empty() && status.shards_lately_led_elsewhere.contains(store::shard_of(lane)));
+}
+
 }  // namespace
 
 std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime,
@@ -205,19 +221,23 @@ std::string metrics_text(const Overview& overview, std::vector<Series> paths, Na
   add_margin(out, overview.status);
   for (const cluster::ProbeView& probe : overview.status.probes) add_probe(out, probe);
   std::ranges::sort(paths, {}, [](const Series& path) {
-    return std::tie(path.watch, path.src_site, path.dst_site, path.segment, path.carrier);
+    return std::tie(path.watch, path.src_site, path.dst_site, path.segment, path.carrier, path.hub);
   });
-  for (const Series& path : paths) add_path(out, path, *overview.network);
+  for (Series& path : paths) {
+    if (lacks_recent_seconds(path, overview.status)) path.percentiles.reset();
+    add_path(out, path, *overview.network);
+  }
   for (const Breach& breach : recounted) {
+    Labels labels{{"kind", std::string(breach.kind)},
+                  {"watch", breach.watch},
+                  {"src_site", breach.src_site},
+                  {"dst_site", breach.dst_site},
+                  {"segment", results::name_of(breach.segment)},
+                  {"carrier", breach.carrier}};
+    if (!breach.hub.empty()) labels.push_back({"hub", breach.hub});
     out.add("cluster_recounted_breach",
             "1 if the last 5 minutes' rows are beyond a threshold. Only after a collector has gone or started.",
-            {{"kind", std::string(breach.kind)},
-             {"watch", breach.watch},
-             {"src_site", breach.src_site},
-             {"dst_site", breach.dst_site},
-             {"segment", results::name_of(breach.segment)},
-             {"carrier", breach.carrier}},
-            1);
+            std::move(labels), 1);
   }
   return out.text();
 }

@@ -68,6 +68,12 @@ std::string carrier_label_of(const std::string& carrier, const std::vector<std::
   return others.empty() ? carrier : fmt::format("{} + {}", carrier, fmt::join(others, " + "));
 }
 
+std::string hub_label_of(match::Segment segment, const std::string& from, const std::string& src_site,
+                         const config::Network& network) {
+  const config::Probe* probe = match::is_part_of_wan(segment) ? network.probe(config::id_of(from)) : nullptr;
+  return probe == nullptr || probe->site == config::id_of(src_site) ? "" : network.site(probe->site)->name;
+}
+
 void RecentDelays::add(Second time, const match::Entry& entry, const match::Tally& tally) {
   const match::Circumstances& given = entry.circumstances.at(tally.circumstances);
   Minute& minute = minutes_.at(time / 60 & 1);

@@ -43,6 +43,25 @@ void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Ta
 /// Such as "Red + Blue" if the path crosses several.
 [[nodiscard]] std::string carrier_label_of(const std::string& carrier, const std::vector<std::string>& others);
 
+/// The site on a path's way at which a leg or transit begins. Empty for any other segment, and at the source.
+[[nodiscard]] std::string hub_label_of(match::Segment segment, const std::string& from, const std::string& src_site,
+                                       const config::Network& network);
+
+/// Those that alerts go by, under their metrics' names.
+inline constexpr auto alerting_counters = std::to_array<std::pair<const char*, uint64_t PacketTotals::*>>(
+    {{"lost_packets", &PacketTotals::lost},
+     {"delivered_packets", &PacketTotals::delivered},
+     {"unknown_packets", &PacketTotals::unknown},
+     {"estimated_lost_packets", &PacketTotals::estimated_lost},
+     {"estimated_delivered_packets", &PacketTotals::estimated_delivered},
+     {"slow_packets", &PacketTotals::slow},
+     {"bounded_packets", &PacketTotals::bounded},
+     {"down_seconds", &PacketTotals::down_seconds},
+     {"up_seconds", &PacketTotals::up_seconds},
+     {"varying_packets", &PacketTotals::varying},
+     {"timed_packets", &PacketTotals::timed},
+     {"compared_packets", &PacketTotals::compared}});
+
 struct DelayPercentiles {
   double p50_us = 0;
   double p99_us = 0;
@@ -73,6 +92,8 @@ struct Series {
   std::string watch;  ///< Empty for a path.
   PacketTotals totals;
   std::optional<DelayPercentiles> percentiles;
+  std::string hub;
+  PacketTotals recently_pooled;  ///< What its pool counted of it in the last five minutes.
 };
 
 /// A series as its counters keep it.

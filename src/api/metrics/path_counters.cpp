@@ -1,7 +1,6 @@
 #include "api/metrics/path_counters.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace sojourn::api {
 namespace {
@@ -29,10 +28,25 @@ void add_second(PacketTotals& totals, match::Segment segment, const match::Entry
                                               : totals.unknown_seconds);
 }
 
+/// Whether five minutes come near an alert. On a thin path they can do so before any debt has built up.
+bool nears_an_alert(const PacketTotals& recent, uint32_t one_in, double max_loss) {
+  const auto nears = [](uint64_t bad, double least, uint64_t all, double alerting_share) {
+    return static_cast<double>(bad) >= std::max(least, static_cast<double>(all) * alerting_share * 0.8);
+  };
+  return nears(recent.lost, 10, recent.lost + recent.delivered, max_loss) ||
+         nears(recent.slow, 2.0 * one_in, recent.bounded, 0.01) ||
+         nears(recent.varying, 2.0 * one_in, recent.compared, 0.01);
+}
+
 }  // namespace
 
-bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
-                               double max_loss) {
+bool PathCounters::is_troubled(const Addition& addition, Second time, const config::Network& network) {
+  const auto& [key, entry, sla, series] = addition;
+  const PacketTotals& added = series.totals;
+  const uint32_t one_in = entry->circumstances.at(entry->path.circumstances).one_in;
+  // A pool is held to its own threshold, which may be the stricter.
+  const double max_loss =
+      std::min(max_loss_of(sla), max_loss_of(network.sla(std::get<0>(key), config::id_of(""), series.carrier)));
   const auto debt = [](uint64_t bad, uint64_t all, double alerting_share) {
     return static_cast<double>(bad) - static_cast<double>(all) * alerting_share / 2;
   };
@@ -45,49 +59,56 @@ bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& 
     for (size_t i = 0; i < debts.size(); ++i) debts[i] = std::clamp(debts[i] + more[i], 0.0, troubling_debt);
     const double worst = std::ranges::max(debts);
     if (worst == 0) debts_.erase(key);
-    if (worst == troubling_debt && (troubled_at_.size() < most_troubled_paths || troubled_at_.contains(key)))
-      troubled_at_[key] = time;
+    if (worst == troubling_debt) return true;
   }
-  // `end_to_end` answers only for the loss that the path's other series lack, and takes their threshold.
-  const Key whole{std::get<0>(key), std::get<1>(key), match::Segment::end_to_end, config::id_of("")};
-  if (const auto found = troubled_at_.find(whole); found != troubled_at_.end()) {
-    const Second since = found->second;
-    Second& own = troubled_at_[key];
-    own = std::max(own, since);
-  }
-  return troubled_at_.contains(key);
+  const auto earlier = added.lost + added.slow + added.varying > 0 ? pooled_.find(key) : pooled_.end();
+  return earlier != pooled_.end() && nears_an_alert(earlier->second->as_of(time) += added, one_in, max_loss);
 }
 
 void PathCounters::pool_calm_paths(Second time) {
   next_sweep_ = time + calm_after / 10;
-  boost::unordered::erase_if(troubled_at_, [&](const auto& path) {
-    const bool calm = time - path.second > calm_after;
-    if (calm) series_.erase(path.first);
-    return calm;
+  const auto is_calm = [time](const auto& path) { return time - path.second > calm_after; };
+  boost::unordered::erase_if(series_, [&](const auto& one) {
+    const auto path = troubled_at_.find({std::get<0>(one.first), std::get<1>(one.first)});
+    return path != troubled_at_.end() && is_calm(*path) && !named_.contains(one.first);
   });
+  boost::unordered::erase_if(troubled_at_, is_calm);
+  boost::unordered::erase_if(pooled_, [time](const auto& path) { return path.second->is_over(time); });
   for (const auto& [path, seconds] : std::exchange(unplaced_, {})) {
-    const auto& [src, dst, segment, carrier] = path;
-    series_.at({src, src, segment, carrier}).series.totals.down_seconds += seconds;
+    const auto& [src, dst, segment, carrier, hub] = path;
+    series_.at({src, src, segment, carrier, hub}).series.totals.down_seconds += seconds;
   }
 }
 
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
   newest_ = std::max(newest_, verdict.time);
   if (verdict.time >= next_sweep_) pool_calm_paths(verdict.time);
-  // `end_to_end` first, since it takes the others out of the pool with it.
-  for (const match::SegmentVerdict& segment : std::views::reverse(verdict.segments)) {
+  std::vector<Addition> additions;
+  for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!segment.settled) continue;
-    for (const match::Entry& entry : segment.entries) add(verdict, segment.segment, entry, network);
+    for (const match::Entry& entry : segment.entries)
+      additions.push_back(addition_of(verdict, segment.segment, entry, network));
+  }
+  const bool has_pools = network.sites.size() > most_sites_unpooled;
+  const std::pair path{config::id_of(verdict.src_site), config::id_of(verdict.dst_site)};
+  for (const Addition& one : additions) {
+    if (has_pools && is_troubled(one, verdict.time, network) &&
+        (troubled_at_.size() < most_troubled_paths || troubled_at_.contains(path)))
+      troubled_at_[path] = newest_;
+  }
+  for (Addition& one : additions) {
+    const bool is_named = one.sla != nullptr && one.sla->src_site && one.sla->dst_site;
+    if (is_named) named_.insert(one.key);
+    count(std::move(one), verdict.time, has_pools && !is_named && !troubled_at_.contains(path));
   }
 }
 
-void PathCounters::add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
-                       const config::Network& network) {
+PathCounters::Addition PathCounters::addition_of(const match::Verdict& verdict, match::Segment segment,
+                                                 const match::Entry& entry, const config::Network& network) {
   const config::SiteId src = config::id_of(verdict.src_site);
   const config::SiteId dst = config::id_of(verdict.dst_site);
   const std::string carrier = carriers_.of(verdict, segment, entry, network);
   const config::Sla* sla = network.sla(src, dst, carrier);
-  const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);
   if (results::is_in_the_wan(segment)) {
     add_delays(added, entry, entry.path, sla);
@@ -99,31 +120,42 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   }
   add_second(added, segment, entry);
 
-  Key key{src, dst, segment, config::id_of(carrier)};
-  const bool is_down = added.down_seconds > 0;
+  std::string hub = hub_label_of(segment, entry.from, verdict.src_site, network);
+  const Key key{src, dst, segment, config::id_of(carrier), config::id_of(hub)};
   if (const auto earlier = unplaced_.find(key); earlier != unplaced_.end()) {
     added.down_seconds += earlier->second;
     unplaced_.erase(earlier);
   }
-  // A pool is held to its own threshold, which may be the stricter.
-  const auto max_loss = [&] {
-    return std::min(max_loss_of(sla), max_loss_of(network.sla(src, config::id_of(""), carrier)));
-  };
-  const bool pooled = network.sites.size() > most_sites_unpooled &&
-                      !(sla != nullptr && sla->src_site && sla->dst_site) &&
-                      !is_troubled(key, verdict.time, added, one_in, max_loss());
-  if (pooled && is_down) unplaced_[key] = std::exchange(added.down_seconds, 0);
-  if (pooled) std::get<1>(key) = src;
-  const auto [found, is_new] = series_.try_emplace(key);
-  if (is_new) found->second.series = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};
-  found->second.series.totals += added;
-  if (results::is_in_the_wan(segment)) found->second.delays.add(verdict.time, entry, entry.path);
+  return {key, &entry, sla, {verdict.src_site, verdict.dst_site, segment, carrier, "", added, {}, std::move(hub)}};
+}
+
+void PathCounters::count(Addition addition, Second time, bool is_pooled) {
+  auto& [key, entry, sla, series] = addition;
+  PacketTotals added = std::exchange(series.totals, {});
+  if (is_pooled) {
+    const bool is_down = added.up_seconds + added.unknown_seconds == 0;
+    if (is_down) unplaced_[key] = std::exchange(added.down_seconds, 0);
+    std::unique_ptr<RecentTotals>& recent = pooled_[key];
+    if (!recent) recent = std::make_unique<RecentTotals>();
+    recent->add(time, added);
+    std::get<1>(key) = std::get<0>(key);
+    series.dst_site.clear();
+  }
+  KeptSeries& kept = series_[key];
+  if (kept.series.src_site.empty()) kept.series = std::move(series);
+  kept.series.totals += added;
+  if (results::is_in_the_wan(kept.series.segment)) kept.delays.add(time, *entry, entry->path);
 }
 
 std::vector<Series> PathCounters::series(Second newest_final) const {
   std::vector<Series> all;
   all.reserve(series_.size());
-  for (const auto& [key, one] : series_) all.push_back(one.as_of(std::max(newest_, newest_final)));
+  for (const auto& [key, one] : series_) {
+    const Second now = std::max(newest_, newest_final);
+    all.push_back(one.as_of(now));
+    if (const auto earlier = pooled_.find(key); earlier != pooled_.end())
+      all.back().recently_pooled = earlier->second->as_of(now);
+  }
   return all;
 }
 

@@ -103,8 +103,14 @@ struct Sum {
   }
 };
 
-Breach series_of(const Row& row, const std::string& watch, std::string_view kind = "") {
-  return {kind, watch, row.src_site, row.dst_site, row.segment, carrier_label_of(row.carrier, row.other_carriers)};
+Breach series_of(const Row& row, const config::Network& network, const std::string& watch, std::string_view kind = "") {
+  return {kind,
+          watch,
+          row.src_site,
+          row.dst_site,
+          row.segment,
+          carrier_label_of(row.carrier, row.other_carriers),
+          hub_label_of(row.segment, row.from, row.src_site, network)};
 }
 
 config::Sla sla_under(const std::string& carrier, const Row& row, const config::Network& network,
@@ -124,6 +130,40 @@ config::Sla sla_for(const Row& row, const config::Network& network, const std::s
     if (sla.*limit) sla.*limit = std::max(sla.*limit, own.*limit);
   }
   return sla;
+}
+
+/// The segments that make up another. That one takes their highest threshold, and answers only for what they do not
+/// show.
+struct Parts {
+  uint64_t lost = 0;
+  uint64_t unavailable = 0;
+  std::optional<double> max_loss_percent;
+};
+
+/// Of each `end_to_end`, and of each `wan` that has legs and no threshold of its own.
+std::map<Breach, Parts> parts_of_wholes(const std::map<Breach, Sum>& sums) {
+  std::map<Breach, Parts> parts;
+  for (const auto& [series, sum] : sums) {
+    if (series.segment == Segment::end_to_end) continue;
+    Breach whole{"", series.watch, series.src_site, series.dst_site, Segment::end_to_end};
+    const auto add = [&, limit = sum.sla.max_loss_percent](uint64_t lost, uint64_t unavailable) {
+      Parts& own = parts[whole];
+      own = {own.lost + lost, own.unavailable + unavailable, std::max(own.max_loss_percent, limit)};
+    };
+    if (!match::is_part_of_wan(series.segment)) {
+      add(series.watch.empty() ? sum.packets.lost : 0, sum.unavailable);
+      continue;
+    }
+    add(0, 0);
+    whole.segment = Segment::wan;
+    if (sums.contains(whole) && !sums.at(whole).sla.max_loss_percent) add(sum.packets.lost, 0);
+  }
+  return parts;
+}
+
+Parts parts_of(Breach series, const std::map<Breach, Parts>& all) {
+  if (series.segment == Segment::end_to_end) series.carrier.clear();
+  return all.contains(series) ? all.at(series) : Parts();
 }
 
 Row without_trouble(Row row) {
@@ -159,7 +199,7 @@ std::vector<results::Query> doubts_in(std::span<const Row> sums, const std::set<
     if (!row.delay || !row.variation) continue;
     if (!results::is_in_the_wan(row.segment) && (watch.empty() || row.segment != Segment::end_to_end)) continue;
     const auto consider = [&](std::string_view kind, const auto& figures, std::optional<Nanos> limit) {
-      if (!limit || figures.max <= in_micros(*limit) || found.contains(series_of(row, watch, kind))) return;
+      if (!limit || figures.max <= in_micros(*limit) || found.contains(series_of(row, network, watch, kind))) return;
       const bool is_high = figures.p99 + figures.percentile_error.value_or(0) > in_micros(*limit);
       if (is_high || is_shared(row))
         is_likely[{{config::id_of(row.src_site), config::id_of(row.dst_site)}, row.segment}] |= is_high;
@@ -265,25 +305,13 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
   std::map<Breach, Sum> sums;
   for (const Row& row : rows) {
     if (!watch.empty() && !results::is_in_the_wan(row.segment) && row.segment != Segment::end_to_end) continue;
-    sums.try_emplace(series_of(row, watch), Sum{sla_for(row, network, watch)}).first->second.add(row);
+    sums.try_emplace(series_of(row, network, watch), Sum{sla_for(row, network, watch)}).first->second.add(row);
   }
   for (const Row& second : seconds) {
-    if (const auto sum = sums.find(series_of(second, watch)); sum != sums.end()) sum->second.add_second(second);
+    if (const auto sum = sums.find(series_of(second, network, watch)); sum != sums.end())
+      sum->second.add_second(second);
   }
-  // `end_to_end` takes the other segments' highest threshold, and on a path answers only for what no other segment
-  // shows.
-  struct Parts {
-    uint64_t lost = 0;
-    uint64_t unavailable = 0;
-    std::optional<double> max_loss_percent;
-  };
-  std::map<std::pair<std::string_view, std::string_view>, Parts> parts;
-  for (const auto& [series, sum] : sums) {
-    if (series.segment == Segment::end_to_end || match::is_part_of_wan(series.segment)) continue;
-    Parts& own = parts[{series.src_site, series.dst_site}];
-    own = {own.lost + (watch.empty() ? sum.packets.lost : 0), own.unavailable + sum.unavailable,
-           std::max(own.max_loss_percent, sum.sla.max_loss_percent)};
-  }
+  const std::map<Breach, Parts> parts = parts_of_wholes(sums);
 
   std::vector<Breach> breaches;
   for (const auto& [series, sum] : sums) {
@@ -291,7 +319,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
       if (is_so) breaches.emplace_back(series).kind = kind;
     };
     const config::Sla& sla = sum.sla;
-    const Parts others = series.segment == Segment::end_to_end ? parts[{series.src_site, series.dst_site}] : Parts();
+    const Parts others = parts_of(series, parts);
     const bool has_own = !watch.empty() || series.segment != Segment::end_to_end;
     const config::Site* source = network.site(config::id_of(series.src_site));
     const size_t counts = std::max(least_counts_of_an_outage, source != nullptr ? source->probes.size() : 0);

@@ -17,6 +17,7 @@ struct Breach {
   std::string dst_site;
   results::Segment segment{};
   std::string carrier;
+  std::string hub;
 
   auto operator<=>(const Breach&) const = default;
 };

@@ -28,14 +28,17 @@ void WatchCounters::add(const match::Verdict& verdict, const config::Network& ne
       const std::string carrier = carriers_.of(verdict, segment.segment, entry, network);
       const config::Sla* sla =
           network.sla(config::id_of(verdict.src_site), config::id_of(verdict.dst_site), carrier, watch);
-      const std::tuple key(watch, verdict.src_site, verdict.dst_site, segment.segment, carrier);
+      const std::string hub = hub_label_of(segment.segment, entry.from, verdict.src_site, network);
+      const std::tuple key(watch, verdict.src_site, verdict.dst_site, segment.segment, carrier, hub);
       if (series_.size() >= most_series && !series_.contains(key)) continue;
       for (KeptSeries* kept = nullptr; const match::Tally& tally : entry.flows) {
         if (!watched[tally.flow]) continue;
         if (kept == nullptr)
           kept =
               &series_
-                   .try_emplace(key, KeptSeries{{verdict.src_site, verdict.dst_site, segment.segment, carrier, watch}})
+                   .try_emplace(
+                       key,
+                       KeptSeries{{verdict.src_site, verdict.dst_site, segment.segment, carrier, watch, {}, {}, hub}})
                    .first->second;
         add_delays(kept->series.totals += counts_of(entry, tally), entry, tally, sla);
         kept->delays.add(verdict.time, entry, tally);

@@ -21,8 +21,9 @@ class WatchCounters {
   void add(const match::Verdict& verdict, const config::Network& network, const std::string& watch,
            const std::vector<bool>& watched);
 
-  /// By watch, source, destination, segment and carrier.
-  std::map<std::tuple<std::string, std::string, std::string, match::Segment, std::string>, KeptSeries> series_;
+  /// By watch, source, destination, segment, carrier and hub.
+  std::map<std::tuple<std::string, std::string, std::string, match::Segment, std::string, std::string>, KeptSeries>
+      series_;
   CarrierLabels carriers_;
   Second newest_ = 0;
 };

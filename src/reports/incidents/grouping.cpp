@@ -53,6 +53,11 @@ double share_lost(const Episode& episode) {
   return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
 }
 
+double share_of_time_in(const Episode& episode, const Episode& other) {
+  const Second shared = std::min(episode.end, other.end) - std::max(episode.start, other.start);
+  return shared <= 0 ? 0 : static_cast<double>(shared) / static_cast<double>(episode.end - episode.start);
+}
+
 SlotRange time_of(const auto& one) { return {one.start - slack, one.end + slack}; }
 
 /// Whether `seconds` hold most of it. An outage was one throughout, where a burst's ends may be stray losses.
@@ -83,8 +88,12 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   // Through traffic can go round by another hub, while the hub's own paths stay down.
   const bool outlasts_a_leg = seed.on_path != nullptr && seed.episode->trouble == Trouble::outage &&
                               own.trouble == Trouble::outage && std::abs(own.start - seed.episode->start) <= slack;
+  // Stray losses can stretch a thin path's part in an outage. A path that delivered most of its samples had none.
+  const bool was_up =
+      seed.episode->trouble == Trouble::outage &&
+      static_cast<double>(own.sent) * share_of_time_in(own, *seed.episode) > 2.0 * static_cast<double>(own.lost);
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
-         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own)) || outlasts_a_leg) &&
+         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own) && !was_up) || outlasts_a_leg) &&
          item.has_the_carriers_of(seed);
 }
 
@@ -274,11 +283,6 @@ bool could_account_for(const Episode& cause, const Episode& episode, size_t path
   if (cause.trouble == Trouble::outage) return true;
   return (episode.trouble == Trouble::loss && share_lost(episode) <= widest_ratio * share_lost(cause)) ||
          results::could_explain(cause, episode, paths);
-}
-
-double share_of_time_in(const Episode& episode, const Episode& other) {
-  const Second shared = std::min(episode.end, other.end) - std::max(episode.start, other.start);
-  return shared <= 0 ? 0 : static_cast<double>(shared) / static_cast<double>(episode.end - episode.start);
 }
 
 /// Whether the loss that `cause` had in the item's time could be half of the item's, or more by chance. What its path's

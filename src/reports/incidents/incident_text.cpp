@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "reports/incidents/incident.h"
 #include "results/row_text.h"
@@ -23,14 +24,23 @@ std::string carriers_of(const Incident& incident) {
   return incident.carrier + fmt::to_string(fmt::join(incident.other_carriers, " + "));
 }
 
+/// `paths` has an entry for each probe.
+size_t count_paths(const Incident& incident) {
+  std::set<std::pair<std::string_view, std::string_view>> paths;
+  for (const PathHit& path : incident.paths) paths.emplace(path.src_site, path.dst_site);
+  return paths.size();
+}
+
 std::string place_of(const Incident& incident) {
   const PathHit& worst = incident.paths.front();
   if (incident.segment == results::Segment::egress) return "on the way out of " + incident.site;
   if (incident.segment == results::Segment::transit) return "on the way through " + incident.site;
   if (incident.segment == results::Segment::ingress) return "on the way into " + incident.site;
+  const size_t count = count_paths(incident);
+  const std::string paths = fmt::format("{} path{}", count, count == 1 ? "" : "s");
   if (const std::string direction = direction_of(incident); !direction.empty()) {
     const char* const way = direction == "both" ? "to and from" : direction == "inbound" ? "to" : "from";
-    return fmt::format("on {} paths {} {}", incident.paths.size(), way, incident.site);
+    return fmt::format("on {} {} {}", paths, way, incident.site);
   }
   const auto all_are = [&](bool or_back) {
     return std::ranges::all_of(incident.paths, [&](const PathHit& path) {
@@ -40,7 +50,7 @@ std::string place_of(const Incident& incident) {
   };
   if (all_are(false)) return fmt::format("from {} to {}", worst.near_site(), worst.far_site());
   if (all_are(true)) return fmt::format("both ways between {} and {}", worst.near_site(), worst.far_site());
-  return fmt::format("on {} paths", incident.paths.size());
+  return fmt::format("on {}", paths);
 }
 
 json::value flow_json(const results::Row& row) {
@@ -78,14 +88,22 @@ json::object json_of(const Incident& incident) {
   const PathHit& worst = incident.paths.front();
   const auto paths_json = [](const std::vector<PathHit>& hits) {
     json::array paths;
-    for (const PathHit& path : hits)
-      paths.push_back({{"src_site", path.src_site}, {"dst_site", path.dst_site}, {"from", path.from}});
+    for (const PathHit& path : hits) {
+      json::object one{{"src_site", path.src_site}, {"dst_site", path.dst_site}, {"from", path.from}};
+      if (path.step) one["step"] = {{"src_site", path.near_site()}, {"dst_site", path.far_site()}};
+      paths.emplace_back(std::move(one));
+    }
     return paths;
   };
   const auto flows_json = [](const std::vector<results::Row>& rows) {
     json::array flows;
     for (const results::Row& row : rows) flows.push_back(flow_json(row));
     return flows;
+  };
+  // Roll-ups keep the counts of seconds with loss, and of no others.
+  const auto count = [&](uint64_t samples) {
+    return incident.kind == Trouble::delay || incident.kind == Trouble::bad_clock ? json::value()
+                                                                                  : json::value(samples);
   };
   const auto segment_name = [](results::Segment segment) { return results::name_of(segment); };
   const std::string where = incident.segment
@@ -112,8 +130,8 @@ json::object json_of(const Incident& incident) {
       {"dst_site", worst.dst_site},
       {"paths", paths_json(incident.paths)},
       {"end_to_end_paths", paths_json(incident.end_to_end_paths)},
-      {"sent", incident.sent},
-      {"lost", incident.lost},
+      {"sent", count(incident.sent)},
+      {"lost", count(incident.lost)},
       {"counted_start", incident.counted_start()},
       {"counted_end", incident.counted_end()},
       {"loss_percent", or_null(incident.loss_percent, [](double percent) { return std::round(percent * 100) / 100; })},

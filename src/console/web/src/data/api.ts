@@ -1,4 +1,5 @@
 // The collector's answers, as docs/api.md describes them.
+import type { Absence } from "./absence";
 
 /** Those of every path. One with a hub also has legs and transits, which divide its `wan`. */
 export const segments = ["egress", "wan", "ingress", "end_to_end"] as const;
@@ -34,9 +35,11 @@ export interface Losses {
   overweight?: { loss_known: boolean };
   loss_interval?: [number, number] | null;
   /** The share of a path's packets that these counts lack, since they passed no hand-off. */
-  unseen?: number;
+  unseenShare?: number;
   /** A probe where packets enter is late or was blind, so the counts lack its packets. */
   uncounted?: boolean;
+  /** Why, where that is known. coverage.ts sets these three. */
+  gap?: Absence;
   /** A row's, or a cell's. They tell why there are no samples. */
   state?: "provisional" | "final";
   unknown_because?: { reason: string; probe: string }[];
@@ -85,6 +88,9 @@ export interface Row extends Losses {
 export interface Omission {
   kind: string;
   text: string;
+  /** What is missing lies within these. Null stands for any. A lane is both directions between two sites. */
+  lanes?: [string, string][] | null;
+  times?: { start: number; end: number }[] | null;
 }
 
 export interface Page {
@@ -101,7 +107,7 @@ export interface Matrix {
   sites: string[];
   columns: string[];
   cells: Figure[][];
-  total: Losses;
+  total: Losses & { unseen?: number };
   omissions: Omission[];
 }
 
@@ -125,8 +131,8 @@ export interface Incident {
   reason: string | null;
   src_site: string | null;
   dst_site: string | null;
-  paths: { src_site: string; dst_site: string; from: string }[];
-  lost: number;
+  paths: { src_site: string; dst_site: string; from: string; step?: Direction }[];
+  lost: Figure;
   loss_percent: Figure;
   added_delay_ms: Figure;
   summary: string;
@@ -253,7 +259,15 @@ export async function getRows(route: "paths" | "flows", parameters: Parameters, 
 }
 
 export function joinPages(pages: Page[]): Page {
-  const omissions = new Map(pages.flatMap((page) => page.omissions).map((one) => [one.text, one]));
+  const omissions = new Map<string, Omission>();
+  for (const one of pages.flatMap((page) => page.omissions)) {
+    const { lanes = [], times = [] } = omissions.get(one.text) ?? {};
+    omissions.set(one.text, {
+      ...one,
+      lanes: lanes && one.lanes ? [...lanes, ...one.lanes] : null,
+      times: times && one.times ? [...times, ...one.times] : null,
+    });
+  }
   const unseen = pages.flatMap((page) => page.unseen ?? []);
   return { rows: pages.flatMap((page) => page.rows), next: null, omissions: [...omissions.values()], unseen };
 }

@@ -13,7 +13,7 @@ function fieldsOf(value: unknown, name: string): [string, unknown][] {
 function cellOf(value: unknown): string {
   if (typeof value !== "string") return String(value ?? "");
   // A spreadsheet would run a name that starts like a formula.
-  return `"${value.replace(/^[=+\-@]/, "'$&").replaceAll('"', '""')}"`;
+  return `"${value.replace(/^'*[=+\-@]/, "'$&").replaceAll('"', '""')}"`;
 }
 
 export function saveCsv(name: string, rows: object[]): void {

@@ -1,5 +1,5 @@
 // Numbers and names as an operator reads them. Shares, ranges and errors are the API's: nothing here adds rows up.
-import type { Losses, Row, Spread } from "./api";
+import type { Direction, Losses, Network, Row, Spread } from "./api";
 
 export const count = (value: number): string => value.toLocaleString("en-US");
 
@@ -32,17 +32,22 @@ export function measureOf(spread: Spread | null | undefined, figure: "p50" | "p9
   return { us, error: error_bound + (figure === "max" ? 0 : (percentile_error ?? 0)) };
 }
 
-/** By the rule of results/variation.h. */
-function hasFewSamples({ one_in, seconds, delay_us, availability, active_seconds = 0, blind_seconds = 0 }: Row) {
-  const samples = (delay_us?.count ?? 0) + (delay_us?.unbounded ?? 0);
-  const sighted = seconds === 1 ? 1 : active_seconds - blind_seconds;
+function secondsInUse({ availability }: Row): number {
   const {
     available_seconds = 0,
     unavailable_seconds = 0,
     suspect_seconds = 0,
     unknown_seconds = 0,
   } = availability ?? {};
-  const unsampled = available_seconds + unavailable_seconds + suspect_seconds + unknown_seconds - active_seconds;
+  return available_seconds + unavailable_seconds + suspect_seconds + unknown_seconds;
+}
+
+/** By the rule of results/variation.h. */
+function hasFewSamples(row: Row) {
+  const { one_in, seconds, delay_us, active_seconds = 0, blind_seconds = 0 } = row;
+  const samples = (delay_us?.count ?? 0) + (delay_us?.unbounded ?? 0);
+  const sighted = seconds === 1 ? 1 : active_seconds - blind_seconds;
+  const unsampled = secondsInUse(row) - active_seconds;
   return one_in > 1 && (sighted === 0 || samples < 8 * sighted || unsampled > 0.002 * samples);
 }
 
@@ -90,11 +95,11 @@ export const notableLoss = 0.003;
 
 /** Null, and not 0%, where packets that are undecided or uncounted could turn a quiet figure into a notable one. */
 export function lossShare(losses: Losses): number | null {
-  const { sent, lost, unknown, pending, loss, estimated, unseen = 0, repeats = 0 } = losses;
+  const { sent, lost, unknown, pending, loss, estimated, unseenShare = 0, repeats = 0 } = losses;
   if (decided(losses) === 0 || (lost === 0 && pending > 0)) return null;
   if (loss === null || losses.overweight?.loss_known === false) return null;
   const share = loss ?? (estimated ? estimated.lost / (estimated.lost + estimated.delivered) : lost / decided(losses));
-  const mayHideLoss = losses.uncounted || (unknown + pending + repeats) / (sent + repeats) + unseen > notableLoss;
+  const mayHideLoss = losses.uncounted || (unknown + pending + repeats) / (sent + repeats) + unseenShare > notableLoss;
   return share <= notableLoss && mayHideLoss ? null : share;
 }
 
@@ -110,11 +115,12 @@ export function rangeText({ loss_interval, uncounted }: Losses): string {
   return low === high ? "exact" : `${outwards(low, Math.floor)} to ${outwards(high, Math.ceil)}`;
 }
 
-const isLate = ({ state, marks }: Losses) => state === "provisional" || marks?.provisional;
+const isLate = ({ state, marks, gap }: Losses) =>
+  gap ? gap.kind === "provisional" : state === "provisional" || marks?.provisional;
 
 function whyNoCounts(losses: Losses): string {
   if (isLate(losses)) return "no records so far";
-  if (losses.unseen) return "no hand-off saw the packets";
+  if (losses.unseenShare) return "no hand-off saw the packets";
   return losses.unknown_because?.length || losses.marks?.unknown ? "the tap was blind" : "none";
 }
 
@@ -134,14 +140,20 @@ export function isRough(losses: Losses): boolean {
   return losses.one_in !== 1 && lossShare(losses) !== null && !losses.uncounted && high - low > 0.01;
 }
 
-export const bitRate = ({ bytes = null, seconds }: Row): number | null =>
-  bytes === null ? null : (8 * bytes) / seconds;
+/** A second with no row may have been idle, or not measured at all, so a rate leaves it out. */
+const secondsWithTraffic = (row: Row) => Math.max(row.active_seconds || row.seconds, secondsInUse(row));
+
+export const bitRate = (row: Row): number | null =>
+  typeof row.bytes !== "number" || row.uncounted ? null : (8 * row.bytes) / secondsWithTraffic(row);
 
 export const bitRateText = (bits: number): string => scaled(bits, "b/s");
 
 export function trafficText(row: Row): string {
   const bits = bitRate(row);
-  return bits === null ? "not counted" : `${bitRateText(bits)}, ${counted(row.packets ?? 0, "packet")}`;
+  const packets = counted(row.packets ?? 0, "packet");
+  if (bits === null) return row.packets ? `at least ${packets}` : "not counted";
+  const seconds = secondsWithTraffic(row);
+  return `${bitRateText(bits)}, ${packets}${seconds < row.seconds ? ` in ${lengthText(seconds)} with traffic` : ""}`;
 }
 
 /** The counts behind a share. Its base comes first, and what that leaves out follows. */
@@ -159,6 +171,12 @@ export function countsText(losses: Losses): string {
 
 const ofEveryPath = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
 export const segmentNames = { ...ofEveryPath, leg: "Leg", transit: "Transit" };
+
+/** A site has a segment of its own only if it is tapped at both stages. */
+export function isTapped(segment: string, { src_site, dst_site }: Partial<Direction>, { probes }: Network): boolean {
+  const site = { egress: src_site, ingress: dst_site }[segment];
+  return !site || distinct(probes.filter((probe) => probe.site === site).map((probe) => probe.position)).length > 1;
+}
 
 /** Those to choose from. */
 export const segmentsIn = ({ sites }: { sites: { via: string[] }[] }): Record<string, string> =>

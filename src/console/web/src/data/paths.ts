@@ -1,5 +1,6 @@
 // The matrix's cells, and the scales on which they are coloured and ranked.
 import type { Losses, Matrix, Row } from "./api";
+import { timeLacked } from "./coverage";
 import { type Measure, duration, lossShare, notableLoss, percent } from "./figures";
 
 export interface Marks {
@@ -10,8 +11,8 @@ export interface Marks {
 
 export function marksOf(row: Row): Marks {
   return {
-    provisional: row.state === "provisional",
-    unknown: row.unknown > 0 || row.unknown_because.length > 0,
+    provisional: row.state === "provisional" || row.gap?.kind === "provisional",
+    unknown: row.unknown > 0 || row.gap?.kind === "unknown" || row.unknown_because.length > 0,
     degraded: row.delay_us?.degraded ?? false,
   };
 }
@@ -22,11 +23,11 @@ export interface Path extends Losses {
   median: Measure | null;
   variation: Measure | null;
   /** The share of the path's packets that passed no hand-off, as in a tunnel. */
-  unseen: number;
+  unseenShare: number;
   marks: Marks;
 }
 
-export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
+export function pathsOf({ sites, columns, cells, omissions, start, end }: Matrix): Path[] {
   const places = new Map(columns.map((column, place) => [column, place]));
   return cells.map((cell) => {
     const figure = (column: string) => cell[places.get(column) ?? -1] ?? null;
@@ -34,9 +35,12 @@ export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
     const measure = (column: string, error: number, understated = false) =>
       figure(column) === null ? null : { us: whole(column), error, understated };
     const flags = whole("flags");
+    const [src, dst] = [sites[whole("src")] ?? "", sites[whole("dst")] ?? ""];
+    const gap = timeLacked(omissions, { start, end }, { src_site: src, dst_site: dst }, (flags & 1) === 0);
     return {
-      src: sites[whole("src")] ?? "",
-      dst: sites[whole("dst")] ?? "",
+      src,
+      dst,
+      gap,
       sent: whole("sent"),
       lost: whole("lost"),
       unknown: whole("unknown"),
@@ -46,8 +50,8 @@ export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
       loss_interval: figure("loss_low") === null ? null : [whole("loss_low"), whole("loss_high")],
       median: measure("delay_p50_us", whole("error_bound_us") + whole("percentile_error_us")),
       variation: measure("variation_p99_us", whole("variation_error_us"), (flags & 8) !== 0),
-      unseen: whole("unseen"),
-      uncounted: (flags & 16) !== 0,
+      unseenShare: whole("unseen"),
+      uncounted: (flags & 16) !== 0 || gap !== undefined,
       marks: { provisional: (flags & 1) !== 0, unknown: (flags & 2) !== 0, degraded: (flags & 4) !== 0 },
     };
   });

@@ -3,9 +3,12 @@ import { type Network, type Omission, type Page, type Parameters, type Status, g
 import { dateTime } from "./figures";
 import type { Settings } from "./place";
 
-export interface Period {
+export interface Span {
   start: number;
   end: number;
+}
+
+export interface Period extends Span {
   /** Seconds a row. A period starts on a multiple of it, so its last row may be shorter. */
   step: number;
   /** The length that was asked for, before rounding to steps. */

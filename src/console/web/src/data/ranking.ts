@@ -58,8 +58,23 @@ export async function getWorst(
   limit: number,
   cancel: AbortSignal,
 ): Promise<Page> {
-  const ask = (choice: Parameters) => worstOn(carrier, { ...choice, ...common }, limit, cancel);
+  const ask = (choice: Parameters) => worstOn(carrier, { ...common, ...choice }, limit, cancel);
   const page = joinPages(await Promise.all(choices.map(ask)));
   if (choices.length > 1) page.rows.sort((a, b) => badnessOf(b, common.order) - badnessOf(a, common.order));
   return { ...page, rows: page.rows.slice(0, limit) };
+}
+
+/** Enough of the worst rows for so many flows, however many rows each has. `isCut` if there may be more. */
+export async function getWorstFlows(
+  search: Search,
+  flows: number,
+  cancel: AbortSignal,
+): Promise<Page & { isCut: boolean }> {
+  const isOfOneSegment = search.common.segment !== undefined;
+  for (let limit = isOfOneSegment ? flows : 4 * flows; ; limit = Math.min(4 * limit, mostRanked)) {
+    const page = await getWorst(search, limit, cancel);
+    const isCut = page.rows.length === limit;
+    if (!isCut || isOfOneSegment || limit === mostRanked || new Set(page.rows.map(flowKey)).size >= flows)
+      return { ...page, isCut };
+  }
 }

@@ -11,7 +11,13 @@ export function Classes({ sums, linkOf }: { sums: Row[]; linkOf: (sum: Row) => s
   const columns: Columns<Row> = {
     Class: (sum) => (
       <>
-        {typeof sum.dscp === "number" ? <a href={linkOf(sum)}>{dscpName(sum.dscp)}</a> : "not recorded"}
+        {typeof sum.dscp === "number" ? (
+          <a href={linkOf(sum)}>{dscpName(sum.dscp)}</a>
+        ) : sum.sent > 0 ? (
+          "not recorded"
+        ) : (
+          "any"
+        )}
         <div class="quiet under">{wayOf(sum)}</div>
       </>
     ),
@@ -24,7 +30,7 @@ export function Classes({ sums, linkOf }: { sums: Row[]; linkOf: (sum: Row) => s
   return (
     <Card id="classes" title="By class" note="DSCP as the packets entered, over the whole period">
       <Table
-        items={sums.filter((sum) => sum.sent > 0)}
+        items={sums.filter((sum) => sum.sent > 0 || sum.uncounted)}
         keyOf={(sum) => `${wayOf(sum)} ${sum.dscp}`}
         columns={columns}
         empty="No class has samples to show."

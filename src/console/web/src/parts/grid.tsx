@@ -204,7 +204,7 @@ function Summary({ path, absence }: { path?: Path; absence: Absence }) {
         loss <Loss of={path} />
       </div>
       <div>range {rangeText(path)}</div>
-      {path.unseen > 0 && <div>{percent(path.unseen)} of the packets pass no hand-off: see End to end</div>}
+      {path.unseenShare > 0 && <div>{percent(path.unseenShare)} of the packets pass no hand-off: see End to end</div>}
       <div>
         median <Time of={path.median} />
       </div>

@@ -1,6 +1,16 @@
 // A list of incidents, each with the way to its evidence.
-import { type Incident, urlOf } from "../data/api";
-import { carriersOf, counted, lengthText, percent, segmentNames, spanText, words } from "../data/figures";
+import { type Incident, queryOf, urlOf } from "../data/api";
+import {
+  carriersOf,
+  clockTime,
+  counted,
+  distinct,
+  lengthText,
+  percent,
+  segmentNames,
+  spanText,
+  words,
+} from "../data/figures";
 import { flowName } from "../data/flows";
 import { around } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
@@ -17,21 +27,36 @@ export const kindNames = {
   bad_clock: "Bad clock",
 };
 
-function whereOf({ probe, site, direction, paths, src_site, dst_site }: Incident): string {
+/** `paths` has an entry for each probe. */
+const pathsHit = ({ paths }: Incident) =>
+  counted(distinct(paths.map((path) => `${path.src_site}\n${path.dst_site}`)).length, "path");
+
+/** The place that the API's summary names. Trouble on a leg lies between the leg's own two sites. */
+function whereOf(incident: Incident): string {
+  const { probe, site, direction, paths, segment } = incident;
   if (probe) return probe;
-  if (paths.length < 2 && src_site) return `${src_site} → ${dst_site}`;
-  if (!site) return counted(paths.length, "path");
-  return `${{ outbound: "from", inbound: "to", both: "to and from" }[direction ?? "both"]} ${site}, ${counted(paths.length, "path")}`;
+  if (segment === "transit") return `through ${site}`;
+  const steps = paths.map((path) => path.step ?? path);
+  const [first, ...others] = distinct(steps.map((step) => `${step.src_site} → ${step.dst_site}`));
+  if (first && others.length === 0) return first;
+  if (site && direction)
+    return `${{ outbound: "from", inbound: "to", both: "to and from" }[direction]} ${site}, ${pathsHit(incident)}`;
+  const ends = distinct(steps.flatMap((step) => [step.src_site, step.dst_site]));
+  return ends.length === 2 ? ends.join(" ⇄ ") : pathsHit(incident);
 }
 
-function sizeOf({ kind, suspected, loss_percent, lost, added_delay_ms, reason, paths, moved_to }: Incident): string {
+function sizeOf(incident: Incident): string {
+  const { kind, suspected, loss_percent, lost, added_delay_ms, reason, paths, moved_to, counted_start, counted_end } =
+    incident;
   if (kind === "moved") return `to ${moved_to ?? "another circuit"}`;
   if (suspected) return "suspected";
   if (kind === "delay") return `up to ${added_delay_ms} ms`;
-  if (kind === "blind_tap" || kind === "bad_clock" || loss_percent === null)
-    return reason ? words(reason) : counted(paths.length, "path");
+  if (kind === "blind_tap" || lost === null || loss_percent === null)
+    return reason ? words(reason) : pathsHit(incident);
   const [share, samples] = [percent(loss_percent / 100), counted(lost, "sample")];
-  return paths.length > 1 ? `${share} on the worst path (${samples} lost on all)` : `${share} (${samples} lost)`;
+  const isWider = counted_start < incident.start || counted_end > incident.end;
+  const size = paths.length > 1 ? `${share} on the worst path (${samples} lost on all)` : `${share} (${samples} lost)`;
+  return isWider ? `${size}, counted ${clockTime(counted_start)} to ${clockTime(counted_end)}` : size;
 }
 
 /** The worst path, with some time on either side. */
@@ -57,6 +82,22 @@ function extentOf({ paths, segment }: Incident) {
   };
 }
 
+const mostPathsInALink = 24;
+
+/** For Flows. Paths that pass through a hub have no end in common, and the hub's own have no legs. */
+function pathsThroughAHub({ paths, segment, site }: Incident): string {
+  const each = paths.map(({ step, ...path }) => ({
+    ...path,
+    segment: step ? (segment === "transit" ? segment : "leg") : "wan",
+  }));
+  const wider = each.map(({ segment, src_site, dst_site }) => ({
+    segment,
+    src_site: src_site === site ? site : undefined,
+    dst_site: dst_site === site ? site : undefined,
+  }));
+  return distinct((each.length > mostPathsInALink ? wider : each).map(queryOf)).join("|");
+}
+
 function Evidence({ incident }: { incident: Incident }) {
   const {
     counted_start: start,
@@ -72,15 +113,17 @@ function Evidence({ incident }: { incident: Incident }) {
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
   if (kind === "moved") return <>The circuit carried none of this traffic. Ask its carrier why.</>;
   const { from, ...extent } = extentOf(incident);
+  const hit =
+    incident.paths.length > 1 && incident.paths.some((path) => path.step)
+      ? { segment: extent.segment, paths: pathsThroughAHub(incident) }
+      : { ...extent, from, site: (!extent.src_site && !extent.dst_site && incident.site) || undefined };
   const whose = carrier && other_carriers.length === 0 ? { carrier } : { from };
   return (
     <>
       <span class="links">
         <a
           href={linkTo("flows", {
-            ...extent,
-            from,
-            site: (!extent.src_site && !extent.dst_site && incident.site) || undefined,
+            ...hit,
             carrier: (!from && carrier) || undefined,
             order: kind === "delay" ? kind : undefined,
             range: end - start,

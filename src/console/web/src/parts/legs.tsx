@@ -25,6 +25,16 @@ function titleOf(step: Row, siteOf: SiteOf): string {
   return step.to.length > 0 ? `${site} → ${distinct(step.to.map(siteOf)).join(" or ")}` : `Out of ${site}`;
 }
 
+const lostIn = (rows: Row[]) => rows.reduce((lost, row) => lost + packetsLost(row), 0);
+
+/** The rows of the step that lost the most, unless the WAN lost more than that in steps that are not among these. */
+function worstOf(steps: Row[][], sums: Row[]): Row[] | undefined {
+  const [worst = []] = steps.sort((a, b) => lostIn(b) - lostIn(a));
+  const wan = sums.filter((sum) => sum.segment === "wan");
+  const isNotable = worst.some((step) => (lossShare(step) ?? 0) > notableLoss);
+  return isNotable && wan.length > 0 && lostIn(wan) - lostIn(steps.flat()) < lostIn(worst) ? worst : undefined;
+}
+
 /** `sums` are one direction's, in all segments. A path with no legs shows nothing. */
 export function Legs({ sums, network, linkOf }: { sums: Row[]; network: Network; linkOf: (sum: Row) => string }) {
   const steps = sums.filter((sum) => sum.segment === "leg" || sum.segment === "transit");
@@ -34,8 +44,10 @@ export function Legs({ sums, network, linkOf }: { sums: Row[]; network: Network;
   const legs = steps.filter((step) => step.segment === "leg");
   const depths = depthsOf(legs, siteOf);
   const placeOf = (step: Row) => String(2 * (depths.get(siteOf(step.from)) ?? 1) + Number(step.segment === "leg"));
-  const lossy = steps.filter((step) => (lossShare(step) ?? 0) > notableLoss);
-  const guilty = lossy.sort((a, b) => packetsLost(b) - packetsLost(a))[0];
+  const guilty = worstOf(
+    groupBy(steps, (step) => titleOf(step, siteOf)).map(([, rows]) => rows),
+    sums,
+  );
   return (
     <ol class="legs" aria-label="Legs, in order">
       {groupBy(steps, placeOf).map(([place, alongside]) => (
@@ -44,7 +56,7 @@ export function Legs({ sums, network, linkOf }: { sums: Row[]; network: Network;
             <section key={title}>
               <h3>
                 {title}
-                {guilty && entries.includes(guilty) && <span class="guilty"> · lost the most</span>}
+                {entries.some((sum) => guilty?.includes(sum)) && <span class="guilty"> · lost the most</span>}
               </h3>
               {entries.map((sum) => (
                 <Entry key={`${entryName(sum)} ${sum.flow?.dscp}`} sum={sum} link={linkOf(sum)} />

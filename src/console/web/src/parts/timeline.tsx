@@ -35,7 +35,7 @@ type Slots = (Row | undefined)[];
 
 const trackColour = (index: number) => colour(`track-${index % 6}`);
 
-const hasTraffic = (tracks: Track[]) => tracks.some(({ rows }) => rows.some((row) => bitRate(row) !== null));
+const hasTraffic = (tracks: Track[]) => tracks.some(({ rows }) => rows.some((row) => typeof row.bytes === "number"));
 
 function lineOf(slots: Slots, value: (row: Row) => number | null | undefined, style: Line["style"]): Line {
   const values = slots.map((row) => (row ? (value(row) ?? null) : null));
@@ -115,7 +115,7 @@ function Strip({ states, index }: { states: string[]; index: number }) {
 
 function reasonsOf(row: Row): string {
   const causes = row.unknown_because.map(({ reason, probe }) => `${words(reason)} at ${probe}`);
-  return [...causes, ...row.waiting_for.map((probe) => `waiting for ${probe}`)].join(", ");
+  return [...causes, ...row.waiting_for.map((probe) => `waiting for ${probe}`)].join(", ") || (row.gap?.text ?? "");
 }
 
 function Readings({ tracks, rows, time }: { tracks: Track[]; rows: Slots; time: number }) {
@@ -189,7 +189,7 @@ export function Timeline(props: { title: string; view: ViewProps; period: Period
       <Chart {...shared} name="Loss" lines={laid.loss} height={140} label={percent} leastTop={0.01} />
       {hasTraffic(tracks) && (
         <>
-          <h3>Traffic</h3>
+          <h3>Traffic {period.step > 1 && <small class="quiet">over the seconds that had any</small>}</h3>
           <Chart {...shared} name="Traffic" lines={laid.traffic} height={140} label={bitRateText} leastTop={1000} />
         </>
       )}

@@ -1,29 +1,20 @@
 // One flow: its loss and delay in each segment, and its history in one of them.
-import { type AbsenceAt, absenceOf, blindAmong, notKnown, notYet } from "../data/absence";
+import { absenceOf, blindAmong } from "../data/absence";
 import { type Omission, type Row, getRows, joinPages, segments } from "../data/api";
-import { entryName, groupBy, segmentNames, segmentsIn, some, words } from "../data/figures";
+import { gapAmong, judgedBy } from "../data/coverage";
+import { entryName, groupBy, isTapped, segmentNames, segmentsIn } from "../data/figures";
 import { dscpName, flowName } from "../data/flows";
 import { useLive } from "../data/live";
-import { getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { type Span, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo, linkWith, pick } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
 import { Legs } from "../parts/legs";
-import { Degraded, Holdups, Unknowns } from "../parts/reasons";
+import { Degraded, Holdups, Unknowns, Unseen } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline } from "../parts/timeline";
 
-/** A flow has no row where its entry probe was blind or late, but the path's rows tell. */
-function absenceAmong(paths: Row[], otherwise: AbsenceAt, src?: string, dst?: string) {
-  const [blind, late] = [blindAmong(paths), paths.filter((row) => row.waiting_for.includes(row.from))];
-  return (start: number, end: number) => {
-    const during = (rows: Row[]) => rows.find((row) => row.time < end && start < row.time + row.seconds);
-    const [unseen, awaited] = [during(blind), during(late)];
-    const reasons = unseen?.unknown_because.map(({ reason }) => words(reason));
-    if (unseen) return notKnown(`${some(reasons ?? [])} at ${unseen.from}`);
-    return awaited ? notYet(`waiting for ${awaited.from}`) : otherwise(end, src, dst);
-  };
-}
+const underAnotherName = "none under this name, which a NAT or a tunnel may change";
 
 async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
   const sites = pick(view.place.settings, ["src_site", "dst_site"]);
@@ -33,26 +24,38 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
     getSteps("flows", { ...flow, segment }, period, cancel),
   );
   const { start, end, step } = period;
-  const [sums, paths] = await Promise.all([
+  const [sums, paths, pathSums] = await Promise.all([
     getRows("flows", { ...flow, start, end, step: "all" }, cancel),
     getSteps("paths", sites, period, cancel),
+    getRows("paths", { ...sites, start, end, step: "all" }, cancel),
   ]);
   const { omissions } = joinPages([page, sums, paths]);
-  const absenceIn = (gaps: Omission[], isOn: (path: Row) => boolean) =>
-    absenceAmong(paths.rows.filter(isOn), absenceOf(view, gaps), sites.src_site, sites.dst_site);
+  // A flow has no row where its entry probe was blind or late, but the path's rows tell.
+  const absenceIn = (gaps: Omission[], isOn: (path: Row) => boolean) => {
+    const otherwise = absenceOf(view, gaps);
+    return (span: Span) => gapAmong(paths, span, isOn) ?? otherwise(span, sites.src_site, sites.dst_site);
+  };
   const name = (row: Row) => `by ${entryName(row)}, ${dscpName(row.flow?.dscp ?? 0)}`;
-  const tracks = groupBy(page.rows, name).map(([name, rows]) => {
+  const tracks = groupBy(judgedBy(paths, page.rows), name).map(([name, rows]) => {
     const absence = absenceIn(page.omissions, (path) => path.segment === segment && path.from === rows[0]?.from);
-    return { name, rows, absenceAt: (time: number) => absence(time, Math.min(time + step, end)) };
+    return { name, rows, absenceAt: (time: number) => absence({ start: time, end: Math.min(time + step, end) }) };
   });
-  const absences = segments.map((stage) => absenceIn(omissions, (path) => path.segment === stage)(start, end).text);
+  const absences = segments.map((stage) => {
+    const isOn = (row: Row) => row.segment === stage;
+    if (!isTapped(stage, sites, view.network) && !paths.rows.some(isOn)) return "not tapped";
+    const { kind, text } = absenceIn(omissions, isOn)(period);
+    // What another segment sampled passed this one too, unless it was lost before.
+    const mayHavePassed = (sum: Row) => sum.sent > sum.lost || (stage !== "ingress" && sum.segment !== "egress");
+    return kind === "none" && sums.rows.some(mayHavePassed) ? underAnotherName : text;
+  });
   const isEntry = (path: Row) =>
     path.segment === segment && (!tracks.length || page.rows.some((row) => row.from === path.from));
   return {
     period,
     rows: page.rows,
     blind: blindAmong(paths.rows).filter(isEntry),
-    sums: sums.rows,
+    sums: judgedBy(pathSums, sums.rows),
+    unseen: pathSums.unseen,
     omissions,
     tracks,
     absences,
@@ -100,6 +103,7 @@ export function FlowView(view: ViewProps) {
           </Card>
           <div class="stack notes">
             <Unknowns rows={[...data.rows, ...data.blind]} />
+            <Unseen paths={data.unseen} />
             <Degraded rows={data.rows} view={view} />
           </div>
           {data.tracks.length > 0 && <Timeline title="History" view={view} period={data.period} tracks={data.tracks} />}

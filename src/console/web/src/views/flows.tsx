@@ -1,7 +1,8 @@
 // The worst flows that match a filter.
 import { useState } from "preact/hooks";
 import { absenceOf, blindAmong, notKnown } from "../data/absence";
-import { type Page, type Parameters, type Row, getRows } from "../data/api";
+import { type Page, type Parameters, type Row, getRows, joinPages } from "../data/api";
+import { judgedAsAWhole, judgedBy } from "../data/coverage";
 import { saveCsv } from "../data/csv";
 import {
   clockTime,
@@ -11,6 +12,7 @@ import {
   decided,
   distinct,
   entryName,
+  groupBy,
   isoTime,
   measureOf,
   rangeText,
@@ -25,7 +27,15 @@ import { useLive } from "../data/live";
 import { marksOf } from "../data/paths";
 import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type Settings, type ViewProps, linkTo, linkWith } from "../data/place";
-import { type Search, flowKey, getWorst, mostRanked, packetsLost, worstOfEachFlow } from "../data/ranking";
+import {
+  type Search,
+  flowKey,
+  getWorst,
+  getWorstFlows,
+  mostRanked,
+  packetsLost,
+  worstOfEachFlow,
+} from "../data/ranking";
 import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
 import { Holdups } from "../parts/reasons";
@@ -50,9 +60,17 @@ function Filters({ place, network }: ViewProps) {
   );
 }
 
-/** `site`, which is at either end, and `carrier` come from an incident's link. */
+/** `paths` has a query for each, with a bar between. Their segments are parts of the WAN, and give way to any other. */
+function pathsIn(paths: string, segment: string): Parameters[] {
+  const names = ["src_site", "dst_site", ...(["wan", "leg", "transit"].includes(segment) ? ["segment", "from"] : [])];
+  return paths
+    .split("|")
+    .map((query) => Object.fromEntries([...new URLSearchParams(query)].filter(([name]) => names.includes(name))));
+}
+
+/** `site`, which is at either end, `paths` and `carrier` come from an incident's link. */
 function searchOf(settings: Settings, { start, end }: Period): Search {
-  const { segment = "any", order = "loss", src_site, dst_site, from, site, carrier } = settings;
+  const { segment = "any", order = "loss", src_site, dst_site, from, site, carrier, paths } = settings;
   const ends = site
     ? [
         { src_site: site, dst_site },
@@ -61,7 +79,12 @@ function searchOf(settings: Settings, { start, end }: Period): Search {
     : [{ src_site, dst_site }];
   return {
     common: { from, segment: segment === "any" ? undefined : segment, start, end, step: "all", order },
-    choices: flowFilters(settings).flatMap((flow) => ends.map((sites) => ({ ...flow, ...sites }))),
+    choices: flowFilters(settings).flatMap((flow) =>
+      (paths && !src_site && !dst_site && !from ? pathsIn(paths, segment) : ends).map((sites) => ({
+        ...flow,
+        ...sites,
+      })),
+    ),
     carrier,
   };
 }
@@ -80,7 +103,11 @@ async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: 
 /** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
 async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
   const { src_site, dst_site } = view.place.settings;
-  let absence = absenceOf(view, page.omissions)(Number(question.end), src_site, dst_site);
+  let absence = absenceOf(view, page.omissions)(
+    { start: Number(question.start), end: Number(question.end) },
+    src_site,
+    dst_site,
+  );
   if (absence.kind === "none") {
     const { segment, from, start, end, step } = question;
     const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
@@ -96,18 +123,35 @@ async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel
   return "No sampled packet matches. That is no evidence of loss, nor of its absence.";
 }
 
+/** The sums of the paths that these flows took, which tell what their own rows lack. */
+async function pathsUnder(flows: Row[], { start, end }: Period, cancel: AbortSignal): Promise<Page> {
+  const ask = ([src_site, rows]: [string, Row[]]) => {
+    const sole = (values: string[]) => (distinct(values).length === 1 ? values[0] : undefined);
+    return getRows(
+      "paths",
+      { src_site, dst_site: sole(rows.map((row) => row.dst_site)), start, end, step: "all" },
+      cancel,
+    );
+  };
+  return joinPages(await Promise.all(groupBy(flows, (row) => row.src_site).map(ask)));
+}
+
 async function load(view: ViewProps, cancel: AbortSignal) {
   const { settings } = view.place;
   const isAny = (settings.segment ?? "any") === "any";
-  const page = await inKeptSteps(view.period, (period) =>
-    getWorst(searchOf(settings, period), mostShown * (isAny ? 4 : 1), cancel),
-  );
+  const page = await inKeptSteps(view.period, (period) => getWorstFlows(searchOf(settings, period), mostShown, cancel));
   const search = searchOf(settings, page.period);
   const rows = isAny ? worstOfEachFlow(page.rows, search.common.order === "loss") : page.rows;
   const empty = rows.length === 0 ? await whyNone(view, search.common, page, cancel) : "";
+  const shown = rows.slice(0, mostShown);
+  const paths = await pathsUnder(shown, page.period, cancel);
+  const byFlow = new Map(groupBy(page.rows, flowKey));
   return {
     ...page,
-    rows: rows.slice(0, mostShown),
+    rows: isAny
+      ? shown.map((row) => judgedAsAWhole(paths, row, byFlow.get(flowKey(row)) ?? [], page.period))
+      : judgedBy(paths, shown),
+    isCut: page.isCut || rows.length > mostShown,
     search,
     empty,
     elsewhere: await worseElsewhere(search, rows, cancel),
@@ -183,6 +227,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
     State: (row) => (
       <>
         <Tags marks={marksOf(row)} />
+        {row.gap && <small class="quiet">{row.gap.text} </small>}
         {row.seconds < end - start && (
           <small class="quiet whole">{`only ${clockTime(row.time)} to ${clockTime(row.time + row.seconds)}`}</small>
         )}
@@ -193,7 +238,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
 
 export function FlowsView(view: ViewProps) {
   const { place, period, status } = view;
-  const { segment = "any", order = "loss", src_site, dst_site, site, carrier } = place.settings;
+  const { segment = "any", order = "loss", src_site, dst_site, site, carrier, paths } = place.settings;
   const live = useLive(JSON.stringify(place.settings), 3 * refreshMs(period, status), (cancel) => load(view, cancel));
   const { rows = [], elsewhere, search } = live.data ?? {};
   return (
@@ -209,10 +254,10 @@ export function FlowsView(view: ViewProps) {
         <span class="quiet">in segment</span>
         <Choice place={place} name="segment" chosen={segment} options={{ any: "Any", ...segmentsIn(view.network) }} />
       </div>
-      {(site || carrier) && (
+      {(site || carrier || paths) && (
         <p id="extent" class="quiet">
-          {`Only ${[carrier && `on ${carrier}`, site && `to and from ${site}`].filter(Boolean).join(", ")}. `}
-          <a href={linkWith(place, { site: undefined, carrier: undefined })}>Show the others too</a>
+          {`Only ${[carrier && `on ${carrier}`, site && `to and from ${site}`, paths && "on an incident's paths"].filter(Boolean).join(", ")}. `}
+          <a href={linkWith(place, { site: undefined, paths: undefined, carrier: undefined })}>Show the others too</a>
         </p>
       )}
       <Caveats live={live} />
@@ -236,9 +281,7 @@ export function FlowsView(view: ViewProps) {
           sortedBy={rankedColumns.get(order)}
           empty={live.data?.empty ?? noAnswer(live)}
         />
-        {rows.length === mostShown && (
-          <p class="more quiet">These are the worst {mostShown}. Filter or export for more.</p>
-        )}
+        {live.data?.isCut && <p class="more quiet">These are the worst {rows.length}. Filter or export for more.</p>}
       </Card>
     </>
   );

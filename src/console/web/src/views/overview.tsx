@@ -1,7 +1,7 @@
 // Every path at a glance, and the worst of them by name.
 import { useMemo } from "preact/hooks";
 import { absenceOf } from "../data/absence";
-import { type Losses, type Matrix, type Status, get } from "../data/api";
+import { type Matrix, type Status, get } from "../data/api";
 import { count, countsText, lossShare, rangeText, segmentsIn, shareText, some } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Metric, type Path, loss, metrics, pathsOf } from "../data/paths";
@@ -31,8 +31,9 @@ function Tile(props: { id: string; label: string; value: string; note: string; l
 }
 
 /** With no paths, `empty` says why. */
-function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Losses; empty: string }) {
-  const all = total && { ...total, uncounted: paths.some((path) => path.uncounted) };
+function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Matrix["total"]; empty: string }) {
+  const bypass = paths.some((path) => path.unseenShare > 0) ? "; some packets pass no hand-off" : "";
+  const all = total && { ...total, unseenShare: total.unseen, uncounted: paths.some((path) => path.uncounted) };
   const { lossy, unsure, degraded } = useMemo(() => {
     // Among thousands of thin paths, background loss always takes one of some path's few samples.
     const isLossy = (path: Path) => path.lost >= 3 && (path.loss_interval?.[0] ?? 0) > 0.01;
@@ -46,7 +47,7 @@ function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Losses; emp
   const active = `beyond chance, of ${count(paths.length)}${unsure > 0 ? `; ${count(unsure)} not known` : ""}`;
   return (
     <>
-      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? countsText(all) : "")} />
+      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? countsText(all) + bypass : "")} />
       <Tile id="lossy" label="Paths losing over 1%" {...known(count(lossy), active)} alarm={lossy > 0} />
       <Tile
         id="degraded"
@@ -165,7 +166,7 @@ export function Overview(view: ViewProps) {
     return {
       ...matrix,
       paths: pathsOf(matrix),
-      absenceOn: (src?: string, dst?: string) => absenceAt(matrix.end, src, dst),
+      absenceOn: (src?: string, dst?: string) => absenceAt(matrix, src, dst),
     };
   });
   const metric = metrics.get(metricName) ?? loss;

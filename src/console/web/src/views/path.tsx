@@ -1,7 +1,8 @@
 // One pair of sites: which stage and carrier lost or delayed packets, in which direction, and when.
 import { type AbsenceAt, absenceOf } from "../data/absence";
 import { type Direction, type Page, type Row, getRows, joinPages, segments } from "../data/api";
-import { entryName, groupBy, segmentNames, segmentsIn } from "../data/figures";
+import { judgedBy, judgedPaths, withUnseen } from "../data/coverage";
+import { entryName, groupBy, isTapped, segmentNames, segmentsIn } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Period, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
@@ -20,9 +21,6 @@ const flowsLink = (view: ViewProps, { src_site, dst_site, segment, from, dscp }:
 function Route(props: { src: string; dst: string; sums: Row[]; absence: string; view: ViewProps }) {
   const { src, dst, view } = props;
   const titles = { ...segmentNames, egress: `Leaving ${src}`, ingress: `Entering ${dst}` };
-  const hasStages = (site: string) =>
-    new Set(view.network.probes.filter((probe) => probe.site === site).map((probe) => probe.position)).size > 1;
-  const isTapped = { egress: hasStages(src), wan: true, ingress: hasStages(dst), end_to_end: true };
   const stage = (segment: (typeof segments)[number]) => {
     const sums = props.sums.filter((sum) => sum.src_site === src && sum.segment === segment);
     return (
@@ -31,7 +29,11 @@ function Route(props: { src: string; dst: string; sums: Row[]; absence: string; 
         {sums.map((sum) => (
           <Entry key={sum.from + entryName(sum)} sum={sum} link={flowsLink(view, sum)} />
         ))}
-        {sums.length === 0 && <p class="empty">{isTapped[segment] ? props.absence : "not tapped"}</p>}
+        {sums.length === 0 && (
+          <p class="empty">
+            {isTapped(segment, { src_site: src, dst_site: dst }, view.network) ? props.absence : "not tapped"}
+          </p>
+        )}
       </div>
     );
   };
@@ -65,15 +67,16 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   ]);
   const { omissions } = joinPages([page, sums, classes]);
   const absenceAt = absenceOf(view, page.omissions);
+  const points = judgedPaths(page);
   const tracks = new Map(
-    Object.keys(segmentNames).map((segment) => [segment, tracksOf(page.rows, segment, period, absenceAt)]),
+    Object.keys(segmentNames).map((segment) => [segment, tracksOf(points, segment, period, absenceAt)]),
   );
-  const absence = absenceOf(view, omissions)(period.end, src, dst).text;
+  const absence = absenceOf(view, omissions)(period, src, dst).text;
   return {
     period,
     rows: page.rows,
-    sums: sums.rows,
-    classes: classes.rows,
+    sums: withUnseen(judgedPaths(sums), sums.unseen),
+    classes: withUnseen(judgedBy(sums, classes.rows), sums.unseen),
     unseen: sums.unseen,
     there,
     back,
@@ -91,7 +94,8 @@ function tracksOf(rows: Row[], segment: string, { step, end }: Period, absenceAt
   ).map(([name, rows]) => ({
     name,
     rows,
-    absenceAt: (time) => absenceAt(Math.min(time + step, end), rows[0]?.src_site, rows[0]?.dst_site),
+    absenceAt: (time) =>
+      absenceAt({ start: time, end: Math.min(time + step, end) }, rows[0]?.src_site, rows[0]?.dst_site),
   }));
 }
 
@@ -120,7 +124,7 @@ export function PathView(view: ViewProps) {
             <Headlines findings={data.there} view={view} />
             <Headlines findings={data.back} view={view} aside />
             <Unknowns rows={rows} />
-            {segment === "wan" && <Unseen paths={data.unseen} />}
+            <Unseen paths={data.unseen} />
             <Degraded rows={rows} view={view} />
           </div>
           {tracks.length > 0 && <Timeline title="Both directions" view={view} period={data.period} tracks={tracks} />}
