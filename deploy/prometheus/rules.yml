@@ -143,15 +143,18 @@ groups:
       - record: hub:sojourn_probe_trouble:bool
         expr: label_replace(site:sojourn_probe_trouble:bool, "hub", "$1", "site", "(.*)")
 
+      - record: cluster:sojourn_results_may_wait:bool
+        expr: >
+          max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0
+          or count(max by (probe) (max_over_time(sojourn_cluster_probe_reporting[6m]))
+            unless max by (probe) (sojourn_cluster_probe_reporting))
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
       # So they do once a probe has been retired, which takes its series away.
       # Not by increase(), which has no value where its range holds only one scrape.
       - record: path:sojourn_held_up:bool
         expr: >
           path:sojourn_decided_packets:increase5m
-          and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0
-            or count(max by (probe) (max_over_time(sojourn_cluster_probe_reporting[6m]))
-              unless max by (probe) (sojourn_cluster_probe_reporting)))
+          and on () cluster:sojourn_results_may_wait:bool
           unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_delivered_packets_total > 0
               unless sojourn_path_delivered_packets_total == sojourn_path_delivered_packets_total offset 1m)
@@ -270,6 +273,8 @@ groups:
               and path:sojourn_down_seconds:increase5m > 0
               unless sum by (src_site, dst_site, segment, carrier, hub) (increase(sojourn_path_up_seconds_total[3m])) > 0))
           unless path:sojourn_lossy:bool
+          unless (path:sojourn_held_up:bool unless path:sojourn_down_seconds:increase1m > 0
+            unless on (src_site, dst_site, segment, carrier, hub) ALERTS{alertname="SojournPathOutageSuspected"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -281,12 +286,16 @@ groups:
       # must be.
       - alert: SojournPathDelay
         expr: >
-          sum without (segment) (
-            path:sojourn_slow_packets:increase5m / (path:sojourn_bounded_packets:increase5m >= 100) > 0.01
-            unless path:sojourn_delivered_packets:increase5m < 100
-            or (path:sojourn_slow_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
-              / path:sojourn_bounded_packets:increase5m > 0.01)
-          or max without (kind, segment) (path:sojourn_recounted:bool{kind="delay"})
+          (
+            sum without (segment) (
+              path:sojourn_slow_packets:increase5m / (path:sojourn_bounded_packets:increase5m >= 100) > 0.01
+              unless path:sojourn_delivered_packets:increase5m < 100
+              or (path:sojourn_slow_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
+                / path:sojourn_bounded_packets:increase5m > 0.01)
+            or max without (kind, segment) (path:sojourn_recounted:bool{kind="delay"})
+          ) unless on (src_site, dst_site, carrier, hub) (
+            path:sojourn_held_up:bool{segment=~"wan|leg|transit"}
+              unless on (src_site, dst_site, carrier, hub) ALERTS{alertname="SojournPathDelay"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -297,12 +306,16 @@ groups:
       # A second's lone sample cannot vary, so it does not count as steady.
       - alert: SojournPathVariation
         expr: >
-          sum without (segment) (
-            path:sojourn_varying_packets:increase5m / path:sojourn_timed_packets:increase5m > 0.01
-            unless path:sojourn_delivered_packets:increase5m < 100
-            or (path:sojourn_varying_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
-              / path:sojourn_compared_packets:increase5m > 0.01)
-          or max without (kind, segment) (path:sojourn_recounted:bool{kind="variation"})
+          (
+            sum without (segment) (
+              path:sojourn_varying_packets:increase5m / path:sojourn_timed_packets:increase5m > 0.01
+              unless path:sojourn_delivered_packets:increase5m < 100
+              or (path:sojourn_varying_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
+                / path:sojourn_compared_packets:increase5m > 0.01)
+            or max without (kind, segment) (path:sojourn_recounted:bool{kind="variation"})
+          ) unless on (src_site, dst_site, carrier, hub) (
+            path:sojourn_held_up:bool{segment=~"wan|leg|transit"}
+              unless on (src_site, dst_site, carrier, hub) ALERTS{alertname="SojournPathVariation"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -406,12 +419,27 @@ groups:
             unless watch:sojourn_varying_packets:increase5m <= 2.5 * watch:sojourn_weight:ratio5m
           or max by (watch, src_site, dst_site, segment, carrier, hub) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
 
+      # As for paths.
+      - record: watch:sojourn_held_up:bool
+        expr: >
+          watch:sojourn_lost_packets:increase5m and on () cluster:sojourn_results_may_wait:bool
+          unless on (watch, src_site, dst_site, segment, carrier, hub) (
+            sojourn_watch_delivered_packets_total > 0
+              unless sojourn_watch_delivered_packets_total == sojourn_watch_delivered_packets_total offset 1m)
+          unless on (watch, src_site, dst_site, segment, carrier, hub) (
+            sojourn_watch_lost_packets_total > 0
+              unless sojourn_watch_lost_packets_total == sojourn_watch_lost_packets_total offset 1m)
+
       # Only wan names a carrier, so end_to_end speaks only where wan does not.
       - alert: SojournWatchLoss
         expr: >
-          watch:sojourn_lossy:bool{segment=~"leg|transit"}
-          or on (watch, src_site, dst_site) watch:sojourn_lossy:bool{segment="wan"}
-          or on (watch, src_site, dst_site) watch:sojourn_lossy:bool
+          (
+            watch:sojourn_lossy:bool{segment=~"leg|transit"}
+            or on (watch, src_site, dst_site) watch:sojourn_lossy:bool{segment="wan"}
+            or on (watch, src_site, dst_site) watch:sojourn_lossy:bool
+          ) unless on (watch, src_site, dst_site, segment, carrier, hub) (
+            watch:sojourn_held_up:bool
+              unless on (watch, src_site, dst_site, segment, carrier, hub) ALERTS{alertname="SojournWatchLoss"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -420,9 +448,13 @@ groups:
             from {{ $labels.src_site }} to {{ $labels.dst_site }}{{ with $labels.carrier }} on {{ . }}{{ end }}
       - alert: SojournWatchDelay
         expr: >
-          watch:sojourn_late:bool{segment=~"leg|transit"}
-          or on (watch, src_site, dst_site) watch:sojourn_late:bool{segment="wan"}
-          or on (watch, src_site, dst_site) watch:sojourn_late:bool
+          (
+            watch:sojourn_late:bool{segment=~"leg|transit"}
+            or on (watch, src_site, dst_site) watch:sojourn_late:bool{segment="wan"}
+            or on (watch, src_site, dst_site) watch:sojourn_late:bool
+          ) unless on (watch, src_site, dst_site, segment, carrier, hub) (
+            watch:sojourn_held_up:bool
+              unless on (watch, src_site, dst_site, segment, carrier, hub) ALERTS{alertname="SojournWatchDelay"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -500,7 +532,9 @@ groups:
       - alert: SojournFinalityLate
         expr: >
           min(sojourn_cluster_finality_lag_seconds unless on (instance) sojourn_collector_reaches_etcd == 0) > 60
-          unless on () max by (probe) (sojourn_cluster_probe_reporting) == 0
+          unless on () (
+            max by (probe) (sojourn_cluster_probe_reporting) == 0 unless on ()
+              min(sojourn_cluster_unexplained_lag_seconds unless on (instance) sojourn_collector_reaches_etcd == 0) > 60)
           unless on () (
             sojourn_cluster_probe_backlog_seconds > 30
             and (delta(sojourn_cluster_probe_backlog_seconds[2m]) < 0 or (
@@ -509,7 +543,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: Results are late although every probe reports; sojourn status says why
+          summary: Results are late and no probe explains it; sojourn status says why
       - alert: SojournCollectorOverloaded
         expr: max by (collector, in) (sojourn_collector_overloaded) == 1
         for: 2m

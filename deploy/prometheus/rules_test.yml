@@ -140,7 +140,7 @@ tests:
         alertname: SojournFinalityLate
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: Results are late although every probe reports; sojourn status says why}
+            exp_annotations: {summary: Results are late and no probe explains it; sojourn status says why}
 
   - name: a loss alert clears once its path is back in the pool
     interval: 1m
@@ -501,7 +501,7 @@ tests:
         alertname: SojournFinalityLate
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: Results are late although every probe reports; sojourn status says why}
+            exp_annotations: {summary: Results are late and no probe explains it; sojourn status says why}
 
   - name: loss that only a dead collector had counted fires from the recount, and clears after it
     interval: 1m
@@ -659,3 +659,127 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue}
             exp_annotations: {summary: "Loss from a to b in the leg segment, on Blue"}
+
+  - name: each of two legs on one carrier is held to its threshold
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue"}', values: 0x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue"}', values: 0+1000x10}
+      - {series: 'sojourn_path_max_loss_ratio{src_site="a",dst_site="b",segment="leg",carrier="Blue"}', values: 0.005x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+8x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+992x10}
+      - {series: 'sojourn_path_max_loss_ratio{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0.005x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue, hub: h}
+            exp_annotations: {summary: "Loss from a to b in the leg segment from h, on Blue"}
+
+  - name: a wan answers only for loss that its legs do not show, by their threshold
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+80x20}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+920x20}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0+40x10 400x9}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0+960x10 9600x9}
+      - {series: 'sojourn_path_max_loss_ratio{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0.05x20}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+40x10 400x9}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+920x10 9200x9}
+      - {series: 'sojourn_path_max_loss_ratio{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0.05x20}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: SojournPathLoss, exp_alerts: []}
+      - eval_time: 19m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan}
+            exp_annotations: {summary: "Loss from a to b in the wan segment"}
+
+  - name: a hub's blind tap does not clear its leg's alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0x50}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red"}', values: 0+1000x50}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+50x10 500x39}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Blue",hub="h"}', values: 0+950x10 9500x39}
+      - {series: 'sojourn_cluster_probe_capture_healthy{probe="h1",site="h"}', values: 1x10 0x39}
+    alert_rule_test:
+      - eval_time: 48m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: leg, carrier: Blue, hub: h}
+            exp_annotations: {summary: "Loss from a to b in the leg segment from h, on Blue"}
+
+  - name: nor does a retired probe clear its carrier's
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0x30}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0+1000x30}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+50x10 500x19}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+950x10 9500x19}
+      - {series: 'sojourn_cluster_probe_retired{probe="a2",site="a"}', values: _x11 1x10}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan, carrier: Blue}
+            exp_annotations: {summary: "Loss from a to b in the wan segment, on Blue"}
+      - {eval_time: 29m, alertname: SojournPathLoss, exp_alerts: []}
+
+  - name: the losses that a path had in its pool count towards its alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 7x5}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 100x5}
+      - {series: 'sojourn_path_recently_pooled{src_site="a",dst_site="b",segment="wan",carrier="Blue",counter="lost_packets"}', values: _x3 8x3}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan, carrier: Blue}
+            exp_annotations: {summary: "Loss from a to b in the wan segment, on Blue"}
+
+  - name: and so do its deliveries
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 80x5}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 320x5}
+      - {series: 'sojourn_path_recently_pooled{src_site="a",dst_site="b",segment="wan",carrier="Blue",counter="delivered_packets"}', values: _x3 20000x3}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SojournPathLoss, exp_alerts: []}
+
+  - name: a blip within the thresholds raises nothing when a dead probe then stops the counters
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b"}', values: 1x10 0x9}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x20}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1000x10 10000x9}
+      - {series: 'sojourn_path_bounded_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1000x10 10000x9}
+      - {series: 'sojourn_path_timed_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1000x10 10000x9}
+      - {series: 'sojourn_path_slow_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x9 40x10}
+      - {series: 'sojourn_path_varying_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x9 40x10}
+      - {series: 'sojourn_watch_lost_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0x9 40x10}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0x9 40x10}
+      - {series: 'sojourn_watch_slow_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0x9 40x10}
+      - {series: 'sojourn_watch_delivered_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0+1000x10 10000x9}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0+1000x10 10000x9}
+      - {series: 'sojourn_watch_timed_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0+1000x10 10000x9}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SojournPathDelay, exp_alerts: []}
+      - {eval_time: 14m, alertname: SojournPathVariation, exp_alerts: []}
+      - {eval_time: 14m, alertname: SojournWatchLoss, exp_alerts: []}
+      - {eval_time: 14m, alertname: SojournWatchDelay, exp_alerts: []}
+
+  - name: a dead probe explains only the lateness of its own paths
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b"}', values: 0x20}
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c1"}', values: 0+60x20}
+      - {series: 'sojourn_cluster_unexplained_lag_seconds{instance="c1"}', values: 0x10 60+60x9}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: SojournFinalityLate, exp_alerts: []}
+      - eval_time: 19m
+        alertname: SojournFinalityLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Results are late and no probe explains it; sojourn status says why"}

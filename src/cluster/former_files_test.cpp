@@ -70,5 +70,11 @@ TEST(FormerFiles, TakeLittleRoomForASmallEditAndGiveUpTheOldestForLargeOnes) {
   EXPECT_TRUE(texts_at(charter, 3));
 }
 
+TEST(FormerFiles, AreNotNeededForTheVersionsThatAnEarlierReleaseLeft) {
+  const std::vector<config::Revision> revisions{{1, 0, file_with("first")}, {2, 10, file_with("second")}};
+  const NetworkFiles files{2, {{10, or_throw(config::parse_network(revisions[1].text, "file"))}}, {}, revisions};
+  EXPECT_EQ(or_throw(files.history_at(1)).back().network->text, revisions[0].text);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

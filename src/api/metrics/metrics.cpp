@@ -36,6 +36,8 @@ class Exposition {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+bool is_reporting(const cluster::ProbeView& probe) { return state_of(probe) == "ok" || state_of(probe) == "unhealthy"; }
+
 void add_collector(Exposition& out, const cluster::CollectorView& self) {
   const auto add = [&, labels = Labels{{"collector", self.name}}](auto name, auto help, double value) {
     out.add(name, help, labels, value);
@@ -70,10 +72,25 @@ void add_collector(Exposition& out, const cluster::CollectorView& self) {
   }
 }
 
+/// Of the oldest overdue second that waits for no silent probe.
+double unexplained_lag_of(const cluster::Status& status) {
+  std::set<std::string_view> silent;
+  for (const cluster::ProbeView& probe : status.probes) {
+    if (!probe.retired && !is_reporting(probe)) silent.insert(probe.name);
+  }
+  Second lag = 0;
+  for (const cluster::Holdup& holdup : status.holdups) {
+    if (std::ranges::none_of(holdup.waiting_for, [&](const std::string& probe) { return silent.contains(probe); }))
+      lag = std::max<Second>(lag, status.now / 1s - holdup.since - 1);
+  }
+  return static_cast<double>(lag);
+}
+
 void add_cluster(Exposition& out, const cluster::Status& status) {
   out.add("cluster_network_version", "The newest version of the network file.", {}, status.network_version);
   out.add("cluster_finality_lag_seconds", "Age of the oldest second that is not final.", {},
           lag_seconds(status).value_or(0));
+  out.add("cluster_unexplained_lag_seconds", "The same for overdue seconds that wait for no silent probe.", {}, unexplained_lag_of(status));
   if (status.newest_final) {
     out.add("cluster_newest_final_timestamp_seconds", "The newest final second on any path.", {}, *status.newest_final);
   }
@@ -115,7 +132,7 @@ void add_probe(Exposition& out, const cluster::ProbeView& probe) {
   const auto add = [&, labels = Labels{{"probe", probe.name}, {"site", probe.site}}](
                        auto name, auto help, double value) { out.add(name, help, labels, value); };
   if (probe.retired) return add("cluster_probe_retired", "1 for a retired probe that is still in the network file.", 1);
-  const bool reporting = state_of(probe) == "ok" || state_of(probe) == "unhealthy";
+  const bool reporting = is_reporting(probe);
   add("cluster_probe_reporting", "1 if a collector hears from the probe. Absent for a retired probe.", reporting);
   // What a dead probe last said must not raise further alerts.
   if (!reporting) return;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "api/fake_service_test.h"
+#include "store/inventory.h"
 
 namespace sojourn::api {
 namespace {
@@ -15,6 +16,14 @@ TEST(Metrics, ACounterOutlastsItsThresholdOnceItHasCounted) {
   EXPECT_THAT(text(), testing::Not(testing::AnyOf(has_slow, has_varying)));
   series.totals.slow = series.totals.varying = 5;
   EXPECT_THAT(text(), testing::AllOf(has_slow, has_varying));
+}
+
+TEST(Metrics, OnlyACollectorThatHasTheWholePeriodGivesPercentiles) {
+  const Series series{"north", "ops", match::Segment::wan, "Blue", "", {}, DelayPercentiles{100, 200, 1}};
+  Overview overview{.network = test_network()};
+  EXPECT_THAT(metrics_text(overview, {series}, 1s), testing::HasSubstr("delay_p50_seconds"));
+  overview.status.shards_lately_led_elsewhere = {store::shard_of(config::Lane::between(config::id_of("north"), config::id_of("ops")))};
+  EXPECT_THAT(metrics_text(overview, {series}, 1s), testing::Not(testing::HasSubstr("delay_p50_seconds")));
 }
 
 }  // namespace

@@ -349,5 +349,17 @@ TEST(Incidents, WeighTheirLossByTheRateOfEachSecond) {
               testing::Optional(testing::DoubleNear(100.0 * 33'500 / 190'000, 1e-9)));
 }
 
+TEST(Incidents, AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown) {
+  const auto paths_hit = [](uint64_t sent) {
+    std::array<results::Row, 2> rows{{{.src_site = "a", .dst_site = "b"}, {.src_site = "b", .dst_site = "a"}}};
+    rows[0].episodes = {{Trouble::outage, 114, 119, 119, 100, 100}};
+    rows[1].episodes = {{.start = 100, .end = 138, .sent = sent, .lost = 12}};
+    const std::vector<Incident> all = group_incidents(rows, blank_history());
+    return std::ranges::find(all, Trouble::outage, &Incident::kind)->paths.size();
+  };
+  EXPECT_EQ(paths_hit(760), 1);
+  EXPECT_EQ(paths_hit(60), 2);
+}
+
 }  // namespace
 }  // namespace sojourn::reports

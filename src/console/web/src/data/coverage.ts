@@ -60,13 +60,15 @@ export const judgedBy = (paths: Page, rows: Row[]): Row[] =>
     ),
   );
 
+const isOfTheWan = ({ segment }: Row) => ["wan", "leg", "transit"].includes(segment);
+
+/** The shares that bear on these rows. */
+export const unseenAmong = (rows: Row[], unseen: Page["unseen"]): Page["unseen"] =>
+  unseen?.filter((path) => rows.some((row) => isOfTheWan(row) && isAlong(path, row)));
+
 /** Gives the sums of a path's WAN the share of its packets that no hand-off saw. */
 export const withUnseen = (sums: Row[], unseen: Page["unseen"]): Row[] =>
-  sums.map((sum) =>
-    ["wan", "leg", "transit"].includes(sum.segment)
-      ? { ...sum, unseenShare: unseen?.find((path) => isAlong(path, sum))?.share }
-      : sum,
-  );
+  sums.map((sum) => ({ ...sum, unseenShare: unseenAmong([sum], unseen)?.[0]?.share }));
 
 /** Reasons that concern single packets or flows, and so say nothing of a path's other flows. */
 const ofSinglePackets = [

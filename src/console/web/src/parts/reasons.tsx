@@ -61,7 +61,7 @@ export function Unseen({ paths = [] }: { paths: Page["unseen"] }) {
   return (
     <>
       {paths.map(({ src_site, dst_site, share }) => (
-        <p key={src_site} class="notice unknown">
+        <p key={`${src_site} ${dst_site}`} class="notice unknown">
           <b>{`The WAN's figures lack ${percent(share)} of the packets from ${src_site} to ${dst_site}`}</b>
           {", which pass no hand-off's tap, as in a tunnel. End to end has them."}
         </p>

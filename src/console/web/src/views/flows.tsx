@@ -1,8 +1,8 @@
 // The worst flows that match a filter.
 import { useState } from "preact/hooks";
-import { absenceOf, blindAmong, notKnown } from "../data/absence";
+import { absenceOf, blindAmong, notKnown, secondsLacked } from "../data/absence";
 import { type Page, type Parameters, type Row, getRows, joinPages } from "../data/api";
-import { judgedAsAWhole, judgedBy } from "../data/coverage";
+import { judgedAsAWhole, judgedBy, unseenAmong } from "../data/coverage";
 import { saveCsv } from "../data/csv";
 import {
   clockTime,
@@ -38,7 +38,7 @@ import {
 } from "../data/ranking";
 import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
-import { Holdups } from "../parts/reasons";
+import { Holdups, Unseen } from "../parts/reasons";
 import { type Columns, Table } from "../parts/table";
 import { TimeBar } from "../parts/time_bar";
 
@@ -103,11 +103,8 @@ async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: 
 /** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
 async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
   const { src_site, dst_site } = view.place.settings;
-  let absence = absenceOf(view, page.omissions)(
-    { start: Number(question.start), end: Number(question.end) },
-    src_site,
-    dst_site,
-  );
+  const span = { start: Number(question.start), end: Number(question.end) };
+  let absence = absenceOf(view, page.omissions)(span, src_site, dst_site);
   if (absence.kind === "none") {
     const { segment, from, start, end, step } = question;
     const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
@@ -116,7 +113,8 @@ async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel
       absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
     else if (segment === "wan" && paths.unseen?.length)
       absence = notKnown("some packets pass no hand-off, as in a tunnel. End to end has them");
-    else if (paths.omissions.length > 0) absence = notKnown("the answer does not cover everything");
+    else if (paths.omissions.some((one) => secondsLacked(one, span, src_site, dst_site) > 0))
+      absence = notKnown("the answer does not cover everything");
   }
   if (absence.kind !== "none")
     return `Nothing to show, and that is ${absence.text.replace("not yet:", "not final yet:")}.`;
@@ -151,6 +149,7 @@ async function load(view: ViewProps, cancel: AbortSignal) {
     rows: isAny
       ? shown.map((row) => judgedAsAWhole(paths, row, byFlow.get(flowKey(row)) ?? [], page.period))
       : judgedBy(paths, shown),
+    unseen: unseenAmong(shown, paths.unseen),
     isCut: page.isCut || rows.length > mostShown,
     search,
     empty,
@@ -262,6 +261,7 @@ export function FlowsView(view: ViewProps) {
       )}
       <Caveats live={live} />
       <Holdups view={view} sites={[src_site, dst_site]} />
+      <Unseen paths={live.data?.unseen} />
       {elsewhere?.flow && (
         <p class="finding">
           <b>{`More is lost in ${segmentNames[elsewhere.segment]}`}</b>

@@ -1,0 +1,132 @@
+"""The console in a browser: a figure looks healthy only if it covers the period and the traffic shown."""
+
+import re
+import shutil
+from dataclasses import replace
+
+import pytest
+from browser import Page, chromium
+from harness import Cluster
+from players import final_rows, replay
+from taps import MS, S, World
+from test_console_wording import START, edit_answers
+
+PATH = {"src_site": "north", "dst_site": "ops"}
+TIME = {"range": 20, "end": START + 20}
+FLOWS = 60
+FAULTS = {
+    "none": "",
+    "dead": 'row.waiting_for = [row.from], row.state = "provisional"',
+    "blind": 'row.blind_seconds = 1, row.unknown_because = [{reason: "capture_drops", probe: row.from}]',
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """north's flows lose nothing, and change carrier after 10 s. A host at ops keeps tracing its route to north."""
+    world = World({"north": "e1 h1 h2", "ops": "e1 h1 h2", "west": "h1"}, wait_ms=500)
+    world.chatter((START - 5) * S, (START + 25) * S)
+    for tick in range(20 * 200):
+        time = START * S + tick * 5 * MS + MS
+        packet = world.packet("north", "ops", src_port=5000 + tick % FLOWS, dst_port=7001)
+        world.send(time, "north", "ops", replace(packet, dscp=tick // FLOWS % 2), via=tick // 2000)
+        if tick % 100 == 0:
+            world.send(time, "ops", "north", world.packet("ops", "north", dst_port=33434, ttl=4), reach=2)
+    folder = tmp_path_factory.mktemp("coverage")
+    cluster = Cluster(folder, world.network(), 1)
+    try:
+        cluster.start()
+        replay(cluster, world)
+        final_rows(cluster, START * S, (START + 20) * S)
+        yield cluster
+    finally:
+        cluster.stop()
+        shutil.rmtree(folder)
+
+
+@pytest.fixture
+def show(cluster):
+    """Opens a view, with a change to the answers of one route."""
+    with chromium() as driver:
+        page = Page(driver)
+
+        def show(view, route=None, change="", **settings):
+            if route:
+                edit_answers(page, route, change)
+            page.open(cluster.collectors[0]["api"], view, **{**TIME, **settings})
+            return page
+
+        yield show
+
+
+def test_a_traceroute_blinds_no_probe(cluster):
+    rows = cluster.rows(src_site="ops", dst_site="north", segment="wan", start=START, end=START + 20, step="all")
+    assert "ttl_expired" in {cause["reason"] for row in rows for cause in row["unknown_because"]}
+    assert {row["blind_seconds"] for row in rows} == {0}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_no_screen_is_green_for_time_that_its_entry_probe_did_not_measure(show, fault):
+    def assert_judged(page, selector, about):
+        page.text(f"{selector} .loss")
+        said = [text for text in page.texts(selector) if re.search(about, text, re.S)]
+        assert {bool(re.search(r"(?<![\d.])0% \(", text)) for text in said} == {fault == "none"}, said
+
+    change = f'for (const row of answer.rows) if (row.from === "north-e1") {{ {FAULTS[fault]} }}'
+    page = show("path", "paths", change, **PATH, segment="egress")
+    for selector in ".entry", "#classes tbody tr", "#history tbody tr":
+        assert_judged(page, selector, "north-e1")
+    assert any("b/s" in text for text in page.texts(".entry") if "north-e1" in text) == (fault == "none")
+    for segment in "any", "egress":
+        assert_judged(show("flows", **PATH, port=7001, segment=segment), "#flows tbody tr", "7001")
+    page.click("#flows a.flow")
+    for selector in ".entry", "#history tbody tr":
+        assert_judged(page, selector, r"north-e1.*\d of \d")
+
+
+def test_a_rate_leaves_out_the_time_before_the_probes_started(show):
+    def rate(length):
+        text = show("path", **PATH, range=length).text(".egress .entry", "b/s")
+        return float(re.search(r"([\d.]+) kb/s", text)[1])
+
+    assert rate(3600) == pytest.approx(rate(20), rel=0.3)
+
+
+def test_an_omission_touches_only_its_own_lanes_and_times(show):
+    def said(lane, start):
+        gap = f'{{kind: "lost", text: "", lanes: [{lane}], times: [{{start: {start}, end: {start + 5}}}]}}'
+        page = show("flows", **PATH, port=9)
+        page.text("#flows", "No sampled packet")
+        page.driver.execute_script(
+            f"""const real = window.fetch;
+            window.fetch = async (url) => Response.json({{...await (await real(url)).json(), omissions: [{gap}]}});
+            location.hash += "&proto=17";"""
+        )
+        page.text(".notice", "Not covered")
+        return page.text("#flows")
+
+    assert "not known" in said(["north", "ops"], START)
+    assert "No sampled packet" in said(["north", "west"], START)
+    assert "No sampled packet" in said(["north", "ops"], START - 10)
+
+
+def test_the_wan_goes_with_its_unseen_share(show):
+    change = 'answer.unseen = [{src_site: "north", dst_site: "ops", share: 0.25}]; if (answer.total) answer.total.unseen = 0.1'
+    assert show("overview", "api/v1", change).text("#loss b", "n") != "0%"
+    page = show("path", **PATH, segment="end_to_end")
+    assert "0% (" not in page.text(".wan .entry")
+    page.text("main", "lack 25% of the packets")
+    show("flows", **PATH, segment="wan").text("main", "lack 25% of the packets")
+    page.click("#flows a.flow")
+    page.text("#segments")
+    page.text("main", "lack 25% of the packets")
+
+
+def test_flows_with_many_rows_each_are_all_listed(show):
+    assert len(show("flows", **PATH, port=7001).column("#flows", "Flow")) == FLOWS
+
+
+def test_a_segment_that_knows_a_flow_by_another_name_is_not_called_idle(show):
+    page = show("flows", "flows", 'answer.rows = answer.rows.filter((row) => row.segment !== "wan")', **PATH, port=7001)
+    page.click("#flows a.flow")
+    assert "NAT" in page.text(".wan .empty")
