@@ -507,6 +507,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Collector {{ $labels.collector }} cannot be reached"
+      - alert: SojournCollectorNotReady
+        expr: max by (collector) (sojourn_collector_ready) == 0 and on () max(sojourn_collector_ready) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.collector }} runs, but is not ready; sojourn status says why"
       - alert: SojournEtcdUnreachable
         expr: max(sojourn_collector_reaches_etcd) == 0
         for: 1m

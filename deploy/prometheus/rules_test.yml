@@ -783,3 +783,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Results are late and no probe explains it; sojourn status says why"}
+
+  - name: one collector that runs and is not ready is named
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_collector_ready{collector="c1"}', values: 0x20}
+      - {series: 'sojourn_collector_ready{collector="c2"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: SojournCollectorNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, collector: c1}
+            exp_annotations: {summary: "Collector c1 runs, but is not ready; sojourn status says why"}

@@ -1,8 +1,8 @@
 # flows-1: a flow with an undecided segment reads "0%" and "final"
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 One ordinary fault. P132, and "the segment in which it did worst" in docs/console.md. 3 of 3 runs.
 - **Trigger.** An edge probe is dead, retired or blind, and the LAN beside it loses 30% for 5 s. Open Flows in the default segment, Any.
@@ -12,4 +12,6 @@ One ordinary fault. P132, and "the segment in which it did worst" in docs/consol
 - **Cause.** `worstOfEachFlow` (`data/ranking.ts:14-16`) compares only packets lost, and prefers the WAN in a tie. Pending, unknown and missing segments leave no mark.
 - **Rule.** A flow's line is healthy and final only if all its segments are decided for the period shown.
 
-**Test.** `tests/finds/flows/flows-1.py`.
+**Fix.** In Any, a line has a quiet figure only if the flow's other rows are decided, and no entry probe that it may have passed was late or blind. Where its row is not at hand, the path's stands in.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script flows-1.

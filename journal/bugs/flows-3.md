@@ -1,8 +1,8 @@
 # flows-3: Flows leaves out flows with no note, lossy ones too
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P279, P134, and "lists each flow" in docs/console.md. 3 of 3 runs. It is also screens-12.
 - **Trigger.** List a path's 90 flows in the default segment, Any.
@@ -11,4 +11,6 @@ Plain use. P279, P134, and "lists each flow" in docs/console.md. 3 of 3 runs. It
 - **Cause.** `views/flows.tsx:103` fetches 400 rows, or four a flow. `:239` gives the note only at exactly 100 lines.
 - **Rule.** The list has every flow that matches, or says that it was cut short.
 
-**Test.** `tests/finds/flows/flows-3.py`.
+**Fix.** The list asks for more rows until it has 100 flows or all of them, and gives its note whenever the answer was full.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script flows-3.

@@ -1,8 +1,8 @@
 # flows-4: behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P186, P132. 2 of 2 runs, and the second half once more on `demo`. That half is also screens-10.
 - **Trigger.** A declared NAT is at the source, the far end or a hub. At the hub, Blue loses 20 packets before it and Red 200 after. Open the flow from Flows.
@@ -12,4 +12,6 @@ Plain use. P186, P132. 2 of 2 runs, and the second half once more on `demo`. Tha
 - **Rule.** "No samples" is said only where nothing was sampled, and "lost the most" only of the step that did.
 - **Elsewhere.** Flows lists each such flow twice.
 
-**Test.** `tests/finds/flows/flows-4.py`.
+**Fix.** As for screens-10. No leg is marked while the WAN lost as much in steps that are not shown.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script flows-4.

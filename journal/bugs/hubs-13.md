@@ -10,4 +10,4 @@ A model tester found it, on real processes of 0.7.0. The carrier that traffic ha
 
 **Test.** `test_a_failover_at_a_hub_is_a_move_from_the_carrier_that_it_left`.
 
-**Left.** A move of both through traffic and the hub's own is two incidents.
+A move of both through traffic and the hub's own was still two incidents. Moves from one carrier now join across `wan` and `leg`: `Moves.AHubsOwnTrafficAndWhatPassesThroughAreOneIncident`.

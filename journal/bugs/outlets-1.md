@@ -1,8 +1,8 @@
 # outlets-1: A hub's blind tap clears the loss alert of the leg that begins there
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Other promise. One ordinary fault.** P124.
 - **Trigger:** north -Red- hub -Blue- ops. `SojournPathLoss` fires for Blue's leg. The hub's tap on Blue then goes dark, and the loss goes on.
@@ -13,4 +13,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** trouble at any site of a path keeps its alerts, and another leg's packets never show that traffic has left.
 - **Elsewhere:** a hub's dead probe should clear them after half an hour, by the same rule.
 
-**Test.** `tests/finds/outlets/outlets-1.py`.
+**Fix.** Only packets of the same step show that traffic has left, and trouble at any hub of the path keeps its alerts.
+
+**Cost.** After a move to another hub, the alert clears in half an hour, and not 5 minutes.
+
+**Test.** A case in `deploy/prometheus/rules_test.yml`, and the script outlets-1.

@@ -1,8 +1,8 @@
 # outlets-2: With over 50 sites, a burst within the threshold raises the critical alert
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Other promise: a false page. Plain use.** P124, P123.
 - **Trigger:** a path with a limit of 1% runs clean, and then loses 80 packets in 4 s. That is 0.49% of the run, and the report says `met`.
@@ -11,4 +11,12 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** the path's own series begins with the burst, and its earlier deliveries stay in the pool (path_counters.cpp:112). So the ratio is over one minute, not five. The rule is that of outlets-4.
 - **Elsewhere:** delay, variation, and the share of down seconds.
 
-**Test.** `tests/finds/outlets/outlets-2.py`.
+**Fix.** A collector keeps each pooled path's last five minutes. Once the path has series of its own it gives those as a gauge, which the rules add. A path also leaves its pool when those minutes come near an alert.
+
+**Rejected.** Moving the counts: a counter cannot fall, and copying them would count packets twice.
+
+**Cost.** 312 bytes and a table entry for each pooled segment of a path with traffic.
+
+**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together.
+
+**Test.** `Pooling.APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong`, cases in `rules_test.yml`, and the script outlets-2.

@@ -1,8 +1,8 @@
 # outlets-4: With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Other promise. Plain use.** P124, P123.
 - **Trigger:** a thin path with a limit of 0.1% loses 15 of 1,500 samples in 5 minutes. The report says `breached`.
@@ -12,4 +12,12 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** whether an alert fires does not depend on pooling. A path that leaves the pool takes its last 5 minutes along.
 - **Elsewhere:** the 3 samples of the alerts for delay and variation.
 
-**Test.** `tests/finds/outlets/outlets-4.py`.
+**Fix.** A collector keeps each pooled path's last five minutes. Once the path has series of its own it gives those as a gauge, which the rules add. A path also leaves its pool when those minutes come near an alert.
+
+**Rejected.** Moving the counts: a counter cannot fall, and copying them would count packets twice.
+
+**Cost.** 312 bytes and a table entry for each pooled segment of a path with traffic.
+
+**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together.
+
+**Test.** `Pooling.APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong`, cases in `rules_test.yml`, and the script outlets-4.

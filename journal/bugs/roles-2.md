@@ -1,8 +1,8 @@
 # roles-2: a one-way outage is listed as "both ways", with counts from outside its time
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** wrong answer. Plain use. P276, P277; docs/incidents.md#one-cause. Near B64, but there bursts join a long loss.
 - **Trigger:** both directions lose a steady 5% of 20 packets a second. a -> b alone is down for 5 s.
@@ -13,4 +13,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** an outage names only paths that were down, and counts only its counted time.
 - **Elsewhere:** `direction`, and the incidents in a carrier's report.
 
-**Test.** `tests/finds/roles/roles-2.py`.
+**Fix.** A loss that mostly lies outside an outage joins it only if it could be half of that path's samples during the outage.
+
+**Left.** A thin path that does join still brings its whole episode's counts.
+
+**Test.** `Incidents.AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown`, and the script roles-2.

@@ -1,8 +1,8 @@
 # roles-5: `verify` refuses the true CSV report of a carrier named `'-Blue, Inc`
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** other promise, low (docs/results.md#proving-a-report). It takes an unlikely name: `'`, then one of `=+-@`, and a comma, semicolon or quote.
 - **Expected:** it passes, as the JSON does. **Got:** exit 1, no probe has the carrier "-Blue, Inc".
@@ -11,4 +11,6 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** two names never share a cell.
 - **Elsewhere:** names of sites and watches.
 
-**Test.** `tests/finds/roles/roles-5.py`.
+**Fix.** A text that begins with apostrophes and then a sign of a formula gets one more, and `verify` takes one off.
+
+**Test.** The script roles-5.

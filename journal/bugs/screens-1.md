@@ -1,8 +1,8 @@
 # screens-1: a green 0% for a period that a probe did not wholly measure
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 One ordinary fault. P132, P6. It was reported twice before, and mended only for the Overview and for periods wholly after a death.
 - **Trigger.** The source's hand-off is killed, paused or blind, or a hub's is killed. Its carrier then loses 30% for 5 s. The period begins before the fault.
@@ -16,4 +16,8 @@ One ordinary fault. P132, P6. It was reported twice before, and mended only for 
 - **Rule.** A figure is shown as healthy only if it covers the period shown, on every screen.
 - **Elsewhere.** Mend screens-9 first, or this fix will blank these screens for every traceroute.
 
-**Test.** `tests/finds/screens/screens-1.py`.
+**Fix.** Every row that a screen shows passes through `data/coverage.ts`. See [the design](../figures-and-coverage.md).
+
+**Cost.** Flows asks for the sums of its paths too, once for each source site that it lists.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-1.

@@ -1,8 +1,8 @@
 # screens-10: behind a NAT, a flow's page says "no samples" of the segment that lost its packets
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P132, P134.
 - **Trigger.** The source has a NAT between edge and hand-off, and the carrier loses 20%. Open the flow by the host's own address.
@@ -12,4 +12,8 @@ Plain use. P132, P134.
 - **Rule.** "No samples" is said only where nothing was sampled.
 - **Elsewhere.** Flows lists such a flow twice, each with the whole loss. The flow's page has no "not tapped" for a site with no edge (read only).
 
-**Test.** `tests/finds/screens/screens-10.py`.
+**Fix.** A segment with no row, beside one that sampled the flow, says that a NAT or a tunnel may have changed its name. One with no tap says so.
+
+**Left.** The page does not find the other name, and Flows lists the flow under both.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-10.

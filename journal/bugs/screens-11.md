@@ -1,8 +1,8 @@
 # screens-11: an incident's count is not that of the times beside it
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use, and small. P134.
 - **Trigger.** A burst begins or ends 15 to 30 ms across a second's border.
@@ -10,4 +10,6 @@ Plain use, and small. P134.
 - **Cause.** `lost` is from `counted_start` to `counted_end`, as the API documents, but `parts/incidents.tsx:124` shows `start` and `end`.
 - **Rule.** A count is shown with its own times.
 
-**Test.** `tests/finds/screens/screens-11.py`.
+**Fix.** A line gives the counted times wherever they differ from its own.
+
+**Test.** The script screens-11.

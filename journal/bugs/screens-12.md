@@ -1,8 +1,8 @@
 # screens-12: on a path through hubs, Flows leaves out half of the flows without a word
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P279, and "lists each flow" in docs/console.md.
 - **Trigger.** A path with 94 flows passes two hubs. List its flows, in the default segment Any.
@@ -11,4 +11,6 @@ Plain use. P279, and "lists each flow" in docs/console.md.
 - **Cause.** `views/flows.tsx:103` allows four rows a flow, and here it has nine. `:239` gives the note only at exactly 100 lines.
 - **Rule.** A list that is cut short says so.
 
-**Test.** `tests/finds/screens/screens-12.py`.
+**Fix.** The list asks for more rows until it has 100 flows or all of them, and gives its note whenever the answer was full.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-12.

@@ -1,8 +1,8 @@
 # screens-2: no traffic is shown as "not known" while an unrelated probe is down
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 One ordinary fault. P132, P35.
 - **Trigger.** Kill south-h1. Point at east → west, which has no traffic and healthy probes.
@@ -12,4 +12,6 @@ One ordinary fault. P132, P35.
 - **Cause.** `data/absence.ts:52` and `:68`. `Omission` in `data/api.ts` has neither `lanes` nor `times`.
 - **Rule.** An omission touches only the lanes and times that it names.
 
-**Test.** `tests/finds/screens/screens-2.py`.
+**Fix.** An omission counts only for its own lanes and times.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-2.

@@ -1,8 +1,8 @@
 # screens-3: an incident's label names the wrong place, or none
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use, but for the last case. P276, P184, P134. It is so on the Overview and on Incidents, at every length.
 
@@ -19,4 +19,6 @@ Plain use, but for the last case. P276, P184, P134. It is so on the Overview and
 - **Rule.** The label names the place that the summary names, and claims no direction or path that was not hit.
 - **Elsewhere.** The summary counts paths in the same way (`src/reports/incidents/incident_text.cpp:33`, `:43`).
 
-**Test.** `tests/finds/screens/screens-3.py`.
+**Fix.** An incident's paths give the two sites of their `step`, and the label goes by those. Label and summary count paths, and not probes.
+
+**Test.** The script screens-3.

@@ -1,8 +1,8 @@
 # screens-4: the Overview's Leg and Transit views divide a path's loss by its number of steps
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P178, P65.
 - **Trigger.** A path passes two hubs. One leg is out, or one transit, or one leg loses 2.1%.
@@ -14,4 +14,6 @@ Plain use. P178, P65.
 - **Rule.** Rows are added only if they count different packets.
 - **Elsewhere.** The matrix's `total`, and sums-8.
 
-**Test.** `tests/finds/screens/screens-4.py`.
+**Fix.** A cell of legs or transits adds the rows that begin at one site, and gives the step that lost the most. The total adds the cells.
+
+**Test.** `Routes.GiveTheWorstStepInAMatrixOfLegs`, and the script screens-4.

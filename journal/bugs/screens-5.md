@@ -1,8 +1,8 @@
 # screens-5: the traffic rate counts unmeasured time as no traffic
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P132, P279.
 - **Trigger.** The period reaches back before the probe started, or its tap was blind for some of it.
@@ -12,4 +12,6 @@ Plain use. P132, P279.
 - **Cause.** `data/figures.ts:137` divides by the row's `seconds`. A blind second has `bytes` 0 and not null, and `src/results/figures.cpp:79` voids a sum only for seconds that had samples.
 - **Rule.** A rate is over the time that was measured, or says that it is not.
 
-**Test.** `tests/finds/screens/screens-5.py`.
+**Fix.** A row with a gap has no rate. Any other is over its seconds with traffic, and says how many those were. Rows cannot tell idle time from time before a probe started.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-5.

@@ -1,8 +1,8 @@
 # screens-6: "Flows hit" of an incident at a hub leaves out the flows that passed through it
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P134, P276.
 - **Trigger.** north ⇄ ops passes south. The hub drops all through traffic for 4 s. Later one of its carriers loses 30% both ways.
@@ -12,4 +12,6 @@ Plain use. P134, P276.
 - **Cause.** `parts/incidents.tsx:83` passes the incident's `site`, which is the hub. `views/flows.tsx:56` takes it for an end of the path.
 - **Rule.** An incident's links cover the incident's `paths`.
 
-**Test.** `tests/finds/screens/screens-6.py`.
+**Fix.** The link of an incident at a hub lists its paths, each with its own segment.
+
+**Test.** The script screens-6.

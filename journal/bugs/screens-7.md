@@ -1,8 +1,8 @@
 # screens-7: "lost the most" marks a leg that did not
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P186.
 - **Trigger.** Each leg has two carriers. The first leg loses 10% on both, and the second 15% on one.
@@ -11,4 +11,6 @@ Plain use. P186.
 - **Cause.** `parts/legs.tsx:38` picks the worst row, and `:47` marks the heading of its whole leg.
 - **Rule.** What is marked is what was compared.
 
-**Test.** `tests/finds/screens/screens-7.py`.
+**Fix.** Whole legs are compared, as they are marked.
+
+**Test.** The script screens-7.

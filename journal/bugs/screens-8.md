@@ -1,8 +1,8 @@
 # screens-8: four screens give a WAN that a tunnel bypasses as healthy or idle, without a word
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P110, P132.
 - **Trigger.** A quarter of north → ops goes into IPsec between edge and hand-off. The API gives that share as `unseen`, and the network's loss as 0% to 12.5%.
@@ -13,4 +13,6 @@ Plain use. P110, P132.
   `views/flows.tsx:107` looks at `unseen` only if the list is empty, and `views/flow.tsx` never does.
 - **Rule.** Every figure about `wan` goes with its unseen share.
 
-**Test.** `tests/finds/screens/screens-8.py`.
+**Fix.** The sums of a path's WAN and the matrix's total carry the unseen share, and the path's page, Flows and a flow's page all give the notice.
+
+**Test.** `tests/system/test_console_coverage.py`, and the script screens-8.

@@ -1,8 +1,8 @@
 # screens-9: a traceroute makes a healthy probe "blind", so the path has no figure and its report is `inconclusive`
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Plain use. P47, P132, and the coverage in P126. **This one is in the collector too.**
 - **Trigger.** A host at the source runs one traceroute of 12 packets, or keeps tracing at 2 packets a second, as mtr does. The path has 1,500 packets/s and no loss.
@@ -16,4 +16,10 @@ Plain use. P47, P132, and the coverage in P126. **This one is in the collector t
 - **Rule.** A probe is blind only if it may have missed packets. A packet that it counted, whose fate is unknown, costs one packet of coverage and not a second.
 - **Elsewhere.** `src/api/unseen.cpp:28`, and any other reason about a packet that names `from`.
 
-**Test.** `tests/finds/screens/screens-9.py`.
+**Fix.** A row names its own `from` only for what may have gone uncounted. `ttl_expired` and `inconclusive`, where they concern one counted packet, name the probes that did not see it arrive.
+
+**Rejected.** Changing which reasons count as blind. That is decided when seconds are read, so final sums would have changed.
+
+**Left.** Seconds that are already final keep their blind time.
+
+**Test.** `test_a_traceroute_blinds_no_probe`, and the script screens-9.

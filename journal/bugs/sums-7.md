@@ -12,4 +12,6 @@ A model tester found it, on real processes of 0.7.0. Outage minutes with no tota
 
 **Cost.** A carrier's report that 0.7.0 made for one site or probe no longer verifies against the cluster. Make it again with its `--network-version`, or use its saved evidence.
 
-**Left.** `unmeasured` and `unavailable` can be blanked, and a JSON key can be given twice.
+A key that is given twice is now refused too, and so is a blank `unavailable` where time was lost or unwatched (`tests/system/test_reader_faults.py`).
+
+**Left.** `unmeasured` and the other notes change with the cluster's state, so `verify` prints its own and does not compare them.

@@ -1,8 +1,8 @@
 # sums-8: no loss alert for a breached leg, if the path's other leg is on the same carrier
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Other promise. Plain use. P124, P184.
 - **Trigger.** north -Blue- hub -Blue- ops, with Prometheus and the shipped rules. Blue's limit is 0.5%, and one leg loses 0.8% for 100 s.
@@ -12,4 +12,8 @@ Other promise. Plain use. P124, P184.
 - **Rule.** An alert holds each leg to its threshold, as a report does.
 - **Elsewhere.** The alerts for delay, variation, down seconds and watches, and `/matrix?segment=leg`.
 
-**Test.** `tests/finds/sums/sums-8.py`.
+**Fix.** A leg or transit that begins at a hub has the label `hub`, in the counters, the recount and the rules.
+
+**Cost.** Those series start afresh at the upgrade, and need the new rules.
+
+**Test.** `Pooling.TwoLegsOnOneCarrierHaveSeriesOfTheirOwn`, and the script sums-8.

@@ -1,8 +1,8 @@
 # sums-9: a critical loss alert for a hub's path whose legs are within their thresholds
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Other promise. Plain use. P124, P184. This is desk-13 again, for hubs.
 - **Trigger.** north -Red- hub -Blue- ops. Each carrier has an `[[sla]]` of 5%, and Red's leg loses 2%.
@@ -12,4 +12,6 @@ Other promise. Plain use. P124, P184. This is desk-13 again, for hubs.
 - **Rule.** As for `end_to_end`: subtract the steps' loss, or borrow their threshold.
 - **Elsewhere.** `SojournWatchLoss`, and src/api/metrics/recount.cpp.
 
-**Test.** `tests/finds/sums/sums-9.py`.
+**Fix.** A `wan` with legs and no threshold of its own subtracts its steps' loss, and takes their highest threshold. One with its own is still held to that in full. Watches and the recount do the same.
+
+**Test.** A case in `deploy/prometheus/rules_test.yml`, and the script sums-9.

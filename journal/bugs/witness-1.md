@@ -1,8 +1,8 @@
 # witness-1: A collector that wakes answers `last=` and the matrix with an old window, and names nothing
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer, for 1 to 2 s. One ordinary fault.** P112, P106, P279.
 - **Trigger:** a collector is frozen for 20 s, in which a path fails.
@@ -11,4 +11,10 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** `last` is resolved after the heads are confirmed.
 - **Elsewhere:** `report`, `incidents`, `export` and the stream, with `last` or no window.
 
-**Test.** `tests/finds/witness/witness-1.py`.
+**Fix.** A window by `last` that ends early is named as `cut_off`, unless half of the other collectors have echoed this one within 2 s. An echo brings word of what the probes have reported. Commands then ask the next collector.
+
+**Rejected.** Confirming the heads first. etcd gives heights, and no times.
+
+**Cost.** With most collectors down, `--last` fails as incomplete.
+
+**Test.** `Routes.SayThatLastMayEndEarlyWhileOutOfTouch`, and the script witness-1.

@@ -1,8 +1,8 @@
 # witness-11: With five collectors, one cut link turns final totals provisional again
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Final state taken back; untrue status. One ordinary fault.** P5, P28, P114.
 - **Trigger:** two collectors cannot reach each other. Both reach etcd and the rest, and rows go on turning final.
@@ -11,4 +11,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a shard that is not held here is judged by another replica's `FindUnfinished`, or by etcd.
 - **Elsewhere:** `cluster_finality_lag_seconds`, whose `max` feeds `path:sojourn_held_up:bool`; `add_final_parts`; a stream started at `oldest_unfinished`, as docs/api.md advises.
 
-**Test.** `tests/finds/witness/witness-11.py`.
+**Fix.** A shard that is not held here goes by another replica's last word: its leader's digest, or else an answer to `FindUnfinished`, asked twice a second while no leader is in reach.
+
+**Rejected.** Asking only when a status is made. That waits 50 ms, and collectors may be 70 ms apart.
+
+**Test.** `Overview.FinalSecondsStayFinishedWhileAShardsLeaderIsOutOfReach`, and the script witness-11.

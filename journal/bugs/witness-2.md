@@ -10,4 +10,4 @@ A model tester found it, on real processes of 0.7.0. A follower skipped 28 of 36
 
 **Test.** `test_the_flows_of_an_edited_watch_name_the_time_before_the_edit`.
 
-**Left.** Those rows are named, and not given. Metrics still go by the newest file.
+**Left.** Those rows are named, and not given. The counters of watches now go by the file of each second.

@@ -1,8 +1,8 @@
 # witness-3: A cut-off collector refuses a new name with 400, which ends a follower
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **One ordinary fault and an `apply`; for the follower a restart too.** P116, P106, P107; docs/commands.md ("also leave one that is cut off").
 - **Trigger:** c1 is cut off, and a watch is then added.
@@ -11,4 +11,6 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a collector that cannot vouch for its file answers an unknown name with 503 or `cut_off`.
 - **Elsewhere:** new sites, probes, carriers and `network_version`; an emptied collector that starts on its old `--config`.
 
-**Test.** `tests/finds/witness/witness-3.py`.
+**Fix.** Before it refuses a name, a collector confirms that it is current. If it cannot, or its file has changed meanwhile, it answers 503.
+
+**Test.** `Routes.CallAnUnknownNameAMistakeOnlyIfTheirFileIsCurrent`, and the script witness-3.

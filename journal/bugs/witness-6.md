@@ -1,8 +1,8 @@
 # witness-6: `incidents` gives an empty list and exit 0 for time that is still awaited
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer by omission. One ordinary fault.** P279, P6.
 - **Trigger:** a site's uplink is cut, and its path has an outage of 6 s meanwhile.
@@ -11,4 +11,10 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a list names the lanes and seconds of its period that are overdue.
 - **Elsewhere (seen):** `/paths?state=final` also has no rows and an empty `unavailable`.
 
-**Test.** `tests/finds/witness/witness-6.py`.
+**Fix.** The list names, as `awaited`, the held-up lanes that it was asked about, from their oldest open second on.
+
+**Cost.** While a backlog drains, later seconds that are final are named too.
+
+**Left.** `state=final` still names nothing, since it asks for no other rows.
+
+**Test.** `Routes.NameTheOverdueTimeOfAListOfIncidents`, and the script witness-6.

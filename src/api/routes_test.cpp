@@ -926,7 +926,9 @@ TEST(Routes, NameTheTimeBeforeAWatchWasNarrowedButNotBeforeItWasWidened) {
   const auto notes_after = [](const char* before, const char* after) {
     Rig rig;
     for (const auto& [since, ports] : {std::pair(0, before), {500, after}}) {
-      rig.service.versions.push_back({since, or_throw(config::parse_network(boost::replace_all_copy(test_network()->text, "7001", ports), "test"))});
+      rig.service.versions.push_back(
+          {since,
+           or_throw(config::parse_network(boost::replace_all_copy(test_network()->text, "7001", ports), "test"))});
     }
     return texts_of(rig.page("/api/v1/flows?watch=telecommand&start=100&end=200").unavailable);
   };
@@ -939,7 +941,8 @@ TEST(Routes, SayThatLastMayEndEarlyWhileOutOfTouch) {
     Rig rig;
     rig.service.state.is_out_of_touch = is_out_of_touch;
     for (const std::string route : {"paths", "flows", "matrix", "report", "incidents"})
-      EXPECT_EQ(boost::contains(*rig.get("/api/v1/" + route + "?last=5").body, "may end too early"), is_out_of_touch) << route;
+      EXPECT_EQ(boost::contains(*rig.get("/api/v1/" + route + "?last=5").body, "may end too early"), is_out_of_touch)
+          << route;
   }
 }
 
@@ -947,7 +950,9 @@ TEST(Routes, CallAnUnknownNameAMistakeOnlyIfTheirFileIsCurrent) {
   for (const bool is_cut_off : {false, true}) {
     Rig rig;
     if (is_cut_off) rig.service.answer.unavailable = {{"the newest rows", results::Omission::Kind::cut_off}};
-    for (const std::string request : {"flows?watch=new", "paths?src_site=new", "stream?from=new", "evidence?dst_site=new", "report?carrier=new", "report?network_version=2", "incidents?site=new"})
+    for (const std::string request :
+         {"flows?watch=new", "paths?src_site=new", "stream?from=new", "evidence?dst_site=new", "report?carrier=new",
+          "report?network_version=2", "incidents?site=new"})
       EXPECT_EQ(rig.get("/api/v1/" + request).status, is_cut_off ? 503 : 400) << request;
     EXPECT_EQ(rig.get("/api/v1/paths?step=soon").status, 400);
   }
@@ -958,7 +963,9 @@ TEST(Routes, MarkAnswersThatAnotherCollectorMayGiveWhole) {
     Rig rig;
     rig.service.answer.unavailable = {{"some rows", kind}};
     for (const std::string route : {"report", "incidents"}) {
-      EXPECT_EQ(std::ranges::count(rig.get("/api/v1/" + route).headers, std::pair<std::string, std::string>(out_of_reach_header, "true")), kind == results::Omission::Kind::cut_off);
+      EXPECT_EQ(std::ranges::count(rig.get("/api/v1/" + route).headers,
+                                   std::pair<std::string, std::string>(out_of_reach_header, "true")),
+                kind == results::Omission::Kind::cut_off);
     }
   }
 }
@@ -966,7 +973,8 @@ TEST(Routes, MarkAnswersThatAnotherCollectorMayGiveWhole) {
 TEST(Routes, NameTheOverdueTimeOfAListOfIncidents) {
   Rig rig;
   rig.service.state.holdups = {{"north", "ops", 500, {"north-h1"}}};
-  EXPECT_THAT(*rig.get("/api/v1/incidents?start=400&end=600").body, HasSubstr(R"("lanes":[["north","ops"]],"times":[{"start":500,"end":600}])"));
+  EXPECT_THAT(*rig.get("/api/v1/incidents?start=400&end=600").body,
+              HasSubstr(R"("lanes":[["north","ops"]],"times":[{"start":500,"end":600}])"));
   EXPECT_THAT(*rig.get("/api/v1/incidents?start=400&end=500").body, HasSubstr(R"("unavailable":[])"));
 }
 

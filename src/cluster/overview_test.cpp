@@ -13,7 +13,8 @@ TEST(Overview, FinalSecondsStayFinishedWhileAShardsLeaderIsOutOfReach) {
   rig.crash("c4", false);
   for (int look = 0; look < 30; ++look) {
     rig.world.run_for(50ms);
-    for (const char* name : {"c1", "c2", "c3", "c5"}) ASSERT_GE(rig.status(name).oldest_unfinished.value_or(finished), finished) << name;
+    for (const char* name : {"c1", "c2", "c3", "c5"})
+      ASSERT_GE(rig.status(name).oldest_unfinished.value_or(finished), finished) << name;
   }
 }
 

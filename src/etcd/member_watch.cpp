@@ -10,6 +10,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr Nanos look_period = 1s;
+/// A zero byte, in base64.
+constexpr const char* unused_key = "AA==";
 /// Longer than an election, or than a new connection takes after a member's restart.
 constexpr Nanos patience = 2500ms;
 
@@ -58,9 +60,14 @@ void MemberWatch::look() {
   for (const auto& [address, line] : lines_) {
     if (!line.gateway) continue;
     ++awaited_;
-    line.gateway->post("/v3/cluster/member/list", {}, true, [this, count, address = address](Gateway::Reply reply) {
+    const auto done = [this, count, address = address](Gateway::Reply reply) {
       take(address, std::move(reply));
       count();
+    };
+    // A member whose disk has stalled still gives the list, from memory. For a read it must catch up with the log.
+    Gateway& gateway = *line.gateway;
+    gateway.post("/v3/kv/range", {{"key", unused_key}}, true, [&gateway, done](Gateway::Reply read) {
+      read ? gateway.post("/v3/cluster/member/list", {}, true, done) : done(std::move(read));
     });
   }
   count();

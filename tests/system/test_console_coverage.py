@@ -130,3 +130,28 @@ def test_a_segment_that_knows_a_flow_by_another_name_is_not_called_idle(show):
     page = show("flows", "flows", 'answer.rows = answer.rows.filter((row) => row.segment !== "wan")', **PATH, port=7001)
     page.click("#flows a.flow")
     assert "NAT" in page.text(".wan .empty")
+
+
+def test_an_incident_at_a_hub_has_its_own_place_times_and_flows(show):
+    def path(src, dst):
+        return (
+            f'{{src_site: "{src}", dst_site: "{dst}", from: "west-h1", step: {{src_site: "west", dst_site: "west"}}}}'
+        )
+
+    incident = f"""{{id: "1", kind: "loss", start: {START + 5}, end: {START + 9}, counted_start: {START + 4},
+        counted_end: {START + 9}, segment: "transit", carrier: null, other_carriers: [], site: "west", direction: null,
+        src_site: "north", dst_site: "ops", paths: [{path("north", "ops")}, {path("ops", "north")}], lost: 9,
+        loss_percent: 5, summary: ""}}"""
+    page = show("incidents", "incidents", f"answer.incidents = [{incident}]")
+    assert "counted 00:00:04 to 00:00:09" in page.text("#incidents tbody", "Transit: through west")
+    page.click("#incidents .links a")
+    page.text("#extent")
+    assert "site" not in page.settings() and "src_site=ops&dst_site=north" in page.settings()["paths"]
+
+
+def test_the_leg_that_lost_the_most_on_all_its_carriers_is_marked(show):
+    change = """const wan = answer.rows.find((row) => row.segment === "wan" && row.src_site === "north");
+        const legs = [["north-h1", "west-h1", 100], ["north-h2", "west-h1", 100], ["west-h1", "ops-h1", 150]];
+        if (wan && url.includes("step=all"))
+            answer.rows.push(...legs.map(([from, to, lost]) => ({...wan, segment: "leg", from, to: [to], lost})))"""
+    assert "north → west · lost the most" in show("path", "paths", change, **PATH).text(".legs")

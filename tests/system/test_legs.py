@@ -14,7 +14,9 @@ from taps import MS, S, T0, World
 WAY = ("north-h1", "hub-h1", "hub-h2", "ops-h1")
 DELAYS = (0, 10 * MS, MS, 15 * MS)
 STEPS = {1: ("leg", "north-h1"), 2: ("transit", "hub-h1"), 3: ("leg", "hub-h2")}
-LOST = re.compile(r'^sojourn_path_lost_packets_total\{src_site="north".*"(leg|transit)",carrier="(.*)"} (\d+)', re.M)
+LOST = re.compile(
+    r'^sojourn_path_lost_packets_total\{src_site="north".*"(leg|transit)",carrier="(.*)"(?:,hub="(\w+)")?} (\d+)', re.M
+)
 
 
 class Hub(World):
@@ -113,9 +115,9 @@ def test_metrics_go_by_leg_and_the_status_names_a_leg_that_contradicts_the_file(
         series = Counter()
         for collector in cluster.collectors:
             with urllib.request.urlopen(collector["api"] + "/metrics", timeout=30) as reply:
-                for segment, carrier, count in LOST.findall(reply.read().decode()):
-                    series[segment, carrier] += int(count)
+                for segment, carrier, hub, count in LOST.findall(reply.read().decode()):
+                    series[segment, carrier, hub] += int(count)
         return dict(series)
 
     wait_for(lambda: "leave by hub-h2 arrive by ops-h1" in " ".join(cluster.get("status")["problems"]))
-    wait_for(lambda: lost() == {("leg", "Red"): 50, ("transit", ""): 0, ("leg", "Blue"): 0})
+    wait_for(lambda: lost() == {("leg", "Red", ""): 50, ("transit", "", "hub"): 0, ("leg", "Blue", "hub"): 0})

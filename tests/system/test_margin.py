@@ -1,5 +1,6 @@
 """A cluster that would not survive another failure says so, and can be mended after one."""
 
+import contextlib
 import http.server
 import json
 import signal
@@ -59,13 +60,16 @@ def test_the_members_are_etcds_own_and_not_those_of_an_old_list(start_cluster):
     assert e3 in wait_for(lambda: faults(cluster)["e3"], 15)
 
 
-@pytest.mark.parametrize("fields", [["error", "message"], ["message"]], ids=["etcd 3.5", "etcd 3.6"])
-def test_the_cause_of_a_refusal_is_passed_on(start_cluster, fields):
-    class Refusal(http.server.BaseHTTPRequestHandler):
+@contextlib.contextmanager
+def collector_with_a_mock_etcd(start_cluster, answer):
+    """`answer` gives the status and body for a path. Yields the cluster and the mock's address."""
+
+    class Etcd(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
-            body = json.dumps({"code": 14, **dict.fromkeys(fields, "etcdserver: no leader")}).encode()
-            self.send_response(503)
+            status, value = answer(self.path)
+            body = json.dumps(value).encode()
+            self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
@@ -75,14 +79,31 @@ def test_the_cause_of_a_refusal_is_passed_on(start_cluster, fields):
     address = cluster.process("e1")["address"]
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(cluster.dir / "secrets/etcd/e1.pem", cluster.dir / "secrets/etcd/e1.key")
-    with http.server.ThreadingHTTPServer(("127.0.0.1", int(address.split(":")[1])), Refusal) as server:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", int(address.split(":")[1])), Etcd) as server:
         server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         cluster.run("c1")
         try:
-            wait_for(lambda: faults(cluster) == {address: f"etcd at {address}: etcdserver: no leader"}, 20)
+            yield cluster, address
         finally:
             server.shutdown()
+
+
+def test_a_member_that_gives_its_list_but_cannot_read_is_named(start_cluster):
+    def answer(path):
+        if path.endswith("member/list"):
+            return 200, {"header": {"member_id": "1"}, "members": [{"ID": "1", "name": "e1", "clientURLs": ["none"]}]}
+        return 503, {"code": 14, "message": "etcdserver: request timed out"}
+
+    with collector_with_a_mock_etcd(start_cluster, answer) as (cluster, _):
+        assert "request timed out" in str(wait_for(lambda: faults(cluster), 20))
+
+
+@pytest.mark.parametrize("fields", [["error", "message"], ["message"]], ids=["etcd 3.5", "etcd 3.6"])
+def test_the_cause_of_a_refusal_is_passed_on(start_cluster, fields):
+    refusal = {"code": 14, **dict.fromkeys(fields, "etcdserver: no leader")}
+    with collector_with_a_mock_etcd(start_cluster, lambda _: (503, refusal)) as (cluster, address):
+        wait_for(lambda: faults(cluster) == {address: f"etcd at {address}: etcdserver: no leader"}, 20)
 
 
 def test_the_console_names_a_dead_etcd_member(start_cluster):

@@ -3,11 +3,14 @@
 import contextlib
 import http.server
 import json
+import signal
 import subprocess
 import threading
 
-from harness import SOJOURN
+from harness import SOJOURN, wait_for
 from known_traffic import NETWORK, SECONDS, START, play
+from test_faults import kill
+from test_margin import faults
 
 
 @contextlib.contextmanager
@@ -60,7 +63,15 @@ def test_a_follower_begins_on_a_new_line_after_a_torn_row(start_cluster, tmp_pat
     file.write_text('{"time":17')
     for _ in range(2):
         with file.open("a") as out:
-            run("paths", "--dir", cluster.dir, "--start", START, *"--follow --limit 1 --format jsonl".split(), stdout=out)
+            run(
+                "paths",
+                "--dir",
+                cluster.dir,
+                "--start",
+                START,
+                *"--follow --limit 1 --format jsonl".split(),
+                stdout=out,
+            )
     assert [json.loads(line)["state"] for line in file.read_text().splitlines()[1:]] == ["final"] * 2
 
 
@@ -78,3 +89,11 @@ def test_a_report_with_its_gaps_blanked_or_a_key_given_twice_is_refused(start_cl
     assert verify(json.dumps(report)).returncode == 0
     assert "unavailable is blank" in verify(json.dumps({**report, "unavailable": []})).stdout
     assert "a key twice" in verify(json.dumps(report).replace('"lost":', '"lost": 99999, "lost":', 1)).stderr
+
+
+def test_a_collector_that_has_just_started_takes_no_dead_member_for_sound(start_cluster):
+    cluster = start_cluster(NETWORK)
+    cluster.signal("e3", signal.SIGKILL)
+    kill(cluster, "c1")
+    cluster.run("c1")
+    assert any(wait_for(lambda: faults(cluster)).values())

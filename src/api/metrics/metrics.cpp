@@ -90,7 +90,8 @@ void add_cluster(Exposition& out, const cluster::Status& status) {
   out.add("cluster_network_version", "The newest version of the network file.", {}, status.network_version);
   out.add("cluster_finality_lag_seconds", "Age of the oldest second that is not final.", {},
           lag_seconds(status).value_or(0));
-  out.add("cluster_unexplained_lag_seconds", "The same for overdue seconds that wait for no silent probe.", {}, unexplained_lag_of(status));
+  out.add("cluster_unexplained_lag_seconds", "The same for overdue seconds that wait for no silent probe.", {},
+          unexplained_lag_of(status));
   if (status.newest_final) {
     out.add("cluster_newest_final_timestamp_seconds", "The newest final second on any path.", {}, *status.newest_final);
   }

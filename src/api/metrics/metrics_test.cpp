@@ -22,7 +22,8 @@ TEST(Metrics, OnlyACollectorThatHasTheWholePeriodGivesPercentiles) {
   const Series series{"north", "ops", match::Segment::wan, "Blue", "", {}, DelayPercentiles{100, 200, 1}};
   Overview overview{.network = test_network()};
   EXPECT_THAT(metrics_text(overview, {series}, 1s), testing::HasSubstr("delay_p50_seconds"));
-  overview.status.shards_lately_led_elsewhere = {store::shard_of(config::Lane::between(config::id_of("north"), config::id_of("ops")))};
+  overview.status.shards_lately_led_elsewhere = {
+      store::shard_of(config::Lane::between(config::id_of("north"), config::id_of("ops")))};
   EXPECT_THAT(metrics_text(overview, {series}, 1s), testing::Not(testing::HasSubstr("delay_p50_seconds")));
 }
 

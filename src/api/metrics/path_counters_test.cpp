@@ -213,12 +213,14 @@ TEST_F(Pooling, AnOutageCountsWholeInAnyOrderAndOnAnyCollectors) {
 TEST_F(Pooling, APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong) {
   // Each loss is nearly paid off before the next, though together they pass the threshold of 1%.
   for (Second time = 600; time < 900; ++time) {
-    const match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 3, .lost = time % 25 == 0 ? 1U : 0U}}, .circumstances = {{}}};
+    const match::Entry entry{
+        .from = "p0", .path = {.counts = {.delivered = 3, .lost = time % 25 == 0 ? 1U : 0U}}, .circumstances = {{}}};
     counters.add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
   }
   const auto own_as_of = [&](Second now) {
     PacketTotals sum;
-    for (Series& one : counters.series(now)) sum += one.dst_site == "s2" ? one.totals += one.recently_pooled : PacketTotals();
+    for (Series& one : counters.series(now))
+      sum += one.dst_site == "s2" ? one.totals += one.recently_pooled : PacketTotals();
     return sum;
   };
   EXPECT_EQ(own_as_of(899).lost, 12);
@@ -230,7 +232,14 @@ TEST_F(Pooling, EndToEndLeavesThePoolWithAnyOtherSegment) {
   const match::Entry whole{.from = "e0", .path = {.counts = {.delivered = 9970, .lost = 30}}, .circumstances = {{}}};
   match::Entry wan = whole;
   wan.path.counts.delivered = 70;
-  counters.add({0, "s0", "s2", 0, {}, {{.settled = true, .entries = {wan}}, {.segment = match::Segment::end_to_end, .settled = true, .entries = {whole}}}}, *network);
+  counters.add({0,
+                "s0",
+                "s2",
+                0,
+                {},
+                {{.settled = true, .entries = {wan}},
+                 {.segment = match::Segment::end_to_end, .settled = true, .entries = {whole}}}},
+               *network);
   EXPECT_THAT(sent_to(), ElementsAre(Pair("s2", 10'100)));
 }
 
@@ -238,8 +247,10 @@ TEST_F(Pooling, TwoLegsOnOneCarrierHaveSeriesOfTheirOwn) {
   const match::Entry first{.from = "p0", .path = {.counts = {.delivered = 10}}, .circumstances = {{}}};
   match::Entry second = first;
   second.from = "p7";
-  counters.add({0, "s0", "s1", 0, {}, {{.segment = match::Segment::leg, .settled = true, .entries = {first, second}}}}, *network);
-  EXPECT_THAT(counters.series(), testing::UnorderedElementsAre(testing::Field(&Series::hub, ""), testing::Field(&Series::hub, "s7")));
+  counters.add({0, "s0", "s1", 0, {}, {{.segment = match::Segment::leg, .settled = true, .entries = {first, second}}}},
+               *network);
+  EXPECT_THAT(counters.series(),
+              testing::UnorderedElementsAre(testing::Field(&Series::hub, ""), testing::Field(&Series::hub, "s7")));
 }
 
 }  // namespace

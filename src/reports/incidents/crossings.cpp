@@ -83,6 +83,7 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
   } else if (const auto way = way_around(doubt, *sum); way == results::Trace::Way::own_carrier) {
     std::erase(row.episodes, doubt.episode);
     looking.answer.rows.emplace_back(*sum).episodes = {doubt.episode};
+    looking.answer.rows.back().other_carriers.clear();
   } else {
     looking.is_short |= way == results::Trace::Way::unrecorded;
   }

@@ -349,6 +349,26 @@ TEST(Incidents, WeighTheirLossByTheRateOfEachSecond) {
               testing::Optional(testing::DoubleNear(100.0 * 33'500 / 190'000, 1e-9)));
 }
 
+TEST(Traces, KeepEachMinutesWayInAnHour) {
+  using enum results::Trace::Way;
+  const std::vector ways{own_carrier, nothing_arrived, other_carriers, own_carrier};
+  for (const uint32_t one_in : {0, 1}) {
+    results::Trace trace;
+    for (Second time = 0; const auto way : ways) trace.add_counts(time += 60, 10, 0, 1, way);
+    ByteWriter out;
+    trace.write(out, 0, one_in == 0);
+    results::Trace stored;
+    stored.add_stored(out.view(), 0, one_in, 0, other_carriers);
+    for (size_t minute = 0; minute < ways.size(); ++minute) EXPECT_EQ(stored.volumes.at(minute).way, ways[minute]);
+  }
+}
+
+TEST(Incidents, OfDelayHaveNoCounts) {
+  const json::object delay =
+      json_of({.kind = Trouble::delay, .segment = results::Segment::wan, .paths = {{"a", "b", "a-h"}}, .sent = 9});
+  EXPECT_TRUE(delay.at("sent").is_null() && delay.at("lost").is_null());
+}
+
 TEST(Incidents, AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown) {
   const auto paths_hit = [](uint64_t sent) {
     std::array<results::Row, 2> rows{{{.src_site = "a", .dst_site = "b"}, {.src_site = "b", .dst_site = "a"}}};

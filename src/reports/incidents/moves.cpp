@@ -71,7 +71,11 @@ std::string shared_site(std::span<const PathHit> paths) {
 void add_to_an_incident(const Move& move, std::vector<Incident>& incidents) {
   const results::Row& row = *move.left;
   auto incident = std::find_if(incidents.rbegin(), incidents.rend(), [&](const Incident& one) {
-    return !is_near(one.start, move.time.begin) || (one.carrier == row.carrier && one.segment == row.segment);
+    // A hub's own traffic has no legs, and moves along with what passes through.
+    const bool is_alike =
+        one.segment == row.segment || (!row.carrier.empty() && one.segment && results::is_in_the_wan(*one.segment) &&
+                                       results::is_in_the_wan(row.segment));
+    return !is_near(one.start, move.time.begin) || (one.carrier == row.carrier && is_alike);
   });
   if (incident == incidents.rend() || !is_near(incident->start, move.time.begin)) {
     incidents.push_back(

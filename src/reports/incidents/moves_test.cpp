@@ -44,6 +44,19 @@ TEST(Moves, AFailoverAndItsWayBackAreOneIncident) {
   EXPECT_EQ(moves[0].end, 330);
 }
 
+TEST(Moves, AHubsOwnTrafficAndWhatPassesThroughAreOneIncident) {
+  std::vector<results::Row> rows(2, {.src_site = "hub",
+                                     .dst_site = "ops",
+                                     .from = "hub-red",
+                                     .carrier = "Red",
+                                     .episodes = {{Trouble::moved, 100, 200, 103}}});
+  rows[1].src_site = "north";
+  rows[1].segment = results::Segment::leg;
+  const std::vector<Incident> moves = group_moves(rows, [](const std::string&) { return 700; });
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].paths.size(), 2);
+}
+
 TEST(Moves, OneThatHasNotComeBackLastsAsFarAsIsKnown) {
   EXPECT_EQ(moves_of([](Second time) { return time >= 100; }).at(0).end, 600);
   const Incident shared = moves_of([](Second time) { return time < 100; }, [](Second) { return true; }).at(0);

@@ -27,8 +27,12 @@ def play(case):
     case.until(18)
     case.resume(leader)
     case.final_through(34)
+    end = 34
+    if not CONTROL and not gauges(case, "delay_p50_seconds"):
+        # No collector has the whole period, so none may give a figure. It must be back once one has.
+        case.final_through(end := 150)
     medians, error = gauges(case, "delay_p50_seconds"), max(gauges(case, "delay_percentile_error_seconds").values())
-    delay = case.rows("paths", src_site="east", segment="wan", start=case.t0, end=case.t0 + 34, step="all")[0][
+    delay = case.rows("paths", src_site="east", segment="wan", start=case.t0, end=case.t0 + end, step="all")[0][
         "delay_us"
     ]
     return (
