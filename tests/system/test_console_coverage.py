@@ -111,7 +111,8 @@ def test_an_omission_touches_only_its_own_lanes_and_times(show):
 
 
 def test_the_wan_goes_with_its_unseen_share(show):
-    change = 'answer.unseen = [{src_site: "north", dst_site: "ops", share: 0.25}]; if (answer.total) answer.total.unseen = 0.1'
+    change = 'answer.unseen = [{src_site: "north", dst_site: "ops", share: 0.25}];'
+    change += "if (answer.total) answer.total.unseen = 0.1"
     assert show("overview", "api/v1", change).text("#loss b", "n") != "0%"
     page = show("path", **PATH, segment="end_to_end")
     assert "0% (" not in page.text(".wan .entry")

@@ -15,7 +15,7 @@ WAY = ("north-h1", "hub-h1", "hub-h2", "ops-h1")
 DELAYS = (0, 10 * MS, MS, 15 * MS)
 STEPS = {1: ("leg", "north-h1"), 2: ("transit", "hub-h1"), 3: ("leg", "hub-h2")}
 LOST = re.compile(
-    r'^sojourn_path_lost_packets_total\{src_site="north".*"(leg|transit)",carrier="(.*)"(?:,hub="(\w+)")?} (\d+)', re.M
+    r'^sojourn_path_lost_packets_total\{src_site="north".*"(leg|transit)",carrier="(\w*)"(?:,hub="(\w+)")?} (\d+)', re.M
 )
 
 
