@@ -17,6 +17,8 @@ namespace {
 /// For a collector with no peer to echo.
 constexpr Nanos briefing_period = 500ms;
 constexpr Nanos status_patience = 50ms;
+/// Through a brief fault probes keep sending, since they then resume soonest.
+constexpr Nanos longest_refusing = 2s;
 
 /// What was on the disk at the start.
 struct Opened {
@@ -89,6 +91,9 @@ class Node final : public Collector {
     brief_gateway();
     peers_.on_echo.listen(brief_gateway);
     agreement_->on_reach.listen(brief_gateway);
+    peers_.on_change.listen([this] {
+      if (!welcome_) review_welcome();
+    });
     repeat(loop, briefing_period, brief_gateway);
   }
 
@@ -281,8 +286,13 @@ class Node final : public Collector {
     review_welcome();
   }
 
+  /// A report that is refused moves its probe's sent mark all the same, and a restore gives up all below that mark. So
+  /// probes are turned away while nothing can be saved.
   void review_welcome() {
-    if (auto welcome = succession_.welcome(); welcome != welcome_) gateway_.set_welcome(welcome_ = std::move(welcome));
+    const Nanos now = loop_.steady_now();
+    if (intake_.can_make_copies() && carries_history()) open_until_ = now + longest_refusing;
+    if (auto welcome = now < open_until_ ? succession_.welcome() : nullptr; welcome != welcome_)
+      gateway_.set_welcome(welcome_ = std::move(welcome));
     transport_.set_banner(welcome_ ? welcome_->banner() : 0);
   }
 
@@ -314,6 +324,7 @@ class Node final : public Collector {
   Overview overview_;
   std::shared_ptr<const batch::Directory> directory_;
   std::shared_ptr<const Welcome> welcome_;
+  Nanos open_until_{};
   Task on_final_;
   Slot all_told_until_ = earliest_slot;  // By the last notice for every probe.
   ProbeGateway gateway_;

@@ -146,13 +146,14 @@ std::vector<std::string> hosts_in(const X509& certificate) {
   return hosts;
 }
 
-Result<> verify_certificate(const Certificate& certificate, const std::filesystem::path& authority) {
+Result<> verify_certificate(const Certificate& certificate, const std::filesystem::path& authority, Dates dates) {
   const auto store = own(X509_STORE_new(), &X509_STORE_free);
   const auto check = own(X509_STORE_CTX_new(), &X509_STORE_CTX_free);
   if (X509_STORE_load_file(store.get(), authority.c_str()) != 1 ||
       X509_STORE_CTX_init(check.get(), store.get(), certificate.get(), nullptr) != 1) {
     return fail("cannot use the authority {}: {}", authority.string(), last_openssl_error());
   }
+  if (dates == Dates::ignored) X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
   if (X509_verify_cert(check.get()) == 1) return {};
   ERR_clear_error();
   return fail("{}", X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));

@@ -15,6 +15,8 @@ namespace sojourn::io {
 using Key = std::shared_ptr<EVP_PKEY>;
 using Certificate = std::shared_ptr<X509>;
 
+enum class Dates : uint8_t { checked, ignored };
+
 struct Signer {
   Certificate certificate;  ///< Null when an authority signs its own.
   Key key;
@@ -38,7 +40,8 @@ struct Subject {
 [[nodiscard]] Result<Identity> identity_in(const X509& certificate);
 /// The host names and addresses that it was issued for.
 [[nodiscard]] std::vector<std::string> hosts_in(const X509& certificate);
-/// Succeeds if the authority in the file signed `certificate`, and both are valid now.
-[[nodiscard]] Result<> verify_certificate(const Certificate& certificate, const std::filesystem::path& authority);
+/// Succeeds if the authority in the file signed `certificate`, and, unless `dates` are ignored, both are valid now.
+[[nodiscard]] Result<> verify_certificate(const Certificate& certificate, const std::filesystem::path& authority,
+                                          Dates dates);
 
 }  // namespace sojourn::io

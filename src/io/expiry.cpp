@@ -46,7 +46,7 @@ Expiry expiry_of(const Certificates& all, Nanos wall_now) {
 ExpiryWatch::ExpiryWatch(Loop& loop, const std::vector<Credentials>& all, std::function<void(const Expiry&)> on_read,
                          AskServers ask_servers)
     : loop_(loop), files_(all), on_read_(std::move(on_read)), ask_servers_(std::move(ask_servers)) {
-  for (const Credentials& files : all) sources_.push_back(or_throw(TlsContextSource::open(files)));
+  for (const Credentials& files : all) sources_.push_back(or_throw(TlsContextSource::open(files, Dates::ignored)));
   look();
 }
 

@@ -4,20 +4,19 @@
 
 #include <mutex>
 
-#include "io/certificate.h"
 #include "io/tls_engine.h"
 
 namespace sojourn::io {
 
 namespace ssl = boost::asio::ssl;
 
-Result<TlsContext> make_tls_context(const Credentials& credentials) {
+Result<TlsContext> make_tls_context(const Credentials& credentials, Dates own_dates) {
   const auto certificate = read_certificate(credentials.certificate);
   if (!certificate) return fail("{}; `sojourn certs` issues it", certificate.error().message);
   const auto key = read_key(credentials.key);
   SOJOURN_TRY(key);
   SOJOURN_TRY(read_certificate(credentials.authority));
-  if (const auto verified = verify_certificate(*certificate, credentials.authority); !verified) {
+  if (const auto verified = verify_certificate(*certificate, credentials.authority, own_dates); !verified) {
     return fail("the certificate {} is not valid under {}: {}; `sojourn certs` issues a new one",
                 credentials.certificate.string(), credentials.authority.string(), verified.error().message);
   }
@@ -69,12 +68,12 @@ struct TlsContextSource::State {
   TlsContext context;
 };
 
-Result<TlsContextSource> TlsContextSource::open(const Credentials& credentials) {
+Result<TlsContextSource> TlsContextSource::open(const Credentials& credentials, Dates own_dates) {
   TlsContextSource source;
   source.state_ = std::make_shared<State>();
   source.state_->credentials = credentials;
   source.state_->versions = source.state_->versions_on_disk();
-  auto context = make_tls_context(credentials);
+  auto context = make_tls_context(credentials, own_dates);
   SOJOURN_TRY(context);
   source.state_->context = std::move(*context);
 

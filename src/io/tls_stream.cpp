@@ -206,7 +206,10 @@ void TlsStream::watch_peers_key() {
   timer_.expires_after(key_check_period);
   timer_.async_wait(then([this] {
     distrusted_ = replaced_->contains(tls_->peer_certificate());
-    distrusted_ ? end_with(key_was_replaced) : watch_peers_key();
+    if (distrusted_) return end_with(key_was_replaced);
+    // A probe leaves this to the collectors. Its own clock may be far off, and it must still be able to say so.
+    const bool has_expired = !paced_ && X509_cmp_current_time(X509_get0_notAfter(&tls_->peer_certificate())) < 0;
+    has_expired ? end_with("its certificate has expired") : watch_peers_key();
   }));
 }
 

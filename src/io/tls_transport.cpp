@@ -187,9 +187,9 @@ class TlsTransport final : public Transport {
 }  // namespace
 
 Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std::filesystem::path& secrets,
-                                                      const Identity& self, SideLoops sides) {
+                                                      const Identity& self, SideLoops sides, Dates own_dates) {
   const Credentials credentials = credentials_of(secrets, self);
-  auto contexts = TlsContextSource::open(credentials);
+  auto contexts = TlsContextSource::open(credentials, own_dates);
   SOJOURN_TRY(contexts);
   if (identity_in(*SSL_CTX_get0_certificate(contexts->current()->native_handle())).value_or(Identity{}) != self) {
     return fail("the certificate {} was not issued to {} {}", credentials.certificate.string(), name_of(self.role),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/certificate.h"
 #include "io/event_loop.h"
 #include "io/secrets.h"
 
@@ -13,9 +14,11 @@ struct SideLoops {
   EventLoop* collectors = nullptr;  ///< Does the reading, writing and TLS of theirs, unseen by their user.
 };
 
-/// Mutual TLS over TCP. Refuses credentials that are unreadable, expired or not those of `self`.
+/// Mutual TLS over TCP. Refuses credentials that are unreadable, expired or not those of `self`. With `own_dates`
+/// ignored, it opens with expired ones, and peers refuse it until they are renewed.
 [[nodiscard]] Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop,
                                                                     const std::filesystem::path& secrets,
-                                                                    const Identity& self, SideLoops sides = {});
+                                                                    const Identity& self, SideLoops sides = {},
+                                                                    Dates own_dates = Dates::checked);
 
 }  // namespace sojourn::io

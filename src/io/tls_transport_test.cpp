@@ -297,8 +297,24 @@ TEST_F(TlsTransportTest, TurnsAwayAnExpiredCertificateUntilItIsRenewed) {
   run_until([&] { return loop.steady_now() > expired; });
   EXPECT_THAT(try_echo(*transport).value_or(""), HasSubstr("certificate expired"));
   EXPECT_THAT(open_tls_transport(loop, secrets, probe).error().message, HasSubstr("has expired"));
+  const auto restarted = or_throw(open_tls_transport(loop, secrets, probe, {}, Dates::ignored));
+  EXPECT_THAT(try_echo(*restarted).value_or(""), HasSubstr("certificate expired"));
 
   or_throw(issue_certificate(secrets, probe, {}));
+  EXPECT_EQ(try_echo(*transport), std::nullopt);
+  EXPECT_EQ(try_echo(*restarted), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, ClosesAnOpenConnectionOnceItsCertificateHasExpired) {
+  or_throw(issue_certificate(secrets, probe, {}, 5s));
+  const auto transport = open_probe();
+  Client connected;
+  connect(connected, *transport);
+  connected.connection->send(Bytes(1));
+  ASSERT_TRUE(run_until([&] { return !connected.received.empty(); }));
+  or_throw(issue_certificate(secrets, probe, {}));
+  const auto is_closed = [&] { return connected.closed.has_value(); };
+  EXPECT_TRUE(run_until(is_closed) || run_until(is_closed));
   EXPECT_EQ(try_echo(*transport), std::nullopt);
 }
 

@@ -6,7 +6,9 @@
 
 #include "io/expiry.h"
 #include "io/folder_disk.h"
+#include "io/tls_context.h"
 #include "io/tls_transport.h"
+#include "probe/orders.h"
 
 namespace sojourn::probe {
 namespace {
@@ -92,12 +94,15 @@ Result<> run_daemon(DaemonSettings settings) {
   ProbeSettings& probe = settings.probe;
   SOJOURN_TRY(check_settings(probe));
   io::EventLoop loop(1);
-  const auto transport = io::open_tls_transport(loop, settings.secrets, {Role::probe, probe.name});
+  const Identity self{Role::probe, probe.name};
+  const auto transport = io::open_tls_transport(loop, settings.secrets, self, {}, io::Dates::ignored);
   SOJOURN_TRY(transport);
   const auto secret = io::load_hash_secret(settings.secrets);
   SOJOURN_TRY(secret);
   const auto disk = io::open_folder(settings.data_dir);
   SOJOURN_TRY(disk);
+  // A tap's traffic cannot be had again, so a probe that was once let in spools until its certificate is renewed.
+  if (!has_had_orders(**disk)) SOJOURN_TRY(io::make_tls_context(io::credentials_of(settings.secrets, self)));
   auto opened = open_input(settings);
   SOJOURN_TRY(opened);
   packet::CaptureSource& source = **opened;

@@ -48,6 +48,8 @@ Result<> check_level_of_folder(Disk& disk, Level newest) {
   return get_heading(in, directory_format, newest);
 }
 
+bool has_had_orders(Disk& disk) { return load_whole(disk, directory_file).value_or(SharedBytes()).has_value(); }
+
 Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
                Slot first, Level newest)
     : loop_(loop),

@@ -19,6 +19,9 @@ struct Order {
 /// Fails if a later release has used the folder at a level above `newest`. Its spool would be taken for damage.
 [[nodiscard]] Result<> check_level_of_folder(Disk& disk, Level newest);
 
+/// Whether a collector has ever let this folder's probe in.
+[[nodiscard]] bool has_had_orders(Disk& disk);
+
 /// Use only on the loop's thread, except that the constructor reads the disk.
 class Orders {
  public:

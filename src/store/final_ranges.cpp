@@ -8,8 +8,10 @@
 namespace sojourn::store {
 namespace {
 
-constexpr Format format{"a block's final ranges", 3};
+constexpr Format format{"a block's final ranges", 4};
 constexpr uint8_t first_version_with_write_offs = 2;
+constexpr uint8_t first_version_with_sites = 3;
+constexpr uint8_t first_version_with_lost_parts = 4;
 
 /// Few of the values differ. Each is written as its number among those, and the first of its kind follows that number.
 template <typename T>
@@ -183,11 +185,31 @@ RangeSet FinalRanges::gained_since(const FinalRanges& before) const {
   return gained;
 }
 
+RangeSet FinalRanges::written_off_in_all_lanes() const {
+  RangeSet seconds;
+  for (const auto& [hole, closed_before] : write_offs) {
+    if (hole.heights.empty()) continue;  // The rest of another.
+    const auto listed = lost_parts.listed_before.find(hole.heights.begin);
+    seconds |= hole.seconds -
+               SlotRange{earliest_slot, listed != lost_parts.listed_before.end() ? listed->second : earliest_slot};
+  }
+  return seconds;
+}
+
+RangeSet FinalRanges::written_off(config::Lane lane, match::SegmentSet segments) const {
+  RangeSet seconds = written_off_in_all_lanes();
+  for (const LostParts::Part& part : lost_parts.parts) {
+    if (part.lane == lane && (part.segments & segments) != 0) seconds |= part.seconds;
+  }
+  return seconds;
+}
+
 Bytes FinalRanges::encode() const {
+  const bool has_lost_parts = !lost_parts.listed_before.empty();
   constexpr size_t usual_bytes_for_each = 6;
   ByteWriter out;
   out.reserve((sites_.size() + lanes_.size()) * usual_bytes_for_each);
-  out.fixed(format.version);
+  out.fixed(has_lost_parts ? first_version_with_lost_parts : first_version_with_sites);
   out.varint(shard_);
   out.varint(sites_.size());
   for (config::SiteId previous = 0; const config::SiteId site : sites_)
@@ -202,6 +224,7 @@ Bytes FinalRanges::encode() const {
   put_numbered(out, seconds_);
   put(out, fingerprints);
   put(out, write_offs);
+  if (has_lost_parts) put(out, lost_parts);
   return out.take();
 }
 
@@ -245,8 +268,9 @@ Result<FinalRanges> FinalRanges::decode(ByteView bytes) {
   if (version == 0 || version > format.version)
     return fail("{} have version {}, and this release reads up to {}", format.name, version, format.version);
   FinalRanges ranges;
-  version == format.version ? ranges.read_sites_and_lanes(in) : ranges.read_every_lane(in);
+  version >= first_version_with_sites ? ranges.read_sites_and_lanes(in) : ranges.read_every_lane(in);
   if (version >= first_version_with_write_offs) get(in, ranges.write_offs);
+  if (version >= first_version_with_lost_parts) get(in, ranges.lost_parts);
   if (in.failed() || !in.rest().empty()) return fail("{} are damaged", format.name);
   const auto is_in_order = [](const auto& all) {
     return std::ranges::adjacent_find(all, std::greater_equal()) == all.end();

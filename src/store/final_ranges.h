@@ -27,6 +27,20 @@ struct WriteOff {
   Second closed_before = earliest_slot;
 };
 
+/// A write-off's seconds stand for every lane of its shard. But most of the older ones were final already, in all but
+/// the lanes and segments that waited for some probe.
+struct LostParts {
+  struct Part {
+    config::Lane lane;
+    match::SegmentSet segments = 0;
+    RangeSet seconds;
+  };
+
+  /// By a write-off's first height. Before this second, it has lost only what `parts` lists.
+  std::map<int64_t, Second> listed_before;
+  std::vector<Part> parts;
+};
+
 /// The seconds of each fingerprint that probes' samplers had. A second is under one at most.
 using Fingerprints = std::map<uint64_t, RangeSet>;
 
@@ -59,10 +73,16 @@ class FinalRanges {
   /// The seconds in which some lane has more that is final than it had `before`.
   [[nodiscard]] RangeSet gained_since(const FinalRanges& before) const;
 
+  /// The write-offs' seconds that `lost_parts` does not narrow down.
+  [[nodiscard]] RangeSet written_off_in_all_lanes() const;
+  /// With those of the parts that have any of these segments.
+  [[nodiscard]] RangeSet written_off(config::Lane lane, match::SegmentSet segments) const;
+
   [[nodiscard]] Bytes encode() const;
   [[nodiscard]] static Result<FinalRanges> decode(ByteView bytes);
 
   std::vector<WriteOff> write_offs;  ///< Oldest first.
+  LostParts lost_parts;              ///< Empty below level 2.
   /// Sites with different settings get rows even with no traffic, so all that gain a second must have had the same.
   Fingerprints fingerprints;
 

@@ -146,29 +146,43 @@ std::vector<config::SiteId> Atlas::sites_of(config::Lane lane) const {
   return sites;
 }
 
+void Atlas::add_site_floors(const LostTime& lost, const config::Network& network, const config::Site& site) {
+  SiteFloors& floors = floors_[site.id];
+  const auto& given_up_until = lost.given_up_until.value;
+  Second unawaited_until = lost.seconds.end;
+  for (const config::ProbeId probe : site.probes) {
+    const auto position = static_cast<size_t>(network.probe(probe)->position);
+    const bool is_settled = lost.floors.contains(probe);
+    const Floor floor = is_settled ? lost.floors.at(probe) : lost.highest_floor();
+    const SlotRange seconds{lost.seconds.begin, floor.second()};
+    const Second until = given_up_until.contains(probe) ? given_up_until.at(probe) : seconds.end;
+    floors.given_up.at(position).add({seconds.end, until});
+    unawaited_until = std::min(unawaited_until, until);
+    // A floor beyond the lost time stands for a site whose slices the other sites' batches have lost.
+    if (is_settled && !floor.is_mark && seconds.end <= lost.seconds.end) {
+      floors.unmarked.at(position).add(seconds);
+      continue;
+    }
+    floors.alone.all.add(seconds);
+    floors.alone.unkept.add({lost.kept_until, seconds.end});
+    if (floor.is_mark) floors.alone.sent.add(seconds);
+    is_settled ? floors.alone.settled.add(seconds) : void(floorless_.insert(probe));
+  }
+  floors.unawaited.add({lost.seconds.begin, unawaited_until});
+}
+
 void Atlas::add_floors(const LostTime& lost) {
   heights_at_last_loss_ = lost.heights;
   unkept_.add({lost.kept_until, lost.seconds.end});
   add_forgotten_floors(lost);
   for (const Era& era : eras_) {
     if (clip(era.seconds, {lost.kept_until, lost.seconds.end}).empty()) continue;
-    for (const config::Probe& probe : era.network->probes) {
-      const bool is_settled = lost.floors.contains(probe.id);
-      const Floor floor = is_settled ? lost.floors.at(probe.id) : lost.highest_floor();
-      const SlotRange seconds{lost.seconds.begin, floor.second()};
-      BelowFloors& below = below_floors_[probe.site];
-      below.all.add(seconds);
-      below.unkept.add({lost.kept_until, seconds.end});
-      if (floor.is_mark) below.sent.add(seconds);
-      if (const auto& until = lost.given_up_until.value; until.contains(probe.id))
-        below.given_up.add({seconds.end, until.at(probe.id)});
-      is_settled ? below.settled.add(seconds) : void(floorless_.insert(probe.id));
-    }
+    for (const config::Site& site : era.network->sites) add_site_floors(lost, *era.network, site);
   }
   // A later file is dated back to the end of what was kept, so the sites that it lacks may have lived on unseen.
   for (const config::Site& site : era_at(lost.kept_until - 1).network->sites) {
     if (era_at(lost.kept_until).network->site(site.id) == nullptr)
-      below_floors_[site.id].unlisted.add({lost.kept_until, lost.seconds.end});
+      floors_[site.id].alone.unlisted.add({lost.kept_until, lost.seconds.end});
   }
   if (!lost.lacks_file) return;
   const Era& then = era_at(lost.seconds.end - 1);
@@ -177,7 +191,7 @@ void Atlas::add_floors(const LostTime& lost) {
   if (next == eras_.end()) return;
   for (const config::Site& site : next->network->sites) {
     if (then.network->site(site.id) == nullptr)
-      below_floors_[site.id].unlisted.add({lost.kept_until, next->seconds.begin});
+      floors_[site.id].alone.unlisted.add({lost.kept_until, next->seconds.begin});
   }
 }
 
@@ -188,36 +202,55 @@ void Atlas::add_forgotten_floors(const LostTime& lost) {
   if (lost.lacks_file) lost_anywhere_.add(forgotten);
   const auto name = [&](config::ProbeId probe, Second until) {
     const auto era = std::ranges::find_if(eras_, [&](const Era& one) { return one.network->probe(probe) != nullptr; });
-    RangeSet& named = era != eras_.end() ? below_floors_[era->network->probe(probe)->site].unlisted : lost_anywhere_;
+    RangeSet& named = era != eras_.end() ? floors_[era->network->probe(probe)->site].alone.unlisted : lost_anywhere_;
     named.add({forgotten.begin, std::min(forgotten.end, until)});
   };
-  for (const auto& [probe, floor] : lost.floors) name(probe, floor.second());
-  for (const auto& [probe, until] : lost.given_up_until.value) name(probe, until);
+  std::multimap<Second, config::ProbeId, std::greater<>> beyond_marks;
+  for (const auto& [probe, floor] : lost.floors)
+    floor.is_mark ? name(probe, floor.second()) : void(beyond_marks.emplace(floor.second(), probe));
+  for (const auto& [probe, until] : lost.given_up_until.value) beyond_marks.emplace(until, probe);
+  // It takes two of them, as in final_beyond_marks().
+  if (beyond_marks.size() < 2) return;
+  for (const auto& [until, probe] : beyond_marks) name(probe, std::min(until, std::next(beyond_marks.begin())->first));
 }
 
-const BelowFloors* Atlas::below_floors(config::SiteId site) const {
-  const auto found = below_floors_.find(site);
-  return found != below_floors_.end() ? &found->second : nullptr;
+RangeSet Atlas::maybe_below_floors(config::SiteId site) const {
+  const auto found = floors_.find(site);
+  if (found == floors_.end()) return {};
+  const auto& [alone, unmarked, given_up, unawaited] = found->second;
+  return alone.all | unmarked[0] | unmarked[1] | unawaited;
+}
+
+RangeSet Atlas::maybe_unkept() const {
+  RangeSet seconds;
+  for (const auto& [site, floors] : floors_) seconds |= maybe_below_floors(site);
+  return seconds & unkept_;
+}
+
+/// A row compares two places, so a probe with no mark cannot have made any final while all the others were waited for.
+RangeSet Atlas::final_beyond_marks(const SiteFloors& low, const SiteFloors& high) {
+  RangeSet seconds = low.unawaited & high.unawaited;
+  RangeSet unmarked;  // These two are of the places before the one in hand.
+  RangeSet given_up;
+  for (const SiteFloors* site : {&low, &high}) {
+    for (size_t position = 0; position < site->unmarked.size(); ++position) {
+      seconds |= (site->unmarked.at(position) & (unmarked | given_up)) | (site->given_up.at(position) & unmarked);
+      unmarked |= site->unmarked.at(position);
+      given_up |= site->given_up.at(position);
+    }
+  }
+  return seconds;
 }
 
 BelowFloors Atlas::below_floors(config::Lane lane) const {
-  BelowFloors both;
-  for (const config::SiteId site : {lane.low, lane.high}) {
-    const BelowFloors* found = below_floors(site);
-    if (found == nullptr) continue;
-    const BelowFloors& one = *found;
-    both = {both.all | one.all, both.settled | one.settled, both.sent | one.sent, both.unkept | one.unkept,
-            both.unlisted | one.unlisted};
-  }
-  const BelowFloors* low = below_floors(lane.low);
-  const BelowFloors* high = below_floors(lane.high);
-  if (low == nullptr || high == nullptr) return both;
-  // With neither end waited for, seconds turned final though nothing was sent.
-  const RangeSet unawaited = low->given_up & high->given_up;
-  both.all |= unawaited;
-  both.settled |= unawaited;
-  both.unkept |= unawaited & unkept_;
-  return both;
+  if (floors_.empty()) return {};
+  static const SiteFloors none;
+  const SiteFloors& low = floors_.contains(lane.low) ? floors_.at(lane.low) : none;
+  const SiteFloors& high = floors_.contains(lane.high) ? floors_.at(lane.high) : none;
+  const RangeSet beyond = final_beyond_marks(low, high);
+  return {low.alone.all | high.alone.all | beyond, low.alone.settled | high.alone.settled | beyond,
+          low.alone.sent | high.alone.sent, low.alone.unkept | high.alone.unkept | (beyond & unkept_),
+          low.alone.unlisted | high.alone.unlisted};
 }
 
 const Era& Atlas::era_at(Second second) const {

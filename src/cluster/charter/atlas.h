@@ -66,7 +66,6 @@ struct BelowFloors {
   RangeSet sent;      ///< Below a sent mark.
   RangeSet unkept;    ///< The part of `all` that lies beyond the blocks that survived.
   RangeSet unlisted;  ///< Those in which only a lost or forgotten network file may have had the site.
-  RangeSet given_up;  ///< A site's that may have been closed without one of its probes. They can lie above `all`.
 };
 
 /// Immutable.
@@ -103,8 +102,10 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] std::string site_name(config::SiteId id) const;
 
   [[nodiscard]] BelowFloors below_floors(config::Lane lane) const;
-  /// Null if it has none.
-  [[nodiscard]] const BelowFloors* below_floors(config::SiteId site) const;
+  /// Holds what the site adds to any of its lanes' seconds below floors.
+  [[nodiscard]] RangeSet maybe_below_floors(config::SiteId site) const;
+  /// The same for all sites, beyond the blocks that survived.
+  [[nodiscard]] RangeSet maybe_unkept() const;
   /// Lost time that any lane may have had a part in, since the versions that would tell are forgotten.
   [[nodiscard]] const RangeSet& lost_anywhere() const { return lost_anywhere_; }
   /// The probes that have a part in some lost time, and no floor in it.
@@ -119,6 +120,17 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] RangeSet reach(const RangeSet& seconds, Reach how) const;
 
  private:
+  /// What a site's probes may have let turn final in lost time.
+  struct SiteFloors {
+    BelowFloors alone;  ///< By the probes that have a sent mark, or may yet show one.
+    /// By position: when a probe that has lost its folder may have sent reports, or one was not waited for.
+    std::array<RangeSet, 2> unmarked;
+    std::array<RangeSet, 2> given_up;
+    RangeSet unawaited;  ///< No probe held these up.
+  };
+
+  [[nodiscard]] static RangeSet final_beyond_marks(const SiteFloors& low, const SiteFloors& high);
+  void add_site_floors(const LostTime& lost, const config::Network& network, const config::Site& site);
   void add_lanes();
   void place_sites(Shard shard, const std::map<config::SiteId, RangeSet>& lives);
   void add_floors(const LostTime& lost);
@@ -132,7 +144,7 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   std::array<std::vector<LaneEnds>, shard_count> ends_;
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
   std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
-  std::map<config::SiteId, BelowFloors> below_floors_;
+  std::map<config::SiteId, SiteFloors> floors_;
   RangeSet lost_anywhere_;
   RangeSet unkept_;  // All the lost time beyond the blocks that survived.
   std::set<config::ProbeId> floorless_;

@@ -222,7 +222,11 @@ void Coverage::allow_for_loss(Usable& usable, config::ProbeId probe, const LostT
   const Ledger::Page* page = ledger_.page(probe);
   const bool is_known = page != nullptr && !page->runs.empty();
   // The ledger may have gone with the results, and seconds before a probe's term pass for no traffic.
-  const Slot floor = (has_floor ? lost.floors.at(probe) : lost.highest_floor()).slot;
+  Slot floor = (has_floor ? lost.floors.at(probe) : lost.highest_floor()).slot;
+  // With no mark, its lanes may be judged from the other probes' floors on.
+  if (has_floor && !lost.floors.at(probe).is_mark) {
+    for (const auto& [other, its] : lost.floors) floor = std::min(floor, its.slot);
+  }
   usable.term =
       is_known ? SlotRange{std::min(usable.term.begin, floor), usable.term.end} : SlotRange{floor, latest_slot};
   if (!has_floor || !is_known) return;

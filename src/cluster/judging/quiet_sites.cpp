@@ -77,7 +77,7 @@ void QuietSites::review_site(SitePlace place, bool sweeping) {
   for (const RangeSet& absent : outline.absent) {
     if (!absent.empty()) site.odd |= absent & known_hours_;
   }
-  if (const BelowFloors* below = atlas_.below_floors(layout_[place].id)) site.odd |= below->all | below->given_up;
+  site.odd |= atlas_.maybe_below_floors(layout_[place].id);
   site.odd &= unfinished;
   const RangeSet reported = outline.reported & unfinished & near_hours_;
   site.calm = reported & outline.near;

@@ -1,5 +1,6 @@
 #include "cluster/query/lost_time.h"
 
+#include "cluster/query/omissions.h"
 #include "store/archive/history.h"
 
 namespace sojourn::cluster {
@@ -32,10 +33,44 @@ RangeSet seconds_below_floors(const Atlas& atlas, const store::Archive& archive,
   return seconds;
 }
 
+match::SegmentSet segments_asked_for(const results::Query& query) {
+  match::SegmentSet asked = 0;
+  for (int index = 0; index < match::segment_count; ++index) {
+    const auto segment = static_cast<match::Segment>(index);
+    if ((segments_of(query) & results::only(segment)) != 0)
+      asked |= match::segment_bit(0, segment) | match::segment_bit(1, segment);
+  }
+  return asked;
+}
+
+/// Adds those of a shard's `lost` seconds that the query lacks.
+void add_narrowed(results::Omissions& omissions, Shard shard, const RangeSet& lost, const store::FinalRanges& final,
+                  const results::Query& query, const Atlas& atlas) {
+  const RangeSet in_all_lanes = lost & final.written_off_in_all_lanes();
+  if (!in_all_lanes.empty()) omissions.push_back(store::lost_results(shard, in_all_lanes));
+  const auto is_asked_for = results::lane_filter(query);
+  RangeSet seconds;
+  std::vector<config::Lane> lanes;
+  for (const store::LostParts::Part& part : final.lost_parts.parts) {
+    const RangeSet own = (lost & part.seconds) - in_all_lanes;
+    if (own.empty() || !is_asked_for(part.lane) || (part.segments & segments_asked_for(query)) == 0) continue;
+    seconds |= own;
+    lanes.push_back(part.lane);
+  }
+  if (lanes.empty()) return;
+  omissions.emplace_back(store::lost_results(shard, seconds)).lanes =
+      omit_lanes(results::Omission::Kind::lost, atlas, std::move(lanes), query).lanes;
+}
+
 }  // namespace
 
 void name_lost_time(results::Answer& answer, const results::Query& query, std::span<const Shard> shards,
                     const Atlas& atlas, const store::Archive& archive) {
+  for (results::Omission& one : std::exchange(answer.unavailable, {})) {
+    const auto tip = one.kind == results::Omission::Kind::lost ? archive.tip(one.shard.value()) : nullptr;
+    tip ? add_narrowed(answer.unavailable, *one.shard, one.seconds.value(), tip->final_ranges, query, atlas)
+        : answer.unavailable.push_back(std::move(one));
+  }
   for (const Shard shard : shards) {
     if (const RangeSet seconds = seconds_below_floors(atlas, archive, shard, query); !seconds.empty())
       answer.unavailable.push_back(store::lost_results(shard, seconds));

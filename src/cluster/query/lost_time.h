@@ -6,7 +6,8 @@
 
 namespace sojourn::cluster {
 
-/// Those that `query` reads in its lanes of `shards`, unless a shard's chain names them itself.
+/// Those that `query` reads in its lanes of `shards`, unless a shard's chain names them itself. What the chains
+/// have named in `answer` is narrowed down to the lanes and segments that lost it.
 void name_lost_time(results::Answer& answer, const results::Query& query, std::span<const Shard> shards,
                     const Atlas& atlas, const store::Archive& archive);
 

@@ -124,6 +124,107 @@ TEST(Aftermath, ALaneThatWasSilentForTheLongestWaitCountsAsLostUpToThere) {
   EXPECT_LT(lost.hull().end, end - 6 * hour + 600);
 }
 
+TEST(Aftermath, WhatWasSpooledWhileNoCollectorCouldSaveIsMeasured) {
+  for (const bool one_survives : {true, false}) {
+    Restoring rig;
+    const auto backup = rig.backup();
+    rig.world.run_for(5s);
+    for (const auto& [name, server] : rig.servers) {
+      if (name == "c3" && one_survives) continue;
+      rig.crash(name, true);
+      rig.fit_new_disk(name);
+    }
+    if (!one_survives) rig.start_all();
+    const SlotRange spooled{rig.now() + 20, rig.now() + 30};
+    rig.world.run_for(35s);
+    if (one_survives) rig.crash("c3", true);
+    if (one_survives) rig.start_all();
+    restore_all(rig, *backup);
+    or_throw(rig.order(order::Recover{}));
+    EXPECT_EQ(rig.await_final("c1", spooled.begin, spooled.end, 20s), "") << one_survives;
+  }
+}
+
+/// These probes lose their folders with the cluster, and are retired or come back with new ones.
+class FoldersLostToo : public testing::TestWithParam<bool> {
+ protected:
+  FoldersLostToo() {
+    for (auto& [name, probe] : rig.probes) probe.started = fakes::World::start;
+    rig.world.run_for(5s);
+  }
+
+  void restore_without(const std::vector<std::string>& names) {
+    const bool are_dead = GetParam();
+    restore_all(rig, *backup);
+    cut_off_sites_from(rig, 3);
+    for (const std::string& name : names) {
+      rig.probes[name].cut = are_dead;
+      rig.probes[name].started = rig.world.now();
+      rig.go_live(name);
+    }
+    or_throw(rig.order(order::Recover{}));
+    for (const std::string& name : names) {
+      if (are_dead) or_throw(rig.order(order::Retire{name}));
+    }
+    rig.world.run_for(20s);
+    EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), rig.now() - 6);
+  }
+
+  Restoring rig;
+  std::unique_ptr<fakes::FakeDisk> backup = rig.backup();
+};
+INSTANTIATE_TEST_SUITE_P(DeadOrNot, FoldersLostToo, testing::Bool());
+
+TEST_P(FoldersLostToo, OneEdgeCostsOnlyItsOwnSegmentsWhichAreUnknown) {
+  cut_off_sites_from(rig, 0);
+  const SlotRange spooled{rig.now() + 20, rig.now() + 30};
+  rig.world.run_for(35s);
+  restore_without({"s1-e"});
+  results::Query query = path_query("s1", "s0", spooled);
+  const results::Answer wan = rig.ask("c1", query);
+  EXPECT_EQ(std::ranges::count_if(wan.rows, [](const results::Row& row) { return row.delivered > 6; }), 10);
+  EXPECT_THAT(wan.unavailable, IsEmpty());
+  query.segment = match::Segment::egress;
+  const auto is_unknown = [](const results::Row& row) { return !row.unknown_because.empty(); };
+  EXPECT_EQ(std::ranges::count_if(rig.ask("c1", query).rows, is_unknown), 10);
+}
+
+TEST_P(FoldersLostToo, WhatTwoEdgesMadeFinalByThemselvesIsNotJudgedAgain) {
+  for (auto& [name, probe] : rig.probes) probe.cut = !probe.edge;
+  results::Query query = path_query("s1", "s0", {rig.now() + 2, rig.now() + 22});
+  query.segment = match::Segment::end_to_end;
+  rig.world.run_for(35s);
+  ASSERT_THAT(rig.ask("c1", query).rows, testing::Not(IsEmpty()));
+  restore_without({"s0-e", "s1-e"});
+  EXPECT_THAT(rig.ask("c1", query).rows, IsEmpty());
+  EXPECT_THAT(rig.ask("c1", query).unavailable, names_a_loss);
+}
+
+TEST(Aftermath, AProbeThatWasLateAtTheBackupCostsOnlyTheSumsThatWaitedForIt) {
+  Restoring rig;
+  rig.probes["s1-e"].cut = true;
+  rig.world.run_for(30s);
+  const SlotRange period{rig_start + 20, rig_start + 30};
+  results::Query query = path_query("s1", "s0", period, 10);
+  const std::vector<results::Row> rows = rig.ask("c1", query).rows;
+  ASSERT_EQ(rows.size(), 1U);
+  const auto backup = rig.backup();
+  rig.probes["s1-e"].cut = false;
+  rig.world.run_for(10s);
+  restore_all(rig, *backup);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(10s);
+  EXPECT_TRUE(rig.ask("c1", query).rows == rows);
+  EXPECT_THAT(rig.ask("c1", query).unavailable, IsEmpty());
+
+  const results::Answer egress =
+      rig.ask("c1", {.start = rig_start, .end = period.end, .step = 30, .segment = match::Segment::egress});
+  EXPECT_THAT(egress.rows, testing::Each(testing::Field(&results::Row::src_site, testing::Ne("s1"))));
+  std::set<results::Omission::Lane> named;
+  for (const results::Omission& one : egress.unavailable) named.insert(one.lanes.value().begin(), one.lanes->end());
+  EXPECT_EQ(named, (std::set<results::Omission::Lane>{{"s0", "s1"}, {"s1", "s2"}}));
+}
+
 TEST(Aftermath, TheHoleStaysNamedOnceItsVersionIsForgotten) {
   for (const bool probes_return_first : {true, false}) {
     Restoring rig;

@@ -366,7 +366,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   std::set<config::SiteId> sites;
   for (const auto& [lane, life] : atlas.lanes(shard))
     std::ranges::copy(atlas.sites_of(lane), std::inserter(sites, sites.end()));
-  Aftermath found;
+  Aftermath found{.level = the_.agreement.level()};
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
     const auto owed = attempt.owed.find(probe.id);
@@ -552,11 +552,7 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
 /// and the charter, unless this process has just written it off.
 void Recovery::conclude(const Attempt& attempt) {
   if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
-  const Atlas& atlas = *the_.agreement.atlas();
-  RangeSet gone = seconds_written_off(attempt.stocks);
-  for (const auto& [site, probes] : atlas.sites()) {
-    if (const BelowFloors* below = atlas.below_floors(site)) gone |= below->unkept;
-  }
+  const RangeSet gone = seconds_written_off(attempt.stocks) | the_.agreement.atlas()->maybe_unkept();
   if (!std::exchange(has_written_off_, false) && !gone.empty()) {
     deeds_.push_back(fmt::format("Any results {} were written off, and are gone unless they have turned up since.",
                                  store::describe_period(gone)));

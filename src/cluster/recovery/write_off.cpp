@@ -11,6 +11,8 @@ namespace {
 using results::BlockHeader;
 using store::FinalRanges;
 
+constexpr Level first_level_with_lost_parts = 2;
+
 int64_t height_of(const BlockHeader& header) { return static_cast<int64_t>(header.height); }
 
 /// The newest block that is held and is known to have been committed. Null if there is none.
@@ -119,6 +121,38 @@ store::WriteOff write_off_skipped(store::Hole hole, std::span<const LaneLife> la
   return {std::move(hole), sent_until};
 }
 
+/// Lists what the hole takes from each lane before `before`, unless that is too much for every later block to carry.
+bool list_lost_parts(const store::Hole& hole, Second before, std::span<const LaneLife> lanes, const FinalRanges& kept,
+                     store::LostParts& all) {
+  constexpr size_t most_parts = 128;
+  const RangeSet seconds = hole.seconds & SlotRange{earliest_slot, before};
+  using Part = store::LostParts::Part;
+  std::vector<Part> parts;
+  for (const auto& [lane, life] : lanes) {
+    const RangeSet open = (seconds & life) - kept.seconds(lane);
+    const auto first = std::ssize(parts);
+    for (unsigned bit = 1; !open.empty() && bit <= match::all_segments; bit <<= 1) {
+      const RangeSet own = open - kept.seconds(lane, bit);
+      if (own.empty()) continue;
+      const auto same = std::ranges::find(parts.begin() + first, parts.end(), own, &Part::seconds);
+      (same != parts.end() ? *same : parts.emplace_back(Part{lane, 0, own})).segments |= bit;
+    }
+    if (parts.size() > most_parts) return false;
+  }
+  if (!parts.empty()) all.listed_before[hole.heights.begin] = before;
+  std::ranges::move(parts, std::back_inserter(all.parts));
+  return true;
+}
+
+/// In a large network the newest seconds that were kept are open in too many lanes to list.
+void narrow_down(const store::Hole& hole, std::span<const LaneLife> lanes, const FinalRanges& kept,
+                 store::LostParts& all) {
+  const RangeSet span = kept.gained_since({});
+  for (const RangeSet& listed : {span, older_part_of(span)}) {
+    if (listed.empty() || list_lost_parts(hole, listed.hull().end, lanes, kept, all)) return;
+  }
+}
+
 FinalRanges final_in(const BlockHeader* header) {
   return header != nullptr ? FinalRanges::decode(header->final_ranges.view()).value_or(FinalRanges()) : FinalRanges();
 }
@@ -183,6 +217,8 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
             ? write_off_skipped(hole, atlas.lanes(shard), atlas, *aftermath.lost_time, *final)
             : write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final));
     named = final->write_offs.back().hole.seconds;
+    if (aftermath.level >= first_level_with_lost_parts)
+      narrow_down(final->write_offs.back().hole, atlas.lanes(shard), final_in(kept), final->lost_parts);
   } else if (searched) {
     write_off_holes(*final, height, stocks, named);
   }

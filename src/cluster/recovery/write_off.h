@@ -21,6 +21,7 @@ struct Aftermath {
   std::vector<Unfinished> unfinished;  ///< In the span.
   /// The charter's newest. If heights were skipped, it stands in for all of the above.
   const LostTime* lost_time = nullptr;
+  Level level = first_level;
 };
 
 /// Whether a head with this hash is no block, but the height to which `recover` has skipped.
