@@ -41,7 +41,14 @@ io::Holders holders_in(const Options& options) {
     if (file.extension() == ".pem" && !exists(io::credentials_of(options.secrets, probe).key)) holders[probe];
   }
   // A renewal that left these out would end the warnings of expiry, and etcd would still stop on the old date.
-  holders.merge(or_throw(io::servers_in(options.secrets)));
+  io::Holders earlier = or_throw(io::servers_in(options.secrets));
+  holders.merge(earlier);
+  // The file has one address for each collector, and readers may reach it by others.
+  for (const Member& member : members_in(options.collectors)) earlier.erase({Role::collector, member.name});
+  for (const auto& [server, hosts] : earlier) {
+    if (server.role != Role::collector) continue;
+    for (const std::string& host : hosts) add_server(server.role, {server.name, {host}});
+  }
   return holders;
 }
 

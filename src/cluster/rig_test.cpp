@@ -205,7 +205,7 @@ void Rig::send(const std::string& name, Probe& probe) {
         probe.target = std::max(probe.target, target + 1);
       };
       status.pin = probe.pin;
-      status.retirements = {probe.retirements};
+      status.recollection = {probe.recollection};
       if (probe.milestone) status.milestone = *probe.milestone;
       collector->hear(id, run, status);
       const batch::ReignId reign = collector->welcome(id, status);
@@ -214,8 +214,8 @@ void Rig::send(const std::string& name, Probe& probe) {
       if (const auto given = collector->milestone();
           given && probe.milestone && (moves || given->blocks >= probe.milestone->blocks))
         probe.milestone = given;
-      if (const auto directory = collector->directory(); directory->level >= status.retirements.since)
-        probe.retirements = directory->retirements();
+      if (const auto directory = collector->directory(); directory->level >= status.recollection.since)
+        probe.recollection = directory->recollection();
       probe.pin.sent_until = std::max(probe.pin.sent_until, batch::due_slot(batch::slots_of(report)) + 1);
       collector->save(report, note);
     });

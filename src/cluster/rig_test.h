@@ -40,7 +40,7 @@ class Rig {
     Levels levels = levels_of_this_release();
     batch::Pin pin;
     std::optional<batch::Milestone> milestone;  ///< If it has one, it keeps the furthest, as a real probe does.
-    batch::Retirements retirements;
+    batch::Recollection recollection;
     Nanos axis_error = 25us;
     Slot lag = 0;  ///< It holds each report back for this many slots.
     std::map<std::pair<Slot, uint64_t>, std::pair<batch::Report, Nanos>> unacknowledged;  ///< With when to send it.

@@ -27,6 +27,26 @@ constexpr double most_etcd_bytes = 55e3;
 constexpr double seconds_of_input_kept = 30;
 constexpr double catch_up = 2;
 
+/// The most that zones put on one collector, as a share of all shards. With up to three, each zone has a whole copy,
+/// and with more, its share of three. A collector that fails leaves its shards to the rest of its zone.
+double share_by_zones(const config::Network& network, size_t collectors) {
+  std::map<std::string_view, size_t> sizes;
+  for (const config::Collector& one : network.collectors) {
+    if (!one.zone.empty()) ++sizes[one.zone];
+  }
+  double share = 0;
+  for (const auto& [zone, listed] : sizes) {
+    // Another number of collectors than the file's is dealt out evenly.
+    const size_t size = collectors == network.collectors.size() ? listed : collectors / sizes.size();
+    const double of_zone =
+        sizes.size() <= replicas_per_shard
+            ? 1
+            : std::min(1.0, static_cast<double>(replicas_per_shard * size) / static_cast<double>(collectors));
+    share = std::max(share, of_zone / static_cast<double>(std::max<size_t>(size, 2) - 1));
+  }
+  return share;
+}
+
 }  // namespace
 
 Sizing size_collectors(const config::Network& network, double records_per_second, size_t collectors) {
@@ -35,13 +55,14 @@ Sizing size_collectors(const config::Network& network, double records_per_second
   const double directions = std::min(sites * (sites - 1), records_per_second);
   const auto working = static_cast<double>(collectors > 2 ? collectors - 1 : collectors);
   const double copies = std::min<double>(working, replicas_per_shard);
-  const double held = records_per_second * copies / working;
+  const double share = std::max(copies / working, share_by_zones(network, collectors));
+  const double held = records_per_second * share;
   const double cores =
       idle_cores + batches * seconds_a_batch + directions * seconds_a_direction + records_per_second * seconds_a_record;
   // A batch may arrive at a collector that holds none of its shards. A block is made by one that holds it.
   const double sent = input_bytes * copies * (1 - 1 / working) + result_bytes * (copies - 1);
   const auto kept = [&](double bytes_a_second, Nanos age) {
-    return bytes_a_second * static_cast<double>(age / 1s) * copies / working / usable_share;
+    return bytes_a_second * static_cast<double>(age / 1s) * share / usable_share;
   };
   std::map<std::string_view, double> watched_directions;
   for (const config::Watch& watch : network.watches)

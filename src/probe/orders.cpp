@@ -83,7 +83,7 @@ void Orders::adopt(const batch::Directory& directory, batch::ReignId reign) {
   newest_received_ = versions_of(directory);
   listed_ = directory.collectors;
   zones_ = directory.zones;
-  retirements_ = directory.retirements();
+  recollection_ = directory.recollection();
   coming_.clear();
   for (const config::Revision& revision : directory.revisions) {
     const bool in_force = &revision == directory.revisions.data();

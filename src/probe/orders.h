@@ -46,7 +46,7 @@ class Orders {
   [[nodiscard]] std::vector<Member> collectors(bool stranded = true) const;
   /// The directory's, by collector.
   [[nodiscard]] const std::map<std::string, std::string>& zones() const { return zones_; }
-  [[nodiscard]] const batch::Retirements& retirements() const { return retirements_; }
+  [[nodiscard]] const batch::Recollection& recollection() const { return recollection_; }
   /// True of any, until there is a directory.
   [[nodiscard]] bool lists(const std::string& collector) const;
   /// The collectors' addresses as all probes know them.
@@ -64,7 +64,7 @@ class Orders {
   std::vector<Member> filed_;
   std::vector<Member> listed_;
   std::map<std::string, std::string> zones_;
-  batch::Retirements retirements_;
+  batch::Recollection recollection_;
   Order current_;
   std::deque<Order> coming_;
   std::pair<uint64_t, uint64_t> newest_received_;  // The versions of its newest network file, and of its charter.

@@ -434,7 +434,7 @@ class Probe::State {
     if (std::exchange(digested_, orders_.current().network) != orders_.current().network)
       digests_ = {batch::addresses_digest(network()), batch::roster_digest(network(), self().site)};
     std::tie(told.addresses, told.roster) = digests_;
-    told.retirements = {orders_.retirements()};
+    told.recollection = {orders_.recollection()};
     if (settings_.capture != CaptureKind::file) count_pauses_as_backlog(told);
     told.owes_earlier_gap = outbox_.usage().saved_until == earliest_slot ||
                             outbox_.owed().overlaps({earliest_slot, told.oldest_unacknowledged.value_or(latest_slot)});

@@ -196,6 +196,12 @@ RangeSet FinalRanges::written_off_in_all_lanes() const {
   return seconds;
 }
 
+RangeSet FinalRanges::written_off_in_parts() const {
+  RangeSet seconds;
+  for (const WriteOff& write_off : write_offs) seconds |= write_off.hole.seconds;
+  return seconds - written_off_in_all_lanes();
+}
+
 RangeSet FinalRanges::written_off(config::Lane lane, match::SegmentSet segments) const {
   RangeSet seconds = written_off_in_all_lanes();
   for (const LostParts::Part& part : lost_parts.parts) {

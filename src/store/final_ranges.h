@@ -75,7 +75,9 @@ class FinalRanges {
 
   /// The write-offs' seconds that `lost_parts` does not narrow down.
   [[nodiscard]] RangeSet written_off_in_all_lanes() const;
-  /// With those of the parts that have any of these segments.
+  /// The others.
+  [[nodiscard]] RangeSet written_off_in_parts() const;
+  /// Those of all lanes, and of this lane's parts that have any of these segments.
   [[nodiscard]] RangeSet written_off(config::Lane lane, match::SegmentSet segments) const;
 
   [[nodiscard]] Bytes encode() const;

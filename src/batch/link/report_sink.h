@@ -40,6 +40,13 @@ struct Retirements {
   bool operator==(const Retirements&) const = default;
 };
 
+/// What a probe's last directory said, which a cluster that has lost its newest charter cannot know.
+struct Recollection {
+  Retirements retirements;
+  uint64_t file_version = 0;  ///< The newest network file, and its first second.
+  Second file_since = 0;
+};
+
 /// What a probe says of itself about once a second. It tells whom to wait for, and never reaches a verdict.
 struct ProbeStatus {
   uint64_t network_version = 0;
@@ -68,9 +75,8 @@ struct ProbeStatus {
   uint32_t addresses = 0;  ///< These two are the digests of its network file (batch/roster.h).
   uint32_t roster = 0;
   Levels levels = levels_of_this_release();
-  std::string release;  ///< The collector fills it in from the hello, to spare the link.
-  /// As in its last directory. To spare the link, only while it has nowhere to report.
-  Since<2, Retirements> retirements;
+  std::string release;                  ///< The collector fills it in from the hello, to spare the link.
+  Since<2, Recollection> recollection;  ///< To spare the link, only while it has nowhere to report.
 };
 
 /// What the cluster tells its probes.
@@ -82,7 +88,10 @@ struct Directory {
   Level level = first_level;                 ///< The one in force.
   Since<2, std::vector<config::ProbeId>> retired;
 
-  [[nodiscard]] Retirements retirements() const { return {charter_version, retired.value}; }
+  [[nodiscard]] Recollection recollection() const {
+    if (revisions.empty()) return {};
+    return {{charter_version, retired.value}, revisions.back().version, revisions.back().in_force_from};
+  }
 };
 
 /// Implemented by the collector. The probe named in a call is the one that the connection's certificate proved.

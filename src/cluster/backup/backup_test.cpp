@@ -922,6 +922,55 @@ TEST(Restore, ItsOwnCapWaitsForAnApplyIfTheCollectorsFileHasNone) {
   EXPECT_THAT(rig.final_rows(results::RowKind::path, end), IsEmpty());
 }
 
+TEST(Retention, AClockThatIsPutRightAgesNothing) {
+  Saved rig(1);
+  ASSERT_TRUE(rig.order(order::Apply{"brief.toml", network_text(3) + "[retention]\nflow_seconds_days = 0.04\n"}));
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  rig.world.run_for(290s);
+  for (const Nanos offset : {-24h, 0h}) {
+    rig.servers["c1"].host->set_clock_offset(offset);
+    rig.world.run_for(10s);
+  }
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
+TEST(Restore, MinutesOutliveTheWriteOffOfTheirSecondsAndAreCopiedToANewDisk) {
+  Saved rig(2);
+  rig.world.run_for(290s);
+  const auto minutes = rig.final_rows(results::RowKind::path, rig_start + 240, 60);
+  ASSERT_TRUE(rig.save());
+  or_throw(rig.folder.remove(rig.first_file("/seconds_1_")));
+  rig.lose_all(2, true);
+  for (int order = 0; order < 2; ++order) {
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.world.run_for(15s);
+  }
+  EXPECT_THAT(rig.paths("c1", rig_start + 5, rig_start + 6).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, rig_start + 240, 60) == minutes);
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+    rig.start(name);
+    rig.world.run_for(30s);
+  }
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, rig_start + 240, 60) == minutes) << "on new disks";
+}
+
+TEST(Restore, ASummaryGivesWhatIsLeftBesideMinutesThatNobodyHas) {
+  Saved rig(2);
+  rig.world.run_for(290s);
+  rig.expire_seconds();
+  ASSERT_TRUE(rig.save());
+  rig.flip_a_bit(rig.first_file("/minutes_1_"));
+  rig.lose_all(2, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(15s);
+  const results::Answer summary = rig.ask("c1", {.start = rig_start, .end = rig_start + 240, .step = 0});
+  EXPECT_EQ(std::ranges::count(summary.rows, results::Segment::wan, &results::Row::segment), 6);
+  EXPECT_THAT(summary.unavailable, testing::ElementsAre(HasSubstr("has lost the results")));
+}
+
 TEST(Retention, AClockThatIsBehindBringsNoOldCapBack) {
   Saved rig(1);
   const Second end = rig.now() - 4;

@@ -179,6 +179,8 @@ void Atlas::add_floors(const LostTime& lost) {
     if (clip(era.seconds, {lost.kept_until, lost.seconds.end}).empty()) continue;
     for (const config::Site& site : era.network->sites) add_site_floors(lost, *era.network, site);
   }
+  if (const Era& era = era_at(lost.kept_until); era.seconds.begin == lost.kept_until)
+    dated_back_until_[era.version] = lost.seconds.end;
   // A later file is dated back to the end of what was kept, so the sites that it lacks may have lived on unseen.
   for (const config::Site& site : era_at(lost.kept_until - 1).network->sites) {
     if (era_at(lost.kept_until).network->site(site.id) == nullptr)

@@ -106,6 +106,10 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] RangeSet maybe_below_floors(config::SiteId site) const;
   /// The same for all sites, beyond the blocks that survived.
   [[nodiscard]] RangeSet maybe_unkept() const;
+  /// Whether that version stands in, at that second, for lost ones whose dates nobody knows.
+  [[nodiscard]] bool is_dated_back(uint64_t version, Second second) const {
+    return dated_back_until_.contains(version) && second < dated_back_until_.at(version);
+  }
   /// Lost time that any lane may have had a part in, since the versions that would tell are forgotten.
   [[nodiscard]] const RangeSet& lost_anywhere() const { return lost_anywhere_; }
   /// The probes that have a part in some lost time, and no floor in it.
@@ -145,6 +149,7 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
   std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
   std::map<config::SiteId, SiteFloors> floors_;
+  std::map<uint64_t, Second> dated_back_until_;
   RangeSet lost_anywhere_;
   RangeSet unkept_;  // All the lost time beyond the blocks that survived.
   std::set<config::ProbeId> floorless_;

@@ -367,7 +367,9 @@ void Chains::backfill() {
   for (const Shard shard : each(agreement_.held())) {
     Chain& chain = chains_[shard];
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
-    if (!archive_.lacking(shard)) chain.asked_in_vain.clear();
+    const bool lacks = archive_.lacking(shard).has_value();
+    if (!lacks) chain.asked_in_vain.clear();
+    archive_.note_search(shard, lacks && nobody_has_more(shard));
     auto wanted = archive_.wanted(shard);
     if (!wanted) {
       chain.poll.reset();

@@ -67,10 +67,10 @@ void Roll::note(config::ProbeId probe, Heard heard) {
     return heard.at >= held.at + (may_be_passed_on ? longest_passing_on : 0ns);
   };
   const auto [held, is_first] = copies.try_emplace(origin);
-  // The first status on each connection lacks them.
-  batch::Retirements& known = held->second.status.retirements.value;
-  batch::Retirements& told = heard.status.retirements.value;
-  told.charter_version > known.charter_version ? known = told : told = known;
+  // The first status on each connection lacks it.
+  batch::Recollection& known = held->second.status.recollection.value;
+  batch::Recollection& told = heard.status.recollection.value;
+  told.retirements.charter_version > known.retirements.charter_version ? known = told : told = known;
   if (is_first || is_newer_than(held->second)) held->second = std::move(heard);
   const Nanos last = last_heard(probe);
   std::erase_if(copies, [last](const auto& copy) { return last - copy.second.at >= copy_silence; });

@@ -31,6 +31,9 @@ std::optional<uint64_t> version_of(const batch::Header& header, const Atlas& atl
   // A probe's own file need not list the site's other probes.
   if (header.network_version == 0)
     return header.addresses == files.at(version)->addresses ? std::optional<uint64_t>(0) : std::nullopt;
+  // The probe may not have missed that version, but followed the one of its time, with other hand-offs or carriers.
+  if (atlas.is_dated_back(version, second_of(header.slot)) && header.roster != files.at(version)->roster(header.site))
+    return std::nullopt;
   const auto fits = [&](uint64_t kept) {
     const auto file = files.find(kept);
     return file != files.end() && file->second->has_digests(header.addresses, header.site, header.roster);

@@ -1,6 +1,8 @@
 // What a restored cluster goes on to say and do: of retirements that it has forgotten, and of its hole, long after.
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "cluster/recovery/floors.h"
 #include "cluster/recovery/restoring_test.h"
 
@@ -223,6 +225,43 @@ TEST(Aftermath, AProbeThatWasLateAtTheBackupCostsOnlyTheSumsThatWaitedForIt) {
   std::set<results::Omission::Lane> named;
   for (const results::Omission& one : egress.unavailable) named.insert(one.lanes.value().begin(), one.lanes->end());
   EXPECT_EQ(named, (std::set<results::Omission::Lane>{{"s0", "s1"}, {"s1", "s2"}}));
+}
+
+TEST_P(FoldersLostToo, NoSumIsServedThatAFloorCutsShort) {
+  cut_off_sites_from(rig, 0);
+  rig.world.run_for(35s);
+  const results::Query query = path_query("s0", "s1", {rig_start + 40, rig_start + 60}, 20);
+  restore_without({"s1-e", "s1-h"});
+  EXPECT_THAT(rig.ask("c1", query).unavailable, names_a_loss);
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.ask("c1", query).rows, IsEmpty());
+}
+
+/// One lost edit keeps its date. Of two, the first one's is gone, so what was spooled under other carriers is unknown.
+TEST(Aftermath, WhatWasSpooledBeforeALostEditIsNotBlamedOnTheNewCarrier) {
+  const std::string red = boost::replace_all_copy(network_text(3), "\"handoff\"\n", "\"handoff\"\ncarrier = \"Red\"\n");
+  for (const uint64_t edits : {1, 2}) {
+    Restoring rig([](Rig& fresh) { fresh.all_follow_file(1, network_text(3)); });
+    const auto backup = rig.backup();
+    cut_off_sites_from(rig, 1);
+    const results::Query query = path_query("s1", "s2", {rig.now() + 10, rig.now() + 20});
+    rig.world.run_for(30s);
+    if (edits == 2) or_throw(rig.order(order::Apply{"draft.toml", red + "# draft\n"}));
+    or_throw(rig.order(order::Apply{"red.toml", red}));
+    rig.world.run_for(3s);
+    for (const char* name : {"s0-e", "s0-h"}) rig.follow_file(name, 1 + edits, red);
+    rig.world.run_for(5s);
+    restore_all(rig, *backup);
+    or_throw(rig.order(order::Recover{.network = red}));
+    cut_off_sites_from(rig, 3);
+    rig.world.run_for(20s);
+    const std::vector<results::Row> rows = rig.ask("c1", query).rows;
+    EXPECT_EQ(rows.size(), 10U);
+    for (const results::Row& row : rows) {
+      EXPECT_TRUE(row.carrier != "Red" || row.lost == 0) << edits;
+      EXPECT_EQ(row.unknown_because.empty(), edits == 1);
+    }
+  }
 }
 
 TEST(Aftermath, TheHoleStaysNamedOnceItsVersionIsForgotten) {

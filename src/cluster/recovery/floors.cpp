@@ -49,7 +49,7 @@ bool hear_of_retirements(LostTime& lost, const Reign& reign, std::span<const Cla
   batch::Retirements& known = lost.retirements.value;
   const uint64_t before = known.charter_version;
   for (const Claimant& one : heard) {
-    const batch::Retirements& told = one.status->retirements.value;
+    const batch::Retirements& told = one.status->recollection.value.retirements;
     const bool is_of_the_lost_cluster = one.status->pin.reign != reign.id && reign.takes(*one.status);
     if (is_of_the_lost_cluster && told.charter_version > known.charter_version) known = told;
   }
@@ -75,7 +75,19 @@ void settle(LostTime& lost, const std::map<config::ProbeId, Floor>& floors) {
   }
 }
 
-void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& network, Nanos now) {
+/// The probes' file keeps its own date if it is the only one that was lost. Otherwise it must stand in for the others.
+Second date_of_lost_file(const Charter& charter, std::span<const Claimant> followers) {
+  const LostTime& lost = charter.lost.back();
+  for (const Claimant& one : followers) {
+    const auto& [retirements, version, since] = one.status->recollection.value;
+    if (lost.known_version != 0 && !lost.lacks_file && version == one.status->network_version &&
+        version == next_file_version(charter.revisions.back().version, retirements.charter_version))
+      return std::clamp(since, lost.kept_until, lost.seconds.end - 1);
+  }
+  return lost.kept_until;
+}
+
+void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& network, Second since, Nanos now) {
   LostTime& lost = charter.lost.back();
   // Whatever has been taken since has lost its slices for sites that were not known.
   const bool has_taken_input = !lost.floors.empty();
@@ -85,7 +97,7 @@ void put_in_force(Charter& charter, const Atlas& atlas, const config::Network& n
   }
   const uint64_t version =
       next_file_version(charter.revisions.back().version, std::max(charter.version, version_after_loss(0, now)));
-  const config::Revision next{version, lost.kept_until, network.text};
+  const config::Revision next{version, since, network.text};
   charter.make_way_for(next);
   charter.revisions.push_back(next);
 }
@@ -138,7 +150,7 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
         "--accept-config to go on with loss unknown in what the probes have spooled",
         atlas.probe(differs->probe)->name);
   }
-  put_in_force(charter, atlas, **network, now);
+  put_in_force(charter, atlas, **network, date_of_lost_file(charter, foremost), now);
   lost.known_version = std::max(lost.known_version, latest);
   return true;
 }

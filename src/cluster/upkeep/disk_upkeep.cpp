@@ -269,7 +269,7 @@ config::Retention DiskUpkeep::retention() const {
 void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
-      [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(), retention = retention(),
+      [this, now = the_.loop.steady_now(), input_bytes = the_.store.stored_bytes(), retention = retention(),
        history = history_of(*the_.agreement.atlas()),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
        budget = the_.roles.scheduler().budget_for_caches()] {

@@ -194,7 +194,7 @@ batch::ProbeStatus Uplink::status() {
   batch::ProbeStatus status = hooks_.status();
   status.milestone = outbox_.milestone();
   status.pin = outbox_.pin();
-  if (active_ != nullptr) status.retirements = {};
+  if (active_ != nullptr) status.recollection = {};
   size_t text_bytes = status.clock_problem.size() + std::span(status.passing).size_bytes();
   for (const std::string& warning : status.warnings) text_bytes += warning.size();
   remarks_ = {};

@@ -34,8 +34,8 @@ constexpr Second patience_for_a_join = 1800;
 constexpr uint64_t checkpoint_bytes = uint64_t{64} << 20;
 constexpr Second checkpoint_seconds = 30;
 
-/// Ages are measured on a clock of the archive's own, which follows the wall clock in small steps only. A wall clock
-/// that jumps by years thus expires nothing. The clock starts high, so that copied files may be older than it.
+/// Ages are measured on a clock of the archive's own, which counts the time that it has been open. A wall clock that
+/// jumps thus expires nothing. The clock starts high, so that copied files may be older than it.
 constexpr Second first_clock_reading = Second{1} << 32;
 constexpr Second longest_clock_step = 3600;
 
@@ -53,7 +53,7 @@ struct Archive::State {
   Result<> fill_from_staged(Shard shard);
   [[nodiscard]] uint64_t stored_bytes() const;
 
-  void advance_clock(Nanos wall_now);
+  void advance_clock(Nanos steady_now);
   void sweep_caches();
   Result<bool> expire(const config::Retention& retention, uint64_t passing_bytes);
   Result<> repair();
@@ -75,7 +75,7 @@ struct Archive::State {
   std::atomic<Second> clock = first_clock_reading;
 
   std::mutex upkeep;  // Held while finished files change. Guards the rest.
-  std::optional<Second> last_wall_second;
+  std::optional<Second> last_steady_second;
   Second last_checkpoint = 0;
   Second last_cache_sweep = 0;
   DefaultCap default_cap;
@@ -143,10 +143,10 @@ uint64_t Archive::State::stored_bytes() const {
   return total;
 }
 
-void Archive::State::advance_clock(Nanos wall_now) {
-  const Second wall_second = std::chrono::floor<std::chrono::seconds>(wall_now).count();
-  clock += std::clamp<Second>(wall_second - last_wall_second.value_or(wall_second), 0, longest_clock_step);
-  last_wall_second = wall_second;
+void Archive::State::advance_clock(Nanos steady_now) {
+  const Second steady_second = std::chrono::floor<std::chrono::seconds>(steady_now).count();
+  clock += std::clamp<Second>(steady_second - last_steady_second.value_or(steady_second), 0, longest_clock_step);
+  last_steady_second = steady_second;
 }
 
 void Archive::State::sweep_caches() {
@@ -425,6 +425,11 @@ std::vector<Hole> Archive::holes(Shard shard) const {
 
 std::map<uint64_t, results::Hash> Archive::missing_parents(Shard shard) const { return state_->missing_parents(shard); }
 
+void Archive::note_search(Shard shard, bool was_in_vain) {
+  if (state_->library.history(shard)->is_all_there_is != was_in_vain)
+    state_->library.publish(shard, [&](History& history) { history.is_all_there_is = was_in_vain; });
+}
+
 bool Archive::suspects_damage(Shard shard) const {
   const std::set<Suspect> suspects = state_->library.reader().suspects();
   return std::ranges::find(suspects, shard, &Suspect::shard) != suspects.end();
@@ -466,11 +471,11 @@ results::Answer Archive::answer(const results::Query& query, std::span<const Sha
       .answer(shards, {verdicts, losses_before});
 }
 
-Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, std::span<const Shard> followed,
+Result<> Archive::maintain(Nanos steady_now, const config::Retention& retention, std::span<const Shard> followed,
                            uint64_t passing_bytes) {
   State& state = *state_;
   const std::lock_guard lock(state.upkeep);
-  state.advance_clock(wall_now);
+  state.advance_clock(steady_now);
   state.sweep_caches();
   // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
   const auto over_cap = state.expire(retention, passing_bytes);

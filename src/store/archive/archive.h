@@ -96,6 +96,8 @@ class Archive {
   /// By height, the newest block of each hole whose child is held. Where it is only staged, find() has it and give()
   /// does not.
   [[nodiscard]] std::map<uint64_t, results::Hash> missing_parents(Shard shard) const;
+  /// While no other collector has what is lacking, answers name lacking roll-ups as lost. Does not block.
+  void note_search(Shard shard, bool was_in_vain);
   /// A read has met damage that maintain() has yet to mend, or to count as lacking. Does not block.
   [[nodiscard]] bool suspects_damage(Shard shard) const;
   /// Has maintain() read all of the shard's files, ahead of its slow scrub. A second call starts again. Does not block.
@@ -122,7 +124,7 @@ class Archive {
   /// for much of that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than
   /// making it, so those of `followed` are left to another replica for a while, and wanted() asks for them.
   /// `passing_bytes` of the disk hold what will go by itself, and count as free.
-  [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
+  [[nodiscard]] Result<> maintain(Nanos steady_now, const config::Retention& retention,
                                   std::span<const Shard> followed = {}, uint64_t passing_bytes = 0);
   /// Has maintain() keep what reports need for its watches and maintenance windows (pools.h), in new roll-ups and then
   /// in old ones. Waits for a maintain() that is under way.

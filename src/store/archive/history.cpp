@@ -116,12 +116,6 @@ std::map<int64_t, RangeSet> History::rests_of_write_offs() const {
   return rests;
 }
 
-RangeSet History::named_seconds() const {
-  RangeSet seconds = lost_seconds();
-  for (const auto& [height, rest] : rests_of_write_offs()) seconds |= rest;
-  return seconds;
-}
-
 RangeSet History::seconds_lost_for_good() const {
   RangeSet seconds;
   for (const auto& [height, rest] : rests_of_write_offs()) seconds |= rest;

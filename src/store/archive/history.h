@@ -49,6 +49,7 @@ struct History {
   std::map<int64_t, PagePtr> pages;  ///< By first height.
   std::shared_ptr<const Shelves> shelves = std::make_shared<const Shelves>();
   std::shared_ptr<const Shortcuts> shortcuts = std::make_shared<const Shortcuts>();
+  bool is_all_there_is = false;  ///< Every other collector has been asked in vain for what is lacking.
 
   [[nodiscard]] int64_t height() const { return tip ? static_cast<int64_t>(tip->header.height) : 0; }
   /// Null if no unsealed page covers that height.
@@ -67,8 +68,6 @@ struct History {
   /// `recover` also closes seconds that no lost block had. These are what stays lost of each write-off whose blocks
   /// have all turned up, by the height of the block that made it. Until the rest has been worked out, it is all of it.
   [[nodiscard]] std::map<int64_t, RangeSet> rests_of_write_offs() const;
-  /// The lost seconds and those rests.
-  [[nodiscard]] RangeSet named_seconds() const;
   /// Those that no block can make final again.
   [[nodiscard]] RangeSet seconds_lost_for_good() const;
   /// Damage took the newest blocks, but not what was made from them.

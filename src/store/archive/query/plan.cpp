@@ -151,7 +151,7 @@ Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histo
   for (size_t index = 0; index < histories.size(); ++index) {
     const History& history = *histories[index];
     const bool relevant = wants_stored && may_hold_path(query, history);
-    doubtful_.push_back(relevant ? note_gaps(reader, history) : RangeSet());
+    gaps_.push_back(relevant ? note_gaps(reader, history) : Gaps());
     if (!relevant || history.outruns_tip()) continue;
     std::vector<Source>& sources = parts_[std::min(index, parts_.size() - 1)];
     const RangeSet covered =
@@ -290,10 +290,10 @@ std::vector<Source> Plan::sources_behind(const History& history, const RangeSet&
   return sources;
 }
 
-RangeSet Plan::note_gaps(Reader& reader, const History& history) {
+Gaps Plan::note_gaps(Reader& reader, const History& history) {
   const Shelves& shelves = *history.shelves;
   RangeSet lacking = history.outruns_tip() ? grid_.window() : Range{};
-  RangeSet doubtful;
+  Gaps gaps;
   for (const Tier tier : all_tiers) {
     const size_t coarser = index_of(tier) + 1;
     const bool has_coarser = coarser < all_tiers.size();
@@ -304,7 +304,7 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
                                                    : "";
       unavailable_.push_back({fmt::format("{} past their retention have expired{}", name_of(tier), remedy),
                               results::Omission::Kind::expired, gone});
-      doubtful |= gone;
+      gaps.doubtful |= gone;
       if (has_coarser) (tier == Tier::seconds ? expired_.seconds : expired_.minutes) |= gone;
     }
     for (const Range& hole : history.lacking(tier)) {
@@ -315,13 +315,19 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
                                      : widened(shelves.expired[index_of(tier) - 1].times, resolution_of(tier));
       if (has_coarser && shelves.held[coarser].contains(hole))
         times &= times_of_roll_ups(shelves, all_tiers[coarser], hole);
-      lacking |= times;
+      (tier != Tier::seconds && history.is_all_there_is ? gaps.gone : lacking) |= times;
     }
   }
   if (!lacking.empty()) unavailable_.emplace_back(lacking_results(history.shard)).seconds = lacking;
-  if (const RangeSet lost = history.named_seconds() & grid_.window(); !lost.empty())
-    unavailable_.push_back(lost_results(history.shard, lost));
-  return doubtful | lacking;
+  gaps.doubtful |= lacking;
+  // What was rolled up before its blocks were lost is whole.
+  for (const Range& hole : history.lost())
+    gaps.lost |= history.lost_seconds(hole) & wanted(history, Tier::seconds, hole);
+  for (const auto& [height, rest] : history.rests_of_write_offs()) gaps.lost |= rest & grid_.window();
+  if (const RangeSet named = gaps.lost | gaps.gone; !named.empty())
+    unavailable_.push_back(lost_results(history.shard, named));
+  gaps.lost &= history.seconds_lost_for_good();
+  return gaps;
 }
 
 const Standing& Plan::standing(uint32_t direction) {
@@ -336,7 +342,7 @@ const Standing& Plan::standing(uint32_t direction) {
   const auto index = static_cast<size_t>(owner - histories_.begin());
   standing.part = std::min(index, parts_.size() - 1);
   if (owner == histories_.end()) return standing;
-  standing.doubtful = doubtful_[index];
+  standing.doubtful = gaps_[index].doubtful;
   standing.lost = (*owner)->lost_seconds();
   // The tip does not say what is final in blocks that were written off and have turned up.
   RangeSet turned_up;
@@ -355,7 +361,7 @@ const Standing& Plan::standing(uint32_t direction) {
   }
   // A period's summary still gives what is left of it, or one hole would void a month's report for good.
   if (query_.step != 0)
-    standing.doubtful |= (*owner)->seconds_lost_for_good() & (*owner)->tip->final_ranges.written_off(lane, asked);
+    standing.doubtful |= gaps_[index].gone | (gaps_[index].lost & (*owner)->tip->final_ranges.written_off(lane, asked));
   return standing;
 }
 

@@ -72,6 +72,13 @@ struct Standing {
   size_t part = 0;    ///< The index of its shard's sources.
 };
 
+/// The times in which one shard's rows may be missing.
+struct Gaps {
+  RangeSet doubtful;  ///< No sum is given over these.
+  RangeSet gone;      ///< No collector has their roll-ups.
+  RangeSet lost;      ///< Their blocks were written off, in some lanes at least.
+};
+
 class Plan {
  public:
   /// All must outlive the plan. Answering shard by shard takes less memory, and mostly more time.
@@ -125,7 +132,7 @@ class Plan {
   void find_cut_hours();
   /// Those of a tier's times that the next finer one still holds.
   [[nodiscard]] RangeSet still_in_parts(Tier tier, RangeSet times) const;
-  RangeSet note_gaps(Reader& reader, const History& history);
+  Gaps note_gaps(Reader& reader, const History& history);
   void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,
                    ProvisionalSheets& provisional_sheets);
   /// The times at which the sheets of these heights are wanted from this tier, and not from a coarser one.
@@ -142,7 +149,7 @@ class Plan {
   ByTier<RangeSet> served_;
   ByTier<RangeSet> of_mixed_rates_;
   std::span<const HistoryPtr> histories_;
-  std::vector<RangeSet> doubtful_;  ///< Beside the histories.
+  std::vector<Gaps> gaps_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;
   results::Omissions unavailable_;
   results::Expiry expired_;

@@ -203,7 +203,15 @@ std::optional<Bytes> Backfiller::request(Shard shard, bool with_wish) const {
   }
   if (const RangeSet lost = history->lost(); with_wish && !lost.empty()) {
     want.heights[Tier::seconds] |= lost;
-    for (const WriteOff& write_off : history->write_offs()) want.written_off.push_back(write_off.hole);
+    for (const auto& [hole, closed_before] : history->write_offs()) {
+      want.written_off.push_back(hole);
+      // Blocks that were lost from the middle of a chain may have been rolled up before.
+      RangeSet sought = closed_before == latest_slot ? lost & hole.heights : RangeSet();
+      for (const Tier tier : {Tier::minutes, Tier::hours}) {
+        sought -= history->shelves->accounted(tier);
+        if (!sought.empty()) want.heights[tier] |= sought;
+      }
+    }
   }
   const std::lock_guard lock(mutex_);
   if (const auto found = wishes_.find(shard);
