@@ -1,8 +1,8 @@
 # cooper-1: A probe that restarts with an expired certificate exits, and spools nothing
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** lost measurements, which rows name as `not_capturing`.
 - **Promise:** P4, and probe.md#starting-and-stopping: a probe that has been let in "spools, and picks up a renewed certificate". It takes a missed renewal and a restart.
@@ -10,4 +10,6 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `make_tls_context` (src/io/tls_context.cpp) verifies the process's own certificate, so `open_tls_transport` fails before the rule in `on_distrust` (src/probe/probe.cpp) is reached.
   Likely also: a machine that boots with its clock over a week before the certificate's issue.
 
-**Test.** `tests/finds/cooper/cooper-1.py`.
+**Fix.** A probe whose folder has had orders starts whatever its own certificate's dates say. Collectors still refuse it, so it spools until the renewal. A first start fails as before.
+
+**Tests.** `TlsTransportTest.TurnsAwayAnExpiredCertificateUntilItIsRenewed`, `tests/finds/cooper/cooper-1.py`.

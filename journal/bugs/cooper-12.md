@@ -1,8 +1,8 @@
 # cooper-12: A collector that missed a longer retention calls rows expired that the others hold
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** other promise. Collectors differ on final rows, and a copy is missing unseen.
 - **Promise:** P16, P27, P106, P172. One ordinary fault, beside an `apply`.
@@ -10,4 +10,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `DiskUpkeep::maintain_archive` (src/cluster/upkeep/disk_upkeep.cpp) expires by its own charter while it is cut off. Expired heights are not lacking, so they are not fetched again,
   and src/cluster/query/answerer.cpp passes a query on only for lacking ones. Likely also: a collector with a smaller disk.
 
-**Test.** `tests/finds/cooper/cooper-12.py`.
+**Fix.** A collector that hears neither etcd nor a peer that does expires nothing, unless its disk is short of room. It gains no results meanwhile.
+
+**What stays.** A collector with a smaller disk still calls rows expired that another holds.
+
+**Tests.** `Retention.ACollectorThatIsCutOffExpiresNothingByItsOldFile`, `tests/finds/cooper/cooper-12.py`.

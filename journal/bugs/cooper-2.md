@@ -1,8 +1,8 @@
 # cooper-2: If one probe was late at the backup, a restore hides final sums that the backup holds
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** lost data, and a report that changes.
 - **Promise:** P151, P63, P35. It takes a late or dead probe at the last backup, and a restore by the runbook.
@@ -11,4 +11,13 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `write_off_skipped` (src/cluster/recovery/write_off.cpp) puts each second that is open in any segment of any lane into the hole. A hole has only a shard and seconds,
   so `History::lost_seconds` takes every segment and lane of that shard.
 
-**Test.** `tests/finds/cooper/cooper-2.py`.
+**Fix.** From level 2, the block that writes a hole off also lists which lanes and segments were open in the seconds that the backup has. Answers name and leave out only those.
+A missing `egress`, which a report reads only as a check, does not count against `wan`.
+
+**Failed attempts.** One entry for each lane, with all its open segments and seconds, took `wan` too, since every segment is open in the last seconds. Legs that do not exist stay open with any other segment, so they are left out.
+
+**Not chosen.** A list in the charter costs blocks nothing, but would not shrink when a newer backup turns up.
+
+**Cost.** Every later block of that shard carries the list, of at most 128 entries for each loss. With more, or at level 1, the hole is the whole shard's as before.
+
+**Tests.** `Aftermath.AProbeThatWasLateAtTheBackupCostsOnlyTheSumsThatWaitedForIt`, `tests/finds/cooper/cooper-2.py`.

@@ -1,8 +1,8 @@
 # cooper-4: After a restore, one dead edge probe costs all that its site's paths have spooled
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** lost data: the whole outage, on every path of that site.
 - **Promise:** P147, P4, P35, P145. It takes a restore by the runbook, and one dead probe. cluster.md#floors states the rule.
@@ -11,4 +11,11 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `set_floors` (src/cluster/recovery/floors.cpp) gives a retired probe the start of the reign, and `Atlas::add_floors` gives a lane the highest floor of all its sites' probes.
   But no `wan` second can have been final beyond the marks of its hand-offs, unless they were retired too (warden-1). Likely also: a standby's probe, and a probe with a new disk.
 
-**Test.** `tests/finds/cooper/cooper-4.py`.
+**Fix.** A row compares two places. So beyond a lane's marks, time is lost only where probes at two places have no mark, or one has none and another had been given up.
+Otherwise it is judged, and that probe's segments are unknown.
+
+**Not chosen.** A floor for each segment would also keep `wan` when both edges die. It needs the agenda to bar single segments.
+
+**Cost.** One kind of row can turn final on a single probe's word: an unknown row for time in which its tap was blind. If all of the lane's other probes were cut off just then, and its folder is then lost with the cluster, that row is made again, as unknown for another reason.
+
+**Tests.** `FoldersLostToo.OneEdgeCostsOnlyItsOwnSegmentsWhichAreUnknown`, `FoldersLostToo.WhatTwoEdgesMadeFinalByThemselvesIsNotJudgedAgain` for the opposite case, and `tests/finds/cooper/cooper-4.py`.

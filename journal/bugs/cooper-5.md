@@ -1,8 +1,8 @@
 # cooper-5: After a restore, a final sum that reaches into a probe's lost time is served short
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** wrong answer, though the omission beside it names the time.
 - **Promise:** P64, P63, and cluster.md#writing-off-what-is-lost. It takes a restore, and a probe that has a new folder.
@@ -10,4 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `write_off_skipped` (src/cluster/recovery/write_off.cpp) puts only the time below sent marks into the archive's hole. The rest is only in the charter, and
   `name_lost_time` (src/cluster/query/lost_time.cpp) names it but removes no row. Likely also: a probe that is retired, or first heard after `recover`.
 
-**Test.** `tests/finds/cooper/cooper-5.py`.
+**Fix.** A sum that lies partly below its lane's floors is left out. One that lies wholly below them can only be of a replayed capture, and stays.
+With [cooper-4](cooper-4.md), the script's own time is no longer lost: its sum has all 400 packets.
+
+**Tests.** `FoldersLostToo.NoSumIsServedThatAFloorCutsShort`, `tests/finds/cooper/cooper-5.py`.

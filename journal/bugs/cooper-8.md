@@ -1,8 +1,8 @@
 # cooper-8: `plan` ignores zones, and sizes their collectors at 60% of what one failure needs
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** other promise. A disk of that size expires results before their retention is over.
 - **Promise:** P157, and deploying.md#sizing-the-collectors: "while one of them is down". One ordinary fault.
@@ -10,4 +10,6 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `size_collectors` (src/cluster/sizing.cpp) spreads three copies evenly over all that work, but each zone keeps a whole copy. Disk writes and input are scaled alike.
   Likely also: a zone with fewer collectors than the others, with no failure.
 
-**Test.** `tests/finds/cooper/cooper-8.py`.
+**Fix.** Disks are sized for the fullest zone with one of its collectors down.
+
+**Tests.** `Sizing.GivesTheSurvivorOfAZoneOfTwoAWholeCopy`, `tests/finds/cooper/cooper-8.py`.

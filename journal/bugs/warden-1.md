@@ -11,7 +11,7 @@ A model tester found it, and read the cause in the code.
   `recovery/recovery.cpp` also clears the retirements that the backup does know of. Likely also: a probe taken out of the file, and the 6-hour wait.
 
 **Fix.** The other probes witness retirements, from level 2. The directory lists the retired probes, each probe saves it as before, and its status returns the list while it has nowhere to report.
-`recover` takes the newest list, the backup's included. A lane with a retired probe at each end is lost up to the start of the reign. The 6-hour wait needs no witness: it follows from the highest sent mark.
+`recover` takes the newest list, the backup's included. A lane whose probes were all retired is lost up to the start of the reign. The 6-hour wait needs no witness: it follows from the highest sent mark.
 Probes that return after `recover` get their floors 2 s later, so that those behind one link are heard together.
 
 **Not chosen.**
@@ -19,7 +19,7 @@ Probes that return after `recover` get their floors 2 s later, so that those beh
 - Closing every lane whose ends were both silent, which needs no witness. It loses hours of spool in every restore during an outage.
 - A bit in the milestone's seal, which probes of 0.7.0 would carry. It says only that some probe was retired, and which one would be a guess again.
 
-**Cost.** 2 bytes in each status. The rare lane loses what it spooled between the loss and `recover`, and that is named.
+**Cost.** 4 bytes in each status. The rare lane loses what it spooled between the loss and `recover`, and that is named.
 
 **What stays.** At level 1, or if both ends return over 2 s before any probe that heard of their retirement, their seconds are judged again. That is the fault model's "no probe that knows better is heard".
 

@@ -36,5 +36,13 @@ TEST(Sizing, GivesEachOfTwoSurvivorsEveryRecordAndHalfOfTheWork) {
   EXPECT_EQ(size_collectors(*network, 4e6, 7).input_bytes, three.input_bytes / 2);
 }
 
+TEST(Sizing, GivesTheSurvivorOfAZoneOfTwoAWholeCopy) {
+  config::Network network = *or_throw(config::parse_network(network_text(40), "test"));
+  const Sizing whole = size_collectors(network, 4e6, 3);
+  for (const char* zone : {"a", "a", "b", "b", "c", "c"}) network.collectors.push_back({.zone = zone});
+  EXPECT_EQ(size_collectors(network, 4e6, 6).second_bytes, whole.second_bytes);
+  EXPECT_EQ(size_collectors(network, 4e6, 9).input_bytes, whole.input_bytes / 2);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

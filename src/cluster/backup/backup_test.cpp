@@ -971,6 +971,22 @@ TEST(Restore, ASummaryGivesWhatIsLeftBesideMinutesThatNobodyHas) {
   EXPECT_THAT(summary.unavailable, testing::ElementsAre(HasSubstr("has lost the results")));
 }
 
+TEST(Retention, ACollectorThatIsCutOffExpiresNothingByItsOldFile) {
+  Saved rig;
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  ASSERT_TRUE(rig.order(order::Apply{"brief.toml", network_text(3) + "[retention]\nflow_seconds_days = 0.003\n"}));
+  rig.world.run_for(280s);
+  ASSERT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+  for (auto& [name, probe] : rig.probes) probe.live = false;
+  rig.isolate("c1", true);
+  ASSERT_TRUE(rig.order(order::Apply{"usual.toml", network_text(3)}));
+  rig.world.run_for(300s);
+  rig.world.heal_all();
+  ASSERT_TRUE(rig.await_settled(30s));
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
 TEST(Retention, AClockThatIsBehindBringsNoOldCapBack) {
   Saved rig(1);
   const Second end = rig.now() - 4;

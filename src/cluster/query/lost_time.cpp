@@ -42,12 +42,10 @@ match::SegmentSet segments_asked_for(const results::Query& query, config::Lane l
     return !name || config::id_of(*name) == site;
   };
   match::SegmentSet asked = 0;
-  for (int index = 0; index < match::segment_count; ++index) {
-    const auto segment = static_cast<match::Segment>(index);
-    if ((segments_of(query) & results::only(segment)) == 0) continue;
-    if (allows(query.src_site, lane.low) && allows(query.dst_site, lane.high)) asked |= match::segment_bit(0, segment);
-    if (allows(query.src_site, lane.high) && allows(query.dst_site, lane.low)) asked |= match::segment_bit(1, segment);
-  }
+  if (allows(query.src_site, lane.low) && allows(query.dst_site, lane.high))
+    asked |= store::segments_asked_for(query, 0);
+  if (allows(query.src_site, lane.high) && allows(query.dst_site, lane.low))
+    asked |= store::segments_asked_for(query, 1);
   return asked;
 }
 

@@ -121,19 +121,30 @@ store::WriteOff write_off_skipped(store::Hole hole, std::span<const LaneLife> la
   return {std::move(hole), sent_until};
 }
 
+match::SegmentSet segments_in_any_era(const Atlas& atlas, config::Lane lane) {
+  match::SegmentSet segments = 0;
+  for (const Era& era : atlas.eras()) {
+    if (era.network->site(lane.low) != nullptr && era.network->site(lane.high) != nullptr)
+      segments |= match::segments_of(*era.network, lane);
+  }
+  return segments;
+}
+
 /// Lists what the hole takes from each lane before `before`, unless that is too much for every later block to carry.
-bool list_lost_parts(const store::Hole& hole, Second before, std::span<const LaneLife> lanes, const FinalRanges& kept,
+bool list_lost_parts(const store::Hole& hole, Second before, const Atlas& atlas, Shard shard, const FinalRanges& kept,
                      store::LostParts& all) {
   constexpr size_t most_parts = 128;
   const RangeSet seconds = hole.seconds & SlotRange{earliest_slot, before};
   using Part = store::LostParts::Part;
   std::vector<Part> parts;
-  for (const auto& [lane, life] : lanes) {
+  for (const auto& [lane, life] : atlas.lanes(shard)) {
     const RangeSet open = (seconds & life) - kept.seconds(lane);
+    if (open.empty()) continue;
+    const match::SegmentSet existing = segments_in_any_era(atlas, lane);
     const auto first = std::ssize(parts);
-    for (unsigned bit = 1; !open.empty() && bit <= match::all_segments; bit <<= 1) {
+    for (unsigned bit = 1; bit <= match::all_segments; bit <<= 1) {
       const RangeSet own = open - kept.seconds(lane, bit);
-      if (own.empty()) continue;
+      if (own.empty() || (existing & bit) == 0) continue;
       const auto same = std::ranges::find(parts.begin() + first, parts.end(), own, &Part::seconds);
       (same != parts.end() ? *same : parts.emplace_back(Part{lane, 0, own})).segments |= bit;
     }
@@ -145,11 +156,11 @@ bool list_lost_parts(const store::Hole& hole, Second before, std::span<const Lan
 }
 
 /// In a large network the newest seconds that were kept are open in too many lanes to list.
-void narrow_down(const store::Hole& hole, std::span<const LaneLife> lanes, const FinalRanges& kept,
+void narrow_down(const store::Hole& hole, const Atlas& atlas, Shard shard, const FinalRanges& kept,
                  store::LostParts& all) {
   const RangeSet span = kept.gained_since({});
   for (const RangeSet& listed : {span, older_part_of(span)}) {
-    if (listed.empty() || list_lost_parts(hole, listed.hull().end, lanes, kept, all)) return;
+    if (listed.empty() || list_lost_parts(hole, listed.hull().end, atlas, shard, kept, all)) return;
   }
 }
 
@@ -218,7 +229,7 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
             : write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final));
     named = final->write_offs.back().hole.seconds;
     if (aftermath.level >= first_level_with_lost_parts)
-      narrow_down(final->write_offs.back().hole, atlas.lanes(shard), final_in(kept), final->lost_parts);
+      narrow_down(final->write_offs.back().hole, atlas, shard, final_in(kept), final->lost_parts);
   } else if (searched) {
     write_off_holes(*final, height, stocks, named);
   }

@@ -21,6 +21,8 @@ const std::string restored_version_file = "restored-version";
 constexpr Format restored_version_format{"the note of the restored version", 1};
 constexpr Nanos period = 1s;
 constexpr Nanos hurried_period = 50ms;
+constexpr Nanos news_lasts = 2s;
+constexpr Nanos no_age_limit = 24h * 365 * 100;
 
 Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Seat>& founders) {
   auto encoded = load_whole(disk, charter_file);
@@ -111,7 +113,10 @@ DiskUpkeep::DiskUpkeep(const Parts& parts, Memory memory, std::optional<uint64_t
   marked_ = !the_.disk.list(from_backup_file).value_or(std::vector<FileInfo>()).empty();
   if (marked_) the_.agreement.note_restored();
   the_.roles.loss_mark().show_losses_before(memory_.losses_before);
-  the_.agreement.on_reach.listen([this] { check_generation(); });
+  the_.agreement.on_reach.listen([this] {
+    if (the_.agreement.can_commit()) current_until_ = the_.loop.steady_now() + news_lasts;
+    check_generation();
+  });
   for (Signal* signal : {&the_.agreement.on_charter, &the_.agreement.on_placement}) signal->listen([this] { hurry(); });
   keep_after(period / 4);
   the_.loop.schedule(period / 2, [this] { maintain_archive(); });
@@ -245,6 +250,13 @@ void DiskUpkeep::drop_moved_shards() {
   });
 }
 
+bool DiskUpkeep::knows_newest_charter() const {
+  const Nanos now = the_.loop.steady_now();
+  return now < current_until_ || std::ranges::any_of(the_.peers.all(), [now](const Peer* peer) {
+           return peer->reachable && peer->condition.commits && now - peer->heard_through < news_lasts;
+         });
+}
+
 /// Expiry cannot be undone. A later version may still be taken back, or be in force already while this clock is behind,
 /// so each limit is the most generous of them.
 config::Retention DiskUpkeep::retention() const {
@@ -263,6 +275,11 @@ config::Retention DiskUpkeep::retention() const {
   }
   // A backup outgrows its own cap, which would take effect before any `apply` could raise it.
   if (marked_ || era.version <= restored_version_) raise_cap(own_cap_bytes_);
+  // The limits may have been raised while it is cut off. It gains no results meanwhile, so they can wait.
+  if (!knows_newest_charter() && the_.store.room() == store::Room::plenty) {
+    retention.flow_seconds = retention.flow_minutes = retention.path_hours = no_age_limit;
+    raise_cap(UINT64_MAX / 2);
+  }
   return retention;
 }
 

@@ -71,6 +71,7 @@ class DiskUpkeep {
   /// Those that are no longer held here, and whose replicas have caught up.
   [[nodiscard]] ShardSet moved_shards() const;
   void drop_moved_shards();
+  [[nodiscard]] bool knows_newest_charter() const;
   [[nodiscard]] config::Retention retention() const;
   void maintain_archive();
 
@@ -85,6 +86,7 @@ class DiskUpkeep {
   bool marked_ = false;  // As restored from a backup.
   bool offering_ = false;
   Nanos kept_at_{};
+  Nanos current_until_{};  // By the last read of etcd.
   uint64_t free_bytes_ = 0;
   std::vector<std::string> problems_;
   std::optional<Error> archive_problem_;

@@ -425,10 +425,7 @@ std::vector<Hole> Archive::holes(Shard shard) const {
 
 std::map<uint64_t, results::Hash> Archive::missing_parents(Shard shard) const { return state_->missing_parents(shard); }
 
-void Archive::note_search(Shard shard, bool was_in_vain) {
-  if (state_->library.history(shard)->is_all_there_is != was_in_vain)
-    state_->library.publish(shard, [&](History& history) { history.is_all_there_is = was_in_vain; });
-}
+void Archive::note_search(Shard shard, bool was_in_vain) { state_->library.note_search(shard, was_in_vain); }
 
 bool Archive::suspects_damage(Shard shard) const {
   const std::set<Suspect> suspects = state_->library.reader().suspects();

@@ -135,6 +135,17 @@ std::string describe_period(const RangeSet& seconds) {
   return fmt::format("{} UTC", fmt::join(periods, " and "));
 }
 
+match::SegmentSet segments_asked_for(const results::Query& query, int direction) {
+  match::SegmentSet asked = 0;
+  for (int index = 0; index < match::segment_count; ++index) {
+    const auto segment = static_cast<match::Segment>(index);
+    if (query.segment.value_or(segment) == segment ||
+        (query.with_legs && query.segment == results::filed_under(segment)))
+      asked |= match::segment_bit(direction, segment);
+  }
+  return asked;
+}
+
 results::Omission lost_results(Shard shard, const RangeSet& seconds) {
   return {.text = fmt::format("shard {} has lost the results that it had {}", shard, describe_period(seconds)),
           .kind = results::Omission::Kind::lost,

@@ -86,6 +86,9 @@ struct History {
 
 /// Such as "from 2027-01-06 11:00:00 until 2027-01-06 11:05:00 UTC". The set is not empty.
 [[nodiscard]] std::string describe_period(const RangeSet& seconds);
+/// Those of one direction whose loss leaves the answer short. An `egress` that only serves as a check on `wan` does
+/// not.
+[[nodiscard]] match::SegmentSet segments_asked_for(const results::Query& query, int direction);
 /// For an answer's `unavailable`.
 [[nodiscard]] results::Omission lost_results(Shard shard, const RangeSet& seconds);
 

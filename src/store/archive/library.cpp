@@ -126,6 +126,11 @@ void Library::note_rests_of_write_offs(Shard shard) {
   }
 }
 
+void Library::note_search(Shard shard, bool was_in_vain) {
+  if (history(shard)->is_all_there_is != was_in_vain)
+    publish(shard, [&](History& history) { history.is_all_there_is = was_in_vain; });
+}
+
 Result<> Library::add_blocks(Shard shard, std::span<const Block> blocks) {
   for (const Block& block : blocks) {
     const std::lock_guard lock(page_mutex(shard));

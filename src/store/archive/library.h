@@ -45,6 +45,7 @@ class Library {
   /// Works out what stays lost of write-offs whose blocks have all turned up, and adds it to the tip's final ranges.
   /// The next block thus records it, and it outlives the blocks that show it.
   void note_rests_of_write_offs(Shard shard);
+  void note_search(Shard shard, bool was_in_vain);
   /// Grows whenever a repair takes out a block.
   [[nodiscard]] uint64_t losses() const { return losses_; }
   [[nodiscard]] Result<> drop(Shard shard);

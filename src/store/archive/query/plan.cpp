@@ -353,12 +353,11 @@ const Standing& Plan::standing(uint32_t direction) {
     return query_.lives.contains(site) ? query_.lives.at(site) : Range{};
   };
   const RangeSet lifeless = RangeSet({earliest_slot, query_.lives_until}) - (life_of(lane.low) & life_of(lane.high));
-  match::SegmentSet asked = 0;
   for (int segment = 0; segment < match::segment_count; ++segment) {
     const auto bit = match::segment_bit(src == lane.low ? 0 : 1, static_cast<match::Segment>(segment));
-    asked |= (segments_of(query_) & results::only(static_cast<match::Segment>(segment))) != 0 ? bit : 0;
     standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit) | lifeless | turned_up;
   }
+  const match::SegmentSet asked = segments_asked_for(query_, src == lane.low ? 0 : 1);
   // A period's summary still gives what is left of it, or one hole would void a month's report for good.
   if (query_.step != 0)
     standing.doubtful |= gaps_[index].gone | (gaps_[index].lost & (*owner)->tip->final_ranges.written_off(lane, asked));
