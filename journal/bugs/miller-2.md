@@ -1,0 +1,12 @@
+# miller-2: stray ESP frames from outside hide the loss of short flows
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** hidden loss. A regression from the [last guard](../last-guard.md).
+- **Promise:** P42. Plain use.
+- **Shows:** at 1 in 16, 20 ESP frames beside 309 drops make 12 of the 19 sampled losses `inconclusive`, which stand for 192 packets. At 1 in 1 they hide 25 of 80, more than one each (P51). Before the guard all were found.
+- **Cause:** `Carriage::excuse` (src/match/fate/loss/last_guard.cpp) lets each frame excuse a whole sample whatever the rate, in each second within reach, and takes its room from the busiest second of the window's rest.
+
+**Test.** `tests/finds/miller/miller-2.py`.
