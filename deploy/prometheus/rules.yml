@@ -405,7 +405,9 @@ groups:
             or watch:sojourn_lost_packets:increase5m{segment="wan",carrier=""} * 0 + on (watch, src_site, dst_site) group_left
               max by (watch, src_site, dst_site) (watch:sojourn_own_max_loss:ratio{segment=~"leg|transit"})
             or watch:sojourn_lost_packets:increase5m{segment="end_to_end"} * 0 + on (watch, src_site, dst_site) group_left
-              max by (watch, src_site, dst_site) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
+              max by (watch, src_site, dst_site) (
+                watch:sojourn_own_max_loss:ratio
+                or watch:sojourn_lost_packets:increase5m{segment=~"wan|leg",carrier!=""} * 0 + 0.01)
             or watch:sojourn_lost_packets:increase5m * 0 + 0.01
           )
           and watch:sojourn_lost_packets:increase5m >= 3

@@ -795,3 +795,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, collector: c1}
             exp_annotations: {summary: "Collector c1 runs, but is not ready; sojourn status says why"}
+
+  - name: a watch's end_to_end allows what a carrier with no threshold may lose
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_watch_max_loss_ratio{watch="w",src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0.001x10}
+      - {series: 'sojourn_watch_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0+5x10}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0+5x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="w",src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0+995x10}
+      - {series: 'sojourn_watch_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+5x10}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+5x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+995x10}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: SojournWatchLoss, exp_alerts: []}

@@ -2,7 +2,7 @@
 
 State: open.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - Wrong answer; plain use. P130, P184.
 - **Trigger:** traffic leaves a hub's route (10 + 30 ms) for a direct one (25 ms) by the same hand-off.
@@ -11,4 +11,9 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** compare a leg only with legs to the same site.
 - **Elsewhere:** a real rise is hidden when the leg's far end moves nearer. Reports and metrics also mix both legs.
 
-**Test.** `tests/finds/delays/delays-5.py`.
+**Fix.** A rise on a leg that led to several sites counts only if the path's `wan` rose meanwhile, or had bad clocks.
+
+**Left.** No carrier is blamed now, but the script still fails. Its short cut takes over a quarter of the run, so 25 ms is the path's usual delay, and the time by the hub is listed as added delay of `wan`.
+Hours do not say where a leg led in each second. So a true rise during a short cut is missed while the path stays faster than usual, and a report on the segment `leg`, which reads no `wan`, still lists the false one.
+
+**Test.** `Routes.BlameNoCarrierForALegThatGrewByAShortCut`, and the script delays-5.

@@ -978,6 +978,44 @@ TEST(Routes, NameTheOverdueTimeOfAListOfIncidents) {
   EXPECT_THAT(*rig.get("/api/v1/incidents?start=400&end=500").body, HasSubstr(R"("unavailable":[])"));
 }
 
+TEST(Routes, ListNoFlowsFromMinutesThatAnotherIncidentShares) {
+  for (const Second other : {165, 185}) {
+    Rig rig;
+    rig.service.answer_to = [other](const results::Query& query) {
+      results::Row row = path_row(120);
+      row.lost = 600;
+      if (query.episodes)
+        row.episodes = {{results::Trouble::outage, 125, 132, 132, 350, 350},
+                        {results::Trouble::outage, other, other + 12, other + 12, 600, 600}};
+      if (query.kind == results::RowKind::flow) row.flow.emplace();
+      return query.start % 60 == 0 ? results::Answer{{row}} : results::Answer();
+    };
+    const auto list = boost::json::parse(*rig.get("/api/v1/incidents?start=120&end=140").body);
+    EXPECT_EQ(list.at_pointer("/incidents/0/flows").is_null(), other < 180);
+    EXPECT_EQ(list.at_pointer("/incidents/0/flows_partial"), other >= 180);
+  }
+}
+
+TEST(Routes, BlameNoCarrierForALegThatGrewByAShortCut) {
+  for (const bool has_wan_risen : {false, true}) {
+    Rig rig;
+    rig.service.use(or_throw(config::parse_network(R"(
+site = [{name = "north", prefixes = "10.2.0.0/16", via = ["hub"]}, {name = "ops", prefixes = "10.1.0.0/16"},
+        {name = "hub", prefixes = "10.3.0.0/16"}]
+probe = [{name = "north-h1", site = "north", position = "handoff"}, {name = "hub-h1", site = "hub", position = "handoff"},
+         {name = "ops-h1", site = "ops", position = "handoff"}])",
+                                                   "test")));
+    results::Row row = path_row(0);
+    row.episodes = {{.trouble = results::Trouble::delay, .start = 100, .end = 120, .added_us = 14'000}};
+    if (has_wan_risen) rig.service.answer.rows.push_back(row);
+    row.segment = results::Segment::leg;
+    row.carrier = "Red";
+    row.to = {"hub-h1", "ops-h1"};
+    rig.service.answer.rows.push_back(row);
+    EXPECT_EQ(boost::contains(*rig.get("/api/v1/incidents?start=0&end=200").body, "on Red"), has_wan_risen);
+  }
+}
+
 TEST(Routes, GiveTheWorstStepInAMatrixOfLegs) {
   Rig rig;
   rig.service.answer.rows = {path_row(990, "north-h1"), path_row(990, "north-h2"), path_row(990, "hub-h1")};

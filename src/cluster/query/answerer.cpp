@@ -87,6 +87,12 @@ results::Silences silences_left(Provisional& provisional, const results::Query& 
              (query.segment ? one.segment == query.segment : one.segment != match::Segment::ingress);
     };
     if (std::ranges::any_of(verdict->segments, is_lacking)) continue;
+    // Nor one probe's for that of the probe which is asked about.
+    const auto has_the_probe = [&](const match::SegmentVerdict& one) {
+      return query.segment.value_or(one.segment) == one.segment &&
+             std::ranges::count(one.entries, query.from, &match::Entry::from) > 0;
+    };
+    if (query.from && std::ranges::none_of(verdict->segments, has_the_probe)) continue;
     const auto silence = silences.find({config::id_of(verdict->src_site), config::id_of(verdict->dst_site)});
     if (silence != silences.end()) silence->second -= SlotRange{verdict->time, verdict->time + 1};
   }

@@ -22,6 +22,21 @@ TEST(NamedTime, FlowsIntoALateReceiverAreAwaited) {
   }
 }
 
+TEST(NamedTime, AnotherProbesRowDoesNotStandForTheOneAskedAbout) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s0-h"].cut = true;
+  const Second cut = rig.now() + 1;
+  rig.world.run_for(12s);
+  for (const std::string from : {"s0-h", "s0-e"}) {
+    const results::Answer answer =
+        rig.ask("c1", {.start = cut, .end = cut + 4, .src_site = "s0", .segment = match::Segment::wan, .from = from});
+    EXPECT_EQ(answer.rows.empty(), from == "s0-e");
+    EXPECT_EQ(has_any(answer.unavailable, {results::Omission::Kind::awaited}), answer.rows.empty());
+  }
+}
+
 TEST(NamedTime, FlowsOfABacklogAreAwaitedUntilItIsMatched) {
   Rig rig(1, 1, 2);
   rig.all_go_live();

@@ -47,7 +47,7 @@ struct Incident {
   std::optional<double> loss_percent;  ///< This and the next are the worst path's.
   std::optional<double> added_delay_ms;
   std::optional<std::vector<results::Row>> flows;
-  bool flows_partial = false;  ///< Some of its time was not searched for them.
+  bool flows_partial = false;  ///< The time searched for them was not exactly its own.
   std::string moved_to;        ///< The carrier that took the traffic, or else its probe. Empty if that is not known.
 
   [[nodiscard]] Second counted_start() const { return start - (lost_before ? 1 : 0); }

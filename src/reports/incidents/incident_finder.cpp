@@ -6,6 +6,7 @@
 
 #include "reports/incidents/crossings.h"
 #include "reports/incidents/moves.h"
+#include "reports/leg_sites.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::reports {
@@ -134,6 +135,25 @@ Second reported_until(const std::string& site, const Overview& overview) {
   return until;
 }
 
+/// A leg that led to several sites has no one usual delay: it grows if the path takes a short cut past a hub. So its
+/// rise counts only where the path's `wan` rose too, or had no clocks to tell.
+void drop_rises_of_short_cuts(std::vector<results::Row>& rows, const config::Network& network) {
+  std::map<std::pair<std::string_view, std::string_view>, RangeSet> risen;
+  for (const results::Row& row : rows) {
+    for (const results::Episode& one : row.episodes) {
+      if (row.segment == results::Segment::wan && (one.trouble == Trouble::delay || one.trouble == Trouble::bad_clock))
+        risen[{row.src_site, row.dst_site}].add({one.start, one.end});
+    }
+  }
+  for (results::Row& row : rows) {
+    if (row.segment != results::Segment::leg || sites_of_step(row, network).far.size() < 2) continue;
+    std::erase_if(row.episodes, [&](const results::Episode& one) {
+      return one.trouble == Trouble::delay &&
+             !risen[{row.src_site, row.dst_site}].overlaps(SlotRange{one.start + 1, one.end - 1});
+    });
+  }
+}
+
 /// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
 results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
@@ -148,6 +168,21 @@ results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
           .from = worst.from,
           .order = incident.kind == Trouble::delay ? results::Order::delay : results::Order::loss,
           .limit = flows};
+}
+
+/// Whether its worst path had other trouble of that sort in the same minutes, whose flows would pass for its own.
+bool shares_its_minutes(const Incident& incident, std::span<const Incident> all) {
+  const results::Query minutes = flows_of(incident, 0, 60);
+  const RangeSet beside = RangeSet(SlotRange{minutes.start, minutes.end}) - SlotRange{incident.start, incident.end};
+  const auto is_hit_beside = [&](const PathHit& path) {
+    return path.src_site == minutes.src_site && path.dst_site == minutes.dst_site && path.from == minutes.from &&
+           !(path.troubled & beside).empty();
+  };
+  return std::ranges::any_of(all, [&](const Incident& other) {
+    return other.start != incident.start && other.kind <= Trouble::delay &&
+           (other.kind == Trouble::delay) == (incident.kind == Trouble::delay) &&
+           std::ranges::any_of(other.paths, is_hit_beside);
+  });
 }
 
 /// Names the worst flows of some incidents of a list.
@@ -165,10 +200,13 @@ struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
     cluster.query(query,
                   [self = shared_from_this(), &cluster, &incident, unit, end = query.end](results::Answer answer) {
                     // Minutes are kept far longer than seconds.
-                    if (answer.rows.empty() && unit == 1) return self->search(cluster, incident, 60);
+                    if (answer.rows.empty() && unit == 1 && !shares_its_minutes(incident, self->context->incidents))
+                      return self->search(cluster, incident, 60);
                     if (incident.kind != Trouble::delay)
                       std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
-                    incident.flows_partial = !answer.unavailable.empty() || end < incident.end;
+                    incident.flows_partial =
+                        !answer.unavailable.empty() || end < incident.end ||
+                        (unit > 1 && (incident.counted_start() % unit != 0 || incident.counted_end() % unit != 0));
                     if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
                     self->search_next(cluster);
                     if (--self->running == 0) self->done(std::move(self->list));
@@ -176,6 +214,7 @@ struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
   }
 
   IncidentList list;
+  std::shared_ptr<const IncidentList> context;  ///< All that lie around those of `list`.
   uint32_t flows = 0;
   IncidentFinder::Done done;
   std::vector<Incident*> waiting;
@@ -236,7 +275,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
     // The shared answer is still in use, and the next look may discard it.
     loop_.post([=, this]() mutable {
       wider != context&& widenings > 0 ? look(query, wider, widenings - 1, errand, done)
-                                       : add_flows(std::move(wanted), query.flows, done);
+                                       : add_flows(std::move(wanted), all, query.flows, done);
     });
   });
 }
@@ -257,7 +296,9 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
                              .focus = ""};
   cluster_.query_all_pages(
       query, errand.part(0, rows_share),
-      [this, overview, errand, only = context.only, done = std::move(done)](results::Answer answer) {
+      [this, overview, errand, only = context.only, segment = query.segment,
+       done = std::move(done)](results::Answer answer) {
+        if (!segment || segment == results::Segment::wan) drop_rises_of_short_cuts(answer.rows, *overview->network);
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from;
@@ -291,9 +332,10 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
   loop_.compute(Pool::read, group, done);
 }
 
-void IncidentFinder::add_flows(IncidentList list, uint32_t flows, Done done) {
+void IncidentFinder::add_flows(IncidentList list, Shared context, uint32_t flows, Done done) {
   const auto search = std::make_shared<FlowSearch>();
   search->list = std::move(list);
+  search->context = std::move(context);
   search->flows = flows;
   for (Incident& incident : search->list.incidents | std::views::take(flows == 0 ? 0 : most_incidents_with_flows)) {
     if (incident.kind <= Trouble::delay) search->waiting.push_back(&incident);

@@ -69,7 +69,7 @@ class IncidentFinder {
              std::function<void(Shared)> done);
   void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
                  const OverviewPtr& overview, const std::function<void(Shared)>& done);
-  void add_flows(IncidentList list, uint32_t flows, Done done);
+  void add_flows(IncidentList list, Shared context, uint32_t flows, Done done);
 
   Loop& loop_;
   Source& cluster_;

@@ -139,7 +139,7 @@ function Evidence({ incident }: { incident: Incident }) {
           {flowName(flow)}
         </div>
       ))}
-      {flows && flows_partial && <div class="under quiet">from part of its time</div>}
+      {flows && flows_partial && <div class="under quiet">from part of its time, or the minutes around it</div>}
     </>
   );
 }
