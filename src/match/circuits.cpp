@@ -2,6 +2,7 @@
 
 #include "match/input/window.h"
 #include "match/matcher.h"
+#include "match/ways/chains.h"
 
 namespace sojourn::match {
 namespace {
@@ -68,6 +69,16 @@ bool shares_a_group(const Route& route) {
     const auto ends = std::ranges::count(table.receivers, source) + std::ranges::count(table.receivers, destination);
     return ends > 0 && std::ssize(table.receivers) > ends;
   });
+}
+
+/// The source's hand-offs that sampled some.
+NodeSet with_unicast(const Route& route, Second second, SlotRange slots) {
+  route.track->join(second, slots);
+  const auto is_unicast = [&](const Group* group) { return !is_multicast(route, group->flow); };
+  NodeSet nodes = 0;
+  for (const Block& block : route.track->blocks(route.departure_stage(), slots))
+    nodes |= std::ranges::any_of(block.groups, is_unicast) ? only(block.node) : 0;
+  return nodes;
 }
 
 /// Finds the hand-offs whose own circuit is idle, while others of their stage carry the lane.
@@ -141,10 +152,11 @@ RouteInUse route_in_use(const Route& route, Stage from, Stage to, Second second,
   NodeSet idle = standbys.among(usable.arrivals(), to == route.arrival_stage());
   if (from != departure) {
     idle |= standbys.among(usable.departures(), false);
-  } else if (idle != 0 && !shares_a_group(route)) {
+  } else if (idle != 0) {
     // A circuit is not idle while the source sends towards it, and towards no other.
     const SlotRange slots{full_window(second, in_micros(route.network->loss_wait), 0).begin, horizon};
-    for_each_node(usable.departures() & with_slices(route, slots), [&](Node node) {
+    const NodeSet sending = shares_a_group(route) ? with_unicast(route, second, slots) : with_slices(route, slots);
+    for_each_node(usable.departures() & sending, [&](Node node) {
       const NodeSet ends = reached_from(route, only(node)) & usable.arrivals();
       if ((ends & ~idle) == 0) idle &= ~ends;
     });

@@ -5,6 +5,7 @@
 #include "match/carriers.h"
 #include "match/circuits.h"
 #include "match/fate/fragment_counts.h"
+#include "match/fate/loss/busy_standbys.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/loss.h"
 #include "match/fate/twins/habits.h"
@@ -132,7 +133,7 @@ class SegmentJudge {
     Window& window = *window_;
     unsampled_ = window.lacking() == 0 ? follow_unsampled(window, followed_) : UnsampledByNode();
     SegmentJudgement judgement{.verdict = {.segment = name_, .settled = window.lacking() == 0}};
-    NodeSet entries = probes_that_had_samples(window, followed_.shedding);
+    NodeSet entries = probes_that_had_samples(window, followed_.shedding) & ~followed_.onward.off_the_way(window);
     for (const Blindness& span : blind_) entries |= span.nodes;
     for (const PlainEntry& plain : followed_.plain.entries()) entries |= only(plain.node);
     for (Packet& packet : followed_.packets) {
@@ -171,6 +172,7 @@ class SegmentJudge {
     blind_ = blindness_at_entry(*window_, absent_);
     timing_.emplace(*window_, followed_, witnesses_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
+    if (finds_busy_standbys()) return false;
     if (segment_ == Segment::egress) find_unseen(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
     blame_wrong_sources(*window_, blind_, followed_.packets);
@@ -182,6 +184,14 @@ class SegmentJudge {
     const bool may_matter = gives({tap_missed_packets}) ||
                             (window_->strangers_may_be_late && gives({packets_rewritten, address_moved, inconclusive}));
     return !may_matter || std::exchange(looks_far_back_, true);
+  }
+
+  bool finds_busy_standbys() {
+    if (ends_.to != destination_handoffs || window_->lacking() != 0 || window_->must_join_deep) return false;
+    const NodeSet found =
+        busy_standbys(*window_, whole_route_.arrivals() & ~route_.arrivals() & ~route_.unusable, followed_.packets);
+    busy_standbys_ |= found;
+    return found != 0;
   }
 
   /// A sender that is absent cannot show that the path was idle.
@@ -227,6 +237,7 @@ class SegmentJudge {
       whole_route_.unreviewed |= route_.unreviewed;
       const RouteInUse in_use = route_in_use(whole_route_, ends_.from, ends_.to, second_, horizon);
       route_ = in_use.route;
+      route_.stages[destination_handoffs] |= busy_standbys_;
       other_ends = in_use.awaited;
     }
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
@@ -271,6 +282,7 @@ class SegmentJudge {
   Progress& progress_;
   WitnessMemo& witnesses_;
   bool looks_far_back_ = false;
+  NodeSet busy_standbys_ = 0;
   std::array<Time, 2> memory_{};  // How far before the window each track is joined.
   std::optional<Window> window_;
   std::optional<Translations> translations_;

@@ -59,9 +59,10 @@ bool ends_at_its_dead_ends(const Route& route, GroupWays& ways, const Customs& c
   for (const Visit& visit : journey) passed.went |= visit.role == Role::goes ? visit.nodes : 0;
   Passed ends = ways.dead_ends(flow, passed);
   const auto [before, after] = customs.goes_direct_around(flow, journey.front().at());
-  if (before == true || after == true) ends.came = 0;
-  // The packets that arrived around it show which sites it was to pass.
-  if (const NodeSet shown = customs.way_of(flow).value_or(customs.way_of_others(route, flow).some))
+  // The packets that left by the same hand-off and arrived show which sites it was to pass.
+  const std::optional<bool> goes_direct = customs.goes_direct_by(flow, journey.front().node());
+  if (goes_direct == true && (before == true || after == true)) ends.came = 0;
+  if (const NodeSet shown = goes_direct ? customs.way_of(flow).value_or(0) : customs.way_of_others(route, flow).some)
     ends = {ends.came & shown, ends.went & shown};
   const Visit last = journey.back();
   const Tap& tap = route.taps[last.node()];

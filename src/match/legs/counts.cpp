@@ -136,6 +136,10 @@ UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) con
     note_moves(window_, {*route_.through, passing_stage, exits & hub}, placed);
     exits &= ~hub;
   }
+  // The legs behind the point of a failover lose their traffic too.
+  bool has_moved = false;
+  for_each_node(route_.departures() | route_.on_the_way, [&](Node node) { has_moved |= placed[node].deserted; });
+  if (has_moved) for_each_node(recent_exits() & ~carrying_, [&](Node node) { placed[node].deserted = true; });
   return placed;
 }
 

@@ -242,6 +242,10 @@ class Tracer {
         (customs_.leaky() & site) == 0)
       return visit;
     std::optional<Role> role = customs_.role_of(flow_, visit);
+    // Its flow leaves by this tap at other times. But this packet came to it on its own circuit.
+    if (role == Role::goes && next == nullptr && fit_after_last(visit) > 1 && journey_.back().role == Role::goes &&
+        customs_.mates_of(visit.node()) != 0 && !customs_.mates_of(visit.node()).contains(visit.node()))
+      role = Role::comes;
     // Two carriers may meet between the sites, so other names alone do not show that a packet came some other way.
     if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
       role = Role::goes;
@@ -316,6 +320,7 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
     for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
     GroupWay& group = group_ways_.try_emplace(route.track->flow(flow).dst, GroupWay{way, way}).first->second;
     group = {group.some | way, group.all & way};
+    direct_by_exit_[{flow, journey.front().node()}] |= journey.size() == 2;
     if (journey.size() == 2 && route.departures().contains(journey.front().node()) &&
         blind_.find(journey.front().at(), journey.back().at(), route.taps[journey.front().node()].partners) == nullptr)
       direct_[{flow, journey.front().at()}] = true;
@@ -382,6 +387,11 @@ std::array<std::optional<bool>, 2> Customs::goes_direct_around(FlowId flow, Time
   };
   return {of_the_flow(std::reverse_iterator(direct_.lower_bound({flow, time})), direct_.rend()),
           of_the_flow(direct_.upper_bound({flow, time}), direct_.end())};
+}
+
+std::optional<bool> Customs::goes_direct_by(FlowId flow, Node exit) const {
+  const auto known = direct_by_exit_.find({flow, exit});
+  return known != direct_by_exit_.end() ? std::optional(known->second) : std::nullopt;
 }
 
 NodeSet Customs::unsighted_at(const Route& route, const Visit& visit, Time slack) const {

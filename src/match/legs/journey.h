@@ -82,6 +82,8 @@ class Customs {
   [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
   /// Likewise: whether the last packet that left before that time went direct, and whether the next one did.
   [[nodiscard]] std::array<std::optional<bool>, 2> goes_direct_around(FlowId flow, Time time) const;
+  /// Likewise: whether some packet that left by that probe arrived, and if so, whether one did so direct.
+  [[nodiscard]] std::optional<bool> goes_direct_by(FlowId flow, Node exit) const;
   /// The probes of the sites that some of a group's flows pass, and that all do.
   struct GroupWay {
     NodeSet some = 0;
@@ -111,6 +113,7 @@ class Customs {
   boost::unordered_flat_map<FlowId, NodeSet> ways_;
   std::map<Address, GroupWay> group_ways_;
   std::map<std::pair<FlowId, Time>, bool> direct_;
+  std::map<std::pair<FlowId, Node>, bool> direct_by_exit_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;

@@ -1,5 +1,6 @@
 #include "match/legs/step_book.h"
 
+#include "match/fate/loss/partners.h"
 #include "match/notices/heed.h"
 
 namespace sojourn::match {
@@ -168,26 +169,67 @@ void StepBook::decide(const Missing& missing) {
 /// if its flow gets across there, which shows that nothing hides it.
 void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait) {
   const auto& [source_blind, destination_blind] = itinerary_.ends_blind();
-  const bool is_for_blindness =
-      missing.ruling ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed) != nullptr
-                     : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack) != nullptr;
+  const Blindness* end_blind =
+      missing.ruling ? destination_blind.find(wait.least, wait.most, missing.ruling->blamed)
+                     : source_blind.find(wait.least - window_.loss_wait, missing.from.at() + window_.slack);
   if (const Blindness* blind = destination_blind.find(wait.least, wait.most, next))
     return packet.give_up(blind->reason, blind->nodes);
   if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
     return packet.give_up(Reason::settings_differ, next);
   // A hub may drop a spare copy on purpose.
-  const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : is_for_blindness;
+  const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : end_blind != nullptr;
   if (is_beyond_wan && !missing.from.is_guess && (next & noticed()) == 0 &&
-      itinerary_.customs().goes_on(packet.group->flow, missing.from)) {
+      (itinerary_.customs().goes_on(packet.group->flow, missing.from) ||
+       (!missing.ruling && nothing_hides(packet, missing.from, next)))) {
     const bool ends_there = (next & route_.arrivals()) != 0;
     if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);
     packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
     packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
   } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
     packet.give_up(missing.ruling->reason, missing.ruling->blamed);
+  } else if (end_blind != nullptr && !missing.ruling) {
+    packet.give_up(end_blind->reason, end_blind->nodes);
   } else {
     packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
   }
+}
+
+/// For a unicast packet that is missing on its last leg: whether the far taps saw nothing at all that it could have
+/// become, and yet see the packets that go the other way.
+bool StepBook::nothing_hides(const Packet& packet, const Visit& from, NodeSet next) {
+  if (from.role != Role::goes || next == 0 || (next & ~route_.arrivals()) != 0 ||
+      from.hop_limit <= packet::low_hop_limit || is_multicast(route_, packet.group->flow))
+    return false;
+  const SlotRange since{slot_holding(from.at() - window_.slack), window_.slots.end};
+  const StageTraces traces(route_, next, since);
+  if (!traces.would_list(*from.group, *from.seen) ||
+      traces.find(*route_.through, *from.group, *from.seen, since).node != 0)
+    return false;
+  const auto [known, is_new] = quiet_since_.try_emplace({from.node(), since.begin}, true);
+  bool& is_quiet = known->second;
+  if (!is_new) return is_quiet;
+  for_each_node(next, [&](Node node) {
+    for (const Held& held : route_.taps[node].holdings->batches(since)) {
+      const batch::Header& header = *held.header;
+      is_quiet &= header.tunnels.empty() && header.outside == batch::OutsideTraffic() &&
+                  header.outside_answers == batch::OutsideTraffic();
+    }
+  });
+  // How many packets that one track has at a stage the other lacks.
+  const auto count_strangers = [&](const Track& track, Stage stage, const Track& before, Stage earlier) {
+    size_t strangers = 0;
+    for (const Block& block : track.blocks(stage, since)) {
+      strangers += std::ranges::count_if(block.groups, [&](const Group* group) {
+        const Group* seen = before.groups().find(group->key);
+        return seen == nullptr || seen->within(earlier, window_.slots).empty();
+      });
+    }
+    return strangers;
+  };
+  const Stage back = opposite(route_.arrival_stage());
+  return is_quiet = is_quiet && records_in(route_.reverse->blocks(back, since)) > 0 &&
+                    count_strangers(*route_.track, route_.arrival_stage(), *route_.through, passing_stage) == 0 &&
+                    count_strangers(*route_.through_back, passing_stage, *route_.reverse, back) == 0;
 }
 
 /// The probes that seem to miss many packets. It waits for the reviews of those that were out of touch.

@@ -51,6 +51,7 @@ class StepBook {
   void doubt_a_direct_leg(Packet& packet) const;
   void doubt_own_traffic(Packet& packet) const;
   void decide(const Missing& missing);
+  bool nothing_hides(const Packet& packet, const Visit& from, NodeSet next);
   void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait);
   NodeSet noticed();
   [[nodiscard]] NodeSet suspected();
@@ -63,6 +64,7 @@ class StepBook {
   std::vector<Missing> missing_;
   std::optional<NodeSet> suspected_;
   FanOut fan_out_;
+  std::map<std::pair<Node, Slot>, bool> quiet_since_;
   std::optional<NodeSet> noticed_;
 };
 

@@ -266,6 +266,7 @@ bool may_be_uncounted(const Window& window, Node entry) {
 
 Unsampled follow_at(Window& window, Node node, const Followed& followed, std::optional<Unowed>& unowed) {
   Entered entered = samples_of(node, followed);
+  if (entered.kept.sent == 0 && followed.onward.off_the_way(window).contains(node)) return {};
   if (entered.path.got_through() || !add_unsampled(window, node, followed.shedding, entered)) return {};
   if (entered.unsampled > 0) {
     Search search(window, node, entered);

@@ -142,6 +142,13 @@ NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub, Time sent) {
   return takers.is_sure ? choice.likeliest | choice.doubtful : hub;
 }
 
+NodeSet GroupWays::exits_of_hub(FlowId flow, NodeSet hub, Time sent) {
+  const Takers& takers = takers_among(flow, hub);
+  return taps_where(takers.signs, takers.took & ~entries_of_hub(flow, hub, sent), [&](const Signs& own) {
+    return own.first_arrival() <= sent && own.was_wanted(sent, window_->slack) && !own.had_left(sent, window_->slack);
+  });
+}
+
 NodeSet GroupWays::doubtful_entries(FlowId flow, Passed passed) {
   return choose(receivers_takers(flow, (passed.came & route_->arrivals()) == 0), passed.sent).doubtful &
          ~entries(flow, passed);
@@ -225,7 +232,10 @@ Passed GroupWays::dead_ends_before(FlowId flow, NodeSet entries, Passed passed) 
     ends.went |= exits & passed.went;
     for_each_node(exits & route_->on_the_way, [&](Node exit) {
       const NodeSet hub = route_->taps[exit].site & route_->on_the_way;
-      if ((hub & exits & passed.went) == 0) ends.came |= hub & passed.came;
+      // Of its exits that may lead to the receiver, the one that lacks the packet may be the one that does.
+      const NodeSet unused = hub & exits & ~passed.went & ~passed.came;
+      if ((hub & exits & passed.went) == 0 || (unused != 0 && (unused & exits_of_hub(flow, hub, passed.sent)) != 0))
+        ends.came |= hub & passed.came;
       if ((hub & (passed.came | unreached)) != 0) return;
       unreached |= hub;
       entries |= entries_of_hub(flow, hub, passed.sent);

@@ -63,6 +63,8 @@ class GroupWays {
   const Takers& takers_among(FlowId flow, NodeSet taps);
   const Takers& receivers_takers(FlowId flow, bool is_missing);
   NodeSet entries_of_hub(FlowId flow, NodeSet hub, Time sent);
+  /// The hand-offs by which a hub sends the group on, or did until it stopped with no leave.
+  NodeSet exits_of_hub(FlowId flow, NodeSet hub, Time sent);
   NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
   Passed dead_ends_before(FlowId flow, NodeSet entries, Passed passed);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);

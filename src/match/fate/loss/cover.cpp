@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
+#include "match/circuits.h"
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/edited.h"
 #include "match/fate/loss/expired.h"
@@ -535,7 +536,13 @@ void excuse_by_strangers(const Window& window, Ledger& ledger, const Ledger& bac
   const MovedSources moved(back);
   const Trails servers(ledger, by_server);
   std::vector<const Loose*> strangers;
+  // What arrives by one circuit is no packet that left by another.
+  NodeSet exits = 0;
+  for (const Packet& packet : packets) exits |= may_be_disguised(window, packet) ? only(packet.sent->node) : 0;
+  NodeSet reach = 0;
+  for_each_node(exits, [&](Node exit) { reach |= reach_of(window.route, exit); });
   for (const Loose& one : ledger.strangers()) {
+    if (!reach.contains(one.node)) continue;
     const bool is_explained = !one.account->trail.matched.empty() && (one.hidden_by != nullptr || one.may_be_late);
     // A proxy's outer subnet looks as if it had moved, but its servers' own packets go missing.
     const Trail& server = servers.of(*one.account);

@@ -128,8 +128,7 @@ struct Carriers::Votes {
   size_t apart = 0;    ///< Arrived twice, each copy at a delay of its own.
   size_t alike = 0;    ///< Arrived twice, as two taps would see one frame.
   size_t halved = 0;   ///< Left twice and arrived once.
-  Set halved_by = 0;
-  Set working = 0;  ///< Something arrived by these.
+  Set working = 0;     ///< Something arrived by these.
   /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
   std::array<size_t, 2> shared{};
   std::array<ByNode<size_t>, 2> alone{};
@@ -242,7 +241,6 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     } else if (!is_single(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
                !exit_blind.find(sent->at(), arrival->at() + window_.loss_wait / 4, drops_frames)) {
       ++votes.halved;
-      votes.halved_by |= came;
     }
   });
 }
@@ -282,9 +280,8 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   }
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
-  if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
-  // A carrier that works would have delivered some copies. One that delivers nothing may be down, or idle.
-  return is_single(votes.working) ? Taps::unclear : Taps::overlapping;
+  // Packets that leave twice and arrive once do not show that the taps overlap: a carrier may fail in one direction.
+  return Taps::unclear;
 }
 
 bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
@@ -430,6 +427,18 @@ bool Carriers::doubt_copies_to_a_hub(const Group& group, Set left, std::list<Sha
   return true;
 }
 
+/// Whether the packets that come the other way show that the near taps do not see each other's frames.
+bool Carriers::arrivals_pass_one_tap() {
+  if (arrivals_pass_one_tap_) return *arrivals_pass_one_tap_;
+  const Stage stage = opposite(window_.from);
+  std::array<size_t, 2> votes{};
+  for_each_sample(window_.route.reverse->blocks(stage, window_.slots), most_votes,
+                  [&](const Group& other, const Block&) {
+                    ++votes[is_single(carriers_of(other.within(stage, window_.slots))) ? 1 : 0];
+                  });
+  return arrivals_pass_one_tap_.emplace(votes[1] >= convincing_votes && votes[0] == 0);
+}
+
 /// Where the far probes do not name the carriers, no arrival is known for one carrier's, and only their number tells.
 bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
   const auto left_once_by_each = [&](const Group& other) {
@@ -457,9 +466,11 @@ bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
     copies_arrive_ = votes[1] >= convincing_votes && 3 * votes[1] >= votes[0];
   }
   const Set left = carriers_of(group.within(window_.from, window_.slots));
-  if (!*copies_arrive_ || is_single(left)) return false;
+  const bool may_lack_a_copy = !*copies_arrive_ && left_once_by_each(group) && arrivals_pass_one_tap();
+  if (!(*copies_arrive_ || may_lack_a_copy) || is_single(left)) return false;
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
+    shares.back().may_be_image = may_lack_a_copy && first != first_of(left);
     if (group.within(window_.to, window_.slots).empty()) return;
     shares.back().fate = left_once_by_each(group) && all_arrived(group) ? Fate::delivered : Fate::unknown;
   });

@@ -68,6 +68,7 @@ class Carriers {
   void go_by_circuits();
   bool may_be_flooded(const Group& group, Set carrier);
   bool doubt_copies_to_a_hub(const Group& group, Set left, std::list<Share>& shares);
+  bool arrivals_pass_one_tap();
   bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, SlotRange sent_in, Votes& votes) const;
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
@@ -85,6 +86,7 @@ class Carriers {
   bool hub_crosses_ = false;       // Packets are seen to change carriers where those meet at a hub.
   bool only_hub_crosses_ = false;  // And nothing else speaks for taps that overlap.
   std::optional<bool> copies_arrive_;
+  std::optional<bool> arrivals_pass_one_tap_;
   std::map<Node, Service> services_;  // By the carrier's bit, once asked for.
   std::set<FlowId> uncopied_flows_;   // With those: some packet of each left by one carrier alone.
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.

@@ -178,11 +178,25 @@ void OnwardCopies::doubt_copies(const Window& window, const Group& group, NodeSe
   }
 }
 
+void OnwardCopies::note_left_out(FlowId flow, NodeSet nodes) {
+  mixed_ |= nodes;
+  for_each_node(nodes, [&](Node node) { left_out_.emplace(node, flow); });
+}
+
+NodeSet OnwardCopies::off_the_way(const Window& window) const {
+  NodeSet nodes = mixed_;
+  for (const Block& block : window.route.track->blocks(window.from, window.slots)) {
+    const auto is_own = [&](const Group* group) { return !left_out_.contains({block.node, group->flow}); };
+    if (nodes.contains(block.node) && std::ranges::any_of(block.groups, is_own)) nodes &= ~only(block.node);
+  }
+  return nodes;
+}
+
 const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
   if (!is_multicast(window, whole)) return &whole;
   const Group* own = trim(window, whole);
-  mixed_ |= nodes_of(whole.within(window.from, window.own_slots)) &
-            ~(own != nullptr ? nodes_of(own->within(window.from, window.slots)) : 0);
+  const NodeSet kept = own != nullptr ? nodes_of(own->within(window.from, window.slots)) : 0;
+  note_left_out(whole.flow, nodes_of(whole.within(window.from, window.own_slots)) & ~kept);
   return own;
 }
 
@@ -339,7 +353,7 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
       if (seers.first == seers.all) {
         alone.emplace_back(group, seers);
       } else {
-        mixed_ |= seers.all & ~seers.first;
+        note_left_out(group->flow, seers.all & ~seers.first);
         ways[{group->flow, seers.highest}].in |= seers.first;
         ways[{group->flow, seers.lowest}].out |= seers.all & ~seers.first;
       }

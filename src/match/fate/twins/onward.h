@@ -43,6 +43,8 @@ class OnwardCopies {
   void discount_lone_ones(std::vector<Packet>& packets) const;
   /// The probes that were found to have such copies, which their counts of all packets cannot leave out.
   [[nodiscard]] NodeSet mixed() const { return mixed_; }
+  /// Those of them that show nothing of the path's own.
+  [[nodiscard]] NodeSet off_the_way(const Window& window) const;
 
  private:
   struct Ways {
@@ -53,6 +55,7 @@ class OnwardCopies {
 
   const Group* with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes);
   const Group* trim(Window& window, const Group& whole);
+  void note_left_out(FlowId flow, NodeSet nodes);
   void find_fanned_out(const Window& window);
   bool finds_goings(Window& window, std::span<const Group* const> unusual);
   void find_halves(const Window& window);
@@ -72,6 +75,7 @@ class OnwardCopies {
   std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
   NodeSet arrivals_ = 0;
   NodeSet mixed_ = 0;
+  std::set<std::pair<Node, FlowId>> left_out_;
   std::list<std::pair<Group, Crowd>> trimmed_;
 };
 
