@@ -1,8 +1,8 @@
 # outlets-8: While the source is blind, an outage of a later leg is found only in its last 2 s
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer: real loss is hidden, with an untrue reason. One ordinary fault.** P181, P47, P277.
 - **Trigger:** north -Red- hub -Blue- ops. north's tap is dark, and Blue drops everything for 20 s. The flow crosses Blue before and after.
@@ -13,4 +13,8 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Rule:** a flow that was crossing a step until it stopped has lost those packets. If they stay unknown, the reason is the blind source's, and the manual says that "later" means a loss wait.
 - **Elsewhere:** the same test serves transits, and a blind destination.
 
+**Fix.** On the last leg, a unicast packet is lost if the far taps have no trace of it, no tunnel, no outside traffic and no stranger, and do see the other direction. Otherwise the reason is now the blind source's.
+
 **Test.** `tests/finds/outlets/outlets-8.py`.
+
+**Left.** Transits, earlier legs, and far taps with internet traffic still have unknown packets.

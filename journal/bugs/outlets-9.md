@@ -1,8 +1,8 @@
 # outlets-9: While one circuit's near tap is blind or retired, a total outage of the other circuit is unknown
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Wrong answer: real loss is hidden, and no incident is listed. One ordinary fault.** P189, P188, P47, P130.
 - **Trigger:** two sites have two named circuits, each with one steady flow. The source's tap on Red is dark, or (`--retired`) its probe is dead and retired. Blue, with two healthy taps, drops everything one way for 20 s.
@@ -14,5 +14,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
   Red's traffic did not grow as Blue's vanished. With `--subnets` the likely place is `is_near_blind` (src/match/fate/loss/cut_off.cpp:89, :119), which takes any probe of the stage.
 - **Rule:** what arrives by one circuit, and that circuit's blindness, excuse no packet that left by another.
 - **Elsewhere:** the other users of `window.blindness(window.from, ...)`, and legs over two circuits.
+
+**Fix.** Strangers cover only packets whose circuit leads to their tap. A blind near tap on another circuit raises no doubt about packets that entered a circuit with two ends.
 
 **Test.** `tests/finds/outlets/outlets-9.py`.

@@ -6,6 +6,6 @@ Found by a model tester. No `wan` row turned final while the standby's probe was
 
 **Cause.** The fix of [hubs-21](hubs-21.md) took the hub's copy for traffic towards the standby.
 
-**Fix.** That rule now applies only where neither end receives a group that a third site receives too. Elsewhere the faults of hubs-20 and hubs-21 may remain after 3 s of outage. A full fix needs the route to know whose copies a slice holds, before its records are joined.
+**Fix.** That rule now applies only where neither end receives a group that a third site receives too. Elsewhere it applies to unicast only, so the fault of hubs-20 may remain after 3 s of outage.
 
 **Test.** Only the find's own script.

@@ -7,9 +7,10 @@ from random import Random
 import pytest
 from frames import TUNNELS, carried, ethernet, ip
 from random_ways import FAILS, GROUP, MENDS, Graph, counts_of, outcome_of
+from taps import S, T0
 
 # The later ones each showed a fault that the first twelve do not.
-CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506]
+CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3143]
 
 
 def graph_of(taps, receivers="", **via):
@@ -76,9 +77,9 @@ def test_a_carrier_does_not_lose_what_a_hub_may_have_dropped(last_leg, transit):
     assert not transit or lost["transit", "h-red"] == dropped
 
 
-@pytest.mark.parametrize("is_multicast", [False, True])
-def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast):
-    graph = graph_of("a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4", b="gh")
+@pytest.mark.parametrize("is_multicast, receivers", [(False, "b"), (True, "b"), (False, "bg")])
+def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast, receivers):
+    graph = graph_of("a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4", receivers, b="gh")
     blue = "a-blue h-blue1 h-blue2 b-blue"
     to = GROUP if is_multicast else graph.host("b")
     dropped = send(graph, f"a-red g-red1 g-red2 b-red, {blue}", f"a-red, {blue}", to)
@@ -184,6 +185,15 @@ def test_after_a_leave_a_source_that_goes_on_sending_has_its_own_loss():
 
     graph.flow("a", GROUP, 30, branches_at)
     assert counts(graph.analyze()[0], "lost") == {("egress", "a-edge"): sum(drops)}
+
+
+def test_a_carrier_that_fails_one_way_delivers_none_of_the_others_copies():
+    graph = graph_of("a-red a-blue b-red b-blue")
+    dropped = send(graph, "a-red b-red, a-blue b-blue", "a-red, a-blue b-blue", graph.host("b"), until=99)
+    graph.flow("b", graph.host("a"), 30, lambda _: [["b-red", "a-red"]])
+    rows = [row for row in graph.analyze()[0] if row["time"] >= T0 // S + FAILS + 4]
+    red = sum((counts_of(row) for row in rows if (row["segment"], row["from"]) == ("wan", "a-red")), Counter())
+    assert red["sent"] == red["lost"] and red["lost"] + red["repeats"] > 0.7 * dropped
 
 
 def esp(datagram, ends):

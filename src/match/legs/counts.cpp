@@ -98,6 +98,30 @@ NodeSet PassingCounts::recent_exits() const {
   return exits;
 }
 
+/// The probes that had packets, at the hubs to which those that left by `source` can have gone.
+NodeSet PassingCounts::ahead_of(Node source, NodeSet going) const {
+  NodeSet reached = 0;
+  for (NodeSet exits = only(source); exits != 0;) {
+    NodeSet next = 0;
+    for_each_node(carrying_ & ~reached, [&](Node node) {
+      const NodeSet site = route_.taps[node].site & carrying_;
+      const bool only_goes = going.contains(node) && (site & ~going) != 0;
+      next |= !only_goes && (feeders_of(route_, only(node)) & exits) != 0 ? site : 0;
+    });
+    reached |= next;
+    exits = next & going;
+  }
+  return reached;
+}
+
+/// Whether a probe to which it leads has had some of the path's packets since the second began.
+bool PassingCounts::leads_to_any_packet(Node exit) const {
+  NodeSet busy = carrying_ | carrying_later_;
+  for (const Block& block : route_.track->blocks(route_.arrival_stage(), {window_.own_slots.begin, window_.slots.end}))
+    busy |= shows_packets(block) ? only(block.node) & route_.arrivals() : 0;
+  return feeders_of(route_, busy).contains(exit);
+}
+
 UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) const {
   UnsampledByNode placed;
   uint64_t sent = 0;
@@ -107,14 +131,20 @@ UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) con
   const NodeSet own = segment == Segment::leg ? going : entrances(Role::comes, sent);
   const bool sees_all = uncounted_ == 0 && (carrying_later_ & ~carrying_) == 0 &&
                         itinerary_.blindness().find(time_of(window_.own_slots.begin), window_.end()) == nullptr;
-  std::optional<Node> furthest;
-  for_each_node(carrying_, [&](Node node) {
-    const auto distance = [&](Node one) { return std::pair(hops_[one], !going.contains(one)); };
-    if (!furthest || distance(node) > distance(*furthest)) furthest = node;
-  });
+  const auto has_sent = [&](const auto& one) {
+    return std::ranges::any_of(route_.track->blocks(route_.departure_stage(), window_.own_slots),
+                               [&](const Block& block) { return block.node == one.first && shows_packets(block); });
+  };
+  const bool has_one_source = std::ranges::count_if(wan.unsampled, has_sent) < 2;
 
   for (const auto& [source, whole] : wan.unsampled) {
     const Unsampled found = whole;
+    const NodeSet ahead = has_one_source ? carrying_ : ahead_of(source, going);
+    std::optional<Node> furthest;
+    for_each_node(ahead, [&](Node node) {
+      const auto distance = [&](Node one) { return std::pair(hops_[one], !going.contains(one)); };
+      if (!furthest || distance(node) > distance(*furthest)) furthest = node;
+    });
     const auto step = [&](bool is_last) {
       if (found.vanished == 0) return Unsampled{.passed = found.passed, .untold = found.untold};
       if (!sees_all) return Unsampled{.untold = true};
@@ -125,8 +155,13 @@ UnsampledByNode PassingCounts::place(const WanOutcome& wan, Segment segment) con
       placed[source].deserted = found.deserted;
       placed[source].relieves = found.relieves;
     }
-    for_each_node(own, [&](Node node) {
-      const Unsampled there = step(node == furthest && (segment == Segment::leg || !going.contains(node)));
+    for_each_node(own & ahead, [&](Node node) {
+      Unsampled there = step(node == furthest && (segment == Segment::leg || !going.contains(node)));
+      // What arrived may all have left the hub by another exit, or have come to it from another of the source's.
+      const bool is_one_of_several = segment == Segment::leg && size_of(going & route_.taps[node].site) > 1;
+      if ((there.passed && is_one_of_several && !leads_to_any_packet(node)) ||
+          (there.shows_anything() && placed[node].shows_anything() && there.passed != placed[node].passed))
+        there = {.untold = true};
       if (there.shows_anything()) placed[node] = there;
     });
   }

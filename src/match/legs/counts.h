@@ -20,6 +20,8 @@ class PassingCounts {
  private:
   [[nodiscard]] NodeSet entrances(Role role, uint64_t packets_sent) const;
   [[nodiscard]] NodeSet recent_exits() const;
+  [[nodiscard]] NodeSet ahead_of(Node source, NodeSet going) const;
+  [[nodiscard]] bool leads_to_any_packet(Node exit) const;
   [[nodiscard]] bool has_unsampled_ways(NodeSet site) const;
 
   const Route& route_;

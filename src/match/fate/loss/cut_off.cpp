@@ -7,6 +7,7 @@
 #include "match/fate/loss/far_names.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/partners.h"
+#include "match/ways/chains.h"
 
 namespace sojourn::match {
 namespace {
@@ -47,7 +48,9 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
 /// Asks for input only as each question needs it.
 class Inquiry {
  public:
-  Inquiry(Window& window, const std::function<Ledger&()>& back) : window_(window), back_(back) {}
+  /// Only the blindness of the near probes that are `heeded` raises a doubt.
+  Inquiry(Window& window, const std::function<Ledger&()>& back, NodeSet heeded)
+      : window_(window), back_(back), heeded_(heeded) {}
 
   /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
   [[nodiscard]] std::optional<Reason> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
@@ -127,7 +130,9 @@ class Inquiry {
 
   /// Whether it may have missed every answer: it did not listen for one whole second in which some were due.
   [[nodiscard]] bool is_near_blind(SlotRange silent, const Silence& silence) {
-    const Spells blind(window_.blindness(window_.from, silent));
+    std::vector<Blindness> spans = window_.blindness(window_.from, silent);
+    std::erase_if(spans, [&](const Blindness& span) { return (span.nodes & heeded_) == 0; });
+    const Spells blind(std::move(spans));
     if (blind.empty()) return false;
     // Nor can it then show that an outside tunnel ran without the subnet's packets.
     const TunnelFrames tunnels = tunnel_frames(window_, *window_.route.track, window_.to, window_.slots);
@@ -171,6 +176,7 @@ class Inquiry {
 
   Window& window_;
   const std::function<Ledger&()>& back_;
+  NodeSet heeded_;
   std::optional<AnswerSigns> signs_;
   std::optional<Whereabouts> usual_;
   std::optional<Whereabouts> deep_;
@@ -194,7 +200,14 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
   note_matches(window, blocks, &Matches::first, subnets);
   note_matches(window, std::views::reverse(blocks), &Matches::last, subnets);
 
-  Inquiry inquiry(window, back);
+  // What entered a circuit with no third end did not go to a host that has moved, whatever other circuits' taps missed.
+  NodeSet heeded = 0;
+  for (const Packet& packet : packets) {
+    const Node exit = packet.sent->node;
+    if (!is_suspect(packet) || heeded.contains(exit)) continue;
+    heeded |= window.to == destination_handoffs && sole_ends_of(window.route, exit) != 0 ? only(exit) : ~NodeSet{0};
+  }
+  Inquiry inquiry(window, back, heeded);
   boost::unordered_flat_map<Address, std::optional<Reason>> routers;
   std::array<boost::unordered_flat_map<packet::Place, std::optional<Reason>>, 2> silences;
   for (Packet& packet : packets) {

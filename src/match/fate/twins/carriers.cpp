@@ -129,9 +129,23 @@ struct Carriers::Votes {
   size_t alike = 0;    ///< Arrived twice, as two taps would see one frame.
   size_t halved = 0;   ///< Left twice and arrived once.
   Set working = 0;     ///< Something arrived by these.
+  Set delivering = 0;  ///< The same, in the path's own direction.
+  Set halved_by = 0;
   /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
   std::array<size_t, 2> shared{};
   std::array<ByNode<size_t>, 2> alone{};
+  /// By two carriers, and then direction: how much longer each packet that went over both seemed to take by the second.
+  std::map<std::pair<Node, Node>, std::array<std::vector<Time>, 2>> leads;
+
+  /// The probes' clocks, however loose, cancel out of a round trip.
+  [[nodiscard]] bool round_trips_differ() const {
+    return std::ranges::any_of(leads, [](const auto& one) {
+      const auto& [forth, back] = one.second;
+      if (forth.size() < 2 || back.size() < 2) return false;
+      return std::max(std::ranges::min(forth) + std::ranges::min(back),
+                      -std::ranges::max(forth) - std::ranges::max(back)) > side_by_side;
+    });
+  }
 
   void pass(size_t site, Set carriers) { ++(is_single(carriers) ? alone[site][first_of(carriers)] : shared[site]); }
   /// A tap that sees another carrier's frames, and misses some, leaves a few of them alone too.
@@ -171,6 +185,7 @@ void Carriers::go_by_circuits() {
   const Set unmatched_names = std::exchange(unmatched_, 0);
   const ByNode<Set> by_name = std::exchange(carrier_of_, {});
   at_one_hub_ = 0;
+  goes_by_circuits_ = true;
   for (const NodeSet strand : strands) {
     const Set own = strand & near;
     for_each_node(strand & (near | far), [&](Node node) { carrier_of_[node] = own; });
@@ -221,6 +236,14 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     if (left == 0 || came == 0 || has_a_run(window_, near) || has_a_run(window_, far)) return;
     ++votes.all;
     votes.working |= came;
+    if (forward) votes.delivering |= came;
+    if (left == came && near.size() == 2 && far.size() == 2 && !is_single(left)) {
+      const Node first = first_of(left);
+      const auto lag = [&](std::span<const Sighting> two) {
+        return (two[1].at() - two[0].at()) * (carrier_of_[two[0].node].contains(first) ? 1 : -1);
+      };
+      votes.leads[{first, first_of(left & ~only(first))}][forward ? 0 : 1].push_back(lag(far) - lag(near));
+    }
     if (entry_saw_all) votes.pass(forward ? 0 : 1, left);
     if (exit_saw_all) votes.pass(forward ? 1 : 0, came);
     if (entry_saw_all && (came & left) == 0) {
@@ -241,6 +264,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     } else if (!is_single(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
                !exit_blind.find(sent->at(), arrival->at() + window_.loss_wait / 4, drops_frames)) {
       ++votes.halved;
+      votes.halved_by |= came;
     }
   });
 }
@@ -272,6 +296,9 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)
     votes.astray += votes.unseen;
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
+  // Other flows may change carriers on their way.
+  const bool many_come_apart = votes.apart >= convincing_votes * (votes.alike + 1) && votes.shared[0] >= votes.apart;
+  if (many_come_apart || votes.round_trips_differ()) return Taps::separate;
   if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
   if (votes.alike > convincing_votes * votes.apart / 2) {
     if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
@@ -280,8 +307,9 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   }
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
-  // Packets that leave twice and arrive once do not show that the taps overlap: a carrier may fail in one direction.
-  return Taps::unclear;
+  if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
+  // A carrier that works would have delivered some copies. One that delivers nothing this way may be down, or idle.
+  return is_single(at_one_hub_ == 0 ? votes.delivering : votes.working) ? Taps::unclear : Taps::overlapping;
 }
 
 bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
@@ -368,8 +396,9 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   if (may_be_mixed && !((left_together || lacks_a_departure) && taps == Taps::separate)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
+  const bool are_queued = !separate && !left_together && are_queued_copies(left);
   const bool left_unseen = blindness_on(came) != nullptr;
-  if (taps == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
+  if (taps == Taps::overlapping || (!separate && !left_together && !left_unseen && !are_queued)) return false;
   if (strayed && !left_unseen && taps != Taps::separate && (!separate || (came & left) == 0)) return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
   const Node counted = first_of((came & left) != 0 ? came & left : left);
@@ -380,17 +409,12 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
         left_together && first != counted && (!separate || (is_spare && may_be_flooded(group, only(first))));
     if (shares.back().may_be_image || may_be_mixed) shares.back().fate = Fate::unknown;
     if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
-    shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
+    shares.back().may_have_strayed = strayed || (!separate && !are_queued && (came & ~only(first)) != 0);
   });
   return true;
 }
 
-/// A switch that floods shows one carrier's frames to another's tap for a while, however separate the taps are. So
-/// where a carrier is not seen to bring any copy, one that it seems to lose may never have been given to it. It has
-/// lost the copy only if the whole flow is copied, and its other packets do not show it working. A group's way is
-/// known.
-bool Carriers::may_be_flooded(const Group& group, Set carrier) {
-  if (is_multicast(window_.route, group.flow)) return false;
+const Carriers::Service& Carriers::service_of(Set carrier) {
   if (services_.empty()) {
     for (const Block& block : window_.route.track->blocks(window_.from, window_.slots)) {
       for (const Group* other : block.groups) {
@@ -410,10 +434,26 @@ bool Carriers::may_be_flooded(const Group& group, Set carrier) {
       }
     }
   }
-  const Service& service = services_[first_of(carrier)];
+  return services_[first_of(carrier)];
+}
+
+/// A switch that floods shows one carrier's frames to another's tap for a while, however separate the taps are. So
+/// where a carrier is not seen to bring any copy, one that it seems to lose may never have been given to it. It has
+/// lost the copy only if the whole flow is copied, and its other packets do not show it working. A group's way is
+/// known.
+bool Carriers::may_be_flooded(const Group& group, Set carrier) {
+  if (is_multicast(window_.route, group.flow)) return false;
+  const Service& service = service_of(carrier);
   if (service.brings_copies) return false;
   const Time sent = group.within(window_.from, window_.slots)[0].at();
   return (uncopied_flows_.contains(group.flow) && blind_.empty()) || (service.first < sent && sent < service.last);
+}
+
+/// One copy may wait in the source's router. On circuits that lead straight to the far site, it counts all the same.
+bool Carriers::are_queued_copies(Set left) {
+  bool all = goes_by_circuits_ && window_.route.on_the_way == 0;
+  for_each_node(left, [&](Node first) { all = all && service_of(only(first)).brings_copies; });
+  return all;
 }
 
 /// Once nothing comes to a hub, its signs may not tell the hand-off that brought a group from one that took it on.

@@ -66,6 +66,8 @@ class Carriers {
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   void go_by_circuits();
+  const Service& service_of(Set carrier);
+  bool are_queued_copies(Set left);
   bool may_be_flooded(const Group& group, Set carrier);
   bool doubt_copies_to_a_hub(const Group& group, Set left, std::list<Share>& shares);
   bool arrivals_pass_one_tap();
@@ -83,6 +85,7 @@ class Carriers {
   std::vector<Blindness> missing_copies_;
   std::set<Address> copying_hosts_;  // Only if there are such spells.
   std::optional<Taps> taps_;
+  bool goes_by_circuits_ = false;
   bool hub_crosses_ = false;       // Packets are seen to change carriers where those meet at a hub.
   bool only_hub_crosses_ = false;  // And nothing else speaks for taps that overlap.
   std::optional<bool> copies_arrive_;
