@@ -154,6 +154,12 @@ NodeSet GroupWays::doubtful_entries(FlowId flow, Passed passed) {
          ~entries(flow, passed);
 }
 
+NodeSet GroupWays::pruned_entries(FlowId flow, Passed passed) {
+  const Takers& takers = receivers_takers(flow, false);
+  return taps_where(takers.signs, takers.took,
+                    [&](const Signs& own) { return own.had_left(passed.sent, window_->slack); });
+}
+
 NodeSet GroupWays::entries(FlowId flow, Passed passed) {
   const NodeSet came = passed.came & route_->arrivals();
   const Choice choice = choose(receivers_takers(flow, came == 0), passed.sent);

@@ -31,6 +31,9 @@ class GroupWays {
   /// The others at which it may have been due, since they had just joined or were about to leave.
   [[nodiscard]] NodeSet doubtful_entries(FlowId flow, Passed passed);
 
+  /// Those at which a leave applies to the packet.
+  [[nodiscard]] NodeSet pruned_entries(FlowId flow, Passed passed);
+
   /// The hand-offs on some chain from the source to one of `entries`. The packet's own sightings narrow the chains, and
   /// so do the hubs' signs if it `reads_hubs`. Empty if it left only for other receivers, and all if nothing fits.
   [[nodiscard]] NodeSet way(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);

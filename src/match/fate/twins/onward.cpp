@@ -215,7 +215,11 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   if (!group_ways_) group_ways_.emplace(route, window);
   const NodeSet shown = ways_in(window, group->flow).value_or(0);
   NodeSet entries = group_ways_->entries(group->flow, passed);
-  if (shown != 0) entries = passed.came | ((shown & entries) != 0 ? shown & entries : shown);
+  if ((shown & entries) != 0) {
+    entries = passed.came | (shown & entries);
+  } else if (shown != 0) {
+    entries = passed.came | (shown & ~(passed.came != 0 ? group_ways_->pruned_entries(group->flow, passed) : 0));
+  }
   NodeSet owed = group_ways_->way(group->flow, entries, passed, false) & passed.went;
   // The receiver lacks it all the same, which `end_to_end` must show.
   if (owed == 0 && !is_wan) return group;
