@@ -10,4 +10,6 @@ A model tester found it. VRRP on the dead feed's interface gave 100% loss.
 
 **Test.** `TwoPorts.*` in `packet/hollow_test.cpp`. Earlier tests of hollow frames had one interface.
 
-**Left.** The data folder does not say which interface was fed, so a feed that is down from the start, beside a busier plain port, still vouches by its hellos.
+**Later.** The data folder did not say which interface was fed, so a feed that was down from a restart on, beside a busier plain port, still vouched by its hellos. It now does.
+
+**Left.** On a probe's very first run, nothing says that a mirror is expected.

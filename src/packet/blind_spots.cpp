@@ -129,6 +129,9 @@ BlindSpots::BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTab
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
   mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
   mirrors_->ports.fill({.feed = mirrors_->feed});
+  for (const uint8_t port : feeds.fed_ports) {
+    if (port < most_interfaces) mirrors_->ports[port].feed.lead = remembered_lead;
+  }
   mirrors_->feed.between = feeds.has_plain_port ? 1 : 0;
   mirrors_->feed.alone = feeds.sessions.empty() || feeds.has_plain_port ? 0 : most_alone;
   for (const uint64_t key : feeds.sessions)
@@ -139,6 +142,9 @@ Feeds BlindSpots::feeds() const {
   // A young run allows for a plain port, but only one that has shown itself is remembered.
   Feeds feeds{.is_fed = mirrors_->feed.is_all(!mirrors_->hosts.empty()),
               .has_plain_port = shares_with_plain_port() && mirrors_->feed.between > 0};
+  for (uint8_t port = 0; port < most_interfaces && !feeds.is_fed; ++port) {
+    if (mirrors_->ports[port].feed.is_all(false)) feeds.fed_ports.push_back(port);
+  }
   if (!feeds.is_fed && !feeds.has_plain_port) return feeds;
   for (const auto& [key, session] : mirrors_->sessions) {
     if (brings_lanes(session)) feeds.sessions.push_back(key);

@@ -66,5 +66,19 @@ TEST_F(TwoPorts, OneWithNoLanesPacketGoesByTheWholeTapEvenAfterARestart) {
   }
 }
 
+TEST_F(TwoPorts, OneWhoseMirrorIsDownFromARestartOnDoesNotVouchBesideABusyPlainOne) {
+  run(1);
+  for (int start = 0; start < 2; ++start) {
+    restart(sampler.feeds());
+    run(0);
+    EXPECT_TRUE(vouches(0, hello));
+    EXPECT_FALSE(vouches(1, hello));
+  }
+  // It has been rewired.
+  for (int count = 0; count < 1100; ++count) vouches(1, plain);
+  EXPECT_TRUE(vouches(1, hello));
+  EXPECT_TRUE(sampler.feeds().fed_ports.empty());
+}
+
 }  // namespace
 }  // namespace sojourn::packet::test

@@ -74,6 +74,7 @@ struct Feeds {
   std::vector<uint64_t> sessions;     ///< The numbered ones whose silence another feed would hide. Stored keys.
   bool has_plain_port = false;        ///< Beside those sessions.
   std::vector<uint32_t> left_groups;  ///< Nobody says twice that they have left one. By batch::group_tag().
+  std::vector<uint8_t> fed_ports;     ///< The interfaces that mirrors alone feed, if the tap as a whole is not.
 };
 
 struct SamplerSettings {

@@ -15,6 +15,7 @@ constexpr const char* dispute_marker = "source-in-dispute";
 constexpr std::string_view sessions_folder = "mirror-sessions/";
 constexpr std::string_view groups_folder = "left-groups/";
 constexpr const char* plain_port_marker = "mirror-sessions/beside-a-plain-port";
+constexpr std::string_view fed_port_prefix = "mirror-sessions/interface-";
 /// Its names are TAG-STAMP-left or TAG-STAMP-wanted, with a capture's first stamp. So they sort by group, then time.
 constexpr std::string_view words_folder = "groups-in-files/";
 constexpr size_t most_words_on_a_group = 64;
@@ -39,6 +40,7 @@ Names names_of(const packet::Feeds& feeds) {
   if (feeds.is_fed) names.insert(fed_marker);
   if (feeds.has_plain_port && !feeds.sessions.empty()) names.insert(plain_port_marker);
   for (const uint64_t key : feeds.sessions) names.insert(fmt::format("{}{:016x}", sessions_folder, key));
+  for (const uint8_t port : feeds.fed_ports) names.insert(fmt::format("{}{:x}", fed_port_prefix, port));
   for (const uint32_t tag : feeds.left_groups) names.insert(fmt::format("{}{:08x}", groups_folder, tag));
   return names;
 }
@@ -86,7 +88,8 @@ packet::Feeds FeedMemory::feeds() const {
   return {.is_fed = saved_.contains(fed_marker),
           .sessions = numbers_in<uint64_t>(saved_, sessions_folder),
           .has_plain_port = saved_.contains(plain_port_marker),
-          .left_groups = std::move(left)};
+          .left_groups = std::move(left),
+          .fed_ports = numbers_in<uint8_t>(saved_, fed_port_prefix)};
 }
 
 void FeedMemory::note(const packet::Feeds& feeds, bool source_is_disputed) {
