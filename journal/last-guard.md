@@ -5,7 +5,7 @@
 **Chosen.** `match/fate/loss/last_guard.h` runs after the other rules, and only turns lost into `inconclusive`. [Matching](../docs/matching.md#signs-too-slight-to-be-cover) has its figures. The checker was not changed for it. It heeds:
 
 - A stranger on the way back, in a flow that the far tap goes on seeing, unless the loss is over four times its share.
-- A new outside tunnel of under six frames, or of any size in a second that already has cover.
+- A new outside tunnel of under six frames.
 - A tunnel between the sites' own addresses, as it comes or goes.
 - A trace that may be somebody else's, in a second with other rewritten packets. That rule is in `rewritten.cpp`.
 
@@ -24,6 +24,7 @@ That ends the false loss of 11 of the 21 known mixes. Three of those still hide 
 | Any frame of the lane's own tunnel excuses all | Of an outage of 800 packets beside a tunnel that went on, it found none, where 638 were. With one packet for each frame it found 538. |
 | The same, counted, and only if the tunnel is new | A steady tunnel seems new after an outage. Mixes 211, 240 and 308 fell short, and 308 found 80% of its loss. |
 | New outside tunnels of any size | A third site's tunnel gave five mended mixes an untrue reason. In 400 fresh ones, untrue reasons rose from 8 to 22, and false loss fell only from 5 to 4. The checker would first have to allow for that doubt. |
+| The same, only in a second that already has cover | In 600 fresh mixes the owed loss found fell from 97.9% to 96.2%, nearly all by this rule, and no mix needed it. |
 | A lone frame excuses a packet of any flow | Keepalives hid real losses in mix 176. It would mend 221000561 and 214003412. |
 | A packet with a trace is never lost | Local datagrams with the same data hid real loss in three tests. It would mend 214000288 and 214001210. |
 | The lane's own tunnel is new if it was idle for 2 s with any match | A capture that began just before an outage made a steady one seem new, and mix 308 fell short. The matches must now span half a second. |

@@ -129,21 +129,17 @@ bool may_leak(const Ledger& forth, const Ledger& back) {
          lacked(forth, INT64_MIN, forth.missing_until()) / crossed(forth) < like_numbers * missed / crossed(back);
 }
 
-void excuse_beside_new_tunnels(const Window& window, Time lead, bool has_cover, const std::function<Ledger&()>& forth,
+void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
                                std::span<Packet> packets) {
-  Series slight(window.slots);
-  Series busy(window.slots);
+  Series frames(window.slots);
   for (const auto& [ends, tunnel] : tunnels_at(window, *window.route.track, window.to, window.slots)) {
     if (!tunnel.is_new) continue;
     const Carriage carriage(window, forth(), lead);
-    if (!carriage.is_anothers(tunnel.frames))
-      (carriage.packets_in(tunnel.frames, window.slots) < more_than_strays ? slight : busy).add(tunnel.frames);
+    // A busier one has frames enough for cover.h to tell whose it is.
+    if (carriage.packets_in(tunnel.frames, window.slots) < more_than_strays) frames.add(tunnel.frames);
   }
   // So few frames may be keepalives, which must not hide the loss of a busy flow.
-  if (slight.peak() > 0) Carriage(window, forth(), lead).excuse(slight, {.least_absence = one_second}, packets);
-  // A busy one has frames enough for cover.h to tell whether it has anything of this lane.
-  if (busy.peak() > 0 && has_cover)
-    Carriage(window, forth(), lead).excuse(busy, {.least_absence = slot_time, .spares_outages = true}, packets);
+  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse(frames, {.least_absence = one_second}, packets);
 }
 
 void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {

@@ -11,9 +11,9 @@ namespace sojourn::match {
 /// small for what goes missing on the way `forth` does not count, so that an outage stands.
 [[nodiscard]] bool may_leak(const Ledger& forth, const Ledger& back);
 
-/// Makes `inconclusive` the missing packets that a new outside tunnel may still have carried. A packet may arrive up to
-/// `lead` before it left. The second `has_cover` if cover.h has excused some of its packets.
-void excuse_beside_new_tunnels(const Window& window, Time lead, bool has_cover, const std::function<Ledger&()>& forth,
+/// Makes `inconclusive` the missing packets that a slight, new outside tunnel may have carried. A packet may arrive up
+/// to `lead` before it left.
+void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
                                std::span<Packet> packets);
 
 /// The same for a tunnel between the two sites' own addresses that comes or goes.

@@ -210,9 +210,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   const Time filled = window.begin() + std::min(agreement.likely_delay, window.loss_wait) + window.slack;
   const Slot since = thin ? window.slots.begin : std::min(slot_holding(filled) + 1, window.own_slots.begin);
   const bool may_have_strangers = Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead);
-  const auto before_cover = std::ranges::count_if(packets, undecided);
   excuse_covered(window, may_have_strangers, agreement.may_lie, forward, backward, packets);
-  const bool has_cover = std::ranges::count_if(packets, undecided) < before_cover;
   excuse_relayed(window, forward, packets);
   excuse_ended_tunnels(window, forward, packets);
   excuse_only_mirrored(window, forward, packets);
@@ -260,7 +258,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
     window.strangers_may_be_late = true;
     suspects.excuse({throughout});
   }
-  if (suspects.any()) excuse_beside_new_tunnels(window, lead, has_cover, forward, packets);
+  if (suspects.any()) excuse_beside_new_tunnels(window, lead, forward, packets);
   if (suspects.any() && may_have_strangers) excuse_beside_own_tunnels(window, lead, forward(), packets);
   if (suspects.any()) excuse_due_in_the_dark(window, forward, packets);
 }

@@ -185,6 +185,7 @@ double lacked(const Ledger& ledger, Time from, Time to) {
 
 double others_frames_a_second(const Ledger& ledger, const Series& frames, Time lead) {
   const SlotRange slots = ledger.slots();
+  const Trail lane{ledger.all_matches()};
   double most = 0;
   for (Slot slot = slots.begin; slot + slots_per_second <= slots.end; ++slot) {
     const Time from = time_of(slot) - ledger.median_delay() - longest_detour;
@@ -192,9 +193,10 @@ double others_frames_a_second(const Ledger& ledger, const Series& frames, Time l
     const auto brought = static_cast<double>(frames.sum({slot, slot + slots_per_second}));
     if (brought <= most || from < time_of(slots.begin) || ledger.was_blind(from, to)) continue;
     const double own = lacked(ledger, from, to);
-    const std::vector<Time>& matches = ledger.all_matches();
-    const auto crossed = std::ranges::upper_bound(matches, to) - std::ranges::lower_bound(matches, from);
-    if (own <= static_cast<double>(crossed) * ledger.weight_of({}) &&
+    // A tunnel that has the whole lane may have no sample in some second, or begin with a burst. So the lane
+    // must go on crossing.
+    if (lane.matched_within(to, to + one_second / 2) >= more_than_strays &&
+        own <= static_cast<double>(lane.matched_within(from, to)) * ledger.weight_of({}) &&
         brought > like_numbers * (own + ledger.weight_of({})) * ledger.frames_for_each(1))
       most = std::max(most, brought - own * ledger.frames_for_each(1));
   }
