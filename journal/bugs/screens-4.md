@@ -17,3 +17,5 @@ Plain use. P178, P65.
 **Fix.** A cell of legs or transits adds the rows that begin at one site, and gives the step that lost the most. The total adds the cells.
 
 **Test.** `Routes.GiveTheWorstStepInAMatrixOfLegs`, and the script screens-4.
+
+`tests/finds/chaos/check.py` had the same mistake, and asked for the sum of all steps. It now asks for exactly the worst step's counts.

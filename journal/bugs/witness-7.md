@@ -6,8 +6,8 @@ A model tester found it, on real processes of 0.7.0. It skipped 37 of 40 seconds
 
 **Cause.** The first collector that answered fixed its start.
 
-**Fix.** If the first answer takes over 5 s, the start is moved back by that time.
+**Fix.** If the first answer takes over 1 s, the start is moved back by that time.
 
 **Test.** `test_the_wait_for_a_first_answer_skips_no_rows`.
 
-**Left.** A shorter wait is not made up for.
+The first fix allowed 5 s, since a page may wait 2 s for rows. The first request now does not wait.

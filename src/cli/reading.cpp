@@ -61,10 +61,10 @@ std::string load_cursor(const std::filesystem::path& file) {
 }
 
 /// The cursor from which a stream's first page would come again. A stream with no start begins when a collector first
-/// answers, so if that `took` longer than a page may, it begins so much earlier.
+/// answers, so if that `took` over a second, it begins so much earlier.
 std::string cursor_before(const api::Page& first, Nanos took) {
   const api::Cursor next = or_throw(api::parse_cursor(first.next.value_or("")));
-  const Second late = took > quick_page ? took / 1s + 1 : 0;
+  const Second late = took > 1s ? took / 1s + 1 : 0;
   return api::format_cursor({std::max<Second>(next.start - late, 0), next.end, {}, results::Heights()});
 }
 
@@ -219,10 +219,10 @@ std::string Collectors::get(const std::function<api::Target()>& target) {
   }
 }
 
-api::Page Collectors::get_page(const api::Target& target, size_t most_rows, bool ranked) {
+api::Page Collectors::get_page(const api::Target& target, size_t most_rows, bool ranked, bool waits_for_rows) {
   const auto limited = [&] {
     return api::Target(target)
-        .set("wait", wait_seconds)
+        .set("wait", waits_for_rows ? wait_seconds : "0")
         .add("limit", static_cast<int64_t>(ranked ? most_rows : std::min(most_rows, page_rows_)));
   };
   using enum results::Omission::Kind;
@@ -320,8 +320,9 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
   std::set<std::pair<std::string, std::string>> unseen;
   const auto began = std::chrono::steady_clock::now();
   while (wanted > 0) {
-    const api::Page page = collectors.get_page(target_of(route, parameters), wanted, ranked);
-    if (options.follow && !bookmark.can_go_back()) {
+    const bool seeks_its_start = options.follow && !bookmark.can_go_back();
+    const api::Page page = collectors.get_page(target_of(route, parameters), wanted, ranked, !seeks_its_start);
+    if (seeks_its_start) {
       bookmark.pass(parameters["cursor"] = cursor_before(page, std::chrono::steady_clock::now() - began));
       continue;
     }

@@ -34,7 +34,8 @@ class Collectors {
   [[nodiscard]] std::string await(api::Target target);
   /// Also moves on from one that answers, but is cut off from the rest.
   /// Adds a `limit` of at most `most_rows`, which falls while pages fail to arrive, unless the answer is `ranked`.
-  [[nodiscard]] api::Page get_page(const api::Target& target, size_t most_rows, bool ranked);
+  [[nodiscard]] api::Page get_page(const api::Target& target, size_t most_rows, bool ranked,
+                                   bool waits_for_rows = true);
   /// Whether some answer lacked results that no collector could reach.
   [[nodiscard]] bool has_fallen_short() const { return has_fallen_short_; }
 

@@ -9,6 +9,7 @@ import threading
 import time
 import urllib.request
 
+import pytest
 from harness import SOJOURN, sojourn
 from known_traffic import NETWORK, play
 
@@ -30,10 +31,11 @@ def test_the_first_page_comes_again_if_the_receiver_dies_with_it(start_cluster):
                     assert more
 
 
-def test_the_wait_for_a_first_answer_skips_no_rows(start_cluster):
+@pytest.mark.parametrize("wait", [2, 6])
+def test_the_wait_for_a_first_answer_skips_no_rows(start_cluster, wait):
     cluster = start_cluster(NETWORK, 1)
     play(cluster)
-    delays = [6]
+    delays = [wait]
 
     class SlowAtFirst(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
@@ -51,4 +53,4 @@ def test_the_wait_for_a_first_answer_skips_no_rows(start_cluster):
         page = sojourn("paths", "--api", f"http://127.0.0.1:{server.server_port}", *options).stdout
         server.shutdown()
     on_time = min(row["time"] for row in cluster.get("stream", last=2)["rows"])
-    assert min(json.loads(line)["time"] for line in page.splitlines()) <= on_time - 6
+    assert min(json.loads(line)["time"] for line in page.splitlines()) <= on_time - wait

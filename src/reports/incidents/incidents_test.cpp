@@ -363,6 +363,17 @@ TEST(Traces, KeepEachMinutesWayInAnHour) {
   }
 }
 
+TEST(Incidents, DISABLED_B143ACarriersOutageThatAlsoHitsASharedPathIsOne) {
+  std::vector<results::Row> rows(2, {.src_site = "north",
+                                     .dst_site = "ops",
+                                     .from = "north-blue",
+                                     .carrier = "Blue",
+                                     .episodes = {{Trouble::outage, 100, 110, 110, 500, 500}}});
+  rows[1].dst_site = "south";
+  rows[1].other_carriers = {"Red"};
+  EXPECT_EQ(group_incidents(rows, blank_history()).size(), 1);
+}
+
 TEST(Incidents, OfDelayHaveNoCounts) {
   const json::object delay =
       json_of({.kind = Trouble::delay, .segment = results::Segment::wan, .paths = {{"a", "b", "a-h"}}, .sent = 9});

@@ -501,24 +501,27 @@ class Checker:
         }
         start, end = answer["start"], answer["end"]
         for lane in {key[:2] for key in self.keys["path"]} if end <= self.t1 else ():
-            rows = [
-                row
-                for key in self.keys["path"]
-                if key[:3] == (*lane, answer["segment"])
-                for row in self.sum_of(key, start, end)[0]
-            ]
-            total, cell = {k: sum(row[k] for row in rows) for k in ("sent", "lost", "unknown")}, cells.get(lane)
-            owed = sum(
-                row["sent"] for row in rows if self.final_at[(*lane, row["segment"], row["time"])] < head["began"] - 2.5
-            )
             if named(answer, lane, start, end):
                 continue
-            if cell and not cell["flags"] & 17 and any(cell[k] != v for k, v in total.items()):
-                self.fail(
-                    "P112 final cell differs", head, lane, detail=f'{[cell[k] for k in (*total, "flags")]} {total}'
-                )
-            elif (cell["sent"] if cell else 0) < owed or cell and cell["lost"] > total["lost"]:
-                self.fail("P112 cell is old or wrong", head, lane, detail=f"{cell} {owed} {total}")
+            # Steps in a row count the same packets, so a cell is that of the site whose step did worst.
+            steps, cell, counts = collections.defaultdict(list), cells.get(lane), ("sent", "lost", "unknown")
+            for key in self.keys["path"]:
+                if key[:3] == (*lane, answer["segment"]):
+                    steps[key[2] in ("leg", "transit") and key[3].split("-")[0]] += self.sum_of(key, start, end)[0]
+            totals = []
+            for rows in steps.values() or [[]]:
+                due = [r for r in rows if self.final_at[(*lane, r["segment"], r["time"])] < head["began"] - 2.5]
+                totals.append({k: sum(r[k] for r in rows) for k in counts} | {"owed": sum(r["sent"] for r in due)})
+
+            def badness(step):
+                is_notable = step["lost"] > 0.003 * (step["sent"] - step["unknown"])
+                return step["lost"] * is_notable, step["lost"] + step["unknown"], step["sent"]
+
+            worst, (sent, lost) = max(totals, key=badness), (cell["sent"], cell["lost"]) if cell else (0, 0)
+            if cell and not cell["flags"] & 17 and any(cell[k] != worst[k] for k in counts):
+                self.fail("P112 final cell differs", head, lane, detail=f"{[cell[k] for k in counts]} {totals}")
+            elif not any(sent >= step["owed"] and lost <= step["lost"] for step in totals):
+                self.fail("P112 cell is old or wrong", head, lane, detail=f"{cell} {totals}")
 
     def report(self, head, answer):
         start, end = answer["start"], answer["end"]
