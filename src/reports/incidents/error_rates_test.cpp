@@ -36,7 +36,7 @@ ptrdiff_t bursts_taken_in(uint64_t long_paths, uint64_t bursts, std::mt19937_64&
 
 TEST(IncidentErrors, NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished) {
   std::mt19937_64 random(1);
-  for (const auto& [long_paths, most_taken] : {std::pair(2, 375), {6, 714}, {22, 0}}) {
+  for (const auto& [long_paths, most_taken] : {std::pair(2, 375), {6, 0}, {22, 0}}) {
     ptrdiff_t all_taken = 0;
     for (const int bursts : {1, 3, 6}) {
       ptrdiff_t taken = 0;
@@ -46,6 +46,14 @@ TEST(IncidentErrors, NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished) {
     }
     EXPECT_LE(all_taken, most_taken);
   }
+}
+
+TEST(IncidentErrors, DISABLED_B64EveryIncidentOfADayOnThinPathsIsFound) {
+  DayShape shape;
+  shape.seed = 2;
+  shape.sites = 12;
+  shape.samples_per_path = 10;
+  EXPECT_THAT(MadeDay(shape).score().misses, testing::IsEmpty());
 }
 
 }  // namespace

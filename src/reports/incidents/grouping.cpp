@@ -128,6 +128,16 @@ bool is_elsewhere(const Item& item, const Row& seed) {
   return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
 }
 
+/// Whether a burst may be all that stood out of a longer loss. On a path that is busy enough, all of that would have.
+bool may_be_a_glimpse_of(const Episode& loss, const Episode& burst) {
+  constexpr double plain_losses_a_second = 3;
+  const auto seconds = static_cast<double>(burst.end - burst.start);
+  const double due_each_second = share_lost(loss) * static_cast<double>(burst.sent) / seconds;
+  const bool is_far_longer = static_cast<double>(loss.end - loss.start) > widest_ratio * (seconds + 2 * slack);
+  return loss.trouble == Trouble::loss && burst.lost <= most_vague_losses &&
+         !(is_far_longer && due_each_second > plain_losses_a_second);
+}
+
 /// Those that are like the seed, or may be the parts of its loss that stood out on thin paths. Such parts come at times
 /// of their own, and not together at one site.
 Items signs_of(const Item& seed, const Items& items) {
@@ -142,9 +152,8 @@ Items signs_of(const Item& seed, const Items& items) {
       const auto alike = std::ranges::count_if(all, [&](const Item* other) { return are_alike(*item, *other); });
       return alike > std::ptrdiff_t{least_paths_elsewhere} && 3 * alike >= std::ssize(all);
     };
-    return are_alike(seed, *item) ||
-           (seed.episode->trouble == Trouble::loss && item->episode->lost <= most_vague_losses &&
-            !is_together_at(item->row->src_site) && !is_together_at(item->row->dst_site));
+    return are_alike(seed, *item) || (may_be_a_glimpse_of(*seed.episode, *item->episode) &&
+                                      !is_together_at(item->row->src_site) && !is_together_at(item->row->dst_site));
   };
   Items signs;
   std::ranges::copy_if(items, std::back_inserter(signs), is_a_sign);
