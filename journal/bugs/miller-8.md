@@ -1,12 +1,12 @@
-# miller-8: quiet flows through a busy hub's NAT are still lost
+# miller-8: quiet flows through a busy hub's NAT are lost if the hub uses the same service
 
 State: open.
 
 A model tester found it, and read the cause in the code. No fix has been tried.
 
-- **Severity:** false loss. No regression: the fix of [gleaner-2](gleaner-2.md) ends it only where the NAT has a service to itself, among few.
+- **Severity:** false loss. A regression from the fix of [gleaner-2](gleaner-2.md). With `--alone` it showed before too.
 - **Promise:** P49, P202, P205. Plain use.
-- **Shows:** every translated packet is lost, in `wan` and in the hub's `transit`.
+- **Shows:** 12 of 19 translated packets are lost, in `wan` and in the hub's `transit`. Before the fix all were unknown. With `--alone` 15 are lost, before and after.
 - **Cause:** `add_hub_traces` (src/batch/hub_traces.cpp) spares one trace for each address and service, which the hub's own packets nearly always take. `excuse_untraced_at_hubs` then reads the lack of a trace as proof that there is no NAT, though traces were shed.
 
 **Test.** `tests/finds/miller/miller-8.py`.

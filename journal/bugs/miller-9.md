@@ -6,7 +6,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 
 - **Severity:** a wrong delay, and a false loss. No regression: it is [porter-4](porter-4.md) with more jitter.
 - **Promise:** P7, P12, P69. Plain use.
-- **Shows:** 8 of 10 rows say about 30 ms for 10, and one beat is lost. The sender's rhythm varies by 2 ms, so the captures do tell.
+- **Shows:** 9 of 10 rows say about 30 ms for 10, and one beat is lost. The sender's rhythm varies by 2 ms, so the captures do tell.
 - **Cause:** `better_fit_than` (src/match/fate/twins/rhythm.cpp) wants the true fit's whole width to be under a quarter of the false fit's median step, which here is about 0.14 ms.
 
 **Test.** `tests/finds/miller/miller-9.py`.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
-"""Hubs h and g are both on Red and Blue. a sends each packet on Red to h, which passes it on over Blue, and on Blue to g,
-which passes it on over Red. Blue drops what h sends from 6 s to 14 s. The way to g has three more routers.
+"""Hubs h and g are both on Red and Blue. a sends each packet on Red to h, which passes it on over Blue, and on Blue
+to g, which passes it on over Red. Blue drops what h sends from 6 s to 14 s. The way to g has three more routers.
 --control: the circuits are named. --live uses probes and collectors."""
 import os
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""a's source is 40 ms ahead. Its 10 ms path to b shows that, and is degraded. That path has a NAT between the hand-offs.
+"""a's source is 40 ms ahead. Its 10 ms path to b shows that, and is degraded. It has a NAT between the hand-offs.
 --thin: it has no NAT, and a sample every 2 s. --min-delay: a is 4 ms ahead, and a [[min_delay]] shows it.
 --control: the path is plain and busy. --live uses probes and collectors."""
 import os

@@ -1,0 +1,12 @@
+# sifter-2: a firewall that raises the TTL between two legs of one carrier puts perfect clocks in dispute
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** medium. It is a regression: 6e212035 passes.
+- **Promise:** P71, P78.
+- **Shows:** the circuits have no names. Both of the hub's probes are accused, and the bound of its own path grows from 12 µs to 10 ms.
+- **Cause:** `stops_of` (src/match/notices/disputes.cpp) orders a hub's taps by hop limit, and doubts that order only if the first is on another carrier.
+
+**Test.** `tests/finds/sifter/sifter-2.py`.

@@ -1,0 +1,12 @@
+# sifter-6: a disputed source is trusted again while its accuser's uplink is cut
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** medium. 6e212035 fails too.
+- **Promise:** P6, P7, P32, P69.
+- **Shows:** a is 40 ms ahead, and in dispute with b. From 6 s after b's uplink is cut until it is back, final rows from a to c are 40 ms off within 12 µs. The manual says that a source is dropped until other packets clear it.
+- **Cause:** a notice covers a few seconds (`Contradiction::found_in`), and `find_disputes` renews none while an end has not reported.
+
+**Test.** `tests/finds/sifter/sifter-6.py`.

@@ -1,0 +1,12 @@
+# sifter-9: a receiver that narrows a group from all senders to one shows the others as lost
+
+State: open.
+
+A model tester found it, and read the cause in the code. No fix has been tried.
+
+- **Severity:** medium: false loss. 6e212035 fails too.
+- **Promise:** P1, P197.
+- **Shows:** a host changes from excluding none to including one sender. The other's 900 packets are lost. A router that prunes all sources and keeps one has 750.
+- **Cause:** only a sender that a message names is ever refused (src/probe/seal/group_memory.cpp).
+
+**Test.** `tests/finds/sifter/sifter-9.py`.
