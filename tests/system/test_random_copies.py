@@ -72,7 +72,9 @@ class CopiedFlow:
 @pytest.mark.parametrize("seed", range(int(os.environ.get("COPY_SEEDS", 25))))
 def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
     flow = CopiedFlow(seed)
-    legs = [row for row in flow.world.analyze()[0] if row["src_site"] == "a" and row["segment"] == "leg"]
+    all_rows = flow.world.analyze()[0]
+    assert not any(row["lost"] for row in all_rows if row["segment"] == "transit"), str(flow)
+    legs = [row for row in all_rows if row["src_site"] == "a" and row["segment"] == "leg"]
     assert {row["from"] for row in legs if row["sent"]} <= flow.delay_ms.keys(), str(flow)
     for tap, ms in flow.delay_ms.items():
         rows, truth = [row for row in legs if row["from"] == tap], flow.truth[tap]

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "match/fate/twins/habits.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -22,13 +24,13 @@ struct Reading {
 /// Tries every reading that the carriers, hop limits and times allow, and says only what the simplest all agree on.
 class CopyTracer {
  public:
-  CopyTracer(const Route& route, Time slack, const Burst& burst, NodeSet blind)
+  CopyTracer(const Route& route, Time slack, const Burst& burst, NodeSet blind, bool are_clean)
       : route_(route),
         slack_(slack),
         visits_(burst.on_the_way),
         sent_(burst.sent.size()),
         blind_(blind),
-        is_group_(is_multicast(route, burst.group->flow)) {
+        are_clean_(are_clean) {
     sort_by_hops(visits_);
     visits_.insert(visits_.begin(), burst.sent.begin(), burst.sent.end());
     first_arrival_ = visits_.size();
@@ -43,13 +45,13 @@ class CopyTracer {
     const auto has_other_roles = [&](const Reading& one) { return one.roles != simplest_.front().roles; };
     if (simplest_.empty() || tries_ > most_tries || std::ranges::any_of(simplest_, has_other_roles)) return {};
     for (size_t index = 0; index < visits_.size(); ++index) visits_[index].role = simplest_.front().roles[index];
-    Copies copies{.are_apart = are_apart(simplest_.front())};
+    Copies copies{.are_apart = are_clean_ && are_apart(simplest_.front()), .are_clean = are_clean_};
     for (size_t index = 0; index < first_arrival_; ++index) copies.steps.push_back(step_from(index));
     return copies;
   }
 
  private:
-  /// The fewer the simpler: copies that a hub made, legs that lead only back, and legs that pass a hub by.
+  /// The fewer the simpler: copies that a hub made, legs that lead only back, and last legs that pass a hub by.
   using Oddities = std::array<int, 3>;
 
   [[nodiscard]] NodeSet site_of(size_t index) const { return route_.taps[visits_[index].node()].site; }
@@ -75,15 +77,15 @@ class CopyTracer {
     if (from.at() > to.at() + slack_) return std::nullopt;
     if (site_of(earlier).contains(to.node())) {
       const bool is_routed = reading_.roles[earlier] == Role::comes && to.hop_limit < from.hop_limit;
-      // A group's further copies may be for other receivers.
-      const bool is_for_others = is_group_ && first_after(reading_, earlier) != no_visit;
+      // Otherwise further frames may be a tap's, or for a group's other receivers.
+      const bool is_for_others = !are_clean_ && first_after(reading_, earlier) != no_visit;
       return is_routed && !is_for_others ? std::optional(Role::goes) : std::nullopt;
     }
-    // A receiver's way takes a hub's lower hop limits for its own copies (branches.h), and the two must agree.
+    // Otherwise a hub's lower hop limits are taken for its own copies, as a group's way does (branches.h).
     const auto came_before = [&](const Visit& one) {
       return site_of(index).contains(one.node()) && one.hop_limit > to.hop_limit;
     };
-    if (is_group_ && std::ranges::any_of(visits_, came_before)) return std::nullopt;
+    if (!are_clean_ && std::ranges::any_of(visits_, came_before)) return std::nullopt;
     const bool is_open = reading_.roles[earlier] == Role::goes && first_after(reading_, earlier) == no_visit;
     return is_open && affinity(route_, from.node(), to.node()) > 0 ? std::optional(Role::comes) : std::nullopt;
   }
@@ -123,7 +125,7 @@ class CopyTracer {
       const bool goes = reading_.roles[index] == Role::goes;
       oddities[0] += first_after(reading_, before) != index ? 1 : 0;
       oddities[1] += goes && best_affinity(route_, visits_[index].nodes, onward) < 0 ? 1 : 0;
-      oddities[2] += passes_a_hub_by(before, index) ? 1 : 0;
+      oddities[2] += index >= first_arrival_ && passes_a_hub_by(before, index) ? 1 : 0;
     }
     if (!simplest_.empty() && oddities > fewest_) return;
     if (std::exchange(fewest_, oddities) != oddities) simplest_.clear();
@@ -168,7 +170,7 @@ class CopyTracer {
   size_t sent_;
   size_t first_arrival_;
   NodeSet blind_;
-  bool is_group_;
+  bool are_clean_;
   Reading reading_;
   size_t tries_ = 0;
   Oddities fewest_{};
@@ -177,8 +179,16 @@ class CopyTracer {
 
 }  // namespace
 
-Copies trace_copies(const Route& route, Time slack, const Burst& burst, NodeSet blind) {
-  return CopyTracer(route, slack, burst, blind).run();
+Copies trace_copies(const Route& route, const Window& window, Time slack, const Burst& burst, NodeSet blind) {
+  NodeSet seers = 0;
+  const auto is_clean = [&](const Visit& one) {
+    return !std::exchange(seers, seers | one.nodes).contains(one.node()) && one.extra_copies == 0 &&
+           !doubles_other_lanes(window, one.node()) && copy_lag_of(window, one.node()) == 0;
+  };
+  const bool are_clean = !is_multicast(route, burst.group->flow) && std::ranges::all_of(burst.sent, is_clean) &&
+                         std::ranges::all_of(burst.on_the_way, is_clean) &&
+                         std::ranges::all_of(burst.arrived, is_clean);
+  return CopyTracer(route, slack, burst, are_clean ? blind : 0, are_clean).run();
 }
 
 }  // namespace sojourn::match

@@ -25,9 +25,12 @@ struct Copies {
   std::vector<CopyStep> steps;  ///< Empty if the sightings do not fit one copy on each carrier.
   /// They went by different sites, or came to one at different times. Taps that see each other's frames show neither.
   bool are_apart = false;
+  /// No tap makes frames of its own, or saw it twice. Only then can sightings alone show that there were copies.
+  bool are_clean = false;
 };
 
 /// Copies may also have left unseen by the source's `blind` hand-offs.
-[[nodiscard]] Copies trace_copies(const Route& route, Time slack, const Burst& burst, NodeSet blind = 0);
+[[nodiscard]] Copies trace_copies(const Route& route, const Window& window, Time slack, const Burst& burst,
+                                  NodeSet blind);
 
 }  // namespace sojourn::match

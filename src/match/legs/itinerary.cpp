@@ -218,14 +218,15 @@ Feeders::Traces Itinerary::trace_groups() {
 /// no more to learn, since the copies must not be read as one journey.
 bool Itinerary::learn_from_copies(const Burst& burst) {
   if (burst.sent.empty() || (burst.sent.size() == 1 && is_multicast(route_, burst.group->flow))) return false;
-  const Copies copies = trace_copies(route_, slack_, burst, blind_as_it_left(burst));
+  const Copies copies = trace_copies(route_, way_window_, slack_, burst, blind_as_it_left(burst));
   const bool are_several = copies.are_apart || (burst.sent.size() > 1 && !copies.steps.empty());
   if (!are_several) return false;
   for (const CopyStep& step : copies.steps) {
     if (route_.on_the_way.contains(step.from.node()) && step.end != CopyStep::End::missing)
       customs_.learn_role(burst.group->flow, step.from);
   }
-  const bool are_apart = copies.are_apart && !is_multicast(route_, burst.group->flow);
+  const bool are_apart = copies.are_apart;
+  copied_packets_ += are_apart ? 1 : 0;
   // Copies that all ended in a hub would pass for one packet that it bridged.
   if (!are_apart && !is_seen_abreast_once(route_, burst.on_the_way)) return false;
   if (!shedding_.keeps(*burst.group, *burst.sent.front().seen)) return true;

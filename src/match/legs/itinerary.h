@@ -59,6 +59,8 @@ class Itinerary {
   [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
   /// The same of the source's hand-offs, and of the destination's.
   [[nodiscard]] const std::array<Spells, 2>& ends_blind();
+  /// Whether more packets show copies than slow twins would feign.
+  [[nodiscard]] bool has_copies() const { return copied_packets_ >= 8; }
   /// The source's other hand-offs by which a copy of it may have left unseen.
   [[nodiscard]] NodeSet blind_as_it_left(const Burst& burst);
   /// No probe on the way was blind, or has been seen to miss a packet so far.
@@ -105,7 +107,8 @@ class Itinerary {
   bool has_fragments_ = false;  // On the way.
   bool source_leaks_ = false;   // A packet that it did not see came to a hub, and went on.
   std::optional<std::array<Spells, 2>> ends_blind_;
-  Time slowest_ = 0;  // Of the witnesses' whole journeys.
+  size_t copied_packets_ = 0;  // Of those surveyed.
+  Time slowest_ = 0;           // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;
   std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
   std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.

@@ -394,8 +394,18 @@ class StepFollower {
         std::cmp_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size());
     const bool is_unicast = !is_multicast(route_, burst.group->flow);
     if (!wan_knows_all && !(is_unicast && is_one_packet(burst, senders))) return false;
-    const Copies copies =
-        trace_copies(route_, window_.slack, burst, is_unicast ? itinerary_.blind_as_it_left(burst) : 0);
+    const Copies copies = trace_copies(route_, window_, window_.slack, burst, itinerary_.blind_as_it_left(burst));
+    if (!wan_knows_all &&
+        (!copies.are_clean || itinerary_.leaky() != 0 || (copies.are_apart && !itinerary_.has_copies())))
+      return false;
+    const auto is_spare = [&](const CopyStep& step, const Packet& ruling) {
+      const auto was_passed_on = [&](const CopyStep& other) {
+        return step.from.role == Role::comes && other.from.role == Role::goes &&
+               route_.taps[step.from.node()].site.contains(other.from.node());
+      };
+      return ruling.fate == Fate::delivered ||
+             (!wan_knows_all && (ruling.is_repeat || std::ranges::any_of(copies.steps, was_passed_on)));
+    };
     const auto is_doubtful = [&](const CopyStep& step) {
       return !wan_knows_all && !copies.are_apart && beside(copies, step).has_value();
     };
@@ -408,7 +418,7 @@ class StepFollower {
       if (!book_.is_own(step.from)) continue;
       if (is_doubtful(step) && !is_its_own_frame(burst, step.from, *beside(copies, step))) {
         book_.add_twin(burst, step.from, 1, true, false);
-      } else if (step.end == missing && (ruling.fate == Fate::delivered || (!wan_knows_all && ruling.is_repeat))) {
+      } else if (step.end == missing && is_spare(step, ruling)) {
         book_.add_spare_copy(burst, step.from);
       } else {
         book_.add_step(burst, step.from, step.end == seen ? &step.to : nullptr,

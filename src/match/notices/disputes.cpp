@@ -35,6 +35,12 @@ using Stops = boost::container::small_vector<Stop, 8>;
 /// Leaves room for every hop limit between two stages.
 constexpr int rank_of(Stage stage) { return stage * 2 * UINT8_MAX; }
 
+/// The usual one with which its sender began, if any.
+std::optional<int> first_hop_limit(const Sighting& seen) {
+  const std::optional<uint8_t> hops = packet::hops_taken(hop_limit_of(seen));
+  return hops ? std::optional(hop_limit_of(seen) + *hops) : std::nullopt;
+}
+
 /// Empty if the packet has a twin.
 Stops stops_of(const Window& window, const Group& group) {
   const Route& route = window.route;
@@ -51,10 +57,19 @@ Stops stops_of(const Window& window, const Group& group) {
   const Group* passing = route.through != nullptr ? route.through->groups().find(group.key) : nullptr;
   if (passing == nullptr) return stops;
   const std::span<const Sighting> on_the_way = passing->within(passing_stage, window.slots);
-  // A firewall may have raised the hop limit, if the first tap by that is on another carrier than the packet left by.
+  // A firewall may have raised the hop limit, if the first tap by that is on another carrier than the packet left by,
+  // or has it further from its sender than a later one.
   const auto first = std::ranges::max_element(on_the_way, {}, hop_limit_of);
   const Node source = group.within(window.from, window.slots).front().node;
-  const bool is_in_order = first != on_the_way.end() && affinity(route, source, first->node) >= 0;
+  const bool is_in_order = first != on_the_way.end() && affinity(route, source, first->node) >= 0 &&
+                           std::ranges::all_of(on_the_way, [&](const Sighting& seen) {
+                             return first_hop_limit(seen) == first_hop_limit(*first);
+                           });
+  // Two sightings on one side of a hub's router are two copies, and later stops may be of either.
+  is_copied |= std::ranges::any_of(on_the_way, [&](const Sighting& seen) {
+    const auto is_there = [&](const Sighting& other) { return route.taps[seen.node].site.contains(other.node); };
+    return std::ranges::count_if(on_the_way, is_there) > 2;
+  });
   for (const Sighting& seen : on_the_way) {
     const bool was_routed_on = std::ranges::any_of(on_the_way, [&](const Sighting& other) {
       return route.taps[seen.node].site.contains(other.node) && hop_limit_of(other) != hop_limit_of(seen);
@@ -148,60 +163,123 @@ class Comparison {
   boost::container::flat_map<Node, clock::Timeline> timelines_;
 };
 
-/// What is known so far against a probe's source: the tags of the sites that contradict it, and 0 for its own site or
-/// the collectors.
-struct Accusers {
-  std::set<uint32_t> all;
-  std::set<uint32_t> withdrawn;
-
-  [[nodiscard]] bool has_any_but(uint32_t site) const {
-    return std::ranges::any_of(all, [&](uint32_t one) { return one != site && !withdrawn.contains(one); });
-  }
-};
-
-Accusers accusers_of(const Window& window, Node node) {
-  Accusers accusers;
+/// The notices against a probe's source that are known so far.
+std::vector<Contradiction> charges_against(const Route& route, Node node, Second second) {
+  std::vector<Contradiction> charges;
   const auto note = [&](const TapDoubt& doubt) {
-    const Contradiction what = Contradiction::in(doubt);
-    if (doubt.kind == batch::Notice::Kind::wrong_source && std::abs(what.lead) <= largest_lead)
-      (what.is_acquittal() ? accusers.withdrawn : accusers.all).insert(what.site);
+    if (doubt.kind == batch::Notice::Kind::wrong_source && std::abs(Contradiction::in(doubt).lead) <= largest_lead)
+      charges.push_back(Contradiction::in(doubt));
   };
-  const Route& route = window.route;
-  for (const Held& held : route.taps[node].holdings->batches(window.slots)) {
-    if (held.lie > 0 || held.header->clock.concord == batch::Concord::differs) accusers.all.insert(0);
+  // A probe writes each notice once a second, if it has room.
+  for (const Held& held : route.taps[node].holdings->batches({first_slot_of(second - 2), first_horizon(second)})) {
     for (const batch::Notice& notice : held.header->notices) note(doubt_of(notice));
   }
   if (route.reviews != nullptr && route.reviews->contains(route.taps[node].probe->id))
-    std::ranges::for_each(route.reviews->at(route.taps[node].probe->id).doubts_in(window.second), note);
-  return accusers;
+    std::ranges::for_each(route.reviews->at(route.taps[node].probe->id).doubts_in(second), note);
+  return charges;
 }
 
 uint32_t site_tag_of(const Route& route, Node node) { return Contradiction::tag_of(route.taps[node].probe->site); }
 
-/// Those that follow if a probe is `lead` ahead of one at another site. `at_fault` are known to be wrong.
-std::vector<Dispute> disputes_between_sites(const Window& window, Pair pair, Time lead, const NodeSet& at_fault) {
-  std::vector<Dispute> disputes;
-  const Route& route = window.route;
-  const auto has_other_accusers = [&](Node node, Node other) {
-    return at_fault.contains(node) || accusers_of(window, node).has_any_but(site_tag_of(route, other));
-  };
-  const auto accuse = [&](Node node, Node other, Time own_lead) {
-    // One fault explains all if the other has been caught elsewhere too.
-    const bool is_innocent = has_other_accusers(other, node) && !has_other_accusers(node, other);
-    const std::set<uint32_t> accusers = accusers_of(window, node).all;
-    const uint32_t accuser = site_tag_of(route, other);
-    if (is_innocent && !accusers.contains(accuser)) return;
-    // Its own site's probes have been told apart already.
-    if (at_fault.contains(node) || accusers.contains(0)) return;
-    // Otherwise they may share one receiver.
-    for_each_node(route.taps[node].site, [&](Node one) {
-      if (source_of(window, one) != Source::none)
-        disputes.push_back(
-            {one, is_innocent ? Contradiction::acquittal(accuser) : Contradiction::slight(accuser, own_lead)});
+/// Turns the leads between a lane's probes into disputes.
+class Court {
+ public:
+  Court(const Window& window, std::map<Pair, Time> leads) : window_(window), leads_(std::move(leads)) {
+    // No clock is both ahead of another and behind it, so the order of those two stops is wrong.
+    std::erase_if(leads_, [all = leads_](const auto& one) {
+      return all.contains({one.first.second, one.first.first});
     });
-  };
-  accuse(pair.first, pair.second, lead);
-  accuse(pair.second, pair.first, -lead);
+  }
+
+  std::vector<Dispute> run() {
+    for (const auto& [pair, lead] : leads_) {
+      // The probes of a path's ends are compared by their hop samples, of all lanes at once.
+      if (!route_.taps[pair.first].site.contains(pair.second) || !route_.on_the_way.contains(pair.first)) continue;
+      for (const Node node : {pair.first, pair.second}) {
+        lies_at_hubs_[node] = std::max(lies_at_hubs_[node], lead);
+        disputes_.push_back({node, {.lead = lead}});
+      }
+    }
+    for (const auto& [pair, lead] : leads_) {
+      if (route_.taps[pair.first].site.contains(pair.second)) continue;
+      judge(pair.first, pair.second, lead);
+      judge(pair.second, pair.first, -lead);
+    }
+    return std::move(disputes_);
+  }
+
+ private:
+  /// Whether its own site or the collectors show that the probe can have this lead.
+  [[nodiscard]] bool is_caught_at_home(Node node, Time lead) const {
+    const auto held = route_.taps[node].holdings->batches(window_.slots);
+    Time lie = lies_at_hubs_[node];
+    for (const Held& one : held) lie = std::max(lie, one.lie);
+    // A hub's edges are not at hand, and a notice rounds its lead down.
+    for (const Contradiction& charge : charges_against(route_, node, window_.second)) {
+      if (lie == 0 && charge.site == 0) lie = charge.lead + slot_time;
+    }
+    // A lie is understated by its hop's delay.
+    return (lie > 0 && lie + in_micros(batch::fold_window) >= std::abs(lead)) ||
+           std::ranges::any_of(held, &Held::disputes_collectors);
+  }
+
+  /// Whether anyone but `accuser` shows that.
+  [[nodiscard]] bool is_caught_elsewhere(Node node, Time lead, Node accuser) const {
+    const std::vector<Contradiction> charges = charges_against(route_, node, window_.second);
+    const auto stands = [&](const Contradiction& charge) {
+      const auto withdraws_it = [&](const Contradiction& other) {
+        return other.site == charge.site && other.is_acquittal();
+      };
+      return charge.site != 0 && charge.site != site_tag_of(route_, accuser) && (charge.lead > 0) == (lead > 0) &&
+             std::ranges::none_of(charges, withdraws_it);
+    };
+    return is_caught_at_home(node, lead) || std::ranges::any_of(charges, stands);
+  }
+
+  /// For a probe that is `lead` ahead of one at another site.
+  void judge(Node node, Node other, Time lead) {
+    // Its own site's probes have been told apart already.
+    if (is_caught_at_home(node, lead)) return;
+    const uint32_t accuser = site_tag_of(route_, other);
+    const bool is_between_ends = ((only(node) | only(other)) & route_.on_the_way) == 0;
+    const bool is_measured_elsewhere =  // By leads_between_sites().
+        is_between_ends && std::abs(lead) >= lie_tolerance + window_.slack && has_unchecked_sources(window_);
+    // One fault explains all if only the other has been caught elsewhere too.
+    if (is_caught_elsewhere(other, -lead, node) && !is_caught_elsewhere(node, lead, other)) {
+      if (std::ranges::count(charges_against(route_, node, window_.second), accuser, &Contradiction::site) > 0)
+        tell_site(node, Contradiction::acquittal(accuser));
+    } else if (!is_measured_elsewhere) {
+      tell_site(node, Contradiction::slight(accuser, lead));
+    }
+  }
+
+  /// A site's probes may share one receiver.
+  void tell_site(Node node, Contradiction what) {
+    for_each_node(route_.taps[node].site, [&](Node one) {
+      if (source_of(window_, one) != Source::none) disputes_.push_back({one, what});
+    });
+  }
+
+  const Window& window_;
+  const Route& route_ = window_.route;
+  std::map<Pair, Time> leads_;
+  ByNode<Time> lies_at_hubs_;
+  std::vector<Dispute> disputes_;
+};
+
+/// Silence clears nobody: what a site has said of the `reported` probes stands while one of its own sends no batches.
+std::vector<Dispute> upheld(const Route& route, Second second, const NodeSet& reported) {
+  NodeSet silent = 0;
+  for_each_node(route.departures() | route.on_the_way | route.arrivals(), [&](Node node) {
+    if (route.taps[node].holdings->batches({first_slot_of(second - 1), first_horizon(second)}).empty())
+      silent |= only(node);
+  });
+  std::vector<Dispute> disputes;
+  for_each_node(silent != 0 ? reported : 0, [&](Node node) {
+    for (const Contradiction& charge : charges_against(route, node, second)) {
+      if (charge.is_slight() && charge.is_by_a_site_of(route, silent)) disputes.push_back({node, charge});
+    }
+  });
   return disputes;
 }
 
@@ -220,36 +298,18 @@ std::vector<Dispute> find_disputes(const Route& route, Second second, NodeSet& c
     const auto has_anchor = [](const Held& held) { return held.header->clock.anchor.has_value(); };
     if (std::ranges::any_of(holdings.batches(whole), has_anchor)) with_sources |= only(node);
   });
-  if (((route.departures() | route.arrivals()) & ~reported) != 0 || (with_sources & ~compared) == 0) return {};
-  compared |= with_sources;
+  if (with_sources == 0 || (reported & ~compared) == 0) return {};
+  std::vector<Dispute> disputes = upheld(route, second, with_sources & ~compared);
+  compared |= reported;
+  if (((route.departures() | route.arrivals()) & ~reported) != 0) return disputes;
 
   const Comparison forth(route, second, with_sources);
-  const Window& window = forth.window();
   std::map<Pair, Time> leads = forth.leads();
-  if (leads.empty()) return {};
+  if (leads.empty()) return disputes;
   // Only one direction's transit shows which of a hub's probes disagree.
   const Route back = route.reversed();
   leads.merge(Comparison(back, second, with_sources).leads());
-
-  std::vector<Dispute> disputes;
-  NodeSet at_fault = 0;
-  for (const auto& [pair, lead] : leads) {
-    // The probes of a path's ends are compared by their hop samples, of all lanes at once.
-    if (!route.taps[pair.first].site.contains(pair.second) || !route.on_the_way.contains(pair.first)) continue;
-    const bool is_explained =
-        lie_within_site(route, pair.first, second) > 0 || lie_within_site(route, pair.second, second) > 0;
-    if (is_explained) continue;
-    at_fault |= only(pair.first) | only(pair.second);
-    for (const Node node : {pair.first, pair.second}) disputes.push_back({node, {.lead = lead}});
-  }
-  for (const auto& [pair, lead] : leads) {
-    const bool is_between_ends = ((only(pair.first) | only(pair.second)) & route.on_the_way) == 0;
-    const bool is_measured_elsewhere =  // By leads_between_sites().
-        is_between_ends && lead >= lie_tolerance + window.slack && has_unchecked_sources(window);
-    if (route.taps[pair.first].site.contains(pair.second)) continue;
-    std::ranges::copy_if(disputes_between_sites(window, pair, lead, at_fault), std::back_inserter(disputes),
-                         [&](const Dispute& one) { return !is_measured_elsewhere || one.what.is_acquittal(); });
-  }
+  std::ranges::copy(Court(forth.window(), std::move(leads)).run(), std::back_inserter(disputes));
   return disputes;
 }
 
