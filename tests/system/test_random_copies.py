@@ -73,7 +73,8 @@ class CopiedFlow:
 def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
     flow = CopiedFlow(seed)
     all_rows = flow.world.analyze()[0]
-    assert not any(row["lost"] for row in all_rows if row["segment"] == "transit"), str(flow)
+    drops_the_only_copy = flow.shape == "the hub passes one on" and flow.sick[0] == "a-red"
+    assert drops_the_only_copy or not any(row["lost"] for row in all_rows if row["segment"] == "transit"), str(flow)
     legs = [row for row in all_rows if row["src_site"] == "a" and row["segment"] == "leg"]
     assert {row["from"] for row in legs if row["sent"]} <= flow.delay_ms.keys(), str(flow)
     for tap, ms in flow.delay_ms.items():

@@ -395,9 +395,7 @@ class StepFollower {
     const bool is_unicast = !is_multicast(route_, burst.group->flow);
     if (!wan_knows_all && !(is_unicast && is_one_packet(burst, senders))) return false;
     const Copies copies = trace_copies(route_, window_, window_.slack, burst, itinerary_.blind_as_it_left(burst));
-    if (!wan_knows_all &&
-        (!copies.are_clean || itinerary_.leaky() != 0 || (copies.are_apart && !itinerary_.has_copies())))
-      return false;
+    if (!wan_knows_all && (!copies.are_clean || (copies.are_apart && !itinerary_.has_copies()))) return false;
     const auto is_spare = [&](const CopyStep& step, const Packet& ruling) {
       const auto was_passed_on = [&](const CopyStep& other) {
         return step.from.role == Role::comes && other.from.role == Role::goes &&
@@ -452,7 +450,7 @@ class StepFollower {
   bool is_its_own_frame(const Burst& burst, const Visit& visit, Node other) {
     const auto [deaf, is_new] = deaf_.try_emplace({visit.node(), other});
     if (is_new) deaf->second = is_deaf_to(route_, window_.slots, visit.node(), other);
-    return deaf->second || itinerary_.customs().goes_on(burst.group->flow, visit);
+    return deaf->second || (itinerary_.has_copies() && itinerary_.customs().goes_on(burst.group->flow, visit));
   }
 
   /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
