@@ -12,3 +12,5 @@ Two taps that see each other's frames look like copies too. So where `wan` count
 **Result.** Of 500 random networks in tests/system/test_random_copies.py, about 300 failed before. Now none has a wrong count, fate or delay. In 20, part of a total outage is unknown or among the repeats; in 19 of those, answers pass only the dead carrier.
 
 **Wrong guess.** assayer-13 first passed in full. The evidence was false: the old tracer had credited Blue's arrival to Red's tap, which then seemed to get packets across. An overhearing tap would have shown 100% loss. The tracer now takes the exit that fits the next sighting.
+
+The first version also took a mirror's frames, a hub that turns packets round, and slow twins for copies, and broke five mixes. Where `wan` counted one packet, no tap may now have a habit of copies or see the packet twice, and eight packets of the window must show copies.

@@ -1,8 +1,8 @@
 # sifter-1: copies between two hubs put perfect clocks in dispute
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. It is a regression: 6e212035 passes.
 - **Promise:** P71, P78.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `stops_of` (src/match/notices/disputes.cpp) looks for copies only at the path's ends. So the slower copy's arrival counts as a stop before the hub's exit.
 
 **Test.** `tests/finds/sifter/sifter-1.py`.
+
+**Fix.** A packet that any hub saw more than twice has copies, so none of its hubs' sightings is taken to precede another.

@@ -1,8 +1,8 @@
 # sifter-11: with two hubs on both carriers, a dead leg's loss is put on a healthy one
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium: false loss and false delivery. It has grown: 6e212035 has 100 such losses.
 - **Promise:** P1, P182, P184.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** g's sighting may follow a's or h's. `keep_if_simplest` (src/match/legs/copies.cpp) prefers the reading that passes no hub by, though the flow's other packets show the other.
 
 **Test.** `tests/finds/sifter/sifter-11.py`.
+
+**Fix.** Passing a hub by breaks a tie only for the last leg. Other ties are unknown.

@@ -1,8 +1,8 @@
 # sifter-2: a firewall that raises the TTL between two legs of one carrier puts perfect clocks in dispute
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. It is a regression: 6e212035 passes.
 - **Promise:** P71, P78.
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `stops_of` (src/match/notices/disputes.cpp) orders a hub's taps by hop limit, and doubts that order only if the first is on another carrier.
 
 **Test.** `tests/finds/sifter/sifter-2.py`.
+
+**Fix.** Hop limits give the order only if they all fit one usual first value, and two probes that each seem ahead of the other accuse nobody.
+
+**Left.** On one-way traffic over one unnamed carrier, a raise that stays within 64 still looks like a wrong clock, and degrades the hub.

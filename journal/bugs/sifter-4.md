@@ -1,8 +1,8 @@
 # sifter-4: a fault that cannot explain a contradiction acquits the wrong site
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. It takes two wrong sources. 6e212035 fails too.
 - **Promise:** P7, P69, P78.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `Accusers` (src/match/notices/disputes.cpp) keeps neither the size nor the sign of an accusation.
 
 **Test.** `tests/finds/sifter/sifter-4.py`.
+
+**Fix.** Another charge explains a lead only if it has the same sign, or within a site is as large.

@@ -1,8 +1,8 @@
 # sifter-6: a disputed source is trusted again while its accuser's uplink is cut
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. 6e212035 fails too.
 - **Promise:** P6, P7, P32, P69.
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** a notice covers a few seconds (`Contradiction::found_in`), and `find_disputes` renews none while an end has not reported.
 
 **Test.** `tests/finds/sifter/sifter-6.py`.
+
+**Fix.** While a probe of the accusing site sends no batches, scouts renew its notices.
+
+**Cost.** A site stays degraded for as long as its accuser is dead, or until its own probes restart.
+
+**Left.** If the path itself falls idle, the notice ends within a minute.

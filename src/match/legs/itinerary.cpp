@@ -299,6 +299,10 @@ void Itinerary::survey() {
     const Burst burst = gather(at_ends, passing);
     const std::vector<Burst> copies = copies_apart(route_, slack_, burst);
     if (copies.empty()) survey(burst);
+    copied_packets_ += std::ranges::count_if(
+                           copies, [](const Burst& one) { return !one.on_the_way.empty() || !one.arrived.empty(); }) > 1
+                           ? 1
+                           : 0;
     for (const Burst& copy : copies) survey(copy);
   };
   // A packet that seems alone in the window's first part may have had a twin just before.
