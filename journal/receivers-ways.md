@@ -15,6 +15,7 @@ The project's checks missed them because the emulator shares that model. Its gro
 | Each tap at a receiver or a hub remembers, for each group and source site, the last leave, join and arrival, with its hop limit | `probe/seal/group_memory`, `match/ways/signs` |
 | A path counts only the sightings on a chain of circuits or carriers from the source to a hand-off that takes the group | `match/ways/group_ways` |
 | A step loses a packet only if every dead end is one carrier's or one hub's. A dead end is a last sighting from which the packet could still have arrived. | `match/legs/branches`, called by `StepBook::add_steps` |
+| Unsampled packets follow the same ways and leaves, since [a batch names their groups](bugs/hubs-8.md) | `match/rows/unowed` |
 | Copies that leave together by circuits that cannot meet are packets of their own | `strands_of` in `match/circuits` |
 
 The new signs are further entries in `Header::memberships`, under tags of their own, and use only the room that the groups leave, or one entry.
@@ -43,11 +44,10 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 
 ## What is left
 
-- **Unsampled packets and counts do not use the way** (hubs-8, hubs-12, chaos-13). A witness needs to bear its group, so that `follow_unsampled` can find its way and its leave. A count that cannot be split should be null.
-- **A hub that sends a group on under a NAT's address** still has false loss in `ingress` (chaos-14). Its signs now say which hand-off is the way out.
-- **Copies through two hubs may still hide an outage after 3 s,** where an end of the path [shares a group with a third site](bugs/proofer-3.md).
-- **Several copies at one source tap** are timed from the first (public-3).
-- **Leaves excuse by group, not by source** (B23, guards-2). The signs by source choose only the way, and are not kept across a restart.
+- **A group's copies through two hubs may still hide an outage after 3 s,** where an end of the path [shares a group with a third site](bugs/proofer-3.md).
+- **The signs that choose the way are not kept across a restart,** nor are the senders that a router has pruned.
+- **An outage soon after a move between circuits can be `left_group`** (seeds 50498 and 50539). The new circuit probably counts as idle, so that its join is not read. To wait for it would bring back [proofer-4](bugs/proofer-4.md).
+- **Fresh seeds still fail.** Of 700 from 50000 on, 7 had a wrong row and 4 had false loss. With named two-ended circuits, 98.5% of drops were on their own step. Seed 50015 is since mended, and the others are in `tests/known/test_open_ways.py`.
 - **The old guesses remain** in `legs/journey.cpp`, `legs/feeders.cpp`, `follow_past_a_receiver` and `twins/onward.cpp`. They now see only the sightings on the way, and the gate checks their losses. `follow_copies` goes round the gate.
 - **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
 - **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.

@@ -226,6 +226,8 @@ void Admission::describe(const Sighting& sighting, Trace& trace) const {
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) {
   if ((!route.is_outside() && !is_local(route)) || is_housekeeping(packet, route)) return;
   const FlowKey flow = packet.flow();
+  // Unlisted feeds are common, and what one holds in the clear shows in its traces.
+  if (packet.is_multicast() && !is_encrypted(flow)) return;
   if (is_local(route)) {
     if (flow.dst_port != 0) unanswered_locals_->note(between_hosts(flow), stamp, {stamp, one_way_end(flow), true});
     return;

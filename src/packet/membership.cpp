@@ -46,6 +46,7 @@ class MessageReader {
       in_.raw(4);
       note_if_read(address(), type == mld1_report);
     }
+    for (GroupSign& sign : signs_) sign.is_from_router = is_pim;
     // The senders that a message refuses must be known before its join for all the others.
     std::ranges::stable_partition(signs_, [](const GroupSign& sign) { return sign.sender.has_value(); });
     return std::move(signs_);
@@ -70,6 +71,7 @@ class MessageReader {
         if ((type == is_exclude || type == to_exclude) && !in_.failed())
           note({.group = group, .sender = host, .is_restated = type == is_exclude}, false);
       }
+      if (type == to_include && !in_.failed()) note({.group = group, .sender = Address()}, false);
       in_.raw(4 * extra_words);
     }
   }

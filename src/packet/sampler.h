@@ -151,9 +151,11 @@ struct GroupSign {
   std::optional<config::SiteId> source;
   uint8_t hop_limit = 0;            ///< Of such an arrival.
   bool is_for_shared_tree = false;  ///< Such a leave does not undo a join that named the source.
-  /// Set if it is instead a sign of whether the site wants what this one host sends to the group.
+  /// Set if it is instead a sign of whether the site wants what this one host sends to the group. All zeros stand for
+  /// the hosts that the message does not name.
   std::optional<Address> sender;
   bool is_restated = false;  ///< A host answers a query. That does not undo another's join.
+  bool is_from_router = false;
 };
 
 struct Sampled {

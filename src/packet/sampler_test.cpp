@@ -63,13 +63,11 @@ TEST(Sampler, OutsideTrafficLeavesItsEndInASite) {
       run(settings_at("b"),
           {Ip{.src = "203.0.113.1"}(17, datagram), Ip{.dst = "8.8.8.8"}(17, datagram),
            Ip{"203.0.113.1", "203.0.113.2"}(50, counting(20)), Ip{"203.0.113.1", "203.0.113.2"}(17, udp({}, 443)),
-           Ip{.dst = "239.1.1.1"}(17, datagram), Ip{"203.0.113.1", "224.0.0.251"}(17, datagram),
-           Ip{"10.2.0.1", "8.8.8.8"}(17, datagram), ipv4(17, datagram)});
+           Ip{.dst = "239.1.1.1"}(17, datagram), Ip{"10.2.0.1", "8.8.8.8"}(17, datagram), ipv4(17, datagram)});
   std::vector<uint32_t> ends;
   std::ranges::transform(outcome.outside_frames, std::back_inserter(ends), &OutsideFrame::end);
   const FlowKey flow = outcome.samples.at(0).flow;
-  EXPECT_EQ(ends,
-            (std::vector{end_of(flow, Side::destination), end_of(flow, Side::source), end_of(flow, Side::source)}));
+  EXPECT_EQ(ends, (std::vector{end_of(flow, Side::destination), end_of(flow, Side::source)}));
   EXPECT_EQ(outcome.tunnel_frames.size(), 1);
 }
 

@@ -9,6 +9,6 @@ def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
     ways.check_a_group_that_arrives_as((source, ways.GROUP))
 
 
-@pytest.mark.parametrize("seed", [3001])
+@pytest.mark.parametrize("seed", [3001, 50330, 50357, 50483, 50498, 50539, 50688])
 def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}

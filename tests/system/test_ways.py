@@ -10,7 +10,7 @@ from random_ways import FAILS, GROUP, MENDS, Graph, counts_of, outcome_of
 from taps import S, T0
 
 # The later ones each showed a fault that the first twelve do not.
-CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3143]
+CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3143, 50015]
 
 
 def graph_of(taps, receivers="", **via):
@@ -243,7 +243,7 @@ def test_a_group_that_arrives_under_other_addresses_is_not_lost(names):
     check_a_group_that_arrives_as(names)
 
 
-IS_IN, IS_EX, TO_EX, ALLOW, BLOCK = 1, 2, 4, 5, 6
+IS_IN, IS_EX, TO_IN, TO_EX, ALLOW, BLOCK = range(1, 7)
 
 
 @pytest.mark.parametrize(
@@ -254,8 +254,20 @@ IS_IN, IS_EX, TO_EX, ALLOW, BLOCK = 1, 2, 4, 5, 6
         ([(1, BLOCK, "a"), (2, ALLOW, "a")], True),
         ([(7, TO_EX, "a"), (7.5, IS_EX, ""), (12, IS_EX, "a")], True),
         ([(1, TO_EX, "a"), (12, IS_EX, "a")], True),
+        ([(8, IS_EX, ""), (8.5, IS_EX, "a")], True),
+        ([(1, TO_EX, ""), (9, TO_IN, "c")], False),
+        ([(8, TO_IN, "c"), (8.5, IS_EX, "")], True),
     ],
-    ids=["blocked", "excluded", "allowed-again", "another-host-wants-it", "it-never-stopped"],
+    ids=[
+        "blocked",
+        "excluded",
+        "allowed-again",
+        "another-host-wants-it",
+        "it-never-stopped",
+        "the-other-host-answers-first",
+        "only-another",
+        "only-another-for-one-host",
+    ],
 )
 def test_one_of_a_groups_senders_is_lost_only_if_it_is_wanted(reports, is_wanted):
     graph = graph_of("a-red c-red b-red b-edge")

@@ -14,6 +14,8 @@ constexpr size_t fewest_listed = 8;
 constexpr int most_stragglers = 2;
 /// A sender that is wanted again stays in the batches while some verdict may still read its leave.
 constexpr Nanos life_of_a_refusal = 30s;
+/// IGMP and MLD forget a join that is not repeated for this long, and PIM sooner.
+constexpr Nanos longest_join = 260s;
 
 }  // namespace
 
@@ -41,6 +43,10 @@ std::vector<uint32_t> GroupMemory::left_groups() const {
   for (const auto& [tag, group] : groups_) {
     if (group.is_left()) tags.push_back(tag);
   }
+  for (const auto& [key, sender] : senders_) {
+    if (sender.is_refused_by_hosts && sender.is_left() && !has_left(key.first))
+      tags.push_back(batch::sender_tag(key.first, key.second));
+  }
   return tags;
 }
 
@@ -48,6 +54,9 @@ std::vector<uint32_t> GroupMemory::wanted_groups() const {
   std::vector<uint32_t> tags;
   for (const auto& [tag, group] : groups_) {
     if (!group.is_left()) tags.push_back(tag);
+  }
+  for (const auto& [key, sender] : senders_) {
+    if (sender.is_refused_by_hosts && !sender.is_left()) tags.push_back(batch::sender_tag(key.first, key.second));
   }
   return tags;
 }
@@ -71,26 +80,50 @@ void GroupMemory::note_channel(const GroupSign& sign, config::SiteId source) {
   }
 }
 
-void GroupMemory::note_sender(const GroupSign& sign, const Address& host) {
-  const std::pair key(sign.group, host);
-  if (sign.kind == GroupSign::arrived && !senders_.contains(key)) return;
-  if (senders_.size() > most_groups) senders_.clear();
-  const auto [found, is_new] = senders_.try_emplace(key);
-  Sender& sender = found->second;
-  const bool is_overruled = sign.is_restated || (sign.is_for_shared_tree && sender.is_joined_by_name);
-  if (sign.kind == GroupSign::left && !is_new && !sender.is_left() && is_overruled) return;
-  sender.note(sign);
-  if (sign.kind != GroupSign::arrived && !sign.is_for_shared_tree)
-    sender.is_joined_by_name = sign.kind == GroupSign::joined;
+bool GroupMemory::has_left(const Address& group) const {
+  const auto found = groups_.find(batch::group_tag(group));
+  return found != groups_.end() && found->second.is_left();
 }
 
-/// A join for any source is for each that the same message does not refuse. A leave ends the joins for each.
+void GroupMemory::note_sender(const GroupSign& sign, const Address& host) {
+  if (host == Address()) return note_all_senders(sign);
+  if (senders_.size() > most_groups) senders_.clear();
+  const auto [found, is_new] = senders_.try_emplace({sign.group, host});
+  Sender& sender = found->second;
+  if (is_new) {
+    // An earlier run's refusals come back as bare tags.
+    if (const auto earlier = groups_.extract(batch::sender_tag(sign.group, host)))
+      sender = {earlier.mapped(), false, true};
+  }
+  const bool was_named = sender.is_joined_by_name && sender.last[GroupSign::joined] > sign.stamp - longest_join;
+  if (sign.kind != GroupSign::arrived && !sign.is_for_shared_tree && !sign.is_restated)
+    sender.is_joined_by_name = sign.kind == GroupSign::joined;
+  if (sign.kind == GroupSign::left && !sender.is_left()) {
+    const auto open = open_joins_.find(sign.group);
+    const bool wants_any = open != open_joins_.end() && open->second > sign.stamp - longest_join;
+    // A router that leaves one of a sender's two trees still has it on the other.
+    const bool has_other_tree = sign.is_for_shared_tree ? was_named : wants_any;
+    if (sign.is_from_router ? has_other_tree : sign.is_restated && (was_named || wants_any)) return;
+    sender.is_refused_by_hosts = !sign.is_from_router;
+  }
+  sender.note(sign);
+}
+
+/// A message about any source is about each that it does not name. A router's leave spares those that it joined by
+/// name.
 void GroupMemory::note_all_senders(const GroupSign& sign) {
-  for (auto next = senders_.lower_bound({sign.group, {}}); next != senders_.end() && next->first.first == sign.group;) {
+  const bool joins = sign.kind == GroupSign::joined;
+  if (open_joins_.size() > most_groups) open_joins_.clear();
+  open_joins_.erase(sign.group);
+  if (joins) open_joins_[sign.group] = sign.stamp;
+  for (auto next = senders_.lower_bound({sign.group, {}}); next != senders_.end() && next->first.first == sign.group;
+       ++next) {
     Sender& sender = next->second;
-    if (sign.kind == GroupSign::joined && sender.is_left() && sender.last[GroupSign::left] != sign.stamp)
-      sender.note(sign);
-    next = sign.kind == GroupSign::left && !sender.is_left() ? senders_.erase(next) : std::next(next);
+    const bool is_named = sender.last[joins ? GroupSign::left : GroupSign::joined] == sign.stamp;
+    if (sender.is_left() != joins || is_named || (!joins && sign.is_from_router && sender.is_joined_by_name)) continue;
+    sender.note(sign);
+    sender.is_joined_by_name = false;
+    if (!joins) sender.is_refused_by_hosts = !sign.is_from_router;
   }
 }
 
@@ -100,10 +133,7 @@ std::vector<batch::Membership> GroupMemory::refused_senders(Nanos end) const {
     if (!sender.last[GroupSign::left] ||
         (!sender.is_left() && sender.last[GroupSign::joined] < end - life_of_a_refusal))
       continue;
-    const auto group = groups_.find(batch::group_tag(key.first));
-    if (group == groups_.end() || !group->second.is_left() ||
-        group->second.last[GroupSign::left] > end - life_of_a_refusal)
-      refused.push_back(sender.as_of(end, batch::sender_tag(key.first, key.second)));
+    if (!has_left(key.first)) refused.push_back(sender.as_of(end, batch::sender_tag(key.first, key.second)));
   }
   return refused;
 }
@@ -120,7 +150,7 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
     } else {
       sign.source ? note_channel(sign, *sign.source) : note_group(sign);
     }
-    if (sign.source == 0U) note_all_senders(sign);
+    if (sign.source == 0U && sign.kind != GroupSign::arrived) note_all_senders(sign);
   }
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;

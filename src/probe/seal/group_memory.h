@@ -14,6 +14,7 @@ class GroupMemory {
   /// With left_groups() as the probe's last run ended.
   explicit GroupMemory(std::vector<uint32_t> left_before) : left_before_(std::move(left_before)) {}
 
+  /// With the senders that hosts have refused. Routers also prune each that falls silent, which would never end.
   [[nodiscard]] std::vector<uint32_t> left_groups() const;
   /// Those that it has seen joined or arriving, and that are not left.
   [[nodiscard]] std::vector<uint32_t> wanted_groups() const;
@@ -38,11 +39,13 @@ class GroupMemory {
     Nanos hop_limit_seen{};
   };
 
-  /// One host that a message has named.
+  /// One host that sends to a group.
   struct Sender : Group {
     bool is_joined_by_name = false;
+    bool is_refused_by_hosts = false;
   };
 
+  [[nodiscard]] bool has_left(const Address& group) const;
   void note_sender(const packet::GroupSign& sign, const Address& host);
   void note_all_senders(const packet::GroupSign& sign);
   [[nodiscard]] std::vector<batch::Membership> refused_senders(Nanos end) const;
@@ -57,6 +60,7 @@ class GroupMemory {
   uint32_t last_channel_listed_ = 0;
   std::map<std::pair<Address, Address>, Sender> senders_;  // By group and host.
   size_t senders_turn_ = 0;
+  std::map<Address, Nanos> open_joins_;  // By group: the last join for any sender, unless a leave has followed it.
 };
 
 }  // namespace sojourn::probe

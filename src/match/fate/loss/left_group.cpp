@@ -37,10 +37,14 @@ class Interest {
     all_ = signs_of_group(window, group, taps, window.to == destination_edges ? edges : taps);
     if (all_.leaves.empty()) return;
     hosts_ = signs_of_group(window, group, edges);
-    hosts_.arrivals = all_.arrivals;
     for_each_node(route.departures() != 0 ? taps & ~edges : 0, [&](Node tap) {
       handoffs_.push_back(signs_of_channel(window, group, route.taps[first_of(route.departures())].probe->site, tap));
     });
+    // What another site sends may go on arriving for a hub's spokes.
+    std::vector<Time> own;
+    for (const Signs& handoff : handoffs_) own.insert(own.end(), handoff.arrivals.begin(), handoff.arrivals.end());
+    const std::vector<Time>& arrivals = is_hub_ && !own.empty() && window.to != destination_edges ? own : all_.arrivals;
+    hosts_.arrivals.insert(hosts_.arrivals.end(), arrivals.begin(), arrivals.end());
   }
 
   /// Why a missing packet that was sent then is not lost, if a leave may have stopped it.

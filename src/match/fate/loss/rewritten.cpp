@@ -9,6 +9,8 @@
 #include "match/fate/loss/suspects.h"
 #include "match/fate/loss/translated_errors.h"
 #include "match/fate/loss/unknown_names.h"
+#include "match/input/affinity.h"
+#include "match/ways/chains.h"
 
 namespace sojourn::match {
 namespace {
@@ -59,6 +61,19 @@ bool may_have_passed_untraced(const Window& window, const StageTraces& traces, L
   const Time near = traces.were_kept() ? window.loss_wait : slot_time;
   if (before && after && *after - *before < near) return false;
   return may_have_come_from_outside(window, packet);
+}
+
+/// Whether a group's packet has traces only because another carrier took the same data, off the lanes all the way.
+bool is_a_second_feed(const Window& window, const StageTraces& near_traces, const Packet& packet, SlotRange slots) {
+  const Route& route = window.route;
+  if (!is_multicast(route, packet.group->flow)) return false;
+  const NodeSet rival = near_traces.find(*route.track, *packet.group, *packet.sent, slots).node;
+  if (rival == 0) return false;
+  NodeSet own = 0;
+  for_each_node(route.stages[window.to], [&](Node far) {
+    own |= affinity(route, first_of(rival), far) > 0 && affinity(route, packet.sent->node, far) < 0 ? 0 : only(far);
+  });
+  return StageTraces(route, own, window.slots).find(*route.track, *packet.group, *packet.sent, window.slots).node == 0;
 }
 
 /// A batch that is being steered takes some of its neighbours' frames.
@@ -188,6 +203,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
       with_lookalikes.push_back(&packet);
       continue;
     }
+    if (seen != 0 && !is_in_time && is_a_second_feed(window, near_traces, packet, seen_in)) continue;
     const auto is_twin = [&](const Sighting& one) { return same_bytes(one, *packet.sent); };
     if (seen != 0 && splits_datagrams && track.flow(packet.group->flow).proto == udp) {
       packet.give_up(Reason::offload, only(packet.sent->node));

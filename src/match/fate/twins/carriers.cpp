@@ -32,6 +32,17 @@ bool has_a_run(const Window& window, std::span<const Sighting> sightings) {
   });
 }
 
+/// Of a flow's packets by time, and whether each was copied: only one run of them was, or under half.
+bool is_a_spell(const std::map<Time, bool>& packets) {
+  size_t copied = 0;
+  size_t spells = 0;
+  for (bool last = false; const auto& [time, is_copied] : packets) {
+    copied += is_copied ? 1 : 0;
+    spells += !std::exchange(last, is_copied) && is_copied ? 1 : 0;
+  }
+  return copied < packets.size() && (spells < 2 || 2 * copied < packets.size());
+}
+
 /// Copies that arrived by a carrier whose near tap has no record of them.
 std::vector<Blindness> missed_departures(const Window& window, const Stretch& stretch) {
   const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
@@ -416,14 +427,15 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
 
 const Carriers::Service& Carriers::service_of(Set carrier) {
   if (services_.empty()) {
+    std::map<FlowId, std::map<Time, bool>> copied;
     for (const Block& block : window_.route.track->blocks(window_.from, window_.slots)) {
       for (const Group* other : block.groups) {
         const auto near = other->within(window_.from, window_.slots);
         const Set left = carriers_of(near);
         const Set came = carriers_of(other->within(window_.to, window_.slots));
         if (left == 0) continue;
+        copied[other->flow][near[0].at()] = !is_single(left | came);
         if (is_single(left) && (came & ~left) == 0) {
-          uncopied_flows_.insert(other->flow);
           if (came == 0) continue;
           Service& own = services_[first_of(left)];
           own.first = std::min(own.first, near[0].at());
@@ -432,6 +444,9 @@ const Carriers::Service& Carriers::service_of(Set carrier) {
           for_each_node(came, [&](Node first) { services_[first].brings_copies = true; });
         }
       }
+    }
+    for (const auto& [flow, packets] : copied) {
+      if (is_a_spell(packets)) briefly_copied_.insert(flow);
     }
   }
   return services_[first_of(carrier)];
@@ -446,7 +461,7 @@ bool Carriers::may_be_flooded(const Group& group, Set carrier) {
   const Service& service = service_of(carrier);
   if (service.brings_copies) return false;
   const Time sent = group.within(window_.from, window_.slots)[0].at();
-  return (uncopied_flows_.contains(group.flow) && blind_.empty()) || (service.first < sent && sent < service.last);
+  return (briefly_copied_.contains(group.flow) && blind_.empty()) || (service.first < sent && sent < service.last);
 }
 
 /// One copy may wait in the source's router. On circuits that lead straight to the far site, it counts all the same.

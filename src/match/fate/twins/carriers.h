@@ -91,7 +91,7 @@ class Carriers {
   std::optional<bool> copies_arrive_;
   std::optional<bool> arrivals_pass_one_tap_;
   std::map<Node, Service> services_;  // By the carrier's bit, once asked for.
-  std::set<FlowId> uncopied_flows_;   // With those: some packet of each left by one carrier alone.
+  std::set<FlowId> briefly_copied_;   // With those: the flows that leave by several carriers only for a spell.
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
 };
