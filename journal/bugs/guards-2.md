@@ -16,4 +16,4 @@ A model tester found it, and read the cause in the code.
 
 Also `test_one_of_a_groups_senders_is_lost_only_if_it_is_wanted`.
 
-**Left.** A probe forgets refused senders when it restarts. Hosts repeat an exclusion at each query, but not a block.
+**Left.** See [sifter-9](sifter-9.md) and [sifter-10](sifter-10.md). The first fix also caused [sifter-8](sifter-8.md).

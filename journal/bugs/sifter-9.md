@@ -1,12 +1,16 @@
 # sifter-9: a receiver that narrows a group from all senders to one shows the others as lost
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium: false loss. 6e212035 fails too.
 - **Promise:** P1, P197.
 - **Shows:** a host changes from excluding none to including one sender. The other's 900 packets are lost. A router that prunes all sources and keeps one has 750.
 - **Cause:** only a sender that a message names is ever refused (src/probe/seal/group_memory.cpp).
 
+**Fix.** A probe knows each sender that it has seen arrive. A change to a list of sources, or a leave for all, refuses those that it does not name.
+
 **Test.** `tests/finds/sifter/sifter-9.py`.
+
+**Left.** A sender that begins later, and so never arrives, reads as lost.
