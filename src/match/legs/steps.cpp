@@ -430,7 +430,10 @@ class StepFollower {
   /// Whether its sightings can only be copies of one packet, however `wan` counted them.
   [[nodiscard]] bool is_one_packet(const Burst& burst, const Senders& senders) const {
     const auto is_plain = [](const Sender& one) { return one.ruling.count == 1 && one.ruling.later_fragments == 0; };
-    return !burst.has_twins && std::ranges::all_of(senders, is_plain) &&
+    // Beside a blind tap, a hub's going would pass for another copy's coming.
+    const Time left = burst.sent.front().at();
+    return itinerary_.blindness().find(left - window_.slack, left + usual_longest_delay + window_.slack) == nullptr &&
+           !burst.has_twins && std::ranges::all_of(senders, is_plain) &&
            burst.sent.back().at() - burst.sent.front().at() <= in_micros(batch::fold_window) + window_.slack;
   }
 
