@@ -56,8 +56,10 @@ def get(api, route):
 def lost_by_carrier_a(api, path):
     """Samples, in the last minute's final seconds that lost a tenth or more."""
     ends, now = f"src_site={path['src_site']}&dst_site={path['dst_site']}", int(time.time())
-    rows = get(api, f"paths?{ends}&segment=wan&state=final&start={now - 60}&end={now}")["rows"]
-    return sum(row["lost"] for row in rows if row["carrier"] == "carrier-a" and 10 * row["lost"] >= row["sent"])
+    rows = get(api, f"paths?{ends}&state=final&start={now - 60}&end={now}")["rows"]
+    # On a path that may pass a hub, only the legs name a carrier.
+    rows = [row for row in rows if row["segment"] in ("wan", "leg") and row.get("carrier") == "carrier-a"]
+    return sum(row["lost"] for row in rows if 10 * row["lost"] >= row["sent"])
 
 
 def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path, page):
