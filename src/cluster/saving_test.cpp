@@ -444,9 +444,9 @@ TEST(Saving, NearlyFullDisksKeepTheirLastRoomForTheOldestInput) {
 
 TEST(Saving, AProbeThatNamesAnotherSiteChangesNoneOfItsRows) {
   constexpr Second then = 1'400'000'000;
-  std::array<uint64_t, 2> delivered_within_s1{};
+  std::array<std::vector<results::Row>, 2> rows_without_s0;
   for (const size_t site : {0, 1}) {
-    Rig rig(9, 3, 2);
+    Rig rig(9, 3, 3);
     for (const auto& [name, probe] : rig.probes) rig.replay(name, then, then + 10);
     for (auto& [key, waiting] : rig.probes["s0-h"].unacknowledged) {
       if (auto* batch = std::get_if<batch::Batch>(&waiting.first))
@@ -456,10 +456,10 @@ TEST(Saving, AProbeThatNamesAnotherSiteChangesNoneOfItsRows) {
     size_t wan_rows_of_s0 = 0;
     for (const results::Row& row : rig.ask("c1", {.start = then, .end = then + 10}).rows) {
       EXPECT_EQ(row.state, results::State::final);
-      const bool is_within_s1 =
-          row.segment == (row.src_site == "s1" ? results::Segment::egress : results::Segment::ingress);
-      delivered_within_s1.at(site) += is_within_s1 ? row.delivered : 0;
-      if (row.segment != results::Segment::wan) continue;
+      const bool is_of_s0 = row.src_site == "s0" || row.dst_site == "s0";
+      if (!is_of_s0 || row.segment == (row.src_site == "s0" ? results::Segment::ingress : results::Segment::egress))
+        rows_without_s0.at(site).push_back(row);
+      if (!is_of_s0 || row.segment != results::Segment::wan) continue;
       EXPECT_TRUE(site == 0 || row.lost == 0);
       if (row.src_site != "s0") continue;
       ++wan_rows_of_s0;
@@ -467,8 +467,8 @@ TEST(Saving, AProbeThatNamesAnotherSiteChangesNoneOfItsRows) {
     }
     EXPECT_GT(wan_rows_of_s0, 0);
   }
-  EXPECT_GT(delivered_within_s1[0], 0);
-  EXPECT_EQ(delivered_within_s1[1], delivered_within_s1[0]);
+  EXPECT_EQ(rows_without_s0[0].size(), 10U * (8 + 4));
+  EXPECT_TRUE(rows_without_s0[1] == rows_without_s0[0]);
 }
 
 }  // namespace

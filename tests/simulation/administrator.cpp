@@ -85,10 +85,12 @@ void Administrator::change_members(bool add, CollectorMachine* leaver) {
 }
 
 void Administrator::change_network() {
-  const std::string title = "apply";
-  if (pending_.contains(title)) return;
+  if (!pending_.contains("apply")) apply(draw_network_text(stage_, dice_));
+}
+
+void Administrator::apply(std::string text) {
   stage_.receipts.order_revision(stage_.world.now() / 1s);
-  give(title, cluster::order::Apply{"next.toml", draw_network_text(stage_, dice_)}, [] {});
+  give("apply", cluster::order::Apply{"next.toml", std::move(text)}, [] {});
 }
 
 void Administrator::raise_level() {

@@ -18,6 +18,7 @@ class Administrator {
 
   void change_members(bool add, CollectorMachine* leaver);
   void change_network();
+  void apply(std::string text);
   void raise_level();
   void retire(const std::string& probe);
   void recover(const Task& done);

@@ -198,8 +198,8 @@ emulator::Mishaps mishaps_of(Stage& stage) {
   for (size_t tap = 0; tap < plan.emulation->taps().size(); ++tap) {
     const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));
     RangeSet absent = (RangeSet(run) - account.acknowledged) | account.contested;
-    // Any input from before a disaster may have gone with the disks.
-    if (plan.has_disaster()) absent.add({run.begin, first_slot_of(plan.whole_from)});
+    // Any input from before a disaster may have gone with the disks, and a site that was added had none before.
+    if (plan.whole_from != earliest_slot) absent.add({run.begin, first_slot_of(plan.whole_from)});
     RangeSet outdated;
     // A run begins and ends partway through a batch.
     for (const auto& [slot, batch] : account.offered) {

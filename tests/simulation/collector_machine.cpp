@@ -33,6 +33,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
     if (stage_.bug == Bug::acknowledge_before_sync) bent_disk_ = without_sync(disk, "input/");
     if (stage_.bug == Bug::endings_close_all) cluster::repeat(host_, 1s, [this] { hear_all_again(); });
     cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.network};
+    if (stage_.plan.smaller_network) settings.network = stage_.plan.smaller_network;
     settings.levels = levels_;
     if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
     for (const Member& founder : settings.founders) settings.zones[founder.name] = stage_.named_zone(founder.name);

@@ -25,6 +25,7 @@ Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administr
   lay_links();
   stage.repeat([this] { return schedule_.between(1ms, 2 * tick_period); }, [this] { tick(); });
   if (stage.plan.has_disaster()) plan_disaster();
+  if (stage.plan.smaller_network) plan_growth();
 }
 
 std::vector<std::string> Nemesis::collector_names() const {
@@ -421,6 +422,18 @@ void Nemesis::unmount_disks(CollectorMachine* only) {
       if (only == nullptr || &machine == only) machine.fit(std::move(backups_[machine.name()]));
     }
   });
+}
+
+/// The new sites' probes start as their file is applied.
+void Nemesis::plan_growth() {
+  const Plan& plan = stage_.plan;
+  spells_.push_back({plan.faults_end, [this] {
+                       for (Machine& probe : probes_)
+                         probe.ailments.kept_down |=
+                             stage_.plan.smaller_network->probe(config::id_of(probe.name())) == nullptr;
+                     }});
+  reimpose();
+  world_.schedule(plan.faults_end - world_.now(), [this] { administrator_.apply(stage_.network->text); });
 }
 
 void Nemesis::plan_disaster() {

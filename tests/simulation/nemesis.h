@@ -43,6 +43,7 @@ class Nemesis {
   /// Of all collectors, if `only` is null.
   void unmount_disks(CollectorMachine* only);
   void plan_disaster();
+  void plan_growth();
   void copy_for_restore();
   [[nodiscard]] bool has_witnesses() const;
   void change_members();

@@ -246,6 +246,18 @@ Plan draw_waiting(Dice& dice) {
   return plan;
 }
 
+Plan draw_growing(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::growing, .founders = 6, .zones = 3};
+  plan.armed = draw_some(dice, {collector_crash, collector_pause, isolation, empty_disk, etcd_outage, probe_cut});
+  plan.mean_gap = 5s;
+  plan.longest_spell = 4s;
+  plan.faults_begin = fakes::World::start + 5s;
+  plan.faults_end = plan.faults_begin + dice.between(15s, 25s);
+  plan.whole_from = plan.faults_end / 1s + seconds_written_off;
+  return plan;
+}
+
 /// A rewrite must halve the input, so the hub's own traffic is most of it.
 void add_busy_hub(emulator::Scenario& scenario) {
   scenario.sites.count = 4;
@@ -313,6 +325,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::uneven   ? draw_uneven_zones(dice)
               : mode == Mode::routes   ? (dice.one_in(3) ? draw_single_faults : draw_mixed_faults)(dice)
               : mode == Mode::waiting  ? draw_waiting(dice)
+              : mode == Mode::growing  ? draw_growing(dice)
               : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
@@ -321,12 +334,19 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   if (!chosen.empty()) plan.armed = chosen;
   plan.deadline = plan.faults_end + (mode == Mode::overload || plan.has_disaster() ? 80s : 40s);
   // A cluster that catches up only once the traffic stops must not pass.
-  const Nanos calm_traffic = mode == Mode::overload ? 15s : plan.has_disaster() ? seconds_written_off * 1s : 2s;
+  const Nanos calm_traffic = mode == Mode::overload             ? 15s
+                             : plan.whole_from != earliest_slot ? seconds_written_off * 1s
+                                                                : 2s;
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
   if (mode == Mode::routes) add_routes(dice, scenario);
   if (mode == Mode::waiting) add_busy_hub(scenario);
+  if (mode == Mode::growing) {
+    scenario.sites.count = 2;
+    plan.smaller_network = or_throw(or_throw(emulator::Emulation::create(scenario, 1, traffic_begin / 1s))->network());
+    scenario.sites.count = 4;
+  }
   if (mode == Mode::wide) add_spokes(dice, scenario);
   if (mode == Mode::aged || mode == Mode::expiring) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.

@@ -36,8 +36,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `upgrade`: each process in turn gets a release with one more level, some go back, and the level is raised.
 /// `routes`: hubs, a standby circuit and multicast, under the faults of `single` or of `mixed`.
 /// `waiting`: both ends of a path are cut off for minutes, while its hub reports and has traffic of its own.
+/// `growing`: six collectors measure two sites, so some have no lane. After the faults, two more sites are added.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade, routes, waiting)
+                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -68,6 +69,7 @@ struct Plan {
   emulator::EmulationPtr emulation;
   uint64_t emulation_seed = 0;
   config::NetworkPtr network;
+  config::NetworkPtr smaller_network;  ///< In `growing`, the one that founds the cluster.
   int founders = 3;
   size_t most_members = 5;     ///< None is added beyond this, unless another leaves.
   size_t most_collectors = 7;  ///< Those that have left count too.

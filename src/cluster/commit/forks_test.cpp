@@ -59,6 +59,38 @@ TEST(Forks, AProbeThatHasStayedUpStopsTheSecondChain) {
   for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.await_final(name, rig.begin, rig.now(), 20s), "") << name;
 }
 
+/// c1 and its etcd member were either put back to when c2 stopped, or lost power just then. c3 and the probes are away.
+/// In the second case two collectors must go on without the third, so they do in the first.
+TEST(TwoTruths, AMachineWasPutBackToWhenAnotherStoppedOrStoppedWithIt) {
+  std::array<Registry::Entries, 2> afterwards;
+  std::array<std::map<std::string, std::unique_ptr<fakes::FakeDisk>>, 2> disks;
+  for (const size_t went_on : {0, 1}) {
+    Rig rig(1, 3, 3);
+    rig.all_go_live();
+    rig.world.run_for(11s);
+    rig.crash("c2", false);
+    disks.at(went_on)["c1"] = rig.servers["c1"].disk->clone();
+    const Registry::Entries copy = rig.world.etcd().entries;
+    const Second stopped_at = rig.now();
+    if (went_on == 0) rig.crash("c1", false);
+    EXPECT_EQ(rig.await_final("c3", stopped_at, stopped_at + 5, 15s).empty(), went_on == 1);
+    disks.at(went_on)["c2"] = rig.servers["c2"].disk->clone();
+
+    Rig later(2, 3, 3);
+    for (const auto& [name, server] : later.servers) later.crash(name, true);
+    later.world.run_for(40s);
+    later.world.etcd().entries = copy;
+    for (auto& [name, disk] : disks.at(went_on)) {
+      later.servers[name].disk = std::move(disk);
+      later.start(name);
+    }
+    later.world.run_for(10s);
+    EXPECT_TRUE(later.servers["c1"].collector->self().ready);
+    afterwards.at(went_on) = later.world.etcd().entries;
+  }
+  EXPECT_TRUE(afterwards[0] == afterwards[1]);
+}
+
 TEST(Forks, AMilestoneThatTheClusterDidNotMakeStopsNothing) {
   Rig rig(1, 3, 2);
   rig.all_go_live();
