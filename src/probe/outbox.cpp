@@ -230,11 +230,10 @@ void Outbox::work() {
 void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
   working_since_.reset();
   writing_ = false;
+  // A disk with little room takes the reports a few at a time.
+  if (outcome.usage.batches_saved > usage_.batches_saved) failing_since_.reset();
   usage_ = std::move(outcome.usage);
   if (outcome.taken_back_from) forget_from(*outcome.taken_back_from);
-  // A disk with little room takes the reports a few at a time.
-  if (std::ranges::any_of(outcome.fresh, [](const Report& one) { return std::holds_alternative<batch::Batch>(one); }))
-    failing_since_.reset();
   failing_since_ = usage_.problem.empty() ? std::nullopt : std::optional(failing_since_.value_or(loop_.steady_now()));
   giving_up_ &= failing_since_.has_value();
   if ((may_place_ && usage_.holds_unplaced) || usage_.holds_unsaved || usage_.end_is_unread) {

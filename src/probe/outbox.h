@@ -49,7 +49,7 @@ class Outbox {
 
   /// Saves the acknowledgements now rather than with the next batch.
   void flush();
-  /// Until the disk takes a write again, sends gaps for the reports that it refuses.
+  /// Until the disk takes a write again, sends the reports that it refuses from memory.
   void stop_waiting_for_disk() { giving_up_ = true; }
 
   [[nodiscard]] const RangeSet& owed() const { return owed_; }

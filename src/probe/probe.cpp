@@ -403,6 +403,9 @@ class Probe::State {
       if (is_file) return end(fail("{}; mend that, and the same command carries on from there", usage.problem));
       outbox_.stop_waiting_for_disk();
     }
+    // Beyond their limit they would be dropped.
+    if (!is_file && !usage.problem.empty() && usage.unsaved_bytes > SpoolSettings().unsaved_bytes / 4 * 3)
+      outbox_.stop_waiting_for_disk();
     const bool waiting_is_useless = stop_timer_ && (out_of_time_ || uplink_.collector() == nullptr);
     if (!handover_.drained() || !(outbox_.all_acknowledged() || waiting_is_useless)) return;
     if (outbox_.has_unsaved_acknowledgements()) outbox_.flush();

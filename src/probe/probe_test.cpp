@@ -357,7 +357,7 @@ TEST_F(ProbeTest, SendsNoBatchThatTheDiskRefusesAndLosesNoneIfItRecovers) {
   EXPECT_EQ(health_problem(probe.probe->view()), std::nullopt);
 }
 
-TEST_F(ProbeTest, DeclaresGapsOnceTheDiskHasFailedForLong) {
+TEST_F(ProbeTest, SendsFromMemoryOnceTheDiskHasFailedForLong) {
   TestProbe& probe = add_probe();
   probe.disk->set_failing(true);
   probe.packets_per_second = 20;
@@ -366,8 +366,8 @@ TEST_F(ProbeTest, DeclaresGapsOnceTheDiskHasFailedForLong) {
   EXPECT_TRUE(from(probe).covered.empty());
   world.run_for(25s);
   EXPECT_TRUE(current(probe));
-  EXPECT_TRUE(from(probe).batches.empty());
-  EXPECT_EQ(from(probe).gaps.back().reason, Reason::spool_lost);
+  EXPECT_GT(from(probe).batches.size(), 610U * slots_per_second);
+  EXPECT_EQ(from(probe).gaps.size(), 1);
 }
 
 TEST_F(ProbeTest, AFileThatCannotBeSpooledFailsAndDeclaresNothing) {

@@ -75,7 +75,7 @@ TEST_F(Simulation, KeepsAHubsInputWhileBothEndsAreAway) {
   expect_promises_kept(seeds / 100 + 1, {Trouble::ends_away, Trouble::empty_disk}, Mode::waiting);
 }
 
-TEST_F(Simulation, KeepsEveryPromiseAsSitesAreAdded) { expect_promises_kept(seeds / 50 + 1, {}, Mode::growing); }
+TEST_F(Simulation, KeepsEveryPromiseAsSitesAreAdded) { expect_promises_kept(seeds / 20 + 2, {}, Mode::growing); }
 
 TEST_F(Simulation, KeepsEveryPromiseAcrossManySites) { expect_promises_kept(seeds / 50 + 1, {}, Mode::wide); }
 

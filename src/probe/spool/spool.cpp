@@ -133,6 +133,7 @@ SpoolUsage Spool::usage() const {
                    .holds_unsaved = !unsaved_.empty(),
                    .end_is_unread = end_is_unread_,
                    .slots_lost = slots_lost_,
+                   .batches_saved = batches_saved_,
                    .problem = problem_,
                    .pin = ledger_.pin};
   for (const Report& report : unsaved_) usage.unsaved_bytes += batch::bytes_held_by(report);
@@ -142,6 +143,7 @@ SpoolUsage Spool::usage() const {
 std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place) {
   ledger_.owed -= acknowledged;
   ledger_.owed_gaps -= acknowledged;
+  forget_unspooled();
   std::ranges::move(sealed, std::back_inserter(unsaved_unplaced_));
 
   if (end_is_unread_) look_for_end();
@@ -186,6 +188,7 @@ Slot Spool::take_back(Slot slot, uint64_t incarnation) {
   ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
   ledger_.owed_gaps &= ledger_.owed;
   saved_until_ = std::min(saved_until_, ledger_.resume_at);
+  forget_unspooled();
   std::erase_if(unsaved_, [&](const Report& report) { return slots_of(report).end > ledger_.resume_at; });
   while (!placed_.all().empty() && placed_.all().back().first > ledger_.resume_at)
     placed_.remove(placed_.all().size() - 1);
@@ -197,9 +200,27 @@ Slot Spool::take_back(Slot slot, uint64_t incarnation) {
 }
 
 std::vector<Report> Spool::give_up_unsaved() {
-  std::vector<Report> gaps;
-  while (!unsaved_.empty()) gaps.push_back(give_up_oldest());
-  return gaps;
+  std::vector<Report> reports;
+  while (!unsaved_.empty()) {
+    const Slot slot = slots_of(unsaved_.front()).begin;
+    if (slot < placed_until_ || std::holds_alternative<batch::Gap>(unsaved_.front())) {
+      reports.push_back(give_up_oldest());
+    } else {
+      reports.push_back(unspooled_[slot] = std::move(unsaved_.front()));
+      unsaved_.pop_front();
+    }
+  }
+  forget_unspooled();
+  return reports;
+}
+
+/// Keeps the newest that are owed. Reading the others gives gaps.
+void Spool::forget_unspooled() {
+  std::erase_if(unspooled_, [this](const auto& entry) { return !ledger_.owed.contains(entry.first); });
+  size_t bytes = 0;
+  for (const auto& [slot, report] : unspooled_) bytes += batch::bytes_held_by(report);
+  for (; bytes > settings_.unsaved_bytes; unspooled_.erase(unspooled_.begin()))
+    bytes -= batch::bytes_held_by(unspooled_.begin()->second);
 }
 
 Report Spool::give_up_oldest() {
@@ -277,6 +298,7 @@ bool Spool::place_oldest(const Placer& place) {
   for (Report& report : reports) admit(std::move(report));
   // A later run would place them elsewhere. They are sent only once this is saved, and it then ignores the file.
   ledger_.next_unplaced = oldest.number + 1;
+  placed_until_ = ledger_.resume_at;
   if (unplaced_.is_tail(oldest)) unplaced_.close_tail();
   return true;
 }
@@ -333,6 +355,8 @@ Result<> Spool::save_oldest(size_t count, std::vector<Report>& saved) {
   if (*offset == 0) indexes_.erase(indexes_.lower_bound(placed_.all().back().number - 1), indexes_.end());
   Index& index = indexes_[placed_.all().back().number];
   for (const auto& [slots, extent] : added) index[slots] = {*offset + extent.offset, extent.size};
+  batches_saved_ +=
+      std::ranges::count_if(reports, [](const Report& one) { return std::holds_alternative<batch::Batch>(one); });
   std::ranges::move(reports, std::back_inserter(saved));
   unsaved_.erase(reports.begin(), reports.end());
   return {};
@@ -395,6 +419,18 @@ void Spool::drop_oldest_if_short_of_room() {
 }
 
 Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
+  auto held = unspooled_.lower_bound(slots.begin);
+  const Slot first_held = held != unspooled_.end() ? held->first : latest_slot;
+  if (first_held > slots.begin) return read_from_disk({slots.begin, std::min(slots.end, first_held)}, enough_bytes);
+  std::vector<Report> reports;
+  for (size_t bytes = 0;
+       held != unspooled_.end() && held->first == slots.begin && !slots.empty() && bytes < enough_bytes;
+       ++held, ++slots.begin)
+    bytes += batch::bytes_held_by(reports.emplace_back(held->second));
+  return reports;
+}
+
+Result<std::vector<Report>> Spool::read_from_disk(SlotRange slots, size_t enough_bytes) {
   std::vector<Report> reports;
   size_t bytes = 0;
   Slot next = slots.begin;

@@ -34,7 +34,8 @@ struct SpoolUsage {
   bool holds_unsaved = false;
   bool end_is_unread = false;  ///< It may hold batches that are not yet known to be owed. Each append() looks again.
   uint64_t slots_lost = 0;     ///< Given as gaps by this run.
-  std::string problem;         ///< Why the last write failed, if it did.
+  uint64_t batches_saved = 0;
+  std::string problem;  ///< Why the last write failed, if it did.
   batch::Pin pin;
 };
 
@@ -70,8 +71,8 @@ class Spool {
   /// afresh by a new incarnation. The next append() saves that. No report may be unplaced.
   /// Returns where the gap begins that then leads up to `slot`.
   Slot take_back(Slot slot, uint64_t incarnation);
-  /// Stops waiting for the disk, and returns gaps for the reports in memory. A gap claims nothing, so it may be sent
-  /// unsaved.
+  /// Stops waiting for the disk, and returns the reports in memory, to be sent unsaved. read() gives the batches again
+  /// while memory has room. Those that a later run could place a second time become gaps, which claim nothing.
   [[nodiscard]] std::vector<batch::Report> give_up_unsaved();
 
   /// Reports that tile the start of `slots`, which must have been returned and still be owed. Stops once it has about
@@ -106,6 +107,8 @@ class Spool {
   [[nodiscard]] Result<> save_oldest_unplaced(size_t count);
   void note_outcome(const Result<>& written);
   [[nodiscard]] batch::Report give_up_oldest();
+  void forget_unspooled();
+  [[nodiscard]] Result<std::vector<batch::Report>> read_from_disk(SlotRange slots, size_t enough_bytes);
   /// Spares the `kept` newest segments. True if it freed any room.
   bool remove_acknowledged(size_t kept);
   void drop_oldest_if_short_of_room();
@@ -127,8 +130,11 @@ class Spool {
   Ledger ledger_;
   batch::Milestone milestone_;
   batch::Pin wanted_pin_;
-  std::map<uint64_t, Index> indexes_;  // By segment number: the tail's, and that of the one last read.
-  std::deque<batch::Report> unsaved_;  // Admitted, and not yet returned.
+  std::map<uint64_t, Index> indexes_;        // By segment number: the tail's, and that of the one last read.
+  std::deque<batch::Report> unsaved_;        // Admitted, and not yet returned.
+  std::map<Slot, batch::Report> unspooled_;  // Batches that were returned unsaved, and are still owed.
+  Slot placed_until_ = earliest_slot;        // Earlier reports may have a copy on the disk that has no place yet.
+  uint64_t batches_saved_ = 0;
   std::deque<Sealed> unsaved_unplaced_;
   Slot saved_until_ = earliest_slot;
   bool end_is_unread_ = false;  // The newest file could not be read, so it may hold any slot before this run's first.

@@ -177,6 +177,24 @@ TEST_F(SpoolTest, RemovedFilesBecomeGaps) {
   EXPECT_EQ(owed(), "0..477:spool_lost 477-717 717..900:not_capturing");
 }
 
+TEST_F(SpoolTest, WhatIsSentUnsavedIsReadAgainWhileMemoryHasRoomAndIsAGapAfterThat) {
+  settings.unsaved_bytes = 3 * batch::bytes_held_by(batch_at(0, 1000).report);
+  restart();
+  begin_at(0);
+  fill({0, 10}, 1000);
+  disk->set_capacity(spool->usage().bytes + 500);
+  for (Slot slot = 10; slot < 20; ++slot) {
+    EXPECT_EQ(append({batch_at(slot, 1000)}), "");
+    EXPECT_EQ(describe(spool->give_up_unsaved()), fmt::format("{}-{}", slot, slot + 1));
+  }
+  EXPECT_EQ(describe(or_throw(spool->read({0, 20}, SIZE_MAX))), "0-10 10..17:spool_lost");
+  EXPECT_EQ(describe(or_throw(spool->read({17, 19}, SIZE_MAX))), "17-19");
+  disk->set_capacity(1 << 30);
+  EXPECT_EQ(append({batch_at(20, 1000)}), "20-21");
+  restart();
+  EXPECT_EQ(owed(), "0-10 10..20:spool_lost 20-21");
+}
+
 TEST_F(SpoolTest, AFullDiskKeepsTheOldAndHoldsBackTheNewest) {
   settings.unsaved_bytes = 3 * batch::bytes_held_by(batch_at(0, 1000).report);
   restart();
