@@ -5,7 +5,7 @@ State: fixed. A probe's crash still loses what it had not spooled, which no fix 
 Found by the project's own reading. K14 has three parts.
 
 **Versions.** The 65th `apply` forgot the oldest version even while its seconds waited for a probe. A version is now kept until its seconds are final, up to 256 versions and the charter's size. The test is
-`ManyVersions.AreKeptWhileAProbeOwesInputForThem`. With more than three collectors, the one that takes the order judges this by its own shards, so it may miss a lane that waits elsewhere.
+`ManyVersions.AreKeptWhileAProbeOwesInputForThem`.
 
 **A crash.** Packets are in memory until their batch is sealed and synced. Up to 1.5 s is then unknown, with a true reason, and none of it was acknowledged.
 

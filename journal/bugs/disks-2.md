@@ -14,4 +14,6 @@ Found by a model tester. Six collectors measured two sites. After two more were 
 
 **Test.** `Keeping.CollectorsWithNoLaneKeepWhatANewSitesFirstSecondsRead`, on six simulated collectors.
 
-**Failed attempt.** The seeded simulation adds only sites with no probes, whose lanes carry nothing. A mode that did so on six collectors passed 9 of 9 seeds without the fix, so it was dropped. Its checker cannot yet follow a site whose traffic is measured from the middle of a run.
+**Failed attempt.** The seeded simulation adds only sites with no probes, whose lanes carry nothing. A mode that did so on six collectors passed 9 of 9 seeds without the fix, so it was dropped.
+
+The mode `growing` adds sites with real probes. Without the fix 4 of its first 12 seeds fail, and with it none.

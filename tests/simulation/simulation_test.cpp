@@ -70,9 +70,12 @@ TEST_F(Simulation, KeepsAGroupsLegsAtAHubWhoseAxisMoves) {
   EXPECT_EQ(describe(184, simulate(184, {.mode = Mode::routes})), "");
 }
 
-// A change of the network file meanwhile shows an open bug: journal/bugs/waiting-seed-2.md.
 TEST_F(Simulation, KeepsAHubsInputWhileBothEndsAreAway) {
   expect_promises_kept(seeds / 100 + 1, {Trouble::ends_away, Trouble::empty_disk}, Mode::waiting);
+}
+
+TEST_F(Simulation, CountsNoPacketInTheWrongLegWhileAHubFollowsANewerFileThanBothEnds) {
+  EXPECT_EQ(describe(2, simulate(2, {.mode = Mode::waiting})), "");
 }
 
 TEST_F(Simulation, KeepsEveryPromiseAsSitesAreAdded) { expect_promises_kept(seeds / 20 + 2, {}, Mode::growing); }

@@ -233,6 +233,18 @@ class Tracer {
                best_affinity(route_, journey_.back().nodes, visit.nodes);
   }
 
+  /// Probes that all run other settings than the source keep other packets than it does, but the same as each other.
+  [[nodiscard]] bool is_blind_beside(const Visit& visit, Time since) const {
+    const NodeSet site = route_.taps[visit.node()].site;
+    if (customs_.blind().find(since, visit.at() + slack_, site) == nullptr) return false;
+    bool all_differ = journey_.empty();
+    for_each_node(site & route_.on_the_way, [&](Node node) {
+      const Blindness* blind = customs_.blind().find(visit.at() - slack_, visit.at() - slack_, only(node));
+      all_differ &= blind != nullptr && blind->reason == Reason::settings_differ;
+    });
+    return !all_differ;
+  }
+
   /// The site saw it only once: it ended there, or a tap missed it.
   [[nodiscard]] Visit with_role(Visit visit, const Visit* next) const {
     visit.role = Role::comes;
@@ -259,7 +271,7 @@ class Tracer {
     }
     // For this to be its going, it must have come unseen since it was last seen.
     const Time since = journey_.empty() ? 0 : journey_.back().at() - slack_;
-    const bool may_be_missed = next != nullptr || customs_.blind().find(since, visit.at() + slack_, site) != nullptr ||
+    const bool may_be_missed = next != nullptr || is_blind_beside(visit, since) ||
                                ((customs_.leaky() & site) != 0 && customs_.usual_role_of(visit) == Role::goes);
     visit.is_guess = !role && may_be_missed;
     if (visit.is_guess && next == nullptr && likely_ends_at(visit)) return visit;
