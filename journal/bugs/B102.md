@@ -18,8 +18,42 @@ and a tap that was in touch waits only for those. What a shard sheds, or finds u
 **Left.**
 
 - A shard that is 8 s behind still moves its seconds to the backlog unscouted, and losses near them wait for it.
-- A shard that changes hands during a catch-up owes all that it finds unread, the backlog too.
 - A row that waits only for a review has nobody in `waiting_for`. Reports take a name there for a probe whose records are missing, so it needs a field of its own.
 - The backlog itself is no quicker.
 
 **Test.** `ReturningSites.HoldUpNoLossOnAPathThatStayedInTouch`. No earlier test had late scouts and a backlog at once.
+
+## A second look
+
+We counted one collector's jobs in three runs of `ten-sites` at the reference load. Only the first was of unchanged rules, and the host disturbed the other two badly. These are the first's figures, for each 10 s.
+
+| From second | CPU seconds of live jobs | Of the backlog's | Time with a late shard | Age of the oldest owed second |
+|---|---|---|---|---|
+| 10, calm | 11 | 0 | 0% | 0 s |
+| 40, ten sites cut off | 20 | 0 | 0% | 3 s |
+| 50, they return | 16 | 1 | 82% | 41 s |
+| 60 | 17 | 2 | 96% | 50 s |
+| 70 | 16 | 1 | 22% | 61 s |
+| 80 | 14 | 3 | 0% | 70 s |
+| 90 | 0 | 7 | 0% | 63 s |
+
+**Causes.**
+
+4. A calm collector takes late shards off its peers, and owes all that it finds unread in them. The outage's last seconds then waited at the end of the backlog, and healthy paths' losses near them waited too: 51 s in that run.
+5. Verdicts that wait for a review had 2 MiB a shard, or about 23 of them. A backlog's wait long and take that room, so live ones were judged again.
+6. A verdict that was kept was still judged anew at each slot, about three times in all.
+7. By reading: scouts gave way to a slow stream as the backlog does, which makes them late and so adds work.
+
+**Fix.** The last 10 unread seconds that a shard owes go ahead of live work. Live verdicts have room of their own, and one that is whole is not tried again. Scouts take any spare thread.
+
+**Cost.** Up to about 6 MiB more for each shard while reviews are awaited, and up to 10 more tries as a shard changes hands. The fixes for 5 to 7 were not timed one by one.
+
+**Tried.** Unlimited room for waiting verdicts, alone and with no giving way to the stream. The worst times were 64 and 65 s, in the two disturbed runs.
+
+**Left.**
+
+- The backlog gets a tenth to a third of one core while traffic lasts, and nearly all of it is judged twice, since its reviews close only once all of it near them has been read.
+- In that run nothing of the returning sites after second 60 turned final, nor anything after 85, and live jobs stopped. The rehearsal's disks of 8 GiB probably fill, as the backlog pins input. We did not read their free space.
+- Live work nearly doubles during the outage itself, though 44% of lanes have input from one end at most. Scouts are late then, so lossy seconds are judged more than once. We did not find what first makes them late.
+
+**Tests.** `ReturningSites.HoldUpNoLossWhenShardsChangeHands`: without the fix for 4, one second of 12 was not final in a minute, and with it the worst took 5 s. Two tests of `WaitingRoom` cover its rules for 5 and 6, but not the worker's use of them. 7 has no test.

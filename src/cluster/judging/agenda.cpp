@@ -61,7 +61,10 @@ void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Clima
   wait_slots_ = atlas_->era_at(second_of(survey_.front())).reach(0, Reach::usual).end - slots_per_second;
   overdue_before_ = first_short_of(wait_slots_, survey_.front());
   live_from_ = std::min(overdue_before_ - live_margin_seconds, first_awaited());
-  if (first_unseen < live_from_) passed_over_.add({first_unseen, overdue_before_});
+  if (first_unseen < live_from_) {
+    passed_over_.add({first_unseen, overdue_before_});
+    to_scout_first_.add({std::max(first_unseen, overdue_before_ - pressing_seconds), overdue_before_});
+  }
 
   const Second shown_before = second_of(slot_at(climate.wall_now - first_shown_by));
   const bool sweeping = std::exchange(shown_before_, shown_before) != shown_before || wants_more;
@@ -90,6 +93,7 @@ void Agenda::review(const Coverage& coverage, const FinalPtr& final, const Clima
   wake_odd_lanes();
   if (sweeping) put_lanes_to_sleep();
   if (lag() > longest_lag_seconds) shed_lag();
+  if (!to_scout_first_.empty() && climate.commits) press_what_others_wait_for();
   if (climate.thrifty) stop_pressing_late_seconds();
 }
 
@@ -352,11 +356,23 @@ void Agenda::press_recent(size_t index, const RangeSet& changed) {
   press(lane, changed & recent & survey_.outline(index, 0).nearly_complete & survey_.outline(index, 1).nearly_complete);
 }
 
+/// Losses in every shard wait until the seconds that were passed over here have been read. As the newest of a backlog,
+/// those would come last.
+void Agenda::press_what_others_wait_for() {
+  to_scout_first_ = (to_scout_first_ & passed_over_) - seconds_before(overdue_before_ - pressing_seconds);
+  for (LaneState& lane : states()) {
+    const RangeSet unread = (lane.unread & to_scout_first_) - lane.due;
+    lane.pressing |= unread;
+    any_pressing_ |= unread;
+    any_awaited_ |= unread;
+  }
+}
+
 /// Each try reads a whole window for one second, and makes the live ones join theirs anew. These seconds are still
 /// stale, so the backlog gathers them.
 void Agenda::stop_pressing_late_seconds() {
-  const SlotRange late = seconds_before(overdue_before_ - pressing_seconds);
-  if (!any_pressing_.overlaps(late)) return;
+  const RangeSet late = (any_pressing_ & seconds_before(overdue_before_ - pressing_seconds)) - any_awaited_;
+  if (late.empty()) return;
   for (LaneState& lane : states()) lane.pressing -= late;
   any_pressing_ -= late;
 }
@@ -369,6 +385,7 @@ void Agenda::shed_lag() {
     lane.due -= late;
   }
   passed_over_.add({overdue_before_ - lag(), overdue_before_});
+  to_scout_first_ = any_awaited_ = {};
   any_backlog_ |= any_due_ & late;
   any_due_ -= late;
   skim_owed_from_ = latest_slot;
@@ -431,9 +448,9 @@ std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
 }
 
 std::optional<Docket> Agenda::take_pressing(const store::FinalRanges& final) {
-  any_reviewed_ &= any_pressing_;
-  const SlotRange second = just(any_reviewed_.empty() ? any_pressing_.hull().end - 1 : any_reviewed_.hull().begin);
-  any_reviewed_ -= second;
+  any_awaited_ &= any_pressing_;
+  const SlotRange second = just(any_awaited_.empty() ? any_pressing_.hull().end - 1 : any_awaited_.hull().begin);
+  any_awaited_ -= second;
   return take(&LaneState::pressing, any_pressing_, second, final);
 }
 
@@ -547,7 +564,7 @@ void Agenda::note_reviewed(size_t lane_index, const RangeSet& seconds) {
   lane.in_hand -= seconds;
   make_due(lane, open);
   press(lane, open - seconds_before(overdue_before_ - pressing_seconds));
-  any_reviewed_ = (any_reviewed_ | open) & any_pressing_;
+  any_awaited_ = (any_awaited_ | open) & any_pressing_;
 }
 
 void Agenda::ask_again(const Question& question) {

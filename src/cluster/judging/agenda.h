@@ -70,8 +70,8 @@ class Agenda {
   [[nodiscard]] std::optional<Docket> take_live(const store::FinalRanges& final);
   /// Some seconds have left the live window for want of earlier input, which has since grown.
   [[nodiscard]] bool has_pressing() const { return !any_pressing_.empty(); }
-  /// Some of those waited only for reviews, which have closed.
-  [[nodiscard]] bool has_reviewed() const { return !(any_reviewed_ & any_pressing_).empty(); }
+  /// Some of those waited only for reviews, which have closed, or are what reviews wait for.
+  [[nodiscard]] bool has_awaited() const { return !(any_awaited_ & any_pressing_).empty(); }
   /// The newest of them, which is the likeliest to be on time.
   [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
   [[nodiscard]] bool has_backlog() const { return next_backlog().has_value(); }
@@ -223,6 +223,7 @@ class Agenda {
   void make_due(LaneState& lane, const RangeSet& seconds);
   void press(LaneState& lane, const RangeSet& seconds);
   void press_recent(size_t index, const RangeSet& changed);
+  void press_what_others_wait_for();
   void stop_pressing_late_seconds();
   void shed_lag();
   [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
@@ -245,8 +246,9 @@ class Agenda {
   RangeSet any_due_;
   RangeSet any_pressing_;
   RangeSet any_backlog_;
-  RangeSet any_reviewed_;
-  RangeSet passed_over_;  // They left the live seconds unread, or were never among them here.
+  RangeSet any_awaited_;
+  RangeSet passed_over_;     // They left the live seconds unread, or were never among them here.
+  RangeSet to_scout_first_;  // The recent ones of those, unless they were shed for want of time.
   bool opened_older_ = false;
   bool spares_idle_ = false;
   bool has_shelved_ = false;

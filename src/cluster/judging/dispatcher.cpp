@@ -112,20 +112,23 @@ void Dispatcher::hand_out_work() {
     if (!next.next_live()) break;
     next.judge_live();
   }
-  const auto has_spare_thread = [this] { return context_.scheduler.has_thread_for(Work::backlog); };
-  if (!has_spare_thread()) return;
+  // Live losses wait for these two, so they do not give way to the stream as older seconds do.
   for (Worker& worker : workers_) {
-    while (has_spare_thread() && worker.can_judge_pressing()) worker.judge_pressing();
-    if (has_spare_thread() && worker.can_scout()) worker.scout();
+    if (context_.scheduler.has_spare_thread() && worker.can_judge_awaited()) worker.judge_pressing();
   }
-  hand_out_backlog();
+  const auto can_judge_older = [this] { return context_.scheduler.has_thread_for(Work::backlog); };
+  for (Worker& worker : workers_) {
+    while (can_judge_older() && worker.can_judge_pressing()) worker.judge_pressing();
+    if (context_.scheduler.has_spare_thread() && worker.can_scout()) worker.scout();
+  }
+  if (can_judge_older()) hand_out_backlog();
 }
 
 /// Early tries fill whatever time there is, so a busy collector can be a little late for ever. Older seconds must not
 /// wait for that to end.
 void Dispatcher::hand_out_overdue() {
   for (Worker& worker : workers_) {
-    if (context_.scheduler.can_delay_live_work() && worker.can_judge_reviewed()) worker.judge_pressing();
+    if (context_.scheduler.can_delay_live_work() && worker.can_judge_awaited()) worker.judge_pressing();
   }
   if (context_.scheduler.owes_the_backlog_a_job()) hand_out_backlog();
 }

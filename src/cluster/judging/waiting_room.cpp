@@ -3,7 +3,9 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr size_t budget_bytes = 2 << 20;
+constexpr size_t most_backlog_bytes = 2 << 20;
+/// At the reference load a shard's second takes about 1.5 MiB, and waits for up to four more.
+constexpr size_t most_live_bytes = 6 << 20;
 
 bool say_the_same(const match::Reviews& before, const match::Reviews& now, config::ProbeId probe, SlotRange seconds) {
   static const match::Review blank;
@@ -25,7 +27,15 @@ RangeSet moved_back(const RangeSet& seconds, Second by) {
 
 }  // namespace
 
-bool WaitingRoom::has_room() const { return kept_bytes_ < budget_bytes; }
+bool WaitingRoom::has_room(bool for_backlog) const {
+  return for_backlog ? backlog_bytes_ < most_backlog_bytes : live_bytes_ < most_live_bytes;
+}
+
+bool WaitingRoom::has_whole_answer_to(const Question& question) const {
+  const auto kept = kept_.find({question.lane_index, question.second});
+  return kept != kept_.end() && (question.wanted & ~kept->second.finding.settled) == 0 &&
+         !kept->second.finding.reads_gaps;
+}
 
 void WaitingRoom::note(const Finding& finding) {
   const Question& question = finding.question;
@@ -39,7 +49,7 @@ void WaitingRoom::note(const Finding& finding) {
 }
 
 void WaitingRoom::keep(Kept kept) {
-  kept_bytes_ += kept.finding.bytes;
+  (kept.is_backlog ? backlog_bytes_ : live_bytes_) += kept.finding.bytes;
   const std::pair key(kept.finding.question.lane_index, kept.finding.question.second);
   kept_.emplace(key, std::move(kept));
 }
@@ -47,7 +57,7 @@ void WaitingRoom::keep(Kept kept) {
 std::optional<WaitingRoom::Kept> WaitingRoom::take(uint32_t lane_index, Second second) {
   auto node = kept_.extract({lane_index, second});
   if (!node) return std::nullopt;
-  kept_bytes_ -= node.mapped().finding.bytes;
+  (node.mapped().is_backlog ? backlog_bytes_ : live_bytes_) -= node.mapped().finding.bytes;
   return std::move(node.mapped());
 }
 

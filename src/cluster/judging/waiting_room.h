@@ -15,6 +15,7 @@ class WaitingRoom {
     Finding finding;
     uint64_t job = 0;
     match::ReviewsPtr reviews;
+    bool is_backlog = false;
   };
 
   struct Released {
@@ -23,7 +24,10 @@ class WaitingRoom {
   };
 
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
-  [[nodiscard]] bool has_room() const;
+  /// A backlog's findings wait far longer than live ones, and so must not take their room.
+  [[nodiscard]] bool has_room(bool for_backlog) const;
+  /// Whether judging it again before its reviews close could only repeat a finding that is kept.
+  [[nodiscard]] bool has_whole_answer_to(const Question& question) const;
 
   /// Call with every finding. It replaces any earlier one of its lane and second.
   void note(const Finding& finding);
@@ -45,7 +49,8 @@ class WaitingRoom {
 
   std::map<Need, RangeSet> awaited_;  // The seconds of the review.
   std::map<std::pair<uint32_t, Second>, Kept> kept_;
-  size_t kept_bytes_ = 0;
+  size_t live_bytes_ = 0;
+  size_t backlog_bytes_ = 0;
   match::ReviewsPtr seen_;  // They close none of the awaited seconds.
 };
 

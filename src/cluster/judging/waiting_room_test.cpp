@@ -42,5 +42,24 @@ TEST_F(AFindingOnLegs, IsJudgedAgainIfAnyOfThemHasANewDoubt) {
   EXPECT_TRUE(released.to_judge.at(0) == RangeSet(SlotRange{10, 11}));
 }
 
+TEST(WaitingRoom, ABacklogLeavesRoomForLiveFindings) {
+  WaitingRoom room;
+  for (Second second = 0; room.has_room(true); ++second)
+    room.keep({.finding = {.question = {.second = second}, .bytes = 100'000}, .is_backlog = true});
+  EXPECT_TRUE(room.has_room(false));
+}
+
+TEST(WaitingRoom, OnlyAFindingThatNoInputCanChangeSparesAnotherTry) {
+  const auto spares = [](match::SegmentSet settled, bool reads_gaps) {
+    const Question question{.second = 10, .wanted = match::all_segments};
+    WaitingRoom room;
+    room.keep({.finding = {.question = question, .settled = settled, .reads_gaps = reads_gaps}});
+    return room.has_whole_answer_to(question);
+  };
+  EXPECT_TRUE(spares(match::all_segments, false));
+  EXPECT_FALSE(spares(match::all_segments, true));
+  EXPECT_FALSE(spares(match::segments_in_direction(0), false));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

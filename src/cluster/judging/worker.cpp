@@ -290,20 +290,33 @@ Unscouted Worker::unscouted() {
   return {seconds, (owed & seconds) | agenda_->settle_owed(seconds)};
 }
 
-void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
-  for (Question& question : taken.questions) {
-    // What is about to turn final is not judged again, but a draft must be whole: the commit may fail to come.
-    if (committing() && !question.needs_rows) question.wanted &= ~tray_.settled(question.second, question.lane_index);
-    // Commits are slow under strain, and a second try would join its input anew.
-    if (const Finding* whole = committing() ? tray_.whole_answer_to(question) : nullptr) {
-      Finding draft = *whole;
-      draft.question.wanted = draft.settled;
-      board_.post(std::move(draft), jobs_);
-      question.wanted = 0;
-    }
+void Worker::strike_what_is_known(Question& question) {
+  // What is about to turn final is not judged again, but a draft must be whole: the commit may fail to come.
+  Question unsettled = question;
+  unsettled.wanted &= ~tray_.settled(question.second, question.lane_index);
+  if (!question.needs_rows) question = unsettled;
+  // Commits and reviews are slow under strain, and a second try would join its input anew.
+  if (const Finding* whole = tray_.whole_answer_to(question)) {
+    Finding draft = *whole;
+    draft.question.wanted = draft.settled;
+    board_.post(std::move(draft), jobs_);
+    question.wanted = 0;
+  } else if (unreviewed_.has_whole_answer_to(unsettled)) {
+    question.wanted = 0;
   }
+}
+
+/// The losses of a finding that presumed on reviews may yet be excused, so a reader gets rows that are made for it.
+void Worker::leave_rows_to_readers(const Question& question) {
+  for (const auto kind : {results::RowKind::path, results::RowKind::flow})
+    agenda_->note_unshown(question.lane_index, SlotRange{question.second, question.second + 1}, kind);
+}
+
+void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
+  if (committing()) std::ranges::for_each(taken.questions, std::bind_front(&Worker::strike_what_is_known, this));
   taken.reviews = context_.notices->reviewer().reviews();
-  if (committing() && unreviewed_.has_room() && (&bench == &backlog_ || context_.scheduler.is_thrifty()))
+  if (committing() && unreviewed_.has_room(&bench == &backlog_) &&
+      (&bench == &backlog_ || context_.scheduler.is_thrifty()))
     taken.open_review = match::OpenReview::presume;
   taken.scouts = true;
   bench.busy = true;
@@ -342,13 +355,13 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
           // Another shard gets its turn when a run is over.
           if (findings.findings.size() == docket->questions.size()) bench.judge = nullptr;
         }
-        note(*docket, std::move(findings), job);
+        note(*docket, std::move(findings), job, &bench == &backlog_);
         if (!docket->skims.empty() || std::ranges::any_of(docket->questions, &Question::needs_rows))
           context_.on_rows.raise();
       });
 }
 
-void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
+void Worker::note(const Docket& docket, Findings findings, uint64_t job, bool is_backlog) {
   const Nanos now = context_.loop.steady_now();
   agenda_->note_contents(std::move(findings.contents), findings.missing.empty());
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size()))
@@ -358,6 +371,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     agenda_->note_answer(finding);
     if (!findings.missing.empty()) agenda_->ask_again(question);
     unreviewed_.note(finding);
+    if (question.needs_rows && unreviewed_.has_whole_answer_to(question)) leave_rows_to_readers(question);
     for (const config::ProbeId probe : finding.unreviewed) {
       for (Second second = finding.review_seconds.begin; second < finding.review_seconds.end; ++second)
         context_.notices->reviewer().want(probe, second, finding.is_in_touch);
@@ -366,10 +380,8 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
       take_in(std::move(finding), job);
       continue;
     }
-    // Its losses may yet be excused, so a reader gets rows that are made for it.
-    for (const auto kind : {results::RowKind::path, results::RowKind::flow})
-      agenda_->note_unshown(question.lane_index, SlotRange{question.second, question.second + 1}, kind);
-    unreviewed_.keep({std::move(finding), job, docket.reviews});
+    leave_rows_to_readers(question);
+    unreviewed_.keep({std::move(finding), job, docket.reviews, is_backlog});
   }
   if (docket.questions.empty() ||
       (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()))

@@ -98,7 +98,7 @@ class Worker {
   /// The first live slot that it has yet to scout, if that has waited so long that its notices may come too late.
   [[nodiscard]] std::optional<Slot> overdue_to_scout() const;
   [[nodiscard]] bool can_judge_pressing() const;
-  [[nodiscard]] bool can_judge_reviewed() const { return can_judge_pressing() && agenda_->has_reviewed(); }
+  [[nodiscard]] bool can_judge_awaited() const { return can_judge_pressing() && agenda_->has_awaited(); }
   void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
   [[nodiscard]] bool is_in_backlog() const { return backlog_.judge || backlog_.busy; }
@@ -146,8 +146,10 @@ class Worker {
   void note_if_free();
   void survey(bool reader_waits = false);
   [[nodiscard]] bool can_judge() const;
+  void strike_what_is_known(Question& question);
+  void leave_rows_to_readers(const Question& question);
   void run(Bench& bench, Docket docket, std::function<Findings(Judge&, const Docket&)> hear);
-  void note(const Docket& docket, Findings findings, uint64_t job);
+  void note(const Docket& docket, Findings findings, uint64_t job, bool is_backlog);
   /// Puts it in the tray and on the board.
   void take_in(Finding finding, uint64_t job);
   /// Of those that the query concerns.

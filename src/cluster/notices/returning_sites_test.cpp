@@ -18,7 +18,8 @@ TEST(Unscouted, CrossesABeatAndIsAllOwedByAnOlderRelease) {
   EXPECT_EQ(Unscouted::from_a_beat(said.all).owed, said.all);
 }
 
-TEST(ReturningSites, HoldUpNoLossOnAPathThatStayedInTouch) {
+/// Eight sites of ten return, and jobs then take up to `longest_job`. Times a lossy path between the other two.
+void expect_no_holdup(Nanos longest_job, std::optional<Nanos> collector_dies_after) {
   Rig rig{1, 3, 10};
   const std::string tap = "s1-h";
   bool is_told = false;
@@ -43,8 +44,8 @@ TEST(ReturningSites, HoldUpNoLossOnAPathThatStayedInTouch) {
     }
   }
   is_told = true;
-  // This leaves just enough time for live seconds, and none for the backlog.
-  for (auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::compute, 1250ms);
+  for (auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::compute, longest_job);
+  if (collector_dies_after) rig.world.schedule(*collector_dies_after, [&] { rig.crash("c3", false); });
 
   constexpr Second watched = 12;
   std::map<Second, Second> took;
@@ -62,6 +63,11 @@ TEST(ReturningSites, HoldUpNoLossOnAPathThatStayedInTouch) {
   EXPECT_GT(lost, 0);
   for (const auto& [second, wait] : took) EXPECT_LT(wait, 10) << second - begin;
 }
+
+// These jobs leave just enough time for live seconds, and none for the backlog.
+TEST(ReturningSites, HoldUpNoLossOnAPathThatStayedInTouch) { expect_no_holdup(1250ms, std::nullopt); }
+
+TEST(ReturningSites, HoldUpNoLossWhenShardsChangeHands) { expect_no_holdup(400ms, 500ms); }
 
 }  // namespace
 }  // namespace sojourn::cluster

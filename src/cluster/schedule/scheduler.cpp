@@ -243,7 +243,7 @@ bool Scheduler::has_thread_for(Work work) const {
   if (work == Work::backlog && streams_ > 0 && stream_needs_the_threads() &&
       now() - backlog_job_began_ < longest_wait_for_streams)
     return false;
-  return jobs_ < resources_.matching_threads && (work == Work::live || !is_late_);
+  return work == Work::live ? jobs_ < resources_.matching_threads : has_spare_thread();
 }
 
 bool Scheduler::can_delay_live_work() const { return is_late_ && lag_ <= most_safe_lag && has_thread_for(Work::live); }

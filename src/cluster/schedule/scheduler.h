@@ -67,6 +67,8 @@ class Scheduler {
 
   [[nodiscard]] size_t matching_threads() const { return resources_.matching_threads; }
   [[nodiscard]] bool has_thread_for(Work work) const;
+  /// One that no late second wants.
+  [[nodiscard]] bool has_spare_thread() const { return jobs_ < resources_.matching_threads && !is_late_; }
   /// Live seconds are late, but would keep their promise if the next thread went to older ones.
   [[nodiscard]] bool can_delay_live_work() const;
   /// Whether one job of the backlog is to go ahead of late live seconds.
