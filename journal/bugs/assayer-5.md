@@ -1,6 +1,6 @@
 # assayer-5: after chrony loses its source, delays lie outside their bound
 
-State: fixed.
+State: open, narrowed.
 
 A model tester found it, and read the cause in the code.
 
@@ -15,4 +15,4 @@ A model tester found it, and read the cause in the code.
 
 **Wrong guess.** An update was first called overdue after one poll. A real chronyd showed that a healthy receiver's age runs from 8 to 24 s at a poll of 16, so the limit is one and a half polls and 4 s.
 
-**Left.** Between two updates, a lost receiver and a healthy one give the same answers. Allowing 5 ppm there too would add up to 120 µs to each healthy probe, and degrade good clocks. That stays under the assumption that a source is within its stated error. The script was changed to judge the rows from the first missed update on; `--from-the-start` is its first form, and still fails.
+**Left.** Between two updates, a lost receiver and a healthy one give the same answers. Allowing 5 ppm there too would add up to 120 µs to each healthy probe, and degrade good clocks. The script passes with `--once-overdue`. That was briefly its default, which a model tester rightly called weaker. Without it, it still fails.

@@ -8,4 +8,4 @@ A model tester found it in the fix of [delays-15](delays-15.md). With lines good
 
 **Test.** `tests/finds/plumb/plumb-4.py`.
 
-**No fix.** Lines that all say 0 ± 90 µs for 10 s are also those of a clock that drifts by 18 ppm, and is over 100 µs off before the next line. `AxisTest.LooseLinesThatSayNoOffsetMayBeOfAClockThatDrifts` builds that second truth. 0.7.0's tighter bound is false in it. Interpolating between two lines would fail where a daemon steps the drift back.
+**No fix.** The argument of [gleaner-4](gleaner-4.md) holds for any spacing. There, lines that all say 0 ± 90 µs for 10 s are also those of a clock that drifts by 18 ppm, and is over 100 µs off before the next line. `AxisTest.LooseLinesThatSayNoOffsetMayBeOfAClockThatDrifts` builds that second truth. 0.7.0's tighter bound is false in it. Interpolating between two lines would fail where a daemon steps the drift back.

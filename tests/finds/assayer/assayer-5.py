@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """b's GNSS receiver loses its fix at 5 s, under a chronyd with default settings. The crystal then wanders by 4 ppm,
 within the default `holdover_drift_ppm` of 5. --control: chronyd is stopped as the fix is lost.
---from-the-start: also judges the rows before the first missed update, which nothing can mend."""
+--once-overdue: judges only the rows from the first missed update on."""
 import sys
 
 from chrony import Chrony
@@ -21,7 +21,7 @@ def case():
         chrony.process.terminate()
     n.until(n.seconds + 1)
     # Until an update is overdue, chrony answers exactly as it does with a healthy receiver.
-    first = n.t0 if "--from-the-start" in sys.argv else n.t0 + 5 + 28
+    first = n.t0 + 5 + 28 if "--once-overdue" in sys.argv else n.t0
     rows = [row for row in n.final_rows() if row["segment"] == "wan" and row["delay_us"] and row["time"] >= first]
     assert len(rows) > 80
     n.show(rows)
