@@ -11,6 +11,15 @@
 
 That ends the false loss of 11 of the 21 known mixes. Three of those still hide some loss, and 221002724 gives an untrue reason.
 
+**Gain and cost.** Each line is one run of `scenarios/mix.py --detours 1`, before and after the guard and this release's other fixes for taps. The rules were tuned on the first, and not on the second. Both are from before a model tester's finds narrowed them.
+
+| Mixes | With false loss | With an untrue reason | Paths short of their goals | Owed loss found |
+|---|---|---|---|---|
+| 400 from 451000000 | 7 to 5 | 7 to 8 | 150 to 162 | 96.31% to 96.29% |
+| 600 from 453000000 | 7 to 1 | 12 to 13 | 276 to 292 | 97.97% to 98.06% |
+
+At 1 in 1, idle VPN peers' odd frames hide some loss of short flows: 25 of 80 beside 20 frames (miller-2 with `--all`).
+
 **Tried.** Each figure is one run. The known mixes are the 21 with `false-loss` in their names. The fresh ones are `scenarios/mix.py m 300 --first 451000000 --detours 1`.
 
 | Guard | Known mixes with false loss | Fresh ones | Fresh ones with an untrue reason | Owed loss found in the fresh ones |

@@ -8,4 +8,6 @@ The project's random mixes found it. Seven to ten strangers on the way back were
 
 **Test.** The mix `leak-false-loss-after-declared-drops-213001976`.
 
+**Tried.** Strangers from before a tap's capture began counted too, and hid the first seconds' loss in the live fault tests.
+
 **Left.** `tests/known/mixes/nat-false-loss-214003549.toml` still has 5 rows with false loss.

@@ -12,6 +12,7 @@ A model found it while tracing false loss. A user connected 5 s before an outage
 
 **Tried.** Taking the user's rate off the tunnel's gave false loss in 2 of 400 fresh mixes, and an untrue reason in 2 more: seconds in which the lane hardly crossed had counted, and what was left over passed for cover.
 Until the lane had to go on crossing after the second that cleared a tunnel, mixes 452000352 and 452000356 had new false loss. The first is now a test.
+A thin lane that failed over into a far busier tunnel was lost (miller-1). So a tunnel stays cover if half of the lane could lie in its rise or its noise.
 With no check for flows that stay away, one that had shared the tunnel was lost in the outage.
 
 **Left.** A verdict reads no further back, so the finding would have to be saved, as a notice. `tests/known/test_long_doubts.py` shows that. [background](background.md) has B73's other cases.

@@ -10,6 +10,8 @@ A model tester found it. With the near tap dark for 0.4 s in every 6, none of a 
 
 **Tried.** Without that last condition, the mix `a-moved-subnet-always-answered-in-a-tunnel-160000109` had false loss.
 
+A moved subnet that answers every 5 s then had false loss (miller-6). So any answer that went round the far stage in the last 14 s keeps the doubt.
+
 **Test.** `tests/finds/cases/cases-6.py`, also with `--blinks`.
 
 **Left.** Beside a VPN that is half as busy as the subnet, a blinking near tap still hides the loss.

@@ -12,6 +12,8 @@ A model tester found it, and read the cause in the code.
 
 **Not chosen.** Distrusting only limits that do not fall would fail with one router behind the firewall.
 
-**Cost.** A flow that leaves with a limit under 20 and is wholly lost is `ttl_expired`, though others cross.
+A stream of ten samples or more with one limit is still judged by the arrivals' limits, since its outage was otherwise hidden (miller-5).
+
+**Cost.** A thinner flow that leaves with a limit under 20 and is wholly lost is `ttl_expired`, though others cross.
 
 **Test.** `tests/finds/porter/porter-3.py`. The emulator's limits always fall by the true number of hops.

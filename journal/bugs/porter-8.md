@@ -1,6 +1,6 @@
 # porter-8: datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed
 
-State: fixed.
+State: open.
 
 A model tester found it, and read the cause in the code.
 
@@ -8,8 +8,7 @@ A model tester found it, and read the cause in the code.
 - **Shows:** a WAN router cuts full-size packets into 24 and 1,456 bytes. At 1 in 16, 205 of 618 are unknown, with `tap_missed_packets` at the near tap, and all 13 real losses are hidden.
 - **Cause:** a first fragment with under 72 bytes is hashed as if it were the whole packet (`can_hash`, `read_core`), and becomes a stranger. No page names this.
 
-**Fix.** `packet/short_fragments.h` joins such a fragment with the next ones before it is hashed, in any order. One whose rest does not come within 20 ms is hashed alone, as before, since the rest may have passed another hand-off.
+**Tried, and undone.** The probe joined such a fragment with the next ones before hashing it, and the find held. But a model tester found three new bugs. Where the cut lay before both taps, a lost second piece was unknown (miller-3), and nothing matched if only one tap could join (miller-7).
+A lone piece, held for 20 ms, came too late for its batch and blinded a live tap (miller-13). A fix must leave the digest alone, and mark the short record instead.
 
-**Test.** `ShortFragments.*` and `tests/finds/porter/porter-8.py`, which now finds all 13 losses. The emulator always sends the large fragment first.
-
-**Left.** Short fragments inside a remote mirror or a tunnel are not joined. A probe of 0.7.0 does not join them either, so during an upgrade those that are cut before both taps do not match. That mix was not run.
+**Test.** `tests/finds/porter/porter-8.py`.

@@ -2,7 +2,6 @@
 
 #include "packet/admission.h"
 #include "packet/mirrored_end.h"
-#include "packet/short_fragments.h"
 #include "packet/shortcut.h"
 
 namespace sojourn::packet {
@@ -59,15 +58,6 @@ struct Sampler::State {
            {reinterpret_cast<uint8_t*>(&fingerprint), sizeof fingerprint});
   }
 
-  void sample(std::span<const Frame> frames, Sampled& out) {
-    for (size_t done = 0; done < frames.size(); done += KeyedHash::most_rows) {
-      const std::span<const Frame> chunk = frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done));
-      admission.blind_spots().begin_chunk(chunk);
-      sample_chunk(chunk, out);
-      admission.end_chunk(chunk.back().stamp, out);
-    }
-  }
-
   void sample_chunk(std::span<const Frame> frames, Sampled& out) {
     size_t rows = 0;
     if (takes_shortcut) {
@@ -84,6 +74,7 @@ struct Sampler::State {
     if (!admission.only_mirrored().empty()) name_only_mirrored(out);
     if (!admission.perhaps_proxied().empty()) trace_datagrams(out);
     if (!bare_syns.empty()) trace_syns(out);
+    admission.counts().seen += frames.size();
   }
 
   /// Fills a row for each frame that is to be hashed, and returns their number.
@@ -224,8 +215,6 @@ struct Sampler::State {
 
   /// Fills a row, if the frame is to be hashed.
   [[gnu::noinline]] bool add_any(const Frame& frame, size_t row, Sampled& out) {
-    if (!is_releasing && ShortFragments::is_one(frame) && admission.is_on_a_lane(frame) && short_fragments->keep(frame))
-      return false;
     Sighting sighting;
     const Fate fate = admission.admit(frame, sighting, out);
     if (fate == Fate::skipped) return false;
@@ -405,8 +394,6 @@ struct Sampler::State {
   bool takes_shortcut;
   KeyedHash selection;
   KeyedHash digest;
-  std::shared_ptr<ShortFragments> short_fragments = std::make_shared<ShortFragments>();
-  bool is_releasing = false;  ///< The frames are those that `short_fragments` kept.
   std::shared_ptr<CutCopies> cut_copies = std::make_shared<CutCopies>();
   uint64_t fingerprint = 0;
   /// The frame of each row.
@@ -424,18 +411,17 @@ Sampler& Sampler::operator=(Sampler&&) noexcept = default;
 Sampler::~Sampler() = default;
 
 void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
-  state_->sample(frames, out);
-  state_->admission.counts().seen += frames.size();
-  if (frames.empty() || state_->short_fragments->empty()) return;
-  state_->is_releasing = true;
-  state_->sample(state_->short_fragments->release(frames.back().stamp), out);
-  state_->is_releasing = false;
+  for (size_t done = 0; done < frames.size(); done += KeyedHash::most_rows) {
+    const std::span<const Frame> chunk = frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done));
+    state_->admission.blind_spots().begin_chunk(chunk);
+    state_->sample_chunk(chunk, out);
+    state_->admission.end_chunk(chunk.back().stamp, out);
+  }
 }
 
 void Sampler::go_on_from(const Sampler& earlier) {
   state_->admission.go_on_from(earlier.state_->admission);
   state_->cut_copies = earlier.state_->cut_copies;
-  state_->short_fragments = earlier.state_->short_fragments;
 }
 
 void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.sum_up(stamp, out); }

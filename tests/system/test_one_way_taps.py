@@ -30,3 +30,14 @@ def test_one_that_passes_a_small_share_of_arrivals_vouches_for_no_loss(tmp_path,
 def test_one_that_gets_most_arrivals_shows_their_loss(tmp_path):
     found = totals(analyze(one_way_tap(1, lambda chance: chance.random() > 0.05), tmp_path))
     assert found["lost"] > 100 * max(found["unknown"], 1)
+
+
+def test_what_a_tap_missed_before_its_capture_began_hides_no_loss(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["b-h1"].blind = lambda time: time < T0 + 1900 * MS
+    for n in range(2000):
+        is_lost = n > 500 and n % 100 == 50
+        world.send(T0 + n * 4 * MS, "a", "b", world.packet("a", "b", src_port=7000), reach=2 - is_lost)
+        world.send(T0 + n * 4 * MS, "b", "a", world.packet("b", "a", src_port=7000))
+    world.chatter(T0 - S, T0 + 12 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 15

@@ -141,7 +141,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   }
   if (samplers_.network().is_auto && samplers_.next_real_change() == Nanos::max())
     torrents_.thin(held, known, samplers_.wire_budget_bytes());
-  listen_for_hellos(frames);
+  listen_for_hellos(frames, shift);
   interfaces_.add(frames, sampled_.hollow_frames, shift);
   keep_ticks(ticks, shift);
   for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))
@@ -158,15 +158,15 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   passers_by_.note(std::exchange(sampled_.passing, {}), ticks.back().last);
 }
 
-void Intake::listen_for_hellos(std::span<const packet::Frame> frames) {
+void Intake::listen_for_hellos(std::span<const packet::Frame> frames, Nanos shift) {
   constexpr size_t first_frames = 64;
   // A lane's own packets may be the only beats.
-  if (!sampled_.lane_frames.empty()) silence_.note_hello();
+  if (!sampled_.lane_frames.empty()) silence_.note_hello(tamed(sampled_.lane_frames.front().stamp) + shift);
   for (const packet::Frame& frame : frames) {
     if (frames_listened_to_ == first_frames) return;
     if (std::ranges::count(sampled_.hollow_frames, frame.stamp) > 0) continue;
     // So many are no strays either.
-    if (++frames_listened_to_ == first_frames || is_hello(frame)) silence_.note_hello();
+    if (++frames_listened_to_ == first_frames || is_hello(frame)) silence_.note_hello(tamed(frame.stamp) + shift);
   }
 }
 

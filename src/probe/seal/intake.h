@@ -76,7 +76,7 @@ class Intake {
   void add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis);
   /// `ticks` are those of `frames`.
   void sample(std::span<const packet::Frame> frames, std::span<const Tick> ticks, Nanos shift);
-  void listen_for_hellos(std::span<const packet::Frame> frames);
+  void listen_for_hellos(std::span<const packet::Frame> frames, Nanos shift);
   void keep_ticks(std::span<const Tick> ticks, Nanos shift);
   /// Gives the busy directions' counts a time.
   void end_spell();

@@ -142,13 +142,14 @@ double SilenceWatch::clumps_in(Nanos time) const {
 
 Nanos SilenceWatch::overdue_after() const {
   if (!first_frame_) return longest_start;
+  const bool has_heard_hello = first_hello_ <= last_frame_;
   // A dead port gets the odd stray frame.
-  if (!has_heard_hello_ && ticks_seen_ < ticks_in_a_rhythm) return least_overdue;
+  if (!has_heard_hello && ticks_seen_ < ticks_in_a_rhythm) return least_overdue;
   // A busy tap whose writer stalls just after its start has shown no more than one burst.
   const bool may_be_busy = kind_.is_stream && std::cmp_greater_equal(recent_frames_, frames_in_a_burst);
   const bool is_young = ticks_seen_ < ticks_in_a_rhythm || recent_time() < rate_window;
   // A whole tap may be a standby's, which hears nothing but slow hellos.
-  if (is_young && !may_be_busy && has_heard_hello_) return longest_first_gap;
+  if (is_young && !may_be_busy && has_heard_hello) return longest_first_gap;
   // The beats may be the measured packets, of which two in a row may be lost. But a stream's writer may be stalled.
   const Nanos usual = sparse_gaps_.usual_pause();
   return std::max(least_overdue, kind_.is_stream ? 2 * usual : 3 * usual + usual / 2);

@@ -35,7 +35,7 @@ class SilenceWatch {
   void watch_from(Nanos time);
   void set_partnered(bool has_partner) { kind_.has_partner = has_partner; }
   /// The tap has heard a frame that will come again, as a dead port's strays will not.
-  void note_hello() { has_heard_hello_ = true; }
+  void note_hello(Nanos time) { first_hello_ = std::min(first_hello_, time); }
   /// For the watch on one interface of several. Call it before advance(), with the next ticks of each other one.
   void note_others(std::span<const Tick> ticks) { others_.insert(others_.end(), ticks.begin(), ticks.end()); }
 
@@ -118,8 +118,8 @@ class SilenceWatch {
   TapKind kind_;
   std::optional<Nanos> first_frame_;
   bool is_watching_ = false;
-  bool has_heard_hello_ = false;
-  Nanos last_frame_{};  // Or just before the watch began.
+  Nanos first_hello_ = Nanos::max();  // It may lie ahead of the ticks that have been judged.
+  Nanos last_frame_{};                // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
   Nanos flowing_since_{};              // The end of the last silence that was long, or was reported.
   Nanos steady_until_ = Nanos::min();  // When the last flow of frames ended that was too long for a burst.

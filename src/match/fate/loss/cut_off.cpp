@@ -98,7 +98,7 @@ class Inquiry {
     if (const auto reason = proof(*counts, silent)) return reason;
     return inconclusive_if(
         counts->strangers(from_subnet(host), silent, false) > 0 || counts->hears_a_gateway(host, silent) ||
-        counts->hears_nobody(host, silent) || is_near_blind(silent, silence) ||
+        counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence) ||
         may_answer_in_disguise(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked));
   }
 
@@ -128,8 +128,22 @@ class Inquiry {
            signs().hears_a_tunnel(host, answering, asked);
   }
 
+  /// Whether any answer went round the far stage, as far back as a verdict reads. One blink may then hide the next.
+  [[nodiscard]] bool answers_seldom(const Address& host) {
+    const Track& back = *window_.route.reverse;
+    const Time memory = window_.longest_memory();
+    if (!window_.require_deep(back, opposite(window_.to), memory) ||
+        !window_.require_deep(back, opposite(window_.from), memory))
+      return true;
+    const SlotRange slots = window_.deep_slots(memory);
+    const auto answers_at = [&](Stage stage) {
+      return Volumes(back, opposite(stage), slots, false)[from_subnet(host)].sum(slots);
+    };
+    return answers_at(window_.from) > trickle * answers_at(window_.to);
+  }
+
   /// Whether it may have missed every answer: it did not listen for one whole second in which some were due.
-  [[nodiscard]] bool is_near_blind(SlotRange silent, const Silence& silence) {
+  [[nodiscard]] bool is_near_blind(const Address& host, SlotRange silent, const Silence& silence) {
     std::vector<Blindness> spans = window_.blindness(window_.from, silent);
     std::erase_if(spans, [&](const Blindness& span) { return (span.nodes & heeded_) == 0; });
     const Spells blind(std::move(spans));
@@ -140,7 +154,8 @@ class Inquiry {
     const SlotRange due{silence.slots.begin + usual().trip(), silence.slots.end};
     if (silence.asked * slots_per_second < least_run * (silence.slots.end - silence.slots.begin)) return true;
     for (Slot slot = due.begin; slot + slots_per_second <= due.end; ++slot) {
-      if (blind.find(time_of(slot - usual().trip()), time_of(slot + slots_per_second)) == nullptr) return false;
+      if (blind.find(time_of(slot - usual().trip()), time_of(slot + slots_per_second)) == nullptr)
+        return answers_seldom(host);
     }
     return true;
   }

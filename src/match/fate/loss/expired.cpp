@@ -14,15 +14,16 @@ constexpr int spare_hops = 3;
 /// inherit a packet's limit and spend only its own copy.
 constexpr int usual_most_hops = 16;
 constexpr size_t most_copies = 8;
+constexpr size_t packets_of_a_stream = 10;
 
 /// What the window shows of the hop limit that a packet needs.
 class Reach {
  public:
   explicit Reach(const Window& window) : window_(window), track_(*window.route.track) {
-    int most_hops = usual_most_hops;
+    std::optional<uint8_t> most_hops;
     for (const Block& block : track_.blocks(window.to, window.slots))
-      most_hops = std::max<int>(most_hops, block.evidence.most_hops.value_or(0));
-    ample_ = most_hops + spare_hops + 1;
+      most_hops = std::max(most_hops, block.evidence.most_hops);
+    ample_ = most_hops.value_or(usual_most_hops) + spare_hops + 1;
     for (const Block& block : track_.blocks(window.from, window.slots)) {
       if (block.remarks.empty()) continue;
       for (const Group* group : block.groups) note(window, block, *group);
@@ -30,12 +31,14 @@ class Reach {
   }
 
   [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit) const {
-    if (hop_limit >= ample_) return true;
+    if (hop_limit >= std::max(ample_, usual_most_hops + spare_hops + 1)) return true;
     const auto arrived = lowest_arrived_.find(flow);
     if (arrived != lowest_arrived_.end() && arrived->second <= hop_limit) return true;
     // Each flow of a traceroute may take another route, and it tries every limit on them.
     const auto [lowest, highest] = tried_.at(hosts_of(flow));
-    return lowest == highest && (lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit));
+    // Nobody keeps sending a stream whose packets all expire.
+    const bool is_a_stream = hop_limit >= ample_ && packets_.contains(flow) && packets_.at(flow) >= packets_of_a_stream;
+    return lowest == highest && (is_a_stream || lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit));
   }
 
  private:
@@ -70,6 +73,7 @@ class Reach {
       const Remark* remark = block.holds(sighting) ? block.remarks.on(group, sighting) : nullptr;
       if (remark == nullptr || remark->hop_limit == 0) continue;
       const uint8_t limit = remark->hop_limit;
+      ++packets_[group.flow];
       auto& [lowest, highest] = tried_.try_emplace(hosts_of(group.flow), limit, limit).first->second;
       lowest = std::min(lowest, limit);
       highest = std::max(highest, limit);
@@ -85,6 +89,7 @@ class Reach {
   const Track& track_;
   int ample_ = 0;
   std::map<Hosts, std::pair<uint8_t, uint8_t>> tried_;  // The lowest and highest of the low limits.
+  std::map<FlowId, size_t> packets_;                    // Those with a low limit.
   std::map<FlowId, uint8_t> lowest_arrived_;
   uint8_t lowest_of_all_ = UINT8_MAX;
   mutable std::map<std::pair<FlowId, uint8_t>, bool> had_spare_hops_;

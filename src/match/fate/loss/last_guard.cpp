@@ -67,7 +67,12 @@ class Carriage {
     for (Packet& packet : packets) {
       if (!may_be_disguised(window_, packet)) continue;
       const Time sent = packet.sent->at();
-      if (frames.sum({slot_holding(sent - lead_), slot_holding(sent + reach) + 1}) == 0) continue;
+      const double brought = packets_in(frames, {slot_holding(sent - lead_), slot_holding(sent + reach) + 1});
+      if (brought == 0) continue;
+      // Among many missing packets, a frame is unlikely to hold one of the few that were sampled.
+      if (window_.route.network->one_in > 1 && !claim.spares_outages &&
+          lacked(ledger_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && ledger_.lists_all())
+        continue;
       const Time absence = absence_around(packet);
       if ((absence >= claim.least_absence || packet.stands_in) && !is_in_outage(sent, frames, claim))
         due.emplace_back(absence, &packet);
@@ -119,6 +124,8 @@ class Carriage {
 bool may_leak(const Ledger& forth, const Ledger& back) {
   double missed = 0;
   for (const Loose& one : back.strangers()) {
+    // A tap that was off or dark missed everything then, which says nothing of the time since. Drops may go on untold.
+    if (one.hidden_by != nullptr && one.hidden_by->reason != Reason::capture_drops) continue;
     if (!one.is_traced && !one.account->is_tunnel && !one.is_elsewhere && one.account->trail.matched_after(one.at))
       missed += back.weight_of(one);
   }

@@ -43,8 +43,15 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
     if (runs.empty() || runs.back().end != held.slot) runs.push_back({held.slot, held.slot});
     ++runs.back().end;
   }
-  std::erase_if(runs,
-                [&](SlotRange run) { return !is_busy_from(run.begin - slots_per_second) || !is_busy_from(run.end); });
+  // In an outage, the slots between a router's hellos are empty too.
+  const auto has_traffic = [&](Slot slot) {
+    return std::cmp_greater_equal(frames[slot], more_than_strays) ||
+           (window.slots.contains(slot) && records_in(window.route.track->blocks(window.to, {slot, slot + 1})) > 0);
+  };
+  std::erase_if(runs, [&](SlotRange run) {
+    return !is_busy_from(run.begin - slots_per_second) || !is_busy_from(run.end) || !has_traffic(run.begin - 1) ||
+           !has_traffic(run.end);
+  });
   return runs;
 }
 

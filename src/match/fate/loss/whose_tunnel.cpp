@@ -153,6 +153,14 @@ bool may_have_had_a_flow(const Ledger& ledger, const Series& frames) {
   });
 }
 
+/// Whether much of a lane that is down at that time could lie in the tunnel's rise since then, or in its mere noise.
+bool could_hold_the_lane(const Ledger& ledger, const Series& frames, int64_t busiest_second, Time at) {
+  const Slot stopped = slot_holding(Trail{ledger.all_matches()}.matches_around(at).first.value_or(at));
+  const auto before = static_cast<double>(frames.sum({stopped - slots_per_second, stopped}));
+  const double room = std::max(static_cast<double>(busiest_second) - before, 0.0) + 3 * std::sqrt(before);
+  return 2 * room >= lacked(ledger, at, at + one_second) * ledger.frames_for_each(1);
+}
+
 /// In an outage the lane lacks a packet for any frame. But a new tunnel is somebody else's if it was as busy
 /// before, while the lane lacked none.
 void leave_out_other_users(const Window& window, const Ledger& ledger, std::map<uint32_t, Tunnel>& tunnels) {
@@ -168,6 +176,7 @@ void leave_out_other_users(const Window& window, const Ledger& ledger, std::map<
     int64_t busiest = 0;
     for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot)
       busiest = std::max(busiest, past.frames.sum({slot, slot + slots_per_second}));
+    if (could_hold_the_lane(*deep, past.frames, busiest, time_of(window.own_slots.begin))) continue;
     if (static_cast<double>(busiest) <= usual + 2 * std::sqrt(usual) && !may_have_had_a_flow(*deep, past.frames))
       tunnels.erase(tunnel);
   }
