@@ -11,11 +11,12 @@
 
 That ends the false loss of 11 of the 21 known mixes. Three of those still hide some loss, and 221002724 gives an untrue reason.
 
-**Gain and cost.** Each line is one run of `scenarios/mix.py --detours 1`, before and after the guard and this release's other fixes for taps. The rules were tuned on the first, and not on the second. Both are from before a model tester's finds narrowed them.
+**Gain and cost.** Each line is one run of `scenarios/mix.py --detours 1`, before and after the guard and this release's other fixes for taps. The rules were tuned on the first two, and not on the third. All are from before a model tester's finds narrowed them.
 
 | Mixes | With false loss | With an untrue reason | Paths short of their goals | Owed loss found |
 |---|---|---|---|---|
 | 400 from 451000000 | 7 to 5 | 7 to 8 | 150 to 162 | 96.31% to 96.29% |
+| 600 from 452000000 | 7 to 5 | 17 to 17 | 301 to 314 | 97.89% to 97.82% |
 | 600 from 453000000 | 7 to 1 | 12 to 13 | 276 to 292 | 97.97% to 98.06% |
 
 At 1 in 1, idle VPN peers' odd frames hide some loss of short flows: 25 of 80 beside 20 frames (miller-2 with `--all`).

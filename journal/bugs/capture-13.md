@@ -14,4 +14,4 @@ A model tester found it. A flooded frame on a dead mirror port gave 28 s of 100%
 
 **Tried.** With the same rule for a whole tap, a standby with a hello each 10 s hid an outage just after its start. So a whole tap gets its 30 s only after a hello, a tunnel's frame or a measured packet (`DeadPort.VouchesAfterAFirstHelloButNotAfterAStrayFrame`).
 
-**Left.** A stray that is itself a measured packet looks like the first beat of a thin lane.
+**Left.** A stray that is itself a measured packet looks like the first beat of a thin lane. A stream that has a partner keeps its 30 s after any first frame, as an idle standby in `test_live_clocks.py` needs.

@@ -224,7 +224,8 @@ def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepa
             far.hear(time + 20 * MS, plain(encrypted(n)) * (taken and is_lossy))
         world.chatter(T0, T0 + 24 * S)
     assert same_captures(*worlds)
-    assert 196 <= totals(analyze(worlds[0], tmp_path))["lost"] <= truly_lost(worlds[0]) == 200
+    assert truly_lost(worlds[0]) == 200
+    assert totals(analyze(worlds[0], tmp_path)) == {"sent": 2000, "lost": 197, "unknown": 5}
 
 
 def test_one_packet_in_a_new_tunnel_and_a_lone_loss_beside_two_keepalives_give_the_same_captures(tmp_path):

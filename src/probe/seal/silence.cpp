@@ -142,7 +142,8 @@ double SilenceWatch::clumps_in(Nanos time) const {
 
 Nanos SilenceWatch::overdue_after() const {
   if (!first_frame_) return longest_start;
-  const bool has_heard_hello = first_hello_ <= last_frame_;
+  // A stream begins with its first frame, so that of a standby follows no silence, whatever it holds.
+  const bool has_heard_hello = first_hello_ <= last_frame_ || (kind_.is_stream && kind_.has_partner);
   // A dead port gets the odd stray frame.
   if (!has_heard_hello && ticks_seen_ < ticks_in_a_rhythm) return least_overdue;
   // A busy tap whose writer stalls just after its start has shown no more than one burst.
