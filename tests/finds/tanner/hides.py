@@ -1,0 +1,23 @@
+"""What these scripts share, on top of cooper's chores."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "cooper"))
+from chores import lose_and_restore, upkeep  # noqa: E402, F401
+
+
+def old_release():
+    return os.environ["RELEASE_0_7"]
+
+
+def restart_on(rig, binary):
+    """Step 1 of the runbook's upgrade."""
+    rig.binary = binary
+    for name in rig.members + rig.probes():
+        rig.stop(name, how=signal.SIGTERM)
+        rig.start(name)
+        upkeep.wait_for(rig.ready, 60, name)
+    rig.measures(60, "rows after the restarts")
