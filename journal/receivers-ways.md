@@ -51,7 +51,7 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 - **The old guesses remain** in `legs/journey.cpp`, `legs/feeders.cpp`, `follow_past_a_receiver` and `twins/onward.cpp`. They now see only the sightings on the way, and the gate checks their losses. `follow_copies` goes round the gate.
 - **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
 - **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.
-- **The generator** lacks copies on two carriers, loops, NAT and tunnels, low TTL, sampling, thin or many groups, faults over 210 s, and late, blind or restarted probes. It checks rows and warnings, but not reports, incidents or the order of batches, and it compares no two networks.
+- **The generator** lacks copies on two carriers, loops, NAT, `auto`, thin or many groups, faults over 210 s, and late or restarted probes. `--twist` adds [four other variations](bugs/twisted-ways.md). It checks rows and warnings, but not reports, incidents or the order of batches, and it compares no two networks.
 
 ## What a tester then broke
 

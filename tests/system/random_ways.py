@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from frames import Packet, plain
+from frames import TUNNELS, Packet, ethernet, ip, plain
 from harness import sojourn
 from taps import MS, S, T0, US, Tap, World
 
@@ -24,6 +24,9 @@ GROUP = "239.1.1.1"
 SECONDS = 26
 # The tree may change at the first of these times, and a fault lasts between the other two.
 CHANGE, FAILS, MENDS = 6, 10, 22
+
+# One may be laid over any seed's network. Those that withhold evidence are checked only for what rows wrongly claim.
+TWISTS = {"low-ttl": False, "gre": False, "1-in-16": True, "blind-tap": True}
 
 
 def site_of(tap):
@@ -103,6 +106,12 @@ class Graph(World):
         return [row for row in map(json.loads, done.stdout.splitlines()) if not row["flow"]], done.stderr
 
 
+def in_gre(packet):
+    """Each pair of hosts has a tunnel of its own, between addresses of no site."""
+    ends = [f"192.0.{address.split('.')[0]}.{address.split('.')[1]}" for address in (packet.src, packet.dst)]
+    return [ethernet(TUNNELS["gre"](ip(packet), ends))]
+
+
 def counts_of(row):
     counts = Counter({name: row[name] for name in ("sent", "lost", "unknown", "repeats")})
     return +(counts + Counter({cause["reason"]: row["unknown"] for cause in row["unknown_because"]}))
@@ -119,8 +128,8 @@ class Outcome:
 
 
 class Trial:
-    def __init__(self, seed):
-        self.seed, self.random = seed, Random(seed)
+    def __init__(self, seed, twist=None):
+        self.seed, self.random, self.twist = seed, Random(seed), twist
         draw = self.random
         self.hubs = ["ha", "hb"][: draw.choice([0, 1, 1, 2])]
         self.ends = ["ra", "rb", "rc"][: draw.randint(1, 3)]
@@ -134,10 +143,20 @@ class Trial:
         self.receivers = self.ends + [hub for hub in self.hubs if draw.random() < 0.4]
         listers = draw.choice([self.sources, self.ends, self.sources + self.ends])
         via = {site: self.hubs if site in listers else ["ha"] if site == "hb" else [] for site in sites}
-        self.graph = Graph(via, circuits | edges, self.receivers)
+        self.graph = Graph(via, circuits | edges, self.receivers, 16 if twist == "1-in-16" else 1)
         self.trees = {source: self.tree(source) for source in self.sources}
         self.choose_fault()
         self.sent, self.lost = Counter(), Counter()
+        self.twist_taps()
+
+    def twist_taps(self):
+        taps = list(self.graph.taps.values())
+        if self.twist == "blind-tap":
+            tap = Random(self.seed).choice(taps)
+            tap.blind, tap.declares_drops = lambda time: FAILS + 3 < (time - T0) / S < MENDS - 3, True
+        for tap in taps if self.twist == "gre" else ():
+            if tap.position == "handoff":
+                tap.wire = in_gre
 
     def lay_circuits(self):
         circuits, draw = {}, self.random
@@ -207,7 +226,10 @@ class Trial:
         graph.router_says(-1, before, source, joins=True)
         graph.router_says(CHANGE - 0.02, after - before, source, joins=True)
         graph.router_says(CHANGE - 0.01, before - after, source, joins=False)
-        graph.flow(source, GROUP, 30, lambda second: self.send(source, first if second < CHANGE else later, second))
+        ttl = 16 if self.twist == "low-ttl" else 64
+        graph.flow(
+            source, GROUP, 30, lambda second: self.send(source, first if second < CHANGE else later, second), ttl
+        )
         for to, way in self.tree(source).items():
             if self.random.random() < 0.6:
                 graph.flow(source, graph.host(to), 15, lambda second: self.send(source, {to: way}, second))
@@ -236,7 +258,7 @@ class Trial:
             "wan_hides_loss": segment == "wan" and sum(one["lost"] for one in on_path(shown, "wan")) < 0.99 * dropped,
             "blames_a_tap": row["tap_missed_packets"] > 0,
         }
-        return [name for name, failed in checks.items() if failed]
+        return [name for name, failed in checks.items() if failed and not (TWISTS.get(self.twist) and "hides" in name)]
 
     def run(self):
         for source in self.sources:
@@ -265,19 +287,22 @@ class Trial:
         return Outcome(self.seed, traits, dict(faults), placed, sum(self.lost[key] for key in steps), story)
 
 
-def outcome_of(seed):
-    return Trial(seed).run()
+def outcome_of(seed, twist=None):
+    return Trial(seed, twist).run()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int)
+    parser.add_argument("--twist", choices=TWISTS)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("-v", "--verbose", action="store_true", help="print each wrong network, and its wrong counts")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:
-        outcomes = list(pool.map(outcome_of, range(options.first, options.first + options.count)))
+        outcomes = list(
+            pool.map(outcome_of, range(options.first, options.first + options.count), [options.twist] * options.count)
+        )
     for one in filter(lambda one: one.faults, outcomes):
         print(one.seed, *one.traits, "|", *one.faults)
         if options.verbose:

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 from frames import TUNNELS, carried, ethernet, ip
-from random_ways import FAILS, GROUP, MENDS, Graph, counts_of, outcome_of
+from random_ways import FAILS, GROUP, MENDS, TWISTS, Graph, counts_of, outcome_of
 from taps import S, T0
 
 # The later ones each showed a fault that the first twelve do not.
@@ -44,6 +44,13 @@ def counts(rows, name, to="b"):
 @pytest.mark.parametrize("seed", CHECKED_SEEDS)
 def test_a_random_network_has_no_wrong_row(seed):
     outcome = outcome_of(seed)
+    assert outcome.faults == {}, outcome.story
+
+
+@pytest.mark.parametrize("twist", TWISTS)
+@pytest.mark.parametrize("seed", [60000, 60050])
+def test_nor_has_one_with_a_twist(seed, twist):
+    outcome = outcome_of(seed, twist)
     assert outcome.faults == {}, outcome.story
 
 

@@ -30,6 +30,18 @@ TEST(GroupMemory, ALeaveOutlastsStragglersAndARestart) {
   EXPECT_THAT(restarted.left_groups(), IsEmpty());
 }
 
+TEST(GroupMemory, AHostsRefusalOfOneSenderOutlastsARestart) {
+  const Address host{0x20, 1};
+  GroupMemory memory({});
+  memory.signs() = {{.stamp = 1s, .group = group(1), .sender = host}};
+  listed_at(memory, 2s);
+  GroupMemory restarted(memory.left_groups());
+  EXPECT_THAT(listed_at(restarted, 200s), ElementsAre(batch::Membership{batch::sender_tag(group(1), host), {251}}));
+  restarted.signs() = {{.stamp = 201s, .group = group(1), .kind = GroupSign::joined, .sender = host}};
+  listed_at(restarted, 202s);
+  EXPECT_THAT(restarted.left_groups(), IsEmpty());
+}
+
 TEST(GroupMemory, OneEntryStandsForTheLeavesThatDoNotFit) {
   GroupMemory memory({});
   for (uint8_t number = 0; number < 50; ++number) memory.signs().push_back({1s, group(number), GroupSign::left});

@@ -43,6 +43,16 @@ NodeSet one_copy_for_each(const Route& route, GroupWays& ways, FlowId flow, Node
   return chosen;
 }
 
+/// Whether a packet arrived straight from hand-offs that were blind, so that those which saw it had others' copies.
+bool own_copy_left_unseen(const Window& window, Passed passed) {
+  if (passed.came == 0 || window.route.through != nullptr) return false;
+  const NodeSet feeders = feeders_of(window.route, passed.came);
+  const Time reach = window.slack + copy_spacing;
+  return (feeders & passed.went) == 0 &&
+         Spells(window.blindness(window.from, window.slots)).find(passed.sent - reach, passed.sent + reach, feeders) !=
+             nullptr;
+}
+
 struct Seers {
   NodeSet all = 0;
   NodeSet first = 0;  ///< With the highest hop limit.
@@ -211,6 +221,7 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   const bool is_wan = window.segment == Segment::wan;
   if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
   passed.came = nodes_of(group->within(route.arrival_stage(), window.slots));
+  if (is_wan && own_copy_left_unseen(window, passed)) return nullptr;
   if (passed.came != 0 && is_single(passed.went)) return group;
   if (!group_ways_) group_ways_.emplace(route, window);
   const NodeSet shown = ways_in(window, group->flow).value_or(0);
