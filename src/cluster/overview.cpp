@@ -79,8 +79,11 @@ void Overview::ask_about_undescribed() {
 
 void Overview::count_copies() {
   SoundCopies sound{{the_.agreement.self(), the_.peers.condition().settled()}};
+  std::vector<const Peer*> best_first;
+  std::ranges::copy(the_.peers.all(), std::back_inserter(best_first));
+  std::ranges::stable_sort(best_first, {}, [](const Peer* peer) { return peer->condition.out_of_reach.size(); });
   std::vector<const Peer*> counted;
-  for (const Peer* peer : the_.peers.all()) {
+  for (const Peer* peer : best_first) {
     if (!peer->reachable) continue;
     ShardSet& shards = sound[peer->name] = peer->condition.settled();
     // Two that do not reach each other cannot make two copies together, so they count as one.
