@@ -83,6 +83,7 @@ Single bugs have [their own index](bugs/index.md).
 - [A path through a third site is no one carrier's](third-sites.md)
 - [Pairing packets across a NAT](pairing-across-nat.md)
 - [Multicast: one report, many receivers](multicast.md)
+- [Copies at hubs](copies-at-hubs.md)
 
 ## Clocks
 
@@ -93,6 +94,7 @@ Single bugs have [their own index](bugs/index.md).
 - [One collector's wrong clock](one-wrong-clock.md)
 - [What the clocks cost](cheaper-clocks.md)
 - [The clock rules in detail](clock-rules.md)
+- [A source in dispute is trusted nowhere](disputed-sources.md)
 
 ## The cluster: faults and recovery
 
@@ -110,6 +112,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The first seconds after a blackout](after-a-blackout.md)
 - [Keeping 10 s between far collectors, and after a power loss](links-between-collectors.md)
 - [Outside facts: etcd, files, TLS and Asio](outside-facts-storage.md)
+- [Which known ways to lose data or time have no fix](what-stays-lost.md)
 
 ## The cluster: load and cost
 
@@ -159,6 +162,7 @@ Single bugs have [their own index](bugs/index.md).
 - [IPFIX's transport](ipfix-transport.md)
 - [A console that says only what is true](truthful-console.md)
 - [Large files, careless readers and unwelcome probes](guards.md)
+- [One place decides whether a figure covers its period](figures-and-coverage.md)
 
 ## Testing
 

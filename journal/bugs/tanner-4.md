@@ -1,6 +1,6 @@
 # tanner-4: With one collector cut from two others, the status blames those two, and says that the cluster has stopped
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Overview::count_copies` (src/cluster/overview.cpp) counts peers in their order. c1 comes first, and takes out both that it does not reach.
 
 **Test.** `tests/finds/tanner/tanner-4.py`.
+
+**Fix.** Peers are counted in order of how few others they miss.
