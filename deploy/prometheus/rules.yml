@@ -129,7 +129,9 @@ groups:
           path:sojourn_own_max_loss:ratio
           or (
             path:sojourn_decided_packets:increase5m{segment="wan",carrier=""} * 0 + on (src_site, dst_site) group_left
-              max by (src_site, dst_site) (path:sojourn_own_max_loss:ratio{segment=~"leg|transit"})
+              max by (src_site, dst_site) (
+                path:sojourn_own_max_loss:ratio{segment=~"leg|transit"}
+                or path:sojourn_decided_packets:increase5m{segment="leg",carrier!=""} * 0 + 0.01)
           )
           or (
             path:sojourn_decided_packets:increase5m{segment="end_to_end"} * 0 + on (src_site, dst_site) group_left

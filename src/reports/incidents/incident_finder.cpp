@@ -136,12 +136,13 @@ Second reported_until(const std::string& site, const Overview& overview) {
 }
 
 /// A leg that led to several sites has no one usual delay: it grows if the path takes a short cut past a hub. So its
-/// rise counts only where the path's `wan` rose too, or had no clocks to tell.
+/// rise counts only where the path's `wan` rose too, or timed nothing that could tell.
 void drop_rises_of_short_cuts(std::vector<results::Row>& rows, const config::Network& network) {
   std::map<std::pair<std::string_view, std::string_view>, RangeSet> risen;
   for (const results::Row& row : rows) {
     for (const results::Episode& one : row.episodes) {
-      if (row.segment == results::Segment::wan && (one.trouble == Trouble::delay || one.trouble == Trouble::bad_clock))
+      if (row.segment == results::Segment::wan && (one.trouble == Trouble::delay || one.trouble == Trouble::bad_clock ||
+                                                   one.trouble == Trouble::blind_tap || one.trouble == Trouble::outage))
         risen[{row.src_site, row.dst_site}].add({one.start, one.end});
     }
   }
