@@ -12,7 +12,7 @@ A model tester found it, and read the cause in the code.
   But no `wan` second can have been final beyond the marks of its hand-offs, unless they were retired too (warden-1). Likely also: a standby's probe, and a probe with a new disk.
 
 **Fix.** A row compares two places. So beyond a lane's marks, time is lost only where probes at two places have no mark, or one has none and another had been given up.
-Otherwise it is judged, and that probe's segments are unknown.
+Otherwise it is judged, and that probe's segments are unknown. That went too far: [tanner-1](tanner-1.md) and [tanner-2](tanner-2.md) narrow it.
 
 **Not chosen.** A floor for each segment would also keep `wan` when both edges die. It needs the agenda to bar single segments.
 

@@ -11,6 +11,5 @@ A model tester found it, and read the cause in the code.
   `name_lost_time` (src/cluster/query/lost_time.cpp) names it but removes no row. Likely also: a probe that is retired, or first heard after `recover`.
 
 **Fix.** A sum that lies partly below its lane's floors is left out. One that lies wholly below them can only be of a replayed capture, and stays.
-With [cooper-4](cooper-4.md), the script's own time is no longer lost: its sum has all 400 packets.
 
 **Tests.** `FoldersLostToo.NoSumIsServedThatAFloorCutsShort`, `tests/finds/cooper/cooper-5.py`.

@@ -8,6 +8,6 @@ A model tester found it, and read the cause in the code.
 - **Shows:** Blue, then Red, a backup, and Blue again. Every process and `recover` get the Blue file. New final rows name Red, and the status has no problem.
 - **Cause:** `is_unknown` (`recovery/floors.cpp`) compares the file with every kept revision, and not with the newest.
 
-**Fix.** It is compared with the newest. With no probe to go by, `recover` believes that its file is today's, as it did for any other text, and says that it put it in force.
+**Fix.** It is compared with the newest. With no probe to go by, `recover` believes that its file is today's, as it did for any other text, and says that it put it in force. Since [tanner-3](tanner-3.md), it must have heard every probe first.
 
 **Tests.** `Aftermath.TodaysFileIsTakenThoughAnEarlierVersionHadItsText`, `tests/finds/warden/warden-11.py`.

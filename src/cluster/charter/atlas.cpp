@@ -150,6 +150,7 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
   SiteFloors& floors = floors_[site.id];
   const auto& given_up_until = lost.given_up_until.value;
   Second unawaited_until = lost.seconds.end;
+  bool is_markless = true;
   for (const config::ProbeId probe : site.probes) {
     const auto position = static_cast<size_t>(network.probe(probe)->position);
     const bool is_settled = lost.floors.contains(probe);
@@ -158,8 +159,9 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
     const Second until = given_up_until.contains(probe) ? given_up_until.at(probe) : seconds.end;
     floors.given_up.at(position).add({seconds.end, until});
     unawaited_until = std::min(unawaited_until, until);
+    is_markless &= is_settled && !floor.is_mark;
     // A floor beyond the lost time stands for a site whose slices the other sites' batches have lost.
-    if (is_settled && !floor.is_mark && seconds.end <= lost.seconds.end) {
+    if (lost.is_witnessed(probe) && seconds.end <= lost.seconds.end) {
       floors.unmarked.at(position).add(seconds);
       continue;
     }
@@ -168,6 +170,7 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
     if (floor.is_mark) floors.alone.sent.add(seconds);
     is_settled ? floors.alone.settled.add(seconds) : void(floorless_.insert(probe));
   }
+  if (is_markless) floors.markless.add(lost.seconds);
   floors.unawaited.add({lost.seconds.begin, unawaited_until});
 }
 
@@ -207,19 +210,14 @@ void Atlas::add_forgotten_floors(const LostTime& lost) {
     RangeSet& named = era != eras_.end() ? floors_[era->network->probe(probe)->site].alone.unlisted : lost_anywhere_;
     named.add({forgotten.begin, std::min(forgotten.end, until)});
   };
-  std::multimap<Second, config::ProbeId, std::greater<>> beyond_marks;
-  for (const auto& [probe, floor] : lost.floors)
-    floor.is_mark ? name(probe, floor.second()) : void(beyond_marks.emplace(floor.second(), probe));
-  for (const auto& [probe, until] : lost.given_up_until.value) beyond_marks.emplace(until, probe);
-  // It takes two of them, as in final_beyond_marks().
-  if (beyond_marks.size() < 2) return;
-  for (const auto& [until, probe] : beyond_marks) name(probe, std::min(until, std::next(beyond_marks.begin())->first));
+  for (const auto& [probe, floor] : lost.floors) name(probe, floor.second());
+  for (const auto& [probe, until] : lost.given_up_until.value) name(probe, until);
 }
 
 RangeSet Atlas::maybe_below_floors(config::SiteId site) const {
   const auto found = floors_.find(site);
   if (found == floors_.end()) return {};
-  const auto& [alone, unmarked, given_up, unawaited] = found->second;
+  const auto& [alone, unmarked, given_up, unawaited, markless] = found->second;
   return alone.all | unmarked[0] | unmarked[1] | unawaited;
 }
 
@@ -241,7 +239,8 @@ RangeSet Atlas::final_beyond_marks(const SiteFloors& low, const SiteFloors& high
       given_up |= site->given_up.at(position);
     }
   }
-  return seconds;
+  // With no mark at one end there is no path to measure, and the other end may have been retired with no witness left.
+  return seconds | (unmarked & (low.markless | high.markless));
 }
 
 BelowFloors Atlas::below_floors(config::Lane lane) const {

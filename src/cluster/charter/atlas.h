@@ -131,6 +131,7 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
     std::array<RangeSet, 2> unmarked;
     std::array<RangeSet, 2> given_up;
     RangeSet unawaited;  ///< No probe held these up.
+    RangeSet markless;   ///< Lost time in which none of its probes has a mark, or may yet show one.
   };
 
   [[nodiscard]] static RangeSet final_beyond_marks(const SiteFloors& low, const SiteFloors& high);

@@ -224,7 +224,7 @@ void Coverage::allow_for_loss(Usable& usable, config::ProbeId probe, const LostT
   // The ledger may have gone with the results, and seconds before a probe's term pass for no traffic.
   Slot floor = (has_floor ? lost.floors.at(probe) : lost.highest_floor()).slot;
   // With no mark, its lanes may be judged from the other probes' floors on.
-  if (has_floor && !lost.floors.at(probe).is_mark) {
+  if (lost.is_witnessed(probe)) {
     for (const auto& [other, its] : lost.floors) floor = std::min(floor, its.slot);
   }
   usable.term =

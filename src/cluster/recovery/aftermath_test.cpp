@@ -307,6 +307,38 @@ TEST(Aftermath, RowsOfANewerBackupAreRolledUpAndOnlyTheRestStaysLost) {
   }
 }
 
+TEST(Aftermath, ANewFoldersFloorCountsUnlessAWitnessIsHeardAndBothEndsHaveAMark) {
+  const auto lost_until = [](bool has_witness, const std::string& text) {
+    Charter charter{.revisions = {{1, second_of(earliest_slot), text}}, .reign = {3, {1}}};
+    add_lost_time(charter, SlotRange{rig_start - 60, rig_start}, rig_start + 60, {});
+    const auto draw = [&] { return or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost)); };
+    const AtlasPtr atlas = draw();
+    const batch::ProbeStatus new_folder;
+    batch::ProbeStatus old_folder{.pin = {1, first_slot_of(rig_start + 10)}};
+    old_folder.recollection.value.retirements.charter_version = has_witness ? 1 : 0;
+    std::vector<Claimant> heard;
+    for (const config::Probe& probe : atlas->newest()->probes)
+      heard.push_back({probe.id, probe.name == "s1-h" ? &new_folder : &old_folder, first_slot_of(rig_start + 50)});
+    EXPECT_TRUE(set_floors(charter, *atlas, heard, std::chrono::seconds(rig_start + 60)));
+    const auto lane = config::Lane::between(config::id_of("s0"), config::id_of("s1"));
+    return draw()->below_floors(lane).unkept.hull().end - rig_start;
+  };
+  EXPECT_EQ(lost_until(true, network_text(3)), 10);
+  EXPECT_EQ(lost_until(false, network_text(3)), 50);
+  EXPECT_EQ(lost_until(true, boost::replace_first_copy(network_text(3), "site = \"s1\"", "site = \"s2\"")), 50);
+}
+
+TEST(Aftermath, AStaleCopyOfTheFileIsNotTakenWhileProbesAreYetToBeHeard) {
+  Restoring rig;
+  const std::string todays = network_text(3) + "# today's\n";
+  or_throw(rig.order(order::Apply{"todays.toml", todays}));
+  rig.world.run_for(10s);
+  cut_off_sites_from(rig, 0);
+  restore_all(rig, *rig.backup());
+  EXPECT_THAT(or_throw(rig.order(order::Recover{.network = network_text(3)})), HasSubstr("sojourn apply"));
+  EXPECT_EQ(rig.servers["c1"].collector->network()->text, todays);
+}
+
 TEST(Aftermath, TodaysFileIsTakenThoughAnEarlierVersionHadItsText) {
   Restoring rig;
   or_throw(rig.order(order::Apply{"for-a-while.toml", network_text(3) + "# for a while\n"}));

@@ -44,16 +44,18 @@ Floor floor_of(const Claimant& claimant) {
   return pin.sent_until > earliest_slot ? Floor{pin.sent_until, true} : Floor{claimant.run_began};
 }
 
-/// Returns whether any of the probes knew of later retirements than `lost` did.
+/// Returns whether any of the probes was the first witness, or knew of later retirements than `lost` did.
 bool hear_of_retirements(LostTime& lost, const Reign& reign, std::span<const Claimant> heard) {
   batch::Retirements& known = lost.retirements.value;
-  const uint64_t before = known.charter_version;
+  const auto before = std::pair(known.charter_version, lost.witnessed.value.has_value());
   for (const Claimant& one : heard) {
     const batch::Retirements& told = one.status->recollection.value.retirements;
     const bool is_of_the_lost_cluster = one.status->pin.reign != reign.id && reign.takes(*one.status);
-    if (is_of_the_lost_cluster && told.charter_version > known.charter_version) known = told;
+    if (!is_of_the_lost_cluster || told.charter_version == 0) continue;
+    if (told.charter_version > known.charter_version) known = told;
+    if (!lost.witnessed.value) lost.witnessed.value.emplace();
   }
-  return known.charter_version != before;
+  return std::pair(known.charter_version, lost.witnessed.value.has_value()) != before;
 }
 
 /// Adds those that `lost` lacks. A probe had been given up if it was retired, or silent for the longest wait.
@@ -69,10 +71,20 @@ void settle(LostTime& lost, const std::map<config::ProbeId, Floor>& floors) {
       overdue_until = std::max(overdue_until, floor.second() - longest_wait_seconds + wait_lead_seconds);
   }
   for (const config::ProbeId probe : added) {
+    if (lost.witnessed.value && !lost.floors.at(probe).is_mark) lost.witnessed.value->push_back(probe);
     const bool was_retired = std::ranges::count(lost.retirements.value.probes, probe) > 0;
     const Second until = was_retired ? lost.seconds.end : overdue_until;
     if (until > lost.floors.at(probe).second()) lost.given_up_until.value[probe] = until;
   }
+}
+
+/// An earlier version's text is an edit that was undone, or a stale copy. A probe that is yet to be heard may tell.
+bool may_be_a_lost_file(const Charter& charter, const Atlas& atlas, std::span<const Claimant> heard,
+                        const order::Recover& order) {
+  if (order.network.empty() || order.network == charter.revisions.back().text) return false;
+  const auto is_heard = [&](config::ProbeId probe) { return std::ranges::count(heard, probe, &Claimant::probe) > 0; };
+  return std::ranges::count(charter.revisions, order.network, &config::Revision::text) == 0 ||
+         std::ranges::all_of(atlas.floorless(), is_heard);
 }
 
 /// The probes' file keeps its own date if it is the only one that was lost. Otherwise it must stand in for the others.
@@ -122,8 +134,7 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
                 [latest](const Claimant& one) { return latest == 0 || one.status->network_version < latest; });
   if (!std::ranges::all_of(foremost, [&](const Claimant& one) { return shows_a_lost_file(one, charter, atlas); }))
     return false;
-  const bool is_another = !order.network.empty() && order.network != charter.revisions.back().text;
-  if (foremost.empty() && !(is_new && is_another)) return false;
+  if (foremost.empty() && !(is_new && may_be_a_lost_file(charter, atlas, heard, order))) return false;
 
   // Rows have been made under versions that were applied since, so no file may take their place.
   const auto next = std::ranges::lower_bound(charter.revisions, lost.seconds.end, {}, &config::Revision::in_force_from);

@@ -217,6 +217,8 @@ Result<Succession::Deeds> Succession::adopt(Charter& charter, const order::Recov
   SOJOURN_TRY(takes_file);
   if (*takes_file)
     deeds.emplace_back("The newest network file was lost, so the one given is in force for all that was spooled.");
+  if (is_new && !order.network.empty() && order.network != charter.revisions.back().text)
+    deeds.emplace_back("The network file given is not the one in force. If it is today's, run `sojourn apply`.");
   const auto atlas = draw();
   SOJOURN_TRY(atlas);
   std::ignore = set_floors(charter, **atlas, claimants, now);
