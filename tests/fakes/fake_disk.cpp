@@ -154,15 +154,16 @@ uint64_t FakeDisk::bytes_read() const {
   return state_->bytes_read;
 }
 
-void FakeDisk::damage(std::mt19937_64& random) {
+void FakeDisk::damage(std::mt19937_64& random, const std::function<bool(const std::string& name)>& may_hit) {
   const std::scoped_lock lock(state_->mutex);
-  std::vector<Bytes*> candidates;
+  std::vector<std::pair<std::string, Bytes*>> candidates;
   for (const auto& [name, content] : state_->files) {
-    if (!content->bytes.empty()) candidates.push_back(&content->bytes);
+    if (!content->bytes.empty()) candidates.emplace_back(name, &content->bytes);
   }
   if (candidates.empty()) return;
-  Bytes& bytes = *candidates[random() % candidates.size()];
-  bytes[random() % bytes.size()] ^= 0xff;
+  const auto& [name, bytes] = candidates[random() % candidates.size()];
+  uint8_t& byte = (*bytes)[random() % bytes->size()];
+  if (!may_hit || may_hit(name)) byte ^= 0xff;
 }
 
 void FakeDisk::watch_changes(std::function<void()> watcher) { state_->watcher = std::move(watcher); }

@@ -26,7 +26,7 @@ class FakeDisk final : public Disk {
   /// Reads that touch these bytes of the file fail, until an empty range is given.
   void set_unreadable(const std::string& name, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   /// Flips one byte of a random file.
-  void damage(std::mt19937_64& random);
+  void damage(std::mt19937_64& random, const std::function<bool(const std::string& name)>& may_hit = {});
   /// Called before each change to the disk, so that a test can cut the power in the middle of a job.
   void watch_changes(std::function<void()> watcher);
   [[nodiscard]] uint64_t used_bytes() const;

@@ -388,7 +388,7 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   unsettled_at_ = world_.now();
   if (trouble == Trouble::damaged_disk) {
     damage_is_latent_ = ever_damaged_ = true;
-    victim->disk().damage(world_.random());
+    victim->disk().damage(world_.random(), std::bind_front(&Nemesis::may_damage, this, victim->name()));
     if (dice_.one_in(2)) crash(*victim, dice_.one_in(2));
   } else if (trouble == Trouble::member_destroyed) {
     victim->switched_off = true;
@@ -398,6 +398,19 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
     victim->fit(trouble == Trouble::old_disk ? std::move(backup) : std::make_unique<fakes::FakeDisk>());
     keep_down(*victim);
   }
+}
+
+/// Nothing may read a roll-up until the hourly scrub, so the cluster can seem whole while its copies are hit one by
+/// one. The loss of every copy is outside the fault model.
+bool Nemesis::may_damage(const std::string& collector, const std::string& file) {
+  if (file.find("/minutes_") == std::string::npos) return true;
+  std::set<std::string>& hit = damaged_roll_ups_[file.substr(0, file.rfind('_'))];
+  if (!hit.contains(collector) && hit.size() + 1 >= std::min(stage_.members.size(), cluster::replicas_per_shard)) {
+    spdlog::info("* the last sound copy of {} is spared", file);
+    return false;
+  }
+  hit.insert(collector);
+  return true;
 }
 
 /// What one bare folder took is a lost copy once its disk is back. If all are bare, they must take nothing.

@@ -44,6 +44,7 @@ class Nemesis {
   void unmount_disks(CollectorMachine* only);
   void plan_disaster();
   void plan_growth();
+  [[nodiscard]] bool may_damage(const std::string& collector, const std::string& file);
   void copy_for_restore();
   [[nodiscard]] bool has_witnesses() const;
   void change_members();
@@ -73,6 +74,7 @@ class Nemesis {
   bool short_of_copies_ = true;
   /// Damage shows only when it is read, so the cluster's word does not end it. A quiet spell does.
   bool damage_is_latent_ = false;
+  std::map<std::string, std::set<std::string>> damaged_roll_ups_;  // With the collectors whose copy was hit.
   bool ever_damaged_ = false;
   bool has_bare_folders_ = false;
   bool recovering_etcd_ = false;
