@@ -147,7 +147,7 @@ std::vector<config::SiteId> Atlas::sites_of(config::Lane lane) const {
 }
 
 void Atlas::add_site_floors(const LostTime& lost, const config::Network& network, const config::Site& site) {
-  SiteFloors& floors = floors_[site.id];
+  SiteFloors& floors = losses_.back().sites[site.id];
   const auto& given_up_until = lost.given_up_until.value;
   Second unawaited_until = lost.seconds.end;
   bool is_markless = true;
@@ -176,7 +176,7 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
 
 void Atlas::add_floors(const LostTime& lost) {
   heights_at_last_loss_ = lost.heights;
-  unkept_.add({lost.kept_until, lost.seconds.end});
+  losses_.push_back({{lost.kept_until, lost.seconds.end}});
   add_forgotten_floors(lost);
   for (const Era& era : eras_) {
     if (clip(era.seconds, {lost.kept_until, lost.seconds.end}).empty()) continue;
@@ -187,7 +187,7 @@ void Atlas::add_floors(const LostTime& lost) {
   // A later file is dated back to the end of what was kept, so the sites that it lacks may have lived on unseen.
   for (const config::Site& site : era_at(lost.kept_until - 1).network->sites) {
     if (era_at(lost.kept_until).network->site(site.id) == nullptr)
-      floors_[site.id].alone.unlisted.add({lost.kept_until, lost.seconds.end});
+      losses_.back().sites[site.id].alone.unlisted.add({lost.kept_until, lost.seconds.end});
   }
   if (!lost.lacks_file) return;
   const Era& then = era_at(lost.seconds.end - 1);
@@ -196,7 +196,7 @@ void Atlas::add_floors(const LostTime& lost) {
   if (next == eras_.end()) return;
   for (const config::Site& site : next->network->sites) {
     if (then.network->site(site.id) == nullptr)
-      floors_[site.id].alone.unlisted.add({lost.kept_until, next->seconds.begin});
+      losses_.back().sites[site.id].alone.unlisted.add({lost.kept_until, next->seconds.begin});
   }
 }
 
@@ -207,7 +207,8 @@ void Atlas::add_forgotten_floors(const LostTime& lost) {
   if (lost.lacks_file) lost_anywhere_.add(forgotten);
   const auto name = [&](config::ProbeId probe, Second until) {
     const auto era = std::ranges::find_if(eras_, [&](const Era& one) { return one.network->probe(probe) != nullptr; });
-    RangeSet& named = era != eras_.end() ? floors_[era->network->probe(probe)->site].alone.unlisted : lost_anywhere_;
+    RangeSet& named =
+        era != eras_.end() ? losses_.back().sites[era->network->probe(probe)->site].alone.unlisted : lost_anywhere_;
     named.add({forgotten.begin, std::min(forgotten.end, until)});
   };
   for (const auto& [probe, floor] : lost.floors) name(probe, floor.second());
@@ -215,16 +216,19 @@ void Atlas::add_forgotten_floors(const LostTime& lost) {
 }
 
 RangeSet Atlas::maybe_below_floors(config::SiteId site) const {
-  const auto found = floors_.find(site);
-  if (found == floors_.end()) return {};
-  const auto& [alone, unmarked, given_up, unawaited, markless] = found->second;
-  return alone.all | unmarked[0] | unmarked[1] | unawaited;
+  RangeSet seconds;
+  for (const Loss& loss : losses_) {
+    if (loss.sites.contains(site)) seconds |= loss.sites.at(site).at_most();
+  }
+  return seconds;
 }
 
 RangeSet Atlas::maybe_unkept() const {
   RangeSet seconds;
-  for (const auto& [site, floors] : floors_) seconds |= maybe_below_floors(site);
-  return seconds & unkept_;
+  for (const Loss& loss : losses_) {
+    for (const auto& [site, floors] : loss.sites) seconds |= floors.at_most() & loss.unkept;
+  }
+  return seconds;
 }
 
 /// A row compares two places, so a probe with no mark cannot have made any final while all the others were waited for.
@@ -244,14 +248,19 @@ RangeSet Atlas::final_beyond_marks(const SiteFloors& low, const SiteFloors& high
 }
 
 BelowFloors Atlas::below_floors(config::Lane lane) const {
-  if (floors_.empty()) return {};
   static const SiteFloors none;
-  const SiteFloors& low = floors_.contains(lane.low) ? floors_.at(lane.low) : none;
-  const SiteFloors& high = floors_.contains(lane.high) ? floors_.at(lane.high) : none;
-  const RangeSet beyond = final_beyond_marks(low, high);
-  return {low.alone.all | high.alone.all | beyond, low.alone.settled | high.alone.settled | beyond,
-          low.alone.sent | high.alone.sent, low.alone.unkept | high.alone.unkept | (beyond & unkept_),
-          low.alone.unlisted | high.alone.unlisted};
+  BelowFloors both;
+  for (const auto& [unkept, sites] : losses_) {
+    const SiteFloors& low = sites.contains(lane.low) ? sites.at(lane.low) : none;
+    const SiteFloors& high = sites.contains(lane.high) ? sites.at(lane.high) : none;
+    const RangeSet beyond = final_beyond_marks(low, high);
+    both.all |= low.alone.all | high.alone.all | beyond;
+    both.settled |= low.alone.settled | high.alone.settled | beyond;
+    both.sent |= low.alone.sent | high.alone.sent;
+    both.unkept |= low.alone.unkept | high.alone.unkept | (beyond & unkept);
+    both.unlisted |= low.alone.unlisted | high.alone.unlisted;
+  }
+  return both;
 }
 
 const Era& Atlas::era_at(Second second) const {

@@ -132,6 +132,14 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
     std::array<RangeSet, 2> given_up;
     RangeSet unawaited;  ///< No probe held these up.
     RangeSet markless;   ///< Lost time in which none of its probes has a mark, or may yet show one.
+
+    [[nodiscard]] RangeSet at_most() const { return alone.all | unmarked[0] | unmarked[1] | unawaited; }
+  };
+
+  /// Each has its own floors, which say nothing of an earlier loss's time.
+  struct Loss {
+    SlotRange unkept;  ///< Beyond the blocks that survived.
+    std::map<config::SiteId, SiteFloors> sites;
   };
 
   [[nodiscard]] static RangeSet final_beyond_marks(const SiteFloors& low, const SiteFloors& high);
@@ -149,10 +157,9 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   std::array<std::vector<LaneEnds>, shard_count> ends_;
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
   std::set<std::pair<config::SiteId, config::SiteId>> vias_;  // A site, and one that it lists.
-  std::map<config::SiteId, SiteFloors> floors_;
+  std::vector<Loss> losses_;
   std::map<uint64_t, Second> dated_back_until_;
   RangeSet lost_anywhere_;
-  RangeSet unkept_;  // All the lost time beyond the blocks that survived.
   std::set<config::ProbeId> floorless_;
   std::vector<uint64_t> heights_at_last_loss_;
 };

@@ -339,6 +339,21 @@ TEST(Aftermath, AStaleCopyOfTheFileIsNotTakenWhileProbesAreYetToBeHeard) {
   EXPECT_EQ(rig.servers["c1"].collector->network()->text, todays);
 }
 
+TEST(Aftermath, ASecondRestoreDoesNotWidenTheFirstHole) {
+  Restoring rig;
+  const auto backup = rig.backup();
+  cut_off_sites_from(rig, 0);
+  const SlotRange spooled{rig.now() + 20, rig.now() + 30};
+  rig.world.run_for(35s);
+  restore_all(rig, *backup);
+  cut_off_sites_from(rig, 3);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(30s);
+  restore_all(rig, *rig.backup());
+  or_throw(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", spooled.begin, spooled.end, 10s), "");
+}
+
 TEST(Aftermath, TodaysFileIsTakenThoughAnEarlierVersionHadItsText) {
   Restoring rig;
   or_throw(rig.order(order::Apply{"for-a-while.toml", network_text(3) + "# for a while\n"}));
