@@ -11,10 +11,12 @@ A model tester found it, and read the cause in the code.
 - **Rule:** a packet went round the hand-off only if a later stage got more than the hand-off saw.
 - **Elsewhere:** drops at a proxy, or at a tunnel whose addresses are the sites' own.
 
-**Fix.** Where both stages have unpaired packets with one address and port, that flow passes the hand-off under other bytes. Its packets are never `unseen`, and stay out of the census.
+**Fix.** Where both stages have unpaired packets of one flow, or of as many flows with one address and port, that flow passes the hand-off under other bytes. Its packets are never `unseen`, and stay out of the census.
 
 **Cost.** Two more passes over a window that has packets which the hand-offs lack.
 
 **Test.** `tests/finds/cases/cases-3.py`.
+
+**Failed attempt.** One shared address and port was enough at first. A model tester then hid a tunnel behind another host's edited flow to the same server (miller-12).
 
 **Limit.** If the firewall drops over three quarters of a flow for the whole window, its few arrivals count as strays, and the rest may be `unseen` again.

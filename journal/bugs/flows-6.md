@@ -14,4 +14,6 @@ Found by a model tester. All 10,000 packets arrived, and all were lost in `wan`.
 
 **Rejected.** Reading the hub's lane would let the packets be paired, but another collector may hold that lane.
 
-**Limit.** Beside much other traffic with the hub, traces are shed. A translated path that leaves none in a window can still read as lost.
+**Second fix.** Beside much other traffic with the hub, traces were shed, and a quiet translated path left none. Each service of each of the hub's addresses now keeps one in every batch (`test_a_quiet_flow_through_the_nat_of_a_busy_hub_is_not_lost`).
+
+**Limit.** The loss can still show if the NAT shares its address and service with a far busier sender, or the hub has many times more services than a 64th of the budget can list.

@@ -14,4 +14,6 @@ rewriting on the lane excuses every flow with no match. Nothing shows that the h
 
 **Test.** `tests/finds/gleaner/gleaner-2.py`.
 
+**Failed attempt.** That alone lost a quiet flow whose NAT shares its address and service with a busy sender (miller-8). On a lane with any NAT, the hub's taps are now asked too: the packet is unknown if it came there, and was not seen to leave.
+
 **Limit.** Where a hub does translate some of the lane's flows, and traces are shed, the loss of one-packet flows is still mostly unknown.

@@ -1,6 +1,6 @@
 # rates-1: ICMP errors that crossed a declared NAT were lost
 
-State: fixed as found. The errors are unknown, and not yet delivered.
+State: fixed at level 2. At level 1 the errors are unknown.
 
 Found by a model tester. All 30 "port unreachable" messages through a Linux masquerade were lost.
 
@@ -12,4 +12,7 @@ Found by a model tester. All 30 "port unreachable" messages through a Linux masq
 
 **Test.** `test_icmp_errors_whose_quotes_a_nat_translates_are_not_lost`.
 
-**Still open.** On such a path, errors are still lost if their flow also has pings that arrive, or if no pair shows the NAT. Taking the quoted addresses, ports and checksums out of the core would end that, and deliver the errors. It waits for the next change of the digest.
+**Second fix.** The first still lost errors whose flow also had pings that arrived, or where no pair showed the NAT. From level 2 an error's core lacks the quoted addresses, ports, checksums and TCP numbers (`packet/quotes.cpp`).
+The errors are then paired and timed, and the first fix and its cost apply only to batches of level 1. [Why the fingerprint did not simply change](../hashing-errors-by-level.md).
+
+**Its tests.** The same test now asks for delivery. Also `test_pings_that_a_nats_site_never_gets_are_lost_though_the_path_is_sampled` and `MixedLevels.MakeOnlyMissingIcmpUnknown`.

@@ -9,6 +9,8 @@
 #include <bit>
 #include <functional>
 
+#include "packet/quotes.h"
+
 namespace sojourn::packet {
 namespace {
 
@@ -50,6 +52,10 @@ bool is_echo(const IpPacket& packet, ByteView hashed) {
   return packet.proto == protocol::icmp6 && (hashed[0] == 128 || hashed[0] == 129);
 }
 
+bool may_be_spared_error(const IpPacket& packet, Hashing hashing) {
+  return (packet.proto == protocol::icmp || packet.proto == protocol::icmp6) && hashing.spares_quotes;
+}
+
 Core without_flow(const IpPacket& packet, ByteView hashed) {
   IpPacket over_those_bytes = packet;
   over_those_bytes.transport = hashed.data();
@@ -81,9 +87,14 @@ Core tcp_core(const IpPacket& packet, ByteView hashed) {
 
 }  // namespace
 
-Core read_core(const IpPacket& packet, uint32_t limit) {
+Core read_core(const IpPacket& packet, Hashing hashing) {
+  const uint32_t limit = hashing.limit;
   const ByteView hashed(packet.transport, std::min(packet.length, limit));
   const uint32_t header_bytes = shape_of(packet.proto).bytes;
+  if (may_be_spared_error(packet, hashing)) {
+    if (const auto error = bare_error(packet.proto, hashed))
+      return without_flow(packet, ByteView(error->bytes).first(hashed.size()));
+  }
   if (limit < least_limit_for_sparing || hashed.size() < header_bytes) return without_flow(packet, hashed);
   if (packet.proto == protocol::tcp) return tcp_core(packet, hashed);
   Core core = without_flow(packet, hashed);
@@ -94,11 +105,14 @@ Core read_core(const IpPacket& packet, uint32_t limit) {
   return core;
 }
 
-Trimmings read_trimmings(const IpPacket& packet, uint32_t limit) {
-  const ByteView hashed(packet.transport, std::min(packet.length, limit));
+Trimmings read_trimmings(const IpPacket& packet, Hashing hashing) {
+  const ByteView hashed(packet.transport, std::min(packet.length, hashing.limit));
   Trimmings trimmings{.id = packet.id};
   if (hashed.size() < shape_of(packet.proto).bytes) return trimmings;
   if (packet.proto == protocol::udp || is_echo(packet, hashed)) trimmings.numbers = load_be16(&hashed[4]);
+  if (may_be_spared_error(packet, hashing)) {
+    if (const auto error = bare_error(packet.proto, hashed)) trimmings.numbers = error->numbers;
+  }
   if (packet.proto != protocol::tcp) return trimmings;
   trimmings.numbers = __builtin_bswap64(load<uint64_t>(&hashed[4]));
   if ((load<uint64_t>(&hashed[8]) & tcp_syn) != 0) {

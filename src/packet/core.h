@@ -27,15 +27,20 @@ struct Trimmings {
   bool is_syn_without_id = false;
 };
 
-// `limit` is the most bytes that are hashed, and the capture must hold as many of them as the packet has.
-[[nodiscard]] Core read_core(const IpPacket& packet, uint32_t limit);
-[[nodiscard]] Trimmings read_trimmings(const IpPacket& packet, uint32_t limit);
+struct Hashing {
+  uint32_t limit =
+      most_hashed_bytes;  ///< The most bytes that are hashed. The capture must hold as many of them as the packet has.
+  bool spares_quotes = true;  ///< Of ICMP errors (packet/quotes.h).
+};
+
+[[nodiscard]] Core read_core(const IpPacket& packet, Hashing hashing);
+[[nodiscard]] Trimmings read_trimmings(const IpPacket& packet, Hashing hashing);
 /// Whether it is a SYN with no IP ID and no timestamps.
 [[nodiscard]] bool is_bare_syn(const IpPacket& packet, uint32_t limit);
 
 /// What selection hashes. A datagram's core lacks its IP ID, which is all that tells a heartbeat's packets apart.
-[[nodiscard]] inline Core read_core_and_id(const IpPacket& packet, uint32_t limit) {
-  Core core = read_core(packet, limit);
+[[nodiscard]] inline Core read_core_and_id(const IpPacket& packet, Hashing hashing) {
+  Core core = read_core(packet, hashing);
   core.head[2] |= third_word(0, 0, packet.id);
   return core;
 }

@@ -74,6 +74,21 @@ TEST(Core, SurvivesANatWithAllPortableBits) {
         make, [&](uint32_t n) { return behind_nat(make(n)); }, portable_bits);
 }
 
+Bytes error_about(const Bytes& quoted) { return ipv4(1, hex("0303 0000 00000000") + quoted); }
+
+TEST(Core, OfAnIcmpErrorSurvivesTheTranslationOfItsQuoteFromLevel2) {
+  const auto quoted = [](uint32_t n) { return ipv4(17, udp(be32(n))); };
+  const auto sent = [&](uint32_t n) { return error_about(quoted(n)); };
+  const auto translated = [&](uint32_t n) { return error_about(with(behind_nat(quoted(n)), 26, be16(n))); };
+  expect_survives(sent, translated, core_bits);
+
+  SamplerSettings earlier = settings_at("b", 16);
+  earlier.level = first_level;
+  EXPECT_NE(leads_of(sampled(sent, earlier).samples, core_bits),
+            leads_of(sampled(translated, earlier).samples, core_bits));
+  EXPECT_EQ(leads_of(sampled(quoted, earlier).samples, 64), leads_of(sampled(quoted).samples, 64));
+}
+
 TEST(Core, SurvivesAShiftOfSequenceNumbersAndSackEdges) {
   for (const Maker& make : segments())
     expect_survives(

@@ -1,6 +1,7 @@
 #include "packet/sampler.h"
 
 #include "packet/admission.h"
+#include "packet/fingerprint.h"
 #include "packet/mirrored_end.h"
 #include "packet/shortcut.h"
 
@@ -40,7 +41,8 @@ struct Sampler::State {
 
   explicit State(const SamplerSettings& settings)
       : admission(settings),
-        shortcut(admission.hashed_limit()),
+        hashing{admission.hashed_limit(), settings.level >= level_that_spares_quotes},
+        shortcut(hashing),
         takes_shortcut(settings.vectors >= Vectors::avx2),
         selection(settings.secret, "selection", settings.network->key_epoch, settings.vectors),
         digest(settings.secret, "digest", settings.network->key_epoch, settings.vectors) {
@@ -219,7 +221,7 @@ struct Sampler::State {
     const Fate fate = admission.admit(frame, sighting, out);
     if (fate == Fate::skipped) return false;
     const IpPacket& packet = *sighting.packet;
-    selection.set(row, read_core_and_id(packet, admission.hashed_limit()));
+    selection.set(row, read_core_and_id(packet, hashing));
     fates[row] = fate;
     if (sighting.one_in_log2 != admission.rates().base_log2()) watched.emplace_back(row, sighting.one_in_log2);
     if (fate == Fate::traced) return true;
@@ -250,7 +252,7 @@ struct Sampler::State {
   [[gnu::noinline]] void name_only_mirrored(Sampled& out) {
     for (const Frame* frame : std::exchange(admission.only_mirrored(), {})) {
       const Sighting sighting = admission.recall(*frame);
-      selection.set(0, read_core_and_id(*sighting.packet, admission.hashed_limit()));
+      selection.set(0, read_core_and_id(*sighting.packet, hashing));
       if (!passes(selection.finish(1)[0], 1U << sighting.one_in_log2)) continue;
       const auto [flow, its_digest] = flow_and_digest_of(*frame);
       out.outside_frames.push_back({frame->stamp, any_mirrored_end});
@@ -367,7 +369,7 @@ struct Sampler::State {
     const IpPacket packet = plain_packet<Ipv6>(start);
     if (admission.rates().may_apply_rule(packet)) return false;
     shortcut.set<Ipv6, false>(digest, row, start, recipe);
-    pending[row].trimmings = read_trimmings(packet, admission.hashed_limit());
+    pending[row].trimmings = read_trimmings(packet, hashing);
     pending[row].check_basis = admission.check_basis(packet);
     admission.describe({&packet, &packet, admission.route_of(packet), admission.rates().base_log2()}, kept);
     return true;
@@ -383,13 +385,14 @@ struct Sampler::State {
 
   void prepare_digest(const Sighting& sighting, size_t row) {
     const IpPacket& packet = *sighting.packet;
-    digest.set(row, read_core(packet, admission.hashed_limit()));
-    const Trimmings trimmings = read_trimmings(packet, admission.hashed_limit());
+    digest.set(row, read_core(packet, hashing));
+    const Trimmings trimmings = read_trimmings(packet, hashing);
     pending[row].trimmings = sighting.carrier == &packet ? trimmings : with_hosts(trimmings, packet);
     if (sighting.is_in_outside_tunnel) pending[row].as_tunnelled = with_hosts(trimmings, packet);
   }
 
   Admission admission;
+  Hashing hashing;
   Shortcut shortcut;
   bool takes_shortcut;
   KeyedHash selection;

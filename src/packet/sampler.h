@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/level.h"
 #include "config/network.h"
 #include "packet/capture.h"
 #include "packet/digest.h"
@@ -87,6 +88,7 @@ struct SamplerSettings {
   Vectors vectors = widest_vectors();
   Feeds feeds{};                 ///< Sampler::feeds(), as the probe's last run ended.
   uint64_t network_version = 0;  ///< In the cluster, or 0 for a probe's own file.
+  Level level = levels_of_this_release().newest;
 };
 
 /// Each frame on a lane is counted in a LaneFrame whose stamp is closer to its own than this.
@@ -199,7 +201,8 @@ class Sampler {
 
   [[nodiscard]] Feeds feeds() const;
 
-  /// Equal for two samplers exactly when they keep the same packets under the same digests.
+  /// Equal for two samplers exactly when they keep the same packets under the same digests, but for their levels
+  /// (packet/fingerprint.h).
   [[nodiscard]] uint64_t fingerprint() const;
   [[nodiscard]] const FrameCounts& counts() const;
 

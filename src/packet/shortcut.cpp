@@ -32,9 +32,9 @@ Recipe learn_recipe(uint8_t proto, uint32_t length, uint32_t limit) {
                         .held = length,
                         .id = UINT16_MAX,
                         .proto = proto};
-  const EightWords body = read_core(packet, limit).body;
+  const EightWords body = read_core(packet, {limit}).body;
   bytes[shape.bytes] = 0;
-  const CoreHead head = read_core(packet, limit).head;
+  const CoreHead head = read_core(packet, {limit}).head;
   const uint8_t body_bytes = head[2];
   Recipe recipe{.last_word_shifts = {64, 64, 64, static_cast<uint64_t>(std::countl_zero(body.back()))},
                 .first_mask = head[0],
@@ -53,7 +53,7 @@ Recipe learn_recipe(uint8_t proto, uint32_t length, uint32_t limit) {
 
 }  // namespace
 
-Shortcut::Shortcut(uint32_t hashed_limit) : hashed_limit_(hashed_limit), recipes_(lengths) {
+Shortcut::Shortcut(Hashing hashing) : hashing_(hashing), recipes_(lengths) {
   std::array<size_t, 256> firsts{};
   std::array<size_t, 256> firsts_of_models{};
   for (size_t proto = 0; proto < firsts.size(); ++proto) {
@@ -63,7 +63,7 @@ Shortcut::Shortcut(uint32_t hashed_limit) : hashed_limit_(hashed_limit), recipes
     if (first == 0) {
       first = recipes_.size();
       for (uint32_t length = 0; length < lengths; ++length)
-        recipes_.push_back(learn_recipe(proto, length, hashed_limit));
+        recipes_.push_back(learn_recipe(proto, length, hashing.limit));
     }
     firsts[proto] = first;
   }

@@ -128,7 +128,7 @@ struct alignas(32) Recipe {
 
 class Shortcut {
  public:
-  explicit Shortcut(uint32_t hashed_limit);
+  explicit Shortcut(Hashing hashing);
   Shortcut(const Shortcut&) = delete;
   Shortcut& operator=(const Shortcut&) = delete;
 
@@ -176,10 +176,10 @@ class Shortcut {
 
   template <bool Ipv6, bool WithId>
   [[gnu::noinline]] void set_slowly(KeyedHash& hash, size_t row, const uint8_t* header, uint32_t held) const {
-    hash.set(row, (WithId ? read_core_and_id : read_core)(plain_packet<Ipv6>({header, held}), hashed_limit_));
+    hash.set(row, (WithId ? read_core_and_id : read_core)(plain_packet<Ipv6>({header, held}), hashing_));
   }
 
-  uint32_t hashed_limit_;
+  Hashing hashing_;
   /// For each kind of protocol, one of each length.
   std::vector<Recipe> recipes_;
   std::array<const Recipe*, 256> by_protocol_{};

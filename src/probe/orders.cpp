@@ -80,6 +80,7 @@ void Orders::receive(const batch::Directory& directory, batch::ReignId reign) {
 
 void Orders::adopt(const batch::Directory& directory, batch::ReignId reign) {
   reign_ = reign;
+  level_ = std::min(directory.level, newest_level_);
   newest_received_ = versions_of(directory);
   listed_ = directory.collectors;
   zones_ = directory.zones;

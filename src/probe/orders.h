@@ -47,6 +47,8 @@ class Orders {
   /// The directory's, by collector.
   [[nodiscard]] const std::map<std::string, std::string>& zones() const { return zones_; }
   [[nodiscard]] const batch::Recollection& recollection() const { return recollection_; }
+  /// The one in force, or this probe's newest if that is lower. The first, until there is a directory.
+  [[nodiscard]] Level level() const { return level_; }
   /// True of any, until there is a directory.
   [[nodiscard]] bool lists(const std::string& collector) const;
   /// The collectors' addresses as all probes know them.
@@ -60,6 +62,7 @@ class Orders {
   Disk& disk_;
   std::string probe_;
   Level newest_level_;
+  Level level_ = first_level;
   std::vector<Member> given_;
   std::vector<Member> filed_;
   std::vector<Member> listed_;

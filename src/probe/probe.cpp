@@ -141,6 +141,7 @@ class Probe::State {
     packet::SamplerSettings sampling{orders_.current().network, self().site, settings_.secret,
                                      own_traffic_.addresses_of(orders_.own_traffic())};
     sampling.network_version = orders_.current().version;
+    sampling.level = orders_.level();
     return sampling;
   }
 
@@ -244,7 +245,7 @@ class Probe::State {
   void hand_on_order() {
     packet::SamplerSettings sampling = sampler_settings();
     if (sampling.network == sampling_.network && sampling.network_version == sampling_.network_version &&
-        sampling.collectors == sampling_.collectors)
+        sampling.collectors == sampling_.collectors && sampling.level == sampling_.level)
       return;
     sampling_ = std::move(sampling);
     handover_.with_sealer(

@@ -1,10 +1,13 @@
 """Across a NAT, what is dropped is lost, and what arrives is not."""
 
 import struct
+import subprocess
+import sys
 from dataclasses import replace
 
 import pytest
 from frames import Packet, checksum, ethernet, ip
+from harness import ROOT, sojourn
 from players import analyze
 from taps import MS, S, T0
 from test_cover_limits import answer_to
@@ -61,18 +64,30 @@ def icmp(kind, code, data):
 
 
 @pytest.mark.parametrize("one_in, per_second", [(1, 100), (4, 20), (4, 2000)])
-def test_icmp_errors_whose_quotes_a_nat_translates_are_not_lost(tmp_path, one_in, per_second):
+@pytest.mark.parametrize("public_port", [9000, 61000])
+def test_icmp_errors_whose_quotes_a_nat_translates_are_not_lost(tmp_path, one_in, per_second, public_port):
     world = Translated(one_in)
     world.background(16, per_second)
     for n in range(320):
         time, inside = T0 + n * 50 * MS, world.packet("b", "a", src_port=5140, ip_id=n + 1)
-        outside = replace(inside, dst="198.51.1.1")
+        outside = replace(inside, dst="198.51.1.1", dst_port=public_port)
         world.carry(time, ("b-h1", outside), ("a-h1", inside))
         for tap, quoted, delay in (("a-h1", inside, 11), ("b-h1", outside, 31)) if n % 10 == 0 else ():
             error = ip(Packet(quoted.dst, quoted.src, 1, ip_id=n + 1), icmp(3, 3, ip(quoted)))
             world.taps[tap].hear(time + delay * MS, [ethernet(error)])
     found = fates(analyze(world, tmp_path), proto=1)
-    assert found["unknown"] > 0 and found["lost"] == 0
+    assert set(found) == {"delivered"}
+
+
+def test_pings_that_a_nats_site_never_gets_are_lost_though_the_path_is_sampled(tmp_path):
+    world = Translated(4)
+    for n in range(16_000):
+        time, inside = T0 + n * MS // 2, world.packet("a", "b", src_port=5140)
+        world.carry(time, ("a-h1", inside), ("b-h1", replace(inside, src="198.51.1.1")))
+        if n % 100 == 0:
+            world.carry(time, ("a-h1", world.packet("a", "b", proto=1)))
+    world.chatter(T0 - S, T0 + 12 * S)
+    assert set(fates(analyze(world, tmp_path), proto=1)) == {"lost"}
 
 
 def test_calls_through_a_nat_that_changes_ip_ids_are_not_lost(tmp_path):
@@ -140,11 +155,12 @@ def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, seg
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
     for n in range(700):
         time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=(n + 1) * has_ids)
-        world.carry(time, *[(tap, packet) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
+        for one in (replace(packet, src_port=5000), world.packet("a", "b", dst_port=6000)):
+            world.carry(time, *[(tap, one) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
         own = replace(packet, src=world.host("c"), ip_id=(n + 9000) * has_ids)
         world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
     world.chatter(T0 - S, T0 + 18 * S)
-    assert fates(analyze(world, tmp_path), segment)["lost"] == 500
+    assert fates(analyze(world, tmp_path), segment)["lost"] == 1000
 
 
 def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):
@@ -157,6 +173,12 @@ def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):
     world.chatter(T0 - S, T0 + 8 * S)
     rows = [row for row in analyze(world, tmp_path) if row["sent"]]
     assert {(bool(row["flow"]), row.get("companions", 0) / row["sent"]) for row in rows} == {(True, 0), (False, 9)}
+
+
+def test_mixes_of_a_nat_with_thinning_and_an_outage_give_no_wrong_row(tmp_path):
+    subprocess.run([sys.executable, "-B", ROOT / "scenarios" / "nat_mix.py", tmp_path, "60"], check=True)
+    table = sojourn("scenarios", *tmp_path.glob("*.toml"), "--seeds", 1, "--one-in", 0, check=False, timeout=600).stdout
+    assert "60 runs: 0 with a wrong row" in table and " 0 refused" in table, table
 
 
 def test_a_routers_pings_hide_no_loss_of_a_hosts_where_there_is_no_nat(tmp_path):

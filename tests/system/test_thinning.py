@@ -34,6 +34,33 @@ def test_a_flow_that_the_far_probe_thins_under_a_name_that_no_pair_shows_is_not_
     assert found["delivered"] > 0 and found["lost"] == 0
 
 
+@pytest.mark.parametrize("link_mbps", [100, 400])
+def test_a_scan_at_the_near_probe_makes_no_thinned_flow_through_a_nat_lost(tmp_path, link_mbps):
+    world = beside_a_busy_far_site()
+    world.keys["a"] = f"link_mbps = {link_mbps}"
+    for n in range(120_000):
+        scan = world.packet("a", "b", src_port=1024 + n % 60000, dst_port=1 + n // 60000)
+        world.send(T0 + n * 125 * US, "a", "b", scan, reach=1)
+    for n in range(37_500):
+        packet = world.packet("a", "b", src_port=30000 + n % 100, dst_port=5000)
+        packet = packet if n % 400 else replace(packet, src_port=29999)
+        public = replace(packet, src="198.51.1.1", src_port=2000)
+        world.carry(T0 + n * 400 * US, ("a-h1", packet), ("b-h1", packet if n % 400 else public))
+    found = fates(analyze(world, tmp_path), dst_port=5000)
+    assert found["delivered"] > 0 and found["lost"] == 0
+
+
+def test_an_outage_of_thinned_flows_through_a_nat_is_loss(tmp_path):
+    world = Translated("auto", keys={"a": "link_mbps = 10", "b": "link_mbps = 10"})
+    for n in range(42_000):
+        packet = world.packet("a", "b", src_port=6000 if n % 10 else 30000 + n // 10 % 500)
+        way = [("a-h1", packet), ("b-h1", replace(packet, src="198.51.1.1"))]
+        world.carry(T0 + n * S // 3000, *way[: 1 if 18_000 <= n < 30_000 else 2])
+    world.chatter(T0 - S, T0 + 18 * S)
+    rows = [row for row in analyze(world, tmp_path) if row["time"] - T0 // S in (7, 8)]
+    assert set(fates(rows)) == {"lost"}
+
+
 def test_a_dead_flow_is_lost_where_the_far_probe_thins_only_known_names(tmp_path):
     world = beside_a_busy_far_site()
     for n in range(250):

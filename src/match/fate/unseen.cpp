@@ -15,47 +15,65 @@ namespace {
 constexpr double least_share = 0.1;
 constexpr double squared_deviations = 9;
 
-/// The flows that pass the hand-offs under other bytes: both stages have unpaired packets with one of their addresses
-/// and its port. If the hand-offs see fewer of those, the device that edits them has dropped some.
+/// The flows that pass the hand-offs under other bytes. If the hand-offs see fewer of their packets, the device that
+/// edits them has dropped some.
 class EditedFlows {
  public:
-  explicit EditedFlows(const Window& window)
-      : track_(*window.route.track), ends_(unpaired_ends(window, window.to, window.from)) {
-    if (ends_.empty()) return;
-    const Ends at_edges = unpaired_ends(window, window.from, window.to);
-    // A few strays do not speak for a busy server's packets.
-    erase_if(ends_, [&](const auto& end) {
-      const auto sent = at_edges.find(end.first);
-      return sent == at_edges.end() || sent->second > like_numbers * end.second + more_than_strays;
-    });
+  explicit EditedFlows(const Window& window) : track_(*window.route.track), came_(window, window.to, window.from) {
+    if (!came_.by_flow.empty()) left_.emplace(window, window.from, window.to);
   }
 
+  /// The hand-offs have unpaired packets of that flow, or as many such flows with one of its ends as the edges do.
   [[nodiscard]] bool has(FlowId flow) const {
-    return ends_.contains(end_of(track_.flow(flow), packet::Side::source)) ||
-           ends_.contains(end_of(track_.flow(flow), packet::Side::destination));
+    if (!left_) return false;
+    const auto is_renamed = [&](packet::Side side) {
+      return stands_for(came_.by_end, left_->by_end, end_of(track_.flow(flow), side));
+    };
+    return stands_for(came_.by_flow, left_->by_flow, flow) || is_renamed(packet::Side::source) ||
+           is_renamed(packet::Side::destination);
   }
 
  private:
-  using Ends = boost::unordered_flat_map<uint32_t, size_t>;  // With the number of samples.
+  struct Sum {
+    size_t flows = 0;
+    size_t samples = 0;
+  };
+  using Sums = boost::unordered_flat_map<uint32_t, Sum>;
 
-  static Ends unpaired_ends(const Window& window, Stage stage, Stage other) {
-    const Track& track = *window.route.track;
-    const Shedding shedding(track, {window.from, window.to}, window.slots);
-    Ends ends;
-    for (const Block& block : track.blocks(stage, window.witness_slots())) {
-      for_each_group(block.groups, [&](const Group& group) {
-        if (!group.within(other, window.slots).empty() ||
-            !shedding.is_even(group, group.within(stage, window.slots).front()))
-          return;
-        for (const packet::Side side : {packet::Side::source, packet::Side::destination})
-          ++ends[end_of(track.flow(group.flow), side)];
-      });
+  /// The samples of one stage that the other lacks.
+  struct Unpaired {
+    Sums by_flow;
+    Sums by_end;  ///< An address and its port.
+
+    Unpaired(const Window& window, Stage stage, Stage other) {
+      const Track& track = *window.route.track;
+      const Shedding shedding(track, {window.from, window.to}, window.slots);
+      for (const Block& block : track.blocks(stage, window.witness_slots())) {
+        for_each_group(block.groups, [&](const Group& group) {
+          if (group.within(other, window.slots).empty() &&
+              shedding.is_even(group, group.within(stage, window.slots).front()))
+            ++by_flow[group.flow].samples;
+        });
+      }
+      for (const auto& [flow, own] : by_flow) {
+        for (const packet::Side side : {packet::Side::source, packet::Side::destination}) {
+          Sum& sum = by_end[end_of(track.flow(flow), side)];
+          sum = {sum.flows + 1, sum.samples + own.samples};
+        }
+      }
     }
-    return ends;
+  };
+
+  static bool stands_for(const Sums& came, const Sums& left, uint32_t key) {
+    if (!came.contains(key) || !left.contains(key)) return false;
+    // A few strays do not speak for a busy server's packets.
+    return left.at(key).flows <= came.at(key).flows &&
+           left.at(key).samples <= like_numbers * came.at(key).samples + more_than_strays;
   }
 
   const Track& track_;
-  Ends ends_;
+  Unpaired came_;
+  std::optional<Unpaired> left_;
 };
 
 /// What one stage saw up to the end of the second.

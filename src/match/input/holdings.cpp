@@ -1,5 +1,7 @@
 #include "match/input/holdings.h"
 
+#include "packet/fingerprint.h"
+
 namespace sojourn::match {
 
 Time error_allowed(Nanos axis_error, bool assumed) {
@@ -21,7 +23,7 @@ bool Holdings::add(const std::shared_ptr<const batch::Header>& shared, config::S
                           .troubled = !header.unhealthy.empty() || header.site != site ||
                                       in_micros(clock.axis_error) > most_axis_error,
                           .one_in_log2 = header.one_in_log2,
-                          .fingerprint = header.fingerprint,
+                          .fingerprint = packet::settings_in(header.fingerprint),
                           .header = shared});
   may_be_shed_ |= std::ranges::max(header.shed_bits) > 0;
   note_change();

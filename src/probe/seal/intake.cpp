@@ -3,6 +3,7 @@
 #include <bit>
 #include <numeric>
 
+#include "packet/fingerprint.h"
 #include "packet/hollow.h"
 #include "packet/layers.h"
 
@@ -272,7 +273,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.roster = regime.roster;
   header.addresses = regime.addresses;
   header.own_traffic = regime.own_traffic;
-  header.fingerprint = regime.sampler.fingerprint();
+  header.fingerprint = packet::fingerprint_at(regime.settings.level, regime.sampler.fingerprint());
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);
   groups_.write(header, regime.wire_budget_bytes);

@@ -19,12 +19,17 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
   blind_ = Spells(at_hubs.blindness(passing_stage, window.slots));
   rates_ = Shedding(*route.track, {}, window.slots);
   rates_.include(through_, passing_stage);
+  for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot) {
+    if (is_cut_off_in(slot)) cut_off_.push_back(slot);
+  }
   for (const Block& block : through_.blocks(passing_stage, window.slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const Sighting& seen = group.within(passing_stage, window.slots).front();
       if (!block.holds(seen)) return;
       sees_both_sides_ = sees_both_sides_ || came_and_went(group);
       if (went_beside_its_like(group)) ++sent_twice_[through_.flow(group.flow)];
+      if (!came_and_went(group) && traces_->find(through_, group, seen, window.slots).is_sure)
+        moved_.insert(through_.flow(group.flow));
       const Group* own = route.track->groups().find(group.key);
       if (own == nullptr || own->within(window.from, window.slots).empty())
         by_core_[packet::core_of(through_.groups().digest_of(group, seen))].push_back(&group);
@@ -32,25 +37,54 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
   }
 }
 
-bool HubSightings::may_have_moved(const Group& group, const Sighting& sent) const {
+bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const {
   if (!traces_) return true;
-  const Track& track = *window_.route.track;
   const auto is_sent_twice = [&](const FlowKey& flow) {
     const auto found = sent_twice_.find(flow);
     return found != sent_twice_.end() && found->second > 1;
   };
-  if (is_sent_twice(track.flow(group.flow))) return false;
-  const Group* passing = through_.groups().find(group.key);
-  if (passing != nullptr && !passing->within(passing_stage, window_.slots).empty())
-    return !went_beside_its_like(*passing);
+  const FlowKey& flow = window_.route.track->flow(group.flow);
+  if (is_sent_twice(flow)) return false;
+  if (const Group* passing = passing_of(group)) return !went_beside_its_like(*passing);
   // A device before the hub may have changed it already.
-  if (const auto alike = by_core_.find(packet::core_of(track.groups().digest_of(group, sent)));
-      alike != by_core_.end()) {
-    const Group& last = *alike->second.back();
-    if (last.within(passing_stage, window_.slots).back().at() >= sent.at() - window_.slack)
-      return !is_sent_twice(through_.flow(last.flow));
+  if (const Group* stranger = stranger_like(group, sent)) return !is_sent_twice(through_.flow(stranger->flow));
+  // A tap may miss packets unawares, so its word needs a second sign.
+  return moved_.contains(flow) || !would_have_seen_it_come(group, sent) ||
+         !(has_another_id || std::ranges::binary_search(cut_off_, Slot{sent.slot}));
+}
+
+bool HubSightings::may_have_moved_untraced(const Group& group, const Sighting& sent) const {
+  if (!traces_) return true;
+  const Group* passing = passing_of(group);
+  if (passing == nullptr) passing = stranger_like(group, sent);
+  return passing != nullptr ? !came_and_went(*passing) : !would_have_seen_it_come(group, sent);
+}
+
+const Group* HubSightings::passing_of(const Group& group) const {
+  const Group* passing = through_.groups().find(group.key);
+  return passing != nullptr && !passing->within(passing_stage, window_.slots).empty() ? passing : nullptr;
+}
+
+const Group* HubSightings::stranger_like(const Group& group, const Sighting& sent) const {
+  const auto alike = by_core_.find(packet::core_of(window_.route.track->groups().digest_of(group, sent)));
+  if (alike == by_core_.end()) return nullptr;
+  const Group* last = alike->second.back();
+  return last->within(passing_stage, window_.slots).back().at() >= sent.at() - window_.slack ? last : nullptr;
+}
+
+bool HubSightings::is_cut_off_in(Slot slot) const {
+  const Track& track = *window_.route.track;
+  bool lacks_a_trace = false;
+  for (const Block& block : track.blocks(window_.from, {slot, slot + 1})) {
+    for (const Group* group : block.groups) {
+      if (passing_of(*group) != nullptr) return false;
+      const Sighting& sent = group->within(window_.from, {slot, slot + 1}).front();
+      lacks_a_trace = lacks_a_trace || (group->within(window_.to, window_.slots).empty() &&
+                                        traces_->would_list_from_a_hub(*group, sent) &&
+                                        traces_->find(track, *group, sent, window_.slots).node == 0);
+    }
   }
-  return !would_have_seen_it_come(group, sent);
+  return lacks_a_trace;
 }
 
 /// Two taps on one side of the hub's router see the same hop limit.

@@ -3,6 +3,8 @@
 // (journal/bugs/gleaner-1.md).
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "match/fate/loss/partners.h"
 #include "match/fate/spells.h"
 
@@ -14,13 +16,22 @@ class HubSightings {
   explicit HubSightings(Window& window);
 
   /// For a packet of the route's track. False if it reached no hub, or the hub is seen to send its data separately.
-  [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent) const;
+  /// `has_another_id` says that the trace is of a datagram with another IP ID, which few NATs give.
+  [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const;
+  /// The same for one whose trace would have been shed. False if it reached no hub, or left under its own name.
+  [[nodiscard]] bool may_have_moved_untraced(const Group& group, const Sighting& sent) const;
 
  private:
   [[nodiscard]] bool came_and_went(const Group& passing) const;
   /// Whether it left a hub under its own name, and the hub sent its like as well.
   [[nodiscard]] bool went_beside_its_like(const Group& passing) const;
   [[nodiscard]] bool would_have_seen_it_come(const Group& group, const Sighting& sent) const;
+  /// Whether the hubs saw nothing that left in that slot, and some of it left no trace either.
+  [[nodiscard]] bool is_cut_off_in(Slot slot) const;
+  /// Null if no hub saw it under its own name.
+  [[nodiscard]] const Group* passing_of(const Group& group) const;
+  /// The last of the hubs' strangers with its core, if that came after it left.
+  [[nodiscard]] const Group* stranger_like(const Group& group, const Sighting& sent) const;
 
   const Window& window_;
   const Track& through_;
@@ -28,9 +39,11 @@ class HubSightings {
   std::vector<std::pair<Node, StageTraces>> traces_by_tap_;
   Spells blind_;
   Shedding rates_;
+  std::vector<Slot> cut_off_;
   bool sees_both_sides_ = false;
   boost::unordered_flat_map<uint32_t, boost::container::small_vector<const Group*, 1>> by_core_;
   boost::unordered_flat_map<FlowKey, size_t> sent_twice_;  // How many of each flow's packets went beside their like.
+  boost::unordered_flat_set<FlowKey> moved_;  // The flows with a packet that came, and left only as a trace.
 };
 
 }  // namespace sojourn::match

@@ -84,10 +84,16 @@ StageTraces::StageTraces(Window& window, NodeSet nodes, SlotRange slots) : Stage
   if (at_source(window.from) == at_source(window.to)) hubs_.clear();
 }
 
-bool StageTraces::a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent) const {
+bool StageTraces::a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent,
+                                       batch::Likeness likeness) const {
   if (window_ == nullptr || &track != route_.track) return true;
+  return at_hubs().may_have_moved(group, sent,
+                                  likeness == batch::Likeness::core && track.flow(group.flow).proto == udp);
+}
+
+const HubSightings& StageTraces::at_hubs() const {
   if (!at_hubs_) at_hubs_ = std::make_shared<HubSightings>(*window_);
-  return at_hubs_->may_have_moved(group, sent);
+  return *at_hubs_;
 }
 
 StageTraces::Found StageTraces::find(const Track& track, const Group& group, const Sighting& sighting,
@@ -102,7 +108,7 @@ StageTraces::Found StageTraces::find(const Track& track, const Group& group, con
     for (const config::SiteId hub : hubs_) {
       const uint64_t marked = batch::marked_for_hub(digest, hub, direction_at(route_, track, node));
       const batch::Likeness at_hub = held->traces->likeness_of(marked, flow);
-      if (at_hub > likeness && a_hub_may_have_moved(track, group, sighting)) likeness = at_hub;
+      if (at_hub > likeness && a_hub_may_have_moved(track, group, sighting, at_hub)) likeness = at_hub;
     }
     if (likeness == batch::Likeness::whole) return {only(node), true, true};
     if (likeness == batch::Likeness::core) found = {only(node), flow.proto != tcp};

@@ -75,11 +75,14 @@ class StageTraces {
   [[nodiscard]] bool would_list_from_a_hub(const Group& group, const Sighting& sent) const {
     return hubs_.empty() || (!sent.watch_only && group.leading_zeros >= hub_shed_bits_);
   }
+  /// Only if these were made from a window, which then requires the probes on the way.
+  [[nodiscard]] const HubSightings& at_hubs() const;
   /// False if a batch is from before version 6.
   [[nodiscard]] bool were_kept() const { return were_kept_; }
 
  private:
-  [[nodiscard]] bool a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent) const;
+  [[nodiscard]] bool a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent,
+                                          batch::Likeness likeness) const;
 
   const Route& route_;
   Window* window_ = nullptr;

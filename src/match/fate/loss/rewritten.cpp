@@ -51,6 +51,7 @@ bool needs_the_ledger(const Window& window, const StageTraces& traces, const Pac
 
 /// For a packet that would have left no trace: only a watch kept it, traces were shed, or the far probe kept none.
 bool may_have_passed_untraced(const Window& window, const StageTraces& traces, Ledger& ledger, const Packet& packet) {
+  if (traces.would_list(*packet.group, *packet.sent) && nothing_came_when_due(window, ledger, packet)) return false;
   const Account& account = ledger.account_of(packet.group->flow);
   const Time sent = packet.sent->at();
   if (account.is_rewritten || (account.trail.matched.empty() && (ledger.shows_rewriting() || !traces.were_kept())))
@@ -91,7 +92,8 @@ void excuse_thinned_elsewhere(const Window& window, const Shedding& far_rates, S
     if (!bits) bits = shed_bits_of_unknown_names(window, due);
     if (far_rates.zeros_of(*packet.group, *packet.sent) >= *bits) continue;
     const auto [before, after] = ledger().account_of(packet.group->flow).trail.matches_around(packet.sent->at());
-    if (!before || !after) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+    if ((!before || !after) && !nothing_came_when_due(window, ledger(), packet))
+      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -4,9 +4,23 @@
 
 #include "match/fate/loss/far_names.h"
 #include "match/fate/loss/suspects.h"
+#include "packet/fingerprint.h"
 
 namespace sojourn::match {
 namespace {
+
+enum class Quotes : uint8_t { hashed, spared, mixed };
+
+Quotes quotes_in(const Window& window) {
+  std::array<bool, 2> found{};
+  for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(
+             {slot_holding(time_of(window.own_slots.begin) - window.slack) - 1, window.slots.end})) {
+      if (window.slots.contains(held.slot)) found[packet::spares_quotes(held.header->fingerprint) ? 1 : 0] = true;
+    }
+  });
+  return !found[1] ? Quotes::hashed : found[0] ? Quotes::mixed : Quotes::spared;
+}
 
 class ErrorSigns {
  public:
@@ -91,9 +105,13 @@ class ErrorSigns {
 }  // namespace
 
 void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  std::optional<Quotes> quotes;
   std::optional<ErrorSigns> signs;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || !packet::is_icmp(window.route.track->flow(packet.group->flow))) continue;
+    if (!quotes) quotes = quotes_in(window);
+    if (quotes == Quotes::mixed) packet.give_up(Reason::settings_differ, window.route.stages[window.to]);
+    if (quotes != Quotes::hashed) continue;
     if (!signs) signs.emplace(window, ledger);
     if (!signs->is_translated(window.route.track->flow(packet.group->flow))) continue;
     if (signs->has_stand_in(packet) || signs->may_be_passed_over(packet))

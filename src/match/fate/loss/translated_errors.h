@@ -1,5 +1,5 @@
-// A NAT also translates the header that an ICMP error quotes, which is part of its core. So the error arrives as
-// another packet, and sampling draws for it afresh. A record does not tell an error from an echo
+// A NAT also translates the header that an ICMP error quotes, which at level 1 is part of its core. So the error
+// arrives as another packet, and sampling draws for it afresh. A record does not tell an error from an echo
 // (journal/bugs/rates-1.md).
 #pragma once
 
@@ -7,7 +7,7 @@
 
 namespace sojourn::match {
 
-/// Makes unknown the missing ICMP packets that may have arrived so.
+/// Makes unknown the missing ICMP packets that may have arrived so, or that the two stages hashed at different levels.
 void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
 
 }  // namespace sojourn::match

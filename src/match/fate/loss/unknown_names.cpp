@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/volumes.h"
 #include "match/input/shedding.h"
 
 namespace sojourn::match {
@@ -50,14 +51,42 @@ void remove_shared(boost::unordered_flat_map<Tag, uint8_t>& tags,
   });
 }
 
+/// Whether the far stage counted packets in a place, such as a subnet, that neither the near stage nor any of its own
+/// records has. That is all that shows of a NAT whose packets were thinned away.
+bool has_new_places(const Window& window, SlotRange due) {
+  const Track& track = *window.route.track;
+  boost::unordered_flat_set<packet::Place> places;
+  for (const Block& block : track.blocks(window.to, due)) {
+    for (const batch::PlaceCount& some : block.places()) places.insert(some.place);
+  }
+  bool is_counted = false;
+  for (const Block& block : track.blocks(window.from, window.slots)) {
+    is_counted |= !block.places().empty();
+    for (const batch::PlaceCount& some : block.places()) places.erase(some.place);
+  }
+  if (!is_counted || places.empty()) return false;
+  boost::unordered_flat_set<FlowId> flows;
+  add_flows(track, track.blocks(window.to, due), flows);
+  for (const FlowId flow : flows) for_each_place(track.flow(flow), [&](packet::Place place) { places.erase(place); });
+  return !places.empty();
+}
+
+uint8_t most_of(const boost::unordered_flat_map<Tag, uint8_t>& listed) {
+  uint8_t most = 0;
+  for (const auto& [tag, bits] : listed) most = std::max(most, bits);
+  return most;
+}
+
 }  // namespace
 
 uint8_t shed_bits_of_unknown_names(const Window& window, SlotRange due) {
   const Track& track = *window.route.track;
-  // A near stage that thins all flows lets some pass with no record and no listing. Then any name may be unknown.
-  if (Shedding(track, {window.from}, window.slots).thins_unlisted_flows() && !track.has_aliases()) return 0;
   auto unknown = listed_bits(track.blocks(window.to, due));
   if (unknown.empty()) return 0;
+  // Tags are short, so the NAT's name may be listed under a known flow's.
+  if (!track.has_aliases() && has_new_places(window, due)) return most_of(unknown);
+  // A near stage that thins all flows lets some pass with no record and no listing. Then any name may be unknown.
+  if (Shedding(track, {window.from}, window.slots).thins_unlisted_flows() && !track.has_aliases()) return 0;
   boost::unordered_flat_set<uint8_t> widths;
   for (const auto& [tag, bits] : unknown) widths.insert(tag.second);
   // A name with a record at the far stage has had its chance to be paired.
@@ -69,9 +98,23 @@ uint8_t shed_bits_of_unknown_names(const Window& window, SlotRange due) {
     for (const uint8_t width : widths) unknown.erase({hash >> (64 - width), width});
   }
   if (!unknown.empty()) remove_shared(unknown, listed_bits(track.blocks(window.from, window.slots)));
-  uint8_t most = 0;
-  for (const auto& [tag, bits] : unknown) most = std::max(most, bits);
-  return most;
+  return most_of(unknown);
+}
+
+bool nothing_came_when_due(const Window& window, const Ledger& ledger, const Packet& packet) {
+  const Time sent = packet.sent->at();
+  const Time longest = std::min(std::max(2 * ledger.delays().most, usual_longest_delay), window.loss_wait);
+  const SlotRange due{std::max(slot_holding(sent - window.slack) - 1, window.slots.begin),
+                      slot_holding(sent + longest + window.slack) + 1};
+  if (packet.stands_in || due.end > window.slots.end) return false;
+  bool counts_all = true;
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(due))
+      counts_all &= held.header->counts_every_direction;
+  });
+  return counts_all && std::ranges::all_of(window.route.track->blocks(window.to, due), [](const Block& block) {
+           return block.groups.empty() && !block.evidence.traffic;
+         });
 }
 
 }  // namespace sojourn::match

@@ -1,0 +1,15 @@
+# thinned-outage: under `auto`, a NAT hid part of an outage
+
+State: fixed for whole outages.
+
+Found by the first 200 mixes of `scenarios/nat_mix.py`, beside the same mixes with no NAT. One path's flow rows hid 133 of 155 losses.
+
+**Cause.** On a lane that translates, a packet beyond the even sample was unknown unless its flow had a match, since the far probe might have thinned it under another name. In an outage no flow has one.
+
+**Fix.** Probes count every packet of a path. If the far ones counted none while the packet was due, it came under no name (`nothing_came_when_due`).
+
+**Cost.** None.
+
+**Test.** `test_an_outage_of_thinned_flows_through_a_nat_is_loss`.
+
+**Left.** At an outage's edges, and under partial loss, such packets are still unknown (B77; `tests/known/mixes/auto-hidden-loss-behind-a-nat.toml`).
