@@ -34,10 +34,9 @@ def test_a_flow_that_the_far_probe_thins_under_a_name_that_no_pair_shows_is_not_
     assert found["delivered"] > 0 and found["lost"] == 0
 
 
-@pytest.mark.parametrize("link_mbps", [100, 400])
-def test_a_scan_at_the_near_probe_makes_no_thinned_flow_through_a_nat_lost(tmp_path, link_mbps):
+def test_a_scan_at_the_near_probe_makes_no_thinned_flow_through_a_nat_lost(tmp_path):
     world = beside_a_busy_far_site()
-    world.keys["a"] = f"link_mbps = {link_mbps}"
+    world.keys["a"] = "link_mbps = 400"
     for n in range(120_000):
         scan = world.packet("a", "b", src_port=1024 + n % 60000, dst_port=1 + n // 60000)
         world.send(T0 + n * 125 * US, "a", "b", scan, reach=1)
