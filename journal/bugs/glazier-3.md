@@ -1,0 +1,12 @@
+# glazier-3: IPFIX counts a multicast flow by a receiver that had only part of it
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** low to medium: a wrong answer in plain use.
+- **Promise:** P223, P120.
+- **Shows:** b receives all 1,756 packets of a group, and a is made a receiver halfway. In `export --step all`, a's record has a packetDeltaCount of 855, and b's has none. Before the fix of [outlets-5](outlets-5.md) each record had its own count, so the sum was too high instead.
+- **Cause:** `GroupCounts::is_counted_elsewhere` (src/api/export/group_counts.h) takes all receivers' rows of one time to cover the same packets.
+
+**Test.** `tests/finds/glazier/glazier-3.py`.

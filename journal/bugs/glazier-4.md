@@ -1,0 +1,12 @@
+# glazier-4: `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a)
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium to high: a genuine report reads as altered, in plain use after the upgrade.
+- **Promise:** P269. It is a variation of [sieve-4](sieve-4.md).
+- **Shows:** 0.7.0 makes a report with `--carrier Blue --src-site north`, and verifies it. After the upgrade, `verify` exits 1: 'the total, on "Blue": sent is "600", but the evidence has "1200"'. It passes with no site, and with evidence that was saved before.
+- **Cause:** 0.7.0 states no filters in a report. Since the fix of [sums-6](sums-6.md), `Claims::possible_requests` (src/reports/proof/claims.cpp) guesses none for a report with a total, under the rules of 0.7.0 too.
+
+**Test.** `tests/finds/glazier/glazier-4.py`, which needs `$RELEASE_0_7`.
