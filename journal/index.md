@@ -84,6 +84,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Pairing packets across a NAT](pairing-across-nat.md)
 - [Multicast: one report, many receivers](multicast.md)
 - [Copies at hubs](copies-at-hubs.md)
+- [Changing the hash of ICMP errors without blinding an upgrade](hashing-errors-by-level.md)
 
 ## Clocks
 

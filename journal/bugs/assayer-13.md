@@ -1,6 +1,6 @@
 # assayer-13: a hub copies unicast onto two carriers, and a dead one's leg delivers the other's copies
 
-State: open, narrowed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** `trace_copies` tries every reading of the sightings that carriers, hop limits and times allow, and says only what the simplest agree on. See [the design](../copies-at-hubs.md), and `tests/system/test_random_copies.py`. No copy is now delivered or timed on the dead carrier.
 
-**Left.** `wan` never looks for a copy that a hub made, so nothing rules out a tunnel or a leak for it. It is lost only if a later packet of its flow crosses that leg. Of 400 dropped copies, 100 are lost and 300 unknown.
+`wan` never looks for a copy that a hub made, so it is judged like a step beside a blind end. That found only 100 of 400 drops until [outlets-8](outlets-8.md) was mended, and now finds all.

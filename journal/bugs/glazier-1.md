@@ -1,6 +1,6 @@
 # glazier-1: a leg's true rise in delay is no incident while the far tap is blind (REGRESSION, 2392dbfa)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `drop_rises_of_short_cuts` (src/reports/incidents/incident_finder.cpp) takes a `wan` with no episode of delay for one that did not rise, also where it timed nothing. One short cut anywhere in the hours that are read puts the whole leg under that rule.
 
 **Test.** `tests/finds/glazier/glazier-1.py`.
+
+**Fix.** A leg's rise is dropped only where `wan` timed packets and did not rise. Its blind spells and outages now count as unable to tell.

@@ -10,7 +10,12 @@ The tests are in `tests/known`.
 |---|---|---|
 | [B1 to B158](known-in-0.7.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md), [B103](B103.md) | Time and memory when sites return or a collector dies | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [waiting-seed-2](waiting-seed-2.md) | A leg counts a packet too many when the file changes while both ends are away | `test_seeds.py` |
+| [B16](B16.md), [B73](B73.md) | False loss beside a slight leak, and an outage hidden by a new VPN user | `mixes`, `test_long_doubts.py` |
+| [B135](B135.md), [B136](B136.md), [thinned-outage](thinned-outage.md) | False or hidden loss beside devices that rewrite packets | `test_nat.py` |
+| [B64](B64.md), [B143](B143.md) | Incidents are missed, repeated or split | `test_incident_grouping.py` |
+| [B10](B10.md), [B12](B12.md), [B68](B68.md) | What is left of closed seconds, of a probe's crash, and of the gaps in alerts | None |
+| [twisted-ways](twisted-ways.md) | Some random networks have a wrong row | `test_open_ways.py` |
+| [long-jobs](long-jobs.md) | An overload is felt for a minute after its end | `test_surges.py` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_that_reports_in_rtcp_hides_no_loss_of_a_subnet_that_is_cut_off` |
@@ -48,112 +53,64 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 
 | Bug | What |
 |---|---|
+| [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
+| [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
+| [assayer-6](assayer-6.md) | one-way flows that a hub's load balancer sends elsewhere are all lost |
+| [assayer-20](assayer-20.md) | a tap that goes blind beside another carrier's copies gets good clocks accused |
 | [capture-12](capture-12.md) | a probe that was paused for over 50 s blames its tap |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
-| [cases-3](cases-3.md) | drops at a firewall are reported as a tunnel round the hand-off |
-| [cases-4](cases-4.md) | edited TCP segments hide the loss of UDP datagrams |
-| [cases-6](cases-6.md) | A near tap that blinks hides a dead subnet's loss |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
-| [cases-8](cases-8.md) | A far tap that samples, and sees only arrivals, gives false loss |
-| [cellar-1](cellar-1.md) | Removing a foreign file from the data folder restarts the collector and distrusts its disk |
-| [chaos-7](chaos-7.md) | A `delay` incident's `sent` is a guess that keeps changing, and its `lost` is always 0 |
-| [chaos-10](chaos-10.md) | A collector that has just started shows a dead etcd member as well |
-| [chaos-13](chaos-13.md) | Under `auto`, a hub that receives a group and sends it on counts it twice in `packets` |
-| [chaos-14](chaos-14.md) | A hub with a NAT that receives a group and sends it on has an endless false outage |
-| [delays-2](delays-2.md) | a source that a hub's other hand-off contradicts is trusted on its other paths |
+| [cooper-6](cooper-6.md) | One damaged pack of minutes empties every summary and report whose period touches it |
+| [cooper-7](cooper-7.md) | Seconds that are written off take their intact minutes with them |
+| [cooper-12](cooper-12.md) | A collector that missed a longer retention calls rows expired that the others hold |
+| [courier-1](courier-1.md) | a dead probe raises false alerts for delay, variation and watches |
+| [courier-2](courier-2.md) | one dead probe anywhere silences the alert for a cluster that makes nothing final |
+| [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
+| [courier-6](courier-6.md) | a site that returns on a slower link begins its catch-up at the old link's rate |
+| [courier-11](courier-11.md) | one lane's expiry withholds the sums of a late lane in the same shard |
 | [delays-4](delays-4.md) | a `bad_clock` incident names only the good clock |
 | [delays-5](delays-5.md) | a path gets faster, and its carrier gets a `delay` incident |
-| [delays-6](delays-6.md) | legs cannot borrow a source from an edge |
-| [delays-9](delays-9.md) | a path's `wan` trusts a source that its own leg has disproved |
-| [delays-14](delays-14.md) | no alert for a source that the collectors have dropped |
-| [delays-18](delays-18.md) | a restart clears a source's difference from the collectors |
-| [disks-5](disks-5.md) | One damaged inode keeps a collector from ever starting |
-| [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
-| [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
-| [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
-| [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
-| [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
-| [gleaner-3](gleaner-3.md) | widening a watch makes a complete answer fail |
+| [glazier-2](glazier-2.md) | while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION) |
+| [glazier-3](glazier-3.md) | IPFIX counts a multicast flow by a receiver that had only part of it |
+| [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
-| [gleaner-5](gleaner-5.md) | false loss on the carrier that a receiver had pruned (P1, P49) |
-| [gleaner-6](gleaner-6.md) | the first second of drops after a rejoin is in no row (minor) |
-| [guards-2](guards-2.md) | excluding a group's only source counts as a join (wrong answer: false loss; plain use; P197) |
-| [hubs-8](hubs-8.md) | a receiver that has left gives its carrier suspected outages |
-| [hubs-12](hubs-12.md) | one carrier's outage of a thin group is also a suspected outage of the other |
-| [hubs-18](hubs-18.md) | no alert when one carrier has both legs |
+| [miller-9](miller-9.md) | a heartbeat with 0.3 ms of jitter still gets its neighbours' delay |
+| [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
+| [miller-15](miller-15.md) | a WAN's copy is still timed as the packet on a path with 8 ms of jitter |
+| [miller-16](miller-16.md) | an `apply` still turns copies into lost packets at a tap that has each frame three times |
 | [outlets-1](outlets-1.md) | A hub's blind tap clears the loss alert of the leg that begins there |
-| [outlets-2](outlets-2.md) | With over 50 sites, a burst within the threshold raises the critical alert |
-| [outlets-3](outlets-3.md) | With over 50 sites, a carrier's loss raises a second critical alert, "to other sites" |
 | [outlets-4](outlets-4.md) | With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert |
-| [outlets-5](outlets-5.md) | A flow collector counts a multicast flow once for each receiver |
 | [outlets-7](outlets-7.md) | Retiring a dead probe clears its carrier's loss alert |
-| [outlets-8](outlets-8.md) | While the source is blind, an outage of a later leg is found only in its last 2 s |
-| [outlets-9](outlets-9.md) | While one circuit's near tap is blind or retired, a total outage of the other circuit is unknown |
-| [outlets-12](outlets-12.md) | After the upgrade, `--network-version` refuses every earlier version until the next `apply` |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
-| [plumb-8](plumb-8.md) | a watch with torn datagrams is shed more than other flows |
-| [porter-1](porter-1.md) | a datagram whose fragments take two circuits is lost while the second circuit's far probe is off |
-| [porter-2](porter-2.md) | behind a remote mirror, torn tunnel packets are delivered |
-| [porter-3](porter-3.md) | a traceroute reads as loss in a tunnel that inherits TTLs, or before a firewall that raises them |
-| [porter-4](porter-4.md) | a heartbeat on another route than its neighbours gets their delay, and a false loss |
-| [porter-5](porter-5.md) | `bytes` counts the later fragments of a tunnel twice |
-| [porter-6](porter-6.md) | a moment of flooding at the source is loss on the other carrier |
-| [porter-7](porter-7.md) | `analyze A B` loses a whole direction of a long path that is within the loss wait |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
-| [porter-9](porter-9.md) | a flow whose first 64 bytes never change is mostly unknown across a declared NAT |
-| [porter-10](porter-10.md) | with named circuits, a flow that takes one inside a tunnel or NAT is 100% lost |
-| [porter-11](porter-11.md) | an `apply` that changes sampling turns a tap's copies into packets, and loses them |
-| [porter-12](porter-12.md) | as a far tap returns, a WAN's copy is timed as the packet |
-| [proofer-8](proofer-8.md) | A source site's own outage of a group is unknown while the receiver's edge probe is off |
-| [proofer-9](proofer-9.md) | Frames flooded to the tap of a carrier's second circuit are lost there |
-| [proofer-11](proofer-11.md) | (P69, P74) A healthy chain of hubs gets backward legs, and false clock and circuit warnings |
-| [public-1](public-1.md) | multicast behind an undeclared NAT is 100% false loss |
-| [public-2](public-2.md) | a PIM prune inside GRE is not read, so a leave is false loss |
-| [public-3](public-3.md) | a group copied into one tunnel for each receiver has delays outside their bound |
-| [public-5](public-5.md) | nothing is delivered when NATs change both ports |
 | [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
-| [rates-6](rates-6.md) | rows by DSCP have no `companions` |
-| [rates-7](rates-7.md) | one message to many hosts counts as many independent samples |
-| [roles-2](roles-2.md) | a one-way outage is listed as "both ways", with counts from outside its time |
-| [roles-5](roles-5.md) | `verify` refuses the true CSV report of a carrier named `'-Blue, Inc` |
-| [screens-1](screens-1.md) | a green 0% for a period that a probe did not wholly measure |
-| [screens-2](screens-2.md) | no traffic is shown as "not known" while an unrelated probe is down |
-| [screens-3](screens-3.md) | an incident's label names the wrong place, or none |
-| [screens-4](screens-4.md) | the Overview's Leg and Transit views divide a path's loss by its number of steps |
-| [screens-5](screens-5.md) | the traffic rate counts unmeasured time as no traffic |
-| [screens-6](screens-6.md) | "Flows hit" of an incident at a hub leaves out the flows that passed through it |
-| [screens-7](screens-7.md) | "lost the most" marks a leg that did not |
-| [screens-8](screens-8.md) | four screens give a WAN that a tunnel bypasses as healthy or idle, without a word |
-| [screens-9](screens-9.md) | a traceroute makes a healthy probe "blind", so the path has no figure and its report is `inconclusive` |
-| [screens-10](screens-10.md) | behind a NAT, a flow's page says "no samples" of the segment that lost its packets |
-| [screens-11](screens-11.md) | an incident's count is not that of the times beside it |
-| [screens-12](screens-12.md) | on a path through hubs, Flows leaves out half of the flows without a word |
-| [sieve-3](sieve-3.md) | A tap with bursts of over 3 s never learns its habit |
-| [sieve-4](sieve-4.md) | unaltered reports of 0.7.0 with a hub no longer verify (REGRESSION, 555d07e7; P269) |
-| [sums-8](sums-8.md) | no loss alert for a breached leg, if the path's other leg is on the same carrier |
-| [sums-9](sums-9.md) | a critical loss alert for a hub's path whose legs are within their thresholds |
-| [sums-12](sums-12.md) | a shared path's outage minutes fall to 0 when its minutes expire |
-| [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
-| [warden-1](warden-1.md) | After a restore, seconds that `retire` made final are judged again |
-| [warden-3](warden-3.md) | After 64 edits of the file, a restore's hole reads as no traffic |
-| [warden-4](warden-4.md) | `apply` is dated before rows that are final, and a breached watch leaves the report |
-| [warden-9](warden-9.md) | `recover` writes results off, and says only "etcd has everything that the collectors know" |
-| [warden-10](warden-10.md) | Rows that come back from a newer backup are never rolled up, and are still called lost |
-| [warden-11](warden-11.md) | `recover` ignores today's file if an earlier version had the same text |
-| [witness-1](witness-1.md) | A collector that wakes answers `last=` and the matrix with an old window, and names nothing |
-| [witness-3](witness-3.md) | A cut-off collector refuses a new name with 400, which ends a follower |
-| [witness-5](witness-5.md) | After a short failover, the metrics' median delay is 50 ms off, "within 49 µs" |
-| [witness-6](witness-6.md) | `incidents` gives an empty list and exit 0 for time that is still awaited |
-| [witness-8](witness-8.md) | After a full disk, `paths --follow >> FILE` has a row on no readable line |
+| [sifter-7](sifter-7.md) | a contradiction across a NAT, on a thin lane or of a minimum delay starts no dispute |
+| [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
 | [witness-9](witness-9.md) | A follower warns of expired rows only the first time |
-| [witness-10](witness-10.md) | `verify` says that true rows and reports "do not match" if its first collector is cut off |
-| [witness-11](witness-11.md) | With five collectors, one cut link turns final totals provisional again |
 
 ## Finds fixed since 0.7.0
 
 | Bug | What |
 |---|---|
+| [assayer-1](assayer-1.md) | a dead carrier is 100% available, and `met`, if another carries copies of its packets |
+| [assayer-3](assayer-3.md) | copies through two hubs give a leg the whole path's delay, unless the circuits are named |
+| [assayer-4](assayer-4.md) | scattered loss of copies through two hubs still blames healthy taps, unless the circuits are named |
+| [assayer-7](assayer-7.md) | an outage of a hub's second leg is listed until the traffic fails back |
+| [assayer-8](assayer-8.md) | a thinned group gives each carrier rows for the other's receiver, and an `inconclusive` report |
+| [assayer-9](assayer-9.md) | copies that reach a hub with different hop limits have their loss on the wrong leg |
+| [assayer-10](assayer-10.md) | while one carrier's near tap is blind, the other's direct leg is timed to a hub that it does not pass |
+| [assayer-11](assayer-11.md) | a group that a hub drops just before a failover is lost on the carrier that delivered it |
+| [assayer-12](assayer-12.md) | a failover that reverses the order of two hubs turns one's drops into loss on the wire between them |
+| [assayer-13](assayer-13.md) | a hub copies unicast onto two carriers, and a dead one's leg delivers the other's copies |
+| [assayer-14](assayer-14.md) | a hub that passes on the first of two copies leaves every step unknown, and one carrier with no rows |
+| [assayer-15](assayer-15.md) | where the far site has only an edge, a dead carrier's copies are the other's duplicates |
+| [assayer-16](assayer-16.md) | a hub's firewall that raises TTLs turns its steps round, and bills the wrong carrier |
+| [assayer-17](assayer-17.md) | copies that leave over 20 ms apart count as one packet, and hide a carrier's loss |
+| [assayer-18](assayer-18.md) | with no clock source, copies over two steady carriers count as one packet |
+| [assayer-19](assayer-19.md) | one flow that changes carriers on its way merges another flow's copies |
+| [assayer-21](assayer-21.md) | a dead leg counts as available, and is `met`, while other traffic of its path takes another hub |
+| [assayer-22](assayer-22.md) | a dead second leg delivers every copy of a one-way feed |
 | [capture-1](capture-1.md) | A packet that is held once whole and once cut counts twice |
 | [capture-2](capture-2.md) | A clock source that was behind for a moment stopped the probe |
 | [capture-3](capture-3.md) | A fibre that blinked may then go dark as loss |
@@ -168,7 +125,12 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [capture-13](capture-13.md) | One stray frame lets a dead port vouch for 30 s |
 | [capture-14](capture-14.md) | The probe stays on a renamed port while that is busy |
 | [cases-1](cases-1.md) | a NAT that changes IP IDs gave false loss in busy flows |
+| [cases-3](cases-3.md) | drops at a firewall are reported as a tunnel round the hand-off |
+| [cases-4](cases-4.md) | edited TCP segments hide the loss of UDP datagrams |
 | [cases-5](cases-5.md) | a client behind a carrier's NAT hid an outage of other hosts |
+| [cases-6](cases-6.md) | A near tap that blinks hides a dead subnet's loss |
+| [cases-8](cases-8.md) | A far tap that samples, and sees only arrivals, gives false loss |
+| [cellar-1](cellar-1.md) | Removing a foreign file from the data folder restarts the collector and distrusts its disk |
 | [cellar-2](cellar-2.md) | a clock that was behind brought an old disk cap back |
 | [chaos-1](chaos-1.md) | the stream gave whole paths to a live reader of classes |
 | [chaos-2](chaos-2.md) | an outage towards a site behind a NAT was `address_moved` |
@@ -176,29 +138,65 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [chaos-4](chaos-4.md) | `/flows` gave a late receiver's or hub's traffic as none |
 | [chaos-5](chaos-5.md) | legs turned final before their `wan` |
 | [chaos-6](chaos-6.md) | a carrier's total was `final` while it lacked half of its paths |
+| [chaos-7](chaos-7.md) | A `delay` incident's `sent` is a guess that keeps changing, and its `lost` is always 0 |
 | [chaos-8](chaos-8.md) | `/flows` gave a backlog that had just come as no traffic |
 | [chaos-9](chaos-9.md) | busy seconds vanished from `/paths` while nothing could turn final |
+| [chaos-10](chaos-10.md) | A collector that has just started shows a dead etcd member as well |
 | [chaos-11](chaos-11.md) | a carrier's outage was listed again for the watch that it carried |
 | [chaos-12](chaos-12.md) | Behind a NAT, a hub's steps lack the packets that cross a second's end |
+| [chaos-13](chaos-13.md) | Under `auto`, a hub that receives a group and sends it on counts it twice in `packets` |
+| [chaos-14](chaos-14.md) | A hub with a NAT that receives a group and sends it on has an endless false outage |
 | [chaos-15](chaos-15.md) | What a hub drops of a group is loss on the carrier that delivered it |
+| [cooper-1](cooper-1.md) | A probe that restarts with an expired certificate exits, and spools nothing |
+| [cooper-2](cooper-2.md) | If one probe was late at the backup, a restore hides final sums that the backup holds |
+| [cooper-3](cooper-3.md) | `recover` throws away all that was spooled while a surviving collector refused it |
+| [cooper-4](cooper-4.md) | After a restore, one dead edge probe costs all that its site's paths have spooled |
+| [cooper-5](cooper-5.md) | After a restore, a final sum that reaches into a probe's lost time is served short |
+| [cooper-8](cooper-8.md) | `plan` ignores zones, and sizes their collectors at 60% of what one failure needs |
+| [cooper-9](cooper-9.md) | A renewal drops a collector's further hosts, and readers of its API are locked out |
+| [cooper-10](cooper-10.md) | After a restore, spooled seconds take today's carrier, which is blamed for the former one's loss |
+| [cooper-11](cooper-11.md) | After a restore, packets that came by a hand-off which has since been removed are lost |
+| [courier-3](courier-3.md) | a collector whose clock is put right expires an hour of results too early |
+| [courier-4](courier-4.md) | time for which collectors were paused counts towards a probe's 6 hours |
+| [courier-7](courier-7.md) | when two etcd members' disks hang, the status blames the healthy third |
+| [courier-8](courier-8.md) | a hub's transit reads as no traffic while the source is late and the hub's other tap was blind |
+| [courier-9](courier-9.md) | with one link between collectors cut, a failure is said to be spare, and no alert can fire |
+| [courier-10](courier-10.md) | once seconds expire, an incident names another incident's flows as its worst |
+| [courier-12](courier-12.md) | a watch's alert holds one carrier to another carrier's threshold |
 | [delays-1](delays-1.md) | behind a NAT, a source that its site contradicts was trusted |
+| [delays-2](delays-2.md) | a source that a hub's other hand-off contradicts is trusted on its other paths |
 | [delays-3](delays-3.md) | a true clock file for a drifting clock was said to jump |
+| [delays-6](delays-6.md) | legs cannot borrow a source from an edge |
 | [delays-7](delays-7.md) | `wan` could not borrow a source across a NAT |
 | [delays-8](delays-8.md) | a hub's captures were 1.5 s wrong, and a leg showed 1.51 s within 12 µs |
+| [delays-9](delays-9.md) | a path's `wan` trusts a source that its own leg has disproved |
 | [delays-10](delays-10.md) | a hub's wrong source was blamed on a spoke alone |
 | [delays-11](delays-11.md) | A group's direct leg has no delay, if a hub also receives the group |
 | [delays-12](delays-12.md) | a source 400 ms from the collectors was trusted if the far probe borrowed its time |
 | [delays-13](delays-13.md) | the same source at a hub was trusted on the other leg |
+| [delays-14](delays-14.md) | no alert for a source that the collectors have dropped |
 | [delays-15](delays-15.md) | a clock file's old line was taken for a new one |
 | [delays-16](delays-16.md) | while a probe was cut off, the status blamed its neighbour's clock |
 | [delays-17](delays-17.md) | the same source was trusted again while its uplink was down |
+| [delays-18](delays-18.md) | a restart clears a source's difference from the collectors |
 | [disks-1](disks-1.md) | A hub's acknowledged records were deleted while both ends of a path were late |
 | [disks-2](disks-2.md) | A new site's first seconds waited for input that had been deleted |
 | [disks-3](disks-3.md) | One flipped bit on one etcd member stopped the cluster |
 | [disks-4](disks-4.md) | A collector did not notice that its folder was emptied |
+| [disks-5](disks-5.md) | One damaged inode keeps a collector from ever starting |
 | [disks-6](disks-6.md) | No shard moved while one collector's disk was full or dead |
+| [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
+| [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
+| [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
 | [flows-6](flows-6.md) | one-way traffic through a hub's NAT was all lost |
+| [glazier-1](glazier-1.md) | a leg's true rise in delay is no incident while the far tap is blind (REGRESSION, 2392dbfa) |
+| [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
+| [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
+| [gleaner-3](gleaner-3.md) | widening a watch makes a complete answer fail |
+| [gleaner-5](gleaner-5.md) | false loss on the carrier that a receiver had pruned (P1, P49) |
+| [gleaner-6](gleaner-6.md) | the first second of drops after a rejoin is in no row (minor) |
 | [guards-1](guards-1.md) | A PIM Join Attribute hides the prunes after it |
+| [guards-2](guards-2.md) | excluding a group's only source counts as a join (wrong answer: false loss; plain use; P197) |
 | [guards-3](guards-3.md) | A change of tree counts as a leave |
 | [guards-4](guards-4.md) | Other groups' leaves hide a joined group's outage |
 | [hubs-1](hubs-1.md) | The source stops sending on a receiver's carrier, and the other is billed |
@@ -208,29 +206,62 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [hubs-5](hubs-5.md) | On a shared Ethernet service, another site's join ends this site's leave |
 | [hubs-6](hubs-6.md) | a maintenance window at a hub, or between hubs, was not left out |
 | [hubs-7](hubs-7.md) | Two named circuits of one carrier are not told apart |
+| [hubs-8](hubs-8.md) | a receiver that has left gives its carrier suspected outages |
 | [hubs-9](hubs-9.md) | A group that changes carrier is taken to have been left |
 | [hubs-10](hubs-10.md) | A prune is forgotten once its circuit is idle |
 | [hubs-11](hubs-11.md) | A hub copies a group onto two carriers, and one's outage is split between them |
+| [hubs-12](hubs-12.md) | one carrier's outage of a thin group is also a suspected outage of the other |
 | [hubs-13](hubs-13.md) | a failover at a hub was no move |
 | [hubs-14](hubs-14.md) | with two hubs on one carrier, an outage was placed between the ends of the path |
 | [hubs-15](hubs-15.md) | Packets that a hub sends back leave their later legs out |
 | [hubs-16](hubs-16.md) | an outage's incident lasted until failback |
 | [hubs-17](hubs-17.md) | a middle carrier's window was not left out of `wan` |
+| [hubs-18](hubs-18.md) | no alert when one carrier has both legs |
 | [hubs-19](hubs-19.md) | A group that goes to one receiver by a hub, and to another directly, has invented legs |
 | [hubs-20](hubs-20.md) | A group sent over both carriers through hubs shows none of one carrier's loss |
 | [hubs-21](hubs-21.md) | Unicast over both carriers through hubs hides an outage after 3 s |
 | [hubs-22](hubs-22.md) | A group over both carriers hides an outage, if its receiver is another site's hub |
 | [hubs-23](hubs-23.md) | With two hubs, an outage is billed to the other hub's carrier |
 | [hubs-24](hubs-24.md) | Scattered loss of copies through two hubs blames a healthy tap |
+| [miller-1](miller-1.md) | a lane that fails over into a young, busier tunnel is lost |
+| [miller-2](miller-2.md) | stray ESP frames from outside hide the loss of short flows |
+| [miller-3](miller-3.md) | a short first fragment that comes alone is a stranger |
+| [miller-4](miller-4.md) | a cut of one second is mostly unknown where hellos are 350 ms apart |
+| [miller-5](miller-5.md) | an outage of a flow with a TTL of 15 turns into `ttl_expired` |
+| [miller-6](miller-6.md) | a moved subnet is lost once the near tap blinks over one of its answers |
+| [miller-7](miller-7.md) | datagrams with a short first fragment no longer match beside a remote mirror |
+| [miller-8](miller-8.md) | quiet flows through a busy hub's NAT are lost if the hub uses the same service |
+| [miller-11](miller-11.md) | what a hub's tap misses before its NAT is lost, though the far tap saw it arrive |
+| [miller-12](miller-12.md) | a tunnel round the hand-off is no longer `unseen` if an edited flow has the same server |
+| [miller-13](miller-13.md) | a live probe reports `capture_drops` for a short fragment that it held back |
+| [miller-14](miller-14.md) | a stray frame still lets a dead tap vouch for 30 s, if its file goes on |
+| [outlets-2](outlets-2.md) | With over 50 sites, a burst within the threshold raises the critical alert |
+| [outlets-3](outlets-3.md) | With over 50 sites, a carrier's loss raises a second critical alert, "to other sites" |
+| [outlets-5](outlets-5.md) | A flow collector counts a multicast flow once for each receiver |
 | [outlets-6](outlets-6.md) | `export` left out seconds that were not final, and exited 0 |
+| [outlets-8](outlets-8.md) | While the source is blind, an outage of a later leg is found only in its last 2 s |
+| [outlets-9](outlets-9.md) | While one circuit's near tap is blind or retired, a total outage of the other circuit is unknown |
 | [outlets-10](outlets-10.md) | An interrupted `restore` of a damaged backup could not be repeated |
 | [outlets-11](outlets-11.md) | `verify` proved a carrier's total that was swapped for one site's |
+| [outlets-12](outlets-12.md) | After the upgrade, `--network-version` refuses every earlier version until the next `apply` |
 | [plumb-1](plumb-1.md) | the fix for ICMP errors hid lost pings where there was no NAT |
 | [plumb-2](plumb-2.md) | the fix for outages behind a NAT gave false loss when its public subnet moved |
 | [plumb-3](plumb-3.md) | a client behind a carrier's NAT gave false loss when its server's subnet moved |
 | [plumb-5](plumb-5.md) | a source that was mended during a cut stayed dropped |
 | [plumb-6](plumb-6.md) | a step between a clock file's first two lines was taken for a rate |
 | [plumb-7](plumb-7.md) | a loose source outvoted good ones |
+| [plumb-8](plumb-8.md) | a watch with torn datagrams is shed more than other flows |
+| [porter-1](porter-1.md) | a datagram whose fragments take two circuits is lost while the second circuit's far probe is off |
+| [porter-2](porter-2.md) | behind a remote mirror, torn tunnel packets are delivered |
+| [porter-3](porter-3.md) | a traceroute reads as loss in a tunnel that inherits TTLs, or before a firewall that raises them |
+| [porter-4](porter-4.md) | a heartbeat on another route than its neighbours gets their delay, and a false loss |
+| [porter-5](porter-5.md) | `bytes` counts the later fragments of a tunnel twice |
+| [porter-6](porter-6.md) | a moment of flooding at the source is loss on the other carrier |
+| [porter-7](porter-7.md) | `analyze A B` loses a whole direction of a long path that is within the loss wait |
+| [porter-9](porter-9.md) | a flow whose first 64 bytes never change is mostly unknown across a declared NAT |
+| [porter-10](porter-10.md) | with named circuits, a flow that takes one inside a tunnel or NAT is 100% lost |
+| [porter-11](porter-11.md) | an `apply` that changes sampling turns a tap's copies into packets, and loses them |
+| [porter-12](porter-12.md) | as a far tap returns, a WAN's copy is timed as the packet |
 | [proofer-1](proofer-1.md) | With many groups under the default sampling, loss is hidden or on the wrong carrier |
 | [proofer-2](proofer-2.md) | With probes of two releases at a receiver, loss is on the carrier that it left |
 | [proofer-3](proofer-3.md) | A hub's copy of a group makes a direct path wait for an idle standby |
@@ -238,22 +269,59 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [proofer-5](proofer-5.md) | An outage after a failover that no tap saw is in no row of `wan` |
 | [proofer-6](proofer-6.md) | Where two carriers meet, most of an outage is in no row of `wan` |
 | [proofer-7](proofer-7.md) | A join on a link that went down turns a later leave into loss |
+| [proofer-8](proofer-8.md) | A source site's own outage of a group is unknown while the receiver's edge probe is off |
+| [proofer-9](proofer-9.md) | Frames flooded to the tap of a carrier's second circuit are lost there |
 | [proofer-10](proofer-10.md) | After a probe's restart in an outage, loss is on the carrier that the receiver left |
+| [proofer-11](proofer-11.md) | (P69, P74) A healthy chain of hubs gets backward legs, and false clock and circuit warnings |
+| [public-1](public-1.md) | multicast behind an undeclared NAT is 100% false loss |
+| [public-2](public-2.md) | a PIM prune inside GRE is not read, so a leave is false loss |
+| [public-3](public-3.md) | a group copied into one tunnel for each receiver has delays outside their bound |
 | [public-4](public-4.md) | An outage of a feed with a TTL under 20 is hidden as `ttl_expired` |
+| [public-5](public-5.md) | nothing is delivered when NATs change both ports |
 | [public-7](public-7.md) | pings that were dropped on their way to a NAT were never lost |
 | [rates-1](rates-1.md) | ICMP errors that crossed a declared NAT were lost |
 | [rates-2](rates-2.md) | shedding under a fixed rate hid a whole UDP stream |
 | [rates-3](rates-3.md) | under `auto`, a new NAT binding gave loss |
 | [rates-4](rates-4.md) | a watch that was shed to no sample was reported as `met` |
 | [rates-5](rates-5.md) | under overload, torn datagrams of a watch were delivered |
+| [rates-6](rates-6.md) | rows by DSCP have no `companions` |
+| [rates-7](rates-7.md) | one message to many hosts counts as many independent samples |
 | [rates-8](rates-8.md) | under `auto`, a path's only translated flow was lost |
 | [rates-9](rates-9.md) | under `auto`, what a NAT's helper edits was lost |
 | [rates-10](rates-10.md) | a whole datagram took another's torn fragments |
 | [roles-1](roles-1.md) | A valid file with several hubs stalled the cluster |
+| [roles-2](roles-2.md) | a one-way outage is listed as "both ways", with counts from outside its time |
 | [roles-3](roles-3.md) | A backup into an existing empty folder was not private |
 | [roles-4](roles-4.md) | Nested dotted keys crashed the reader of network files |
+| [roles-5](roles-5.md) | `verify` refuses the true CSV report of a carrier named `'-Blue, Inc` |
+| [screens-1](screens-1.md) | a green 0% for a period that a probe did not wholly measure |
+| [screens-2](screens-2.md) | no traffic is shown as "not known" while an unrelated probe is down |
+| [screens-3](screens-3.md) | an incident's label names the wrong place, or none |
+| [screens-4](screens-4.md) | the Overview's Leg and Transit views divide a path's loss by its number of steps |
+| [screens-5](screens-5.md) | the traffic rate counts unmeasured time as no traffic |
+| [screens-6](screens-6.md) | "Flows hit" of an incident at a hub leaves out the flows that passed through it |
+| [screens-7](screens-7.md) | "lost the most" marks a leg that did not |
+| [screens-8](screens-8.md) | four screens give a WAN that a tunnel bypasses as healthy or idle, without a word |
+| [screens-9](screens-9.md) | a traceroute makes a healthy probe "blind", so the path has no figure and its report is `inconclusive` |
+| [screens-10](screens-10.md) | behind a NAT, a flow's page says "no samples" of the segment that lost its packets |
+| [screens-11](screens-11.md) | an incident's count is not that of the times beside it |
+| [screens-12](screens-12.md) | on a path through hubs, Flows leaves out half of the flows without a word |
 | [sieve-1](sieve-1.md) | A mirror session that is down at the first start reads as loss |
 | [sieve-2](sieve-2.md) | After a restart, a port with only hellos blinds the tap |
+| [sieve-3](sieve-3.md) | A tap with bursts of over 3 s never learns its habit |
+| [sieve-4](sieve-4.md) | unaltered reports of 0.7.0 with a hub no longer verify (REGRESSION, 555d07e7; P269) |
+| [sifter-1](sifter-1.md) | copies between two hubs put perfect clocks in dispute |
+| [sifter-2](sifter-2.md) | a firewall that raises the TTL between two legs of one carrier puts perfect clocks in dispute |
+| [sifter-3](sifter-3.md) | restarting an innocent probe acquits the site whose source is wrong |
+| [sifter-4](sifter-4.md) | a fault that cannot explain a contradiction acquits the wrong site |
+| [sifter-5](sifter-5.md) | a hub's discarded spare copy is lost in its transit when the next carrier drops the other |
+| [sifter-6](sifter-6.md) | a disputed source is trusted again while its accuser's uplink is cut |
+| [sifter-8](sifter-8.md) | one host's refusal of a sender hides an outage from another host that wants it |
+| [sifter-9](sifter-9.md) | a receiver that narrows a group from all senders to one shows the others as lost |
+| [sifter-10](sifter-10.md) | a refused sender's packets are lost once the probe restarts |
+| [sifter-11](sifter-11.md) | with two hubs on both carriers, a dead leg's loss is put on a healthy one |
+| [sifter-12](sifter-12.md) | a second feed with the same data hides a group's outage |
+| [sifter-13](sifter-13.md) | one uncopied packet a second hides a dead carrier's loss of a copied flow |
 | [sums-1](sums-1.md) | followers ignored `by=dscp` for live rows |
 | [sums-2](sums-2.md) | a dead watch was `met` once it was renamed, or if it was added later |
 | [sums-3](sums-3.md) | a window at a hub was not left out of the paths through it |
@@ -261,11 +329,20 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [sums-5](sums-5.md) | later traffic took an outage out of a final report |
 | [sums-6](sums-6.md) | `verify` refused sound reports |
 | [sums-7](sums-7.md) | `verify` passed altered reports |
+| [sums-8](sums-8.md) | no loss alert for a breached leg, if the path's other leg is on the same carrier |
+| [sums-9](sums-9.md) | a critical loss alert for a hub's path whose legs are within their thresholds |
 | [sums-10](sums-10.md) | `export --step` wrote nothing and exited 0 while etcd was away |
 | [sums-11](sums-11.md) | `export --follow` exited if its receiver was down at the start |
+| [sums-12](sums-12.md) | a shared path's outage minutes fall to 0 when its minutes expire |
 | [sums-13](sums-13.md) | Results stayed over the disk cap, though minutes were overdue |
 | [sums-14](sums-14.md) | a hub's second carrier was `met`, though it carried a tunnel that nobody saw into |
+| [tanner-1](tanner-1.md) | After a restore, seconds that a retirement and a lost folder's reports made final are judged again |
+| [tanner-2](tanner-2.md) | An upgrade from 0.7.0 makes part of an earlier restore's hole read as no traffic |
+| [tanner-3](tanner-3.md) | `recover` puts an outdated network file in force, though the backup knows it as outdated |
+| [tanner-4](tanner-4.md) | With one collector cut from two others, the status blames those two, and says that the cluster has stopped |
+| [tanner-5](tanner-5.md) | A second restore names the first outage's measured seconds as lost |
 | [upkeep-1](upkeep-1.md) | While shards spread over new zones, one crash stopped all saving |
+| [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
 | [upkeep-3](upkeep-3.md) | A restore threw away all that 0.6.0's probes had spooled |
 | [upkeep-4](upkeep-4.md) | after a restore, the lost results of a removed site read as no traffic |
 | [upkeep-5](upkeep-5.md) | After a restore, legs waited for hub batches that were gone |
@@ -273,14 +350,27 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [upkeep-7](upkeep-7.md) | after a `via` was applied, the first leg was no single carrier's |
 | [upkeep-8](upkeep-8.md) | Batches under a site name that never came into force blocked a spool |
 | [upkeep-9](upkeep-9.md) | `add-collector` confirmed an address at which nothing listened |
+| [warden-1](warden-1.md) | After a restore, seconds that `retire` made final are judged again |
 | [warden-2](warden-2.md) | After a restore, a dead probe that was taken out of the file left seconds unfinished |
+| [warden-3](warden-3.md) | After 64 edits of the file, a restore's hole reads as no traffic |
+| [warden-4](warden-4.md) | `apply` is dated before rows that are final, and a breached watch leaves the report |
 | [warden-5](warden-5.md) | After 64 edits, a replay of earlier time was silently dropped |
 | [warden-6](warden-6.md) | A file that never came into force threw a cut-off probe's backlog away |
 | [warden-7](warden-7.md) | A damaged `keys.txt` revoked a good key until a restart |
 | [warden-8](warden-8.md) | The backup's old disk cap expired restored rows at once |
+| [warden-9](warden-9.md) | `recover` writes results off, and says only "etcd has everything that the collectors know" |
+| [warden-10](warden-10.md) | Rows that come back from a newer backup are never rolled up, and are still called lost |
+| [warden-11](warden-11.md) | `recover` ignores today's file if an earlier version had the same text |
+| [witness-1](witness-1.md) | A collector that wakes answers `last=` and the matrix with an old window, and names nothing |
 | [witness-2](witness-2.md) | after an edit of a watch, its earlier rows read as no traffic |
+| [witness-3](witness-3.md) | A cut-off collector refuses a new name with 400, which ends a follower |
 | [witness-4](witness-4.md) | `export --follow --last` lost its first page if the receiver died at once |
+| [witness-5](witness-5.md) | After a short failover, the metrics' median delay is 50 ms off, "within 49 µs" |
+| [witness-6](witness-6.md) | `incidents` gives an empty list and exit 0 for time that is still awaited |
 | [witness-7](witness-7.md) | a follower skipped the rows of the time in which it waited for a frozen collector |
+| [witness-8](witness-8.md) | After a full disk, `paths --follow >> FILE` has a row on no readable line |
+| [witness-10](witness-10.md) | `verify` says that true rows and reports "do not match" if its first collector is cut off |
+| [witness-11](witness-11.md) | With five collectors, one cut link turns final totals provisional again |
 
 ## Fixed
 

@@ -1,8 +1,8 @@
 # miller-13: a live probe reports `capture_drops` for a short fragment that it held back
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** a hidden outage, with an untrue reason. A regression from the fix of [porter-8](porter-8.md).
 - **Promise:** P42, P43, P47.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `ShortFragments` holds a lone piece for 20 ms and until the next frame, but sealing does not wait for it. `Intake` (src/probe/seal/intake.cpp:137) then finds its sample in sealed time, and declares drops for the whole tap.
 
 **Test.** `tests/finds/miller/miller-13.py`.
+
+**Fix.** The fix of [porter-8](porter-8.md), which caused it, was undone.

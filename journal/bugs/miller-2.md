@@ -1,8 +1,8 @@
 # miller-2: stray ESP frames from outside hide the loss of short flows
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** hidden loss. A regression from the [last guard](../last-guard.md).
 - **Promise:** P42. Plain use.
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `Carriage::excuse` (src/match/fate/loss/last_guard.cpp) lets each frame excuse a whole sample whatever the rate, in each second within reach, and takes its room from the busiest second of the window's rest.
 
 **Test.** `tests/finds/miller/miller-2.py`.
+
+**Fix.** The fix that caused it was narrowed; see [the last guard](../last-guard.md).
+
+**Left.** At 1 in 1 (`--all`), 25 of 80 losses are still hidden, which is worse than 0.7.0. The guard stays, since it ends false loss.

@@ -1,8 +1,8 @@
 # miller-3: a short first fragment that comes alone is a stranger
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** hidden loss, and an untrue reason. A regression from the fix of [porter-8](porter-8.md).
 - **Promise:** P42, P47, P55. Plain use.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `ShortFragments` (src/packet/short_fragments.cpp) hashes a first piece joined where its rest comes within 20 ms, and alone where it does not. So one piece has two digests, and the two taps disagree just when the WAN tears, delays or repeats it.
 
 **Test.** `tests/finds/miller/miller-3.py`.
+
+**Fix.** The fix of [porter-8](porter-8.md), which caused it, was undone.

@@ -1,8 +1,8 @@
 # miller-6: a moved subnet is lost once the near tap blinks over one of its answers
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** false loss. A regression from the fix of [cases-6](cases-6.md).
 - **Promise:** P49, P52. One ordinary fault, beside a moved subnet.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `is_near_blind` (src/match/fate/loss/cut_off.cpp) takes one second of listening as enough for an answer, though this subnet's earlier answers were 5 s apart.
 
 **Test.** `tests/finds/miller/miller-6.py`.
+
+**Fix.** The fix that caused it was narrowed; see [cases-6](cases-6.md).

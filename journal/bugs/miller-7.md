@@ -1,8 +1,8 @@
 # miller-7: datagrams with a short first fragment no longer match beside a remote mirror
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** a whole flow is unmeasured, with an untrue reason. A regression from the fix of [porter-8](porter-8.md).
 - **Promise:** P42, P47, P55, P98. Plain use.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `ShortFragments::is_one` (src/packet/short_fragments.cpp) reads only the outermost header. The plain tap now joins the pieces and the mirrored one does not, so their digests differ.
 
 **Test.** `tests/finds/miller/miller-7.py`.
+
+**Fix.** The fix of [porter-8](porter-8.md), which caused it, was undone.

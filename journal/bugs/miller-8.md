@@ -1,8 +1,8 @@
 # miller-8: quiet flows through a busy hub's NAT are lost if the hub uses the same service
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** false loss. A regression from the fix of [gleaner-2](gleaner-2.md). With `--alone` it showed before too.
 - **Promise:** P49, P202, P205. Plain use.
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `add_hub_traces` (src/batch/hub_traces.cpp) spares one trace for each address and service, which the hub's own packets nearly always take. `excuse_untraced_at_hubs` then reads the lack of a trace as proof that there is no NAT, though traces were shed.
 
 **Test.** `tests/finds/miller/miller-8.py`.
+
+**Fix.** The fix that caused it was narrowed; see [gleaner-2](gleaner-2.md).

@@ -1,6 +1,6 @@
 # tanner-5: A second restore names the first outage's measured seconds as lost
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `unawaited` and `unmarked` (src/cluster/charter/atlas.cpp) begin with the whole history, and `Atlas::below_floors` cuts them to `unkept_`, which is the union over all losses.
 
 **Test.** `tests/finds/tanner/tanner-5.py`.
+
+**Fix.** Each loss's floors are kept apart, so they bar nothing in an earlier hole.
