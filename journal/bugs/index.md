@@ -57,12 +57,9 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
 | [assayer-6](assayer-6.md) | one-way flows that a hub's load balancer sends elsewhere are all lost |
 | [assayer-20](assayer-20.md) | a tap that goes blind beside another carrier's copies gets good clocks accused |
-| [capture-12](capture-12.md) | a probe that was paused for over 50 s blames its tap |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
 | [cooper-6](cooper-6.md) | One damaged pack of minutes empties every summary and report whose period touches it |
-| [cooper-7](cooper-7.md) | Seconds that are written off take their intact minutes with them |
-| [cooper-12](cooper-12.md) | A collector that missed a longer retention calls rows expired that the others hold |
 | [courier-1](courier-1.md) | a dead probe raises false alerts for delay, variation and watches |
 | [courier-2](courier-2.md) | one dead probe anywhere silences the alert for a cluster that makes nothing final |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
@@ -79,15 +76,11 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
 | [miller-15](miller-15.md) | a WAN's copy is still timed as the packet on a path with 8 ms of jitter |
 | [miller-16](miller-16.md) | an `apply` still turns copies into lost packets at a tap that has each frame three times |
-| [outlets-1](outlets-1.md) | A hub's blind tap clears the loss alert of the leg that begins there |
-| [outlets-4](outlets-4.md) | With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert |
-| [outlets-7](outlets-7.md) | Retiring a dead probe clears its carrier's loss alert |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
 | [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
 | [sifter-7](sifter-7.md) | a contradiction across a NAT, on a thin lane or of a minimum delay starts no dispute |
 | [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
-| [witness-9](witness-9.md) | A follower warns of expired rows only the first time |
 
 ## Finds fixed since 0.7.0
 
@@ -122,6 +115,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [capture-9](capture-9.md) | A plain port beside a busier ERSPAN one blinds the tap |
 | [capture-10](capture-10.md) | A stopped TZSP feed vouches beside a plain port |
 | [capture-11](capture-11.md) | Batches were synced into a spool file that had been removed |
+| [capture-12](capture-12.md) | a probe that was paused for over 50 s blames its tap |
 | [capture-13](capture-13.md) | One stray frame lets a dead port vouch for 30 s |
 | [capture-14](capture-14.md) | The probe stays on a renamed port while that is busy |
 | [cases-1](cases-1.md) | a NAT that changes IP IDs gave false loss in busy flows |
@@ -152,10 +146,12 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [cooper-3](cooper-3.md) | `recover` throws away all that was spooled while a surviving collector refused it |
 | [cooper-4](cooper-4.md) | After a restore, one dead edge probe costs all that its site's paths have spooled |
 | [cooper-5](cooper-5.md) | After a restore, a final sum that reaches into a probe's lost time is served short |
+| [cooper-7](cooper-7.md) | Seconds that are written off take their intact minutes with them |
 | [cooper-8](cooper-8.md) | `plan` ignores zones, and sizes their collectors at 60% of what one failure needs |
 | [cooper-9](cooper-9.md) | A renewal drops a collector's further hosts, and readers of its API are locked out |
 | [cooper-10](cooper-10.md) | After a restore, spooled seconds take today's carrier, which is blamed for the former one's loss |
 | [cooper-11](cooper-11.md) | After a restore, packets that came by a hand-off which has since been removed are lost |
+| [cooper-12](cooper-12.md) | A collector that missed a longer retention calls rows expired that the others hold |
 | [courier-3](courier-3.md) | a collector whose clock is put right expires an hour of results too early |
 | [courier-4](courier-4.md) | time for which collectors were paused counts towards a probe's 6 hours |
 | [courier-7](courier-7.md) | when two etcd members' disks hang, the status blames the healthy third |
@@ -235,10 +231,13 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [miller-12](miller-12.md) | a tunnel round the hand-off is no longer `unseen` if an edited flow has the same server |
 | [miller-13](miller-13.md) | a live probe reports `capture_drops` for a short fragment that it held back |
 | [miller-14](miller-14.md) | a stray frame still lets a dead tap vouch for 30 s, if its file goes on |
+| [outlets-1](outlets-1.md) | A hub's blind tap clears the loss alert of the leg that begins there |
 | [outlets-2](outlets-2.md) | With over 50 sites, a burst within the threshold raises the critical alert |
 | [outlets-3](outlets-3.md) | With over 50 sites, a carrier's loss raises a second critical alert, "to other sites" |
+| [outlets-4](outlets-4.md) | With over 50 sites, a path's first 8 lost samples do not count, so a breach raises no alert |
 | [outlets-5](outlets-5.md) | A flow collector counts a multicast flow once for each receiver |
 | [outlets-6](outlets-6.md) | `export` left out seconds that were not final, and exited 0 |
+| [outlets-7](outlets-7.md) | Retiring a dead probe clears its carrier's loss alert |
 | [outlets-8](outlets-8.md) | While the source is blind, an outage of a later leg is found only in its last 2 s |
 | [outlets-9](outlets-9.md) | While one circuit's near tap is blind or retired, a total outage of the other circuit is unknown |
 | [outlets-10](outlets-10.md) | An interrupted `restore` of a damaged backup could not be repeated |
@@ -369,6 +368,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [witness-6](witness-6.md) | `incidents` gives an empty list and exit 0 for time that is still awaited |
 | [witness-7](witness-7.md) | a follower skipped the rows of the time in which it waited for a frozen collector |
 | [witness-8](witness-8.md) | After a full disk, `paths --follow >> FILE` has a row on no readable line |
+| [witness-9](witness-9.md) | A follower warns of expired rows only the first time |
 | [witness-10](witness-10.md) | `verify` says that true rows and reports "do not match" if its first collector is cut off |
 | [witness-11](witness-11.md) | With five collectors, one cut link turns final totals provisional again |
 

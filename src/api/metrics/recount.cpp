@@ -148,7 +148,8 @@ std::map<Breach, Parts> parts_of_wholes(const std::map<Breach, Sum>& sums) {
     Breach whole{"", series.watch, series.src_site, series.dst_site, Segment::end_to_end};
     std::optional<double> limit = sum.sla.max_loss_percent;
     // A watch's `end_to_end` subtracts nothing, so it must allow what a carrier with no threshold may lose.
-    if (!limit && !series.watch.empty() && !series.carrier.empty()) limit = usual_max_loss_percent;
+    if (!limit && (!series.watch.empty() || series.segment == results::Segment::leg) && !series.carrier.empty())
+      limit = usual_max_loss_percent;
     const auto add = [&](uint64_t lost, uint64_t unavailable) {
       Parts& own = parts[whole];
       own = {own.lost + lost, own.unavailable + unavailable, std::max(own.max_loss_percent, limit)};
