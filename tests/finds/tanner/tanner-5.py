@@ -23,7 +23,7 @@ def test(folder):
 
     def read():
         rows, named = rig.final(**period)
-        return len(rows), named, rig.get("report", format="json", **period)["lines"][0]["outcome"]
+        return len(rows), named, [line["outcome"] for line in rig.get("report", format="json", **period)["lines"]]
 
     start = int(time.time()) + 5
     period = {"start": start, "end": start + 15, "src_site": "north", "dst_site": "ops", "segment": "wan"}
