@@ -128,13 +128,6 @@ groups:
         expr: >
           path:sojourn_own_max_loss:ratio
           or (
-            path:sojourn_decided_packets:increase5m{segment="wan",carrier=""} * 0 + on (src_site, dst_site) group_left
-              max by (src_site, dst_site) (
-                path:sojourn_own_max_loss:ratio{segment=~"leg|transit"}
-                or max by (src_site, dst_site, segment, carrier, hub) (
-                  last_over_time(sojourn_path_delivered_packets_total{segment="leg",carrier!=""}[10m])) * 0 + 0.01)
-          )
-          or (
             path:sojourn_decided_packets:increase5m{segment="end_to_end"} * 0 + on (src_site, dst_site) group_left
               max by (src_site, dst_site) (last_over_time(sojourn_path_max_loss_ratio[10m]))
           )

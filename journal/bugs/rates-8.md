@@ -1,6 +1,6 @@
 # rates-8: under `auto`, a path's only translated flow was lost
 
-State: fixed.
+State: partly fixed.
 
 Found by a model tester. Its rows had 19 to 182 losses, though every packet arrived.
 
@@ -16,8 +16,10 @@ Found by a model tester. Its rows had 19 to 182 losses, though every packet arri
 
 The first version went by records alone, and gave untrue reasons in mixes with no NAT, where both ends thinned a flow to nothing.
 
-**Second fix.** A scan at the near probe brought the bug back, with 14 to 39 false losses. That probe then thins its whole direction, and among so many flows one shares the public name's short hash.
-But probes count every packet by subnet. A subnet that only the far stage counts, and of which it has no record, now makes every listed name unknown. Tried alone first, it only lifted the exception for scans, and left 11 to 25 losses through shared hashes.
+**Second fix.** A scan at the near probe brought the bug back, with 14 to 39 false losses. That probe then thins its whole direction, and among so many flows one may share the public name's short hash.
+But probes count every packet by subnet. A subnet that only the far stage counts, and of which it has no record, now makes every listed name unknown. Tried alone first, it only lifted the exception for scans, and left 11 to 25 losses.
 The test is `test_a_scan_at_the_near_probe_makes_no_thinned_flow_through_a_nat_lost`.
 
 **Limit.** That sign is absent if the public address lies in a subnet that the near tap sees too, or if the budget has no room for the counts.
+
+**Still open.** Of four link speeds tried beside a scan, two are mended. The others still lost 11 and 25 packets, the latter in the last two seconds of traffic. The cause is not traced, and no test shows it yet.
