@@ -229,7 +229,7 @@ void Scheduler::weigh_overload() {
   if (overload_.thinning() > before) {
     spdlog::warn("this collector {}", problems().front());
   } else if (overload_.thinning() < before) {
-    spdlog::info("there is room again, so probes may keep twice the samples; {} more such steps are left",
+    spdlog::info("there is room again, so probes may keep more of their samples; {} doublings are left",
                  overload_.thinning().steps);
   }
 }
