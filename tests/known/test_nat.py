@@ -4,7 +4,7 @@ import struct
 from dataclasses import replace
 
 from players import analyze
-from taps import MS, S, T0
+from taps import MS, T0
 from translated import Translated, fates
 
 
