@@ -1,6 +1,6 @@
 # glazier-2: while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `path:sojourn_max_loss:ratio` (deploy/prometheus/rules.yml) lends `wan` the highest threshold that its steps export, and a carrier with none exports no series. `parts_of_wholes` (src/api/metrics/recount.cpp) also lends the default only to watches.
 
 **Test.** `tests/finds/glazier/glazier-2.py`.
+
+**Fix.** The rules lend no leg's threshold to `wan`, and the recount allows for a leg's default. Mending only the rules did not end it.

@@ -15,6 +15,8 @@ The tests are in `tests/known`.
 | [B64](B64.md), [B143](B143.md) | Incidents are missed, repeated or split | `test_incident_grouping.py` |
 | [B10](B10.md), [B12](B12.md), [B68](B68.md) | What is left of closed seconds, of a probe's crash, and of the gaps in alerts | None |
 | [twisted-ways](twisted-ways.md) | Some random networks have a wrong row | `test_open_ways.py` |
+| [calm-lateness](calm-lateness.md) | With no fault, the reference load can miss the 10 s | None |
+| [auto-untrue-reason-at-a-hub](auto-untrue-reason-at-a-hub.md) | A leg's packet is `inconclusive` with no cause | `auto-*.toml` |
 | [long-jobs](long-jobs.md) | An overload is felt for a minute after its end | `test_surges.py` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
@@ -59,18 +61,15 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [assayer-20](assayer-20.md) | a tap that goes blind beside another carrier's copies gets good clocks accused |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
-| [cooper-6](cooper-6.md) | One damaged pack of minutes empties every summary and report whose period touches it |
-| [courier-1](courier-1.md) | a dead probe raises false alerts for delay, variation and watches |
-| [courier-2](courier-2.md) | one dead probe anywhere silences the alert for a cluster that makes nothing final |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
 | [courier-6](courier-6.md) | a site that returns on a slower link begins its catch-up at the old link's rate |
 | [courier-11](courier-11.md) | one lane's expiry withholds the sums of a late lane in the same shard |
 | [delays-4](delays-4.md) | a `bad_clock` incident names only the good clock |
 | [delays-5](delays-5.md) | a path gets faster, and its carrier gets a `delay` incident |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
-| [glazier-2](glazier-2.md) | while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION) |
 | [glazier-3](glazier-3.md) | IPFIX counts a multicast flow by a receiver that had only part of it |
 | [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
+| [glazier-5](glazier-5.md) | a standby's lax threshold silences the loss alert of a route by a blind hub (REGRESSION) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
 | [miller-9](miller-9.md) | a heartbeat with 0.3 ms of jitter still gets its neighbours' delay |
 | [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
@@ -81,6 +80,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
 | [sifter-7](sifter-7.md) | a contradiction across a NAT, on a thin lane or of a minimum delay starts no dispute |
 | [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
+| [tanner-7](tanner-7.md) | A probe that was cut off before the retirements counts as their witness, and final rows change |
 
 ## Finds fixed since 0.7.0
 
@@ -146,12 +146,15 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [cooper-3](cooper-3.md) | `recover` throws away all that was spooled while a surviving collector refused it |
 | [cooper-4](cooper-4.md) | After a restore, one dead edge probe costs all that its site's paths have spooled |
 | [cooper-5](cooper-5.md) | After a restore, a final sum that reaches into a probe's lost time is served short |
+| [cooper-6](cooper-6.md) | One damaged pack of minutes empties every summary and report whose period touches it |
 | [cooper-7](cooper-7.md) | Seconds that are written off take their intact minutes with them |
 | [cooper-8](cooper-8.md) | `plan` ignores zones, and sizes their collectors at 60% of what one failure needs |
 | [cooper-9](cooper-9.md) | A renewal drops a collector's further hosts, and readers of its API are locked out |
 | [cooper-10](cooper-10.md) | After a restore, spooled seconds take today's carrier, which is blamed for the former one's loss |
 | [cooper-11](cooper-11.md) | After a restore, packets that came by a hand-off which has since been removed are lost |
 | [cooper-12](cooper-12.md) | A collector that missed a longer retention calls rows expired that the others hold |
+| [courier-1](courier-1.md) | a dead probe raises false alerts for delay, variation and watches |
+| [courier-2](courier-2.md) | one dead probe anywhere silences the alert for a cluster that makes nothing final |
 | [courier-3](courier-3.md) | a collector whose clock is put right expires an hour of results too early |
 | [courier-4](courier-4.md) | time for which collectors were paused counts towards a probe's 6 hours |
 | [courier-7](courier-7.md) | when two etcd members' disks hang, the status blames the healthy third |
@@ -186,6 +189,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
 | [flows-6](flows-6.md) | one-way traffic through a hub's NAT was all lost |
 | [glazier-1](glazier-1.md) | a leg's true rise in delay is no incident while the far tap is blind (REGRESSION, 2392dbfa) |
+| [glazier-2](glazier-2.md) | while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION) |
 | [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
 | [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
 | [gleaner-3](gleaner-3.md) | widening a watch makes a complete answer fail |
