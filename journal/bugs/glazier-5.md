@@ -1,6 +1,6 @@
 # glazier-5: a standby's lax threshold silences the loss alert of a route by a blind hub (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `path:sojourn_max_loss:ratio` (deploy/prometheus/rules.yml) lends `wan` the highest threshold of all the path's legs, idle ones included. It reads 0.05 here. [glazier-2](glazier-2.md) is the same rule's false alert.
 
 **Test.** `tests/finds/glazier/glazier-5.py`.
+
+**Fix.** The rules lend no leg's threshold to `wan`. Loss that no step shows is held to 1%.

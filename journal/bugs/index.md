@@ -69,7 +69,6 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
 | [glazier-3](glazier-3.md) | IPFIX counts a multicast flow by a receiver that had only part of it |
 | [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
-| [glazier-5](glazier-5.md) | a standby's lax threshold silences the loss alert of a route by a blind hub (REGRESSION) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
 | [miller-9](miller-9.md) | a heartbeat with 0.3 ms of jitter still gets its neighbours' delay |
 | [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
@@ -190,6 +189,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [flows-6](flows-6.md) | one-way traffic through a hub's NAT was all lost |
 | [glazier-1](glazier-1.md) | a leg's true rise in delay is no incident while the far tap is blind (REGRESSION, 2392dbfa) |
 | [glazier-2](glazier-2.md) | while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION) |
+| [glazier-5](glazier-5.md) | a standby's lax threshold silences the loss alert of a route by a blind hub (REGRESSION) |
 | [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
 | [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
 | [gleaner-3](gleaner-3.md) | widening a watch makes a complete answer fail |
