@@ -66,7 +66,8 @@ void MemberWatch::look() {
     };
     // A member whose disk has stalled still gives the list, from memory. For a read it must catch up with the log.
     Gateway& gateway = *line.gateway;
-    gateway.post("/v3/kv/range", {{"key", unused_key}}, true, [&gateway, done](Gateway::Reply read) {
+    const json::object range{{"request_range", json::object{{"key", unused_key}}}};
+    gateway.post("/v3/kv/txn", {{"success", json::array(1, range)}}, true, [&gateway, done](Gateway::Reply read) {
       read ? gateway.post("/v3/cluster/member/list", {}, true, done) : done(std::move(read));
     });
   }
