@@ -1,0 +1,12 @@
+# surveyor-7: senders of one group that take different carriers give false loss
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium. False loss with no fault. 0.7.0 does the same.
+- **Promise:** P1, P49. Plain use of multicast that is balanced by sender.
+- **Shows:** three hosts of one site send to a group. Two receivers have the first over Red and the second over Blue, and the third over one each. Nothing is dropped, but `wan` has 4,048 lost: each receiver loses the other's copies. That holds even where every hand-off sees PIM joins that name its own senders. With two senders, Red's packets count as Blue's instead.
+- **Cause:** a receiver's way is kept by group and source site (`channel_tag`, `takers_among` in src/match/ways/group_ways.cpp), and not by sender. So both hand-offs are owed every sender's packets.
+
+**Test.** `tests/finds/surveyor/surveyor-7.py`, also with `--joins`.
