@@ -84,6 +84,14 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
   if (!findings.empty())
     refuse_claims(fmt::format("{} of {} lines", findings.size(), claims->lines()), "the sums",
                   proven.report.unavailable);
+  // The same bytes come of putting one site's total in the carrier's report, so only saved evidence can vouch for them.
+  if (!saved && claims->has_an_unfiltered_total() && !proven.report.filters.empty()) {
+    const auto& [filter, value] = *proven.report.filters.begin();
+    throw std::runtime_error(
+        fmt::format("the total is true only of the paths whose {} is {}, and the file does not say so; no report of "
+                    "0.7.0 does, so make it again with the same --network-version, or give its saved evidence",
+                    filter, value));
+  }
   write_out(fmt::format("All {} lines match the sums that have this hash:\n{}\n", claims->lines(),
                         results::to_hex(proven.hash)));
   for (const auto& [filter, value] : proven.report.total ? proven.report.filters : reports::ReportFilters())

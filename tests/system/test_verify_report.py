@@ -89,4 +89,4 @@ def test_one_sites_total_does_not_pass_for_the_carriers(start_cluster):
     report = cluster.get("report", carrier="Blue", src_site="good-a", start=START, end=START + 20)
     report.pop("only_src_site", None)
     refused = sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report), check=False)
-    assert refused.returncode == 1 and "the total" in refused.stdout, refused
+    assert refused.returncode == 1 and "true only of the paths whose src_site is good-a" in refused.stderr, refused

@@ -83,7 +83,7 @@ Shape shape_of(const results::Row& row) {
 
 /// Gives `field` each element's name and its value as libfixbuf takes it. Templates and records both come from here.
 template <typename Field>
-void describe(const results::Row& row, Shape shape, Field field) {
+void describe(const results::Row& row, Shape shape, uint64_t packets, Field field) {
   const auto text = [](std::string_view value) {
     return fbVarfield_t{value.size(), const_cast<uint8_t*>(bytes_of(value).data())};
   };
@@ -93,7 +93,7 @@ void describe(const results::Row& row, Shape shape, Field field) {
   field("flowEndMilliseconds", (row.time + row.seconds) * 1000);
   // Many receivers ignore a record's sampling rate, so the one count that they all read is already scaled.
   const bool has_count = shape.has_weights && !shape.is_counted_elsewhere;
-  if (has_count) field("packetDeltaCount", row.estimates().sent());
+  if (has_count) field("packetDeltaCount", packets);
   field("deliveredPackets", row.delivered);
   field("lostPackets", row.lost);
   field("unknownPackets", row.unknown);
@@ -120,8 +120,7 @@ void describe(const results::Row& row, Shape shape, Field field) {
     field("pathDelayMinDeltaMicroseconds", micros(delay.min));
     field("pathDelayMaxDeltaMicroseconds", micros(delay.max));
     // Readers get the mean by dividing this by packetDeltaCount, so a packet that was not timed counts at the mean.
-    if (has_count)
-      field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(row.estimates().sent())));
+    if (has_count) field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(packets)));
     field("timedPackets", delay.count);
     field("delayP50Microseconds", micros(delay.p50));
     field("delayP99Microseconds", micros(delay.p99));
@@ -142,14 +141,14 @@ void describe(const results::Row& row, Shape shape, Field field) {
 /// On the wire, with the header of a set. Each field is taken to have an enterprise number.
 size_t most_template_bytes(Shape shape) {
   size_t bytes = set_header_bytes + 4;
-  describe({}, shape, [&](const char*, const auto&) { bytes += 8; });
+  describe({}, shape, 0, [&](const char*, const auto&) { bytes += 8; });
   return bytes;
 }
 
 /// On the wire, with the header of a set. A text's length takes one byte or three.
 size_t most_record_bytes(const results::Row& row, Shape shape) {
   size_t bytes = set_header_bytes;
-  describe(row, shape, [&](const char*, auto value) {
+  describe(row, shape, 0, [&](const char*, auto value) {
     if constexpr (std::is_same_v<decltype(value), fbVarfield_t>) {
       bytes += value.len + (value.len < UINT8_MAX ? 1 : 3);
     } else {
@@ -229,7 +228,7 @@ struct IpfixExporter::State {
   Result<> add_template(fbSession_t* session, Shape shape) {
     shapes[shape.template_id()] = shape;
     fbTemplate_t* layout = fbTemplateAlloc(model.get());
-    describe({}, shape, [&](const char* name, auto value) {
+    describe({}, shape, 0, [&](const char* name, auto value) {
       const bool is_text = std::is_same_v<decltype(value), fbVarfield_t>;
       fbInfoElementSpec_t spec{const_cast<char*>(name), is_text ? uint16_t{FB_IE_VARLEN} : uint16_t{sizeof value}, 0};
       if (error == nullptr) fbTemplateAppendSpec(layout, &spec, 0, &error);
@@ -317,7 +316,8 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
   fBuf_t* buffer = state.buffer.get();
   for (const results::Row& row : rows) {
     Shape shape = shape_of(row);
-    shape.is_counted_elsewhere = state.group_counts->is_counted_elsewhere(row);
+    const uint64_t packets = state.group_counts->share_of(row);
+    shape.is_counted_elsewhere = packets == 0 && row.sent() > 0;
     // An export of flows seldom needs the other templates, so they go only when they are needed.
     if (!state.shapes.contains(shape.template_id())) {
       SOJOURN_TRY(state.make_room(most_template_bytes(shape)));
@@ -325,7 +325,7 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
     }
     if (state.is_udp) SOJOURN_TRY(state.make_room(most_record_bytes(row, shape)));
     ByteWriter writer;
-    describe(row, shape, [&](const char*, const auto& value) { writer.fixed(value); });
+    describe(row, shape, packets, [&](const char*, const auto& value) { writer.fixed(value); });
     Bytes record = writer.take();
     if (!fBufSetInternalTemplate(buffer, shape.template_id(), &state.error) ||
         !fBufSetExportTemplate(buffer, shape.template_id(), &state.error) ||

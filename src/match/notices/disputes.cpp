@@ -5,11 +5,13 @@
 #include <ranges>
 #include <set>
 
+#include "clock/graph.h"
 #include "clock/site_memo.h"
 #include "match/fate/lone.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/ledger.h"
 #include "match/input/affinity.h"
+#include "match/input/translation.h"
 #include "match/legs/hop_limits.h"
 #include "match/rows/timing.h"
 #include "match/ways/chains.h"
@@ -82,11 +84,16 @@ Stops stops_of(const Window& window, const Group& group) {
 
 using Pair = std::pair<Node, Node>;
 
+Window end_to_end(const Route& route, Second second) {
+  return {route, route.departure_stage(), route.arrival_stage(), second, first_horizon(second)};
+}
+
 /// Holds some probes' sources against the order in which packets passed them.
 class Comparison {
  public:
-  Comparison(const Route& route, Second second, const NodeSet& probes)
-      : window_(route, route.departure_stage(), route.arrival_stage(), second, first_horizon(second)) {
+  Comparison(const Window& window, const NodeSet& probes) : window_(window) {
+    const Route& route = window_.route;
+    const Second second = window_.second;
     route.track->join(second, window_.slots);
     if (route.through != nullptr) route.through->join(second, window_.slots);
     for_each_node(probes, [&](Node node) {
@@ -96,17 +103,27 @@ class Comparison {
     });
   }
 
-  [[nodiscard]] const Window& window() const { return window_; }
+  /// Whether some packet of the second arrived too soon. Those that a NAT renamed are paired only where a probe has no
+  /// others, since that is dear.
+  [[nodiscard]] bool is_amiss() {
+    bool found = false;
+    NodeSet sending = 0;
+    NodeSet crossing = 0;
+    for_each_sample(window_.route.track->blocks(window_.from, window_.own_slots), spot_checks,
+                    [&](const Group& group, const Block& block) {
+                      sending |= only(block.node);
+                      if (!group.within(window_.to, window_.slots).empty()) crossing |= only(block.node);
+                    });
+    if (crossing != sending) translation_.emplace(window_, *window_.route.track);
+    sample(window_.own_slots, spot_checks, [&](Pair, HeadStart one) { found |= one.size > 0; });
+    return found;
+  }
 
-  /// For each two probes that contradict each other, how far the first is surely ahead.
-  [[nodiscard]] std::map<Pair, Time> leads() const {
+  /// For each two probes that the packets of `slots` set at odds, how far the first is surely ahead.
+  [[nodiscard]] std::map<Pair, Time> leads(SlotRange slots) const {
     std::map<Pair, Time> leads;
-    bool is_amiss = false;
-    sample(window_.own_slots, spot_checks, [&](Pair, HeadStart one) { is_amiss |= one.size > 0; });
-    if (!is_amiss) return leads;
     std::map<Pair, std::vector<HeadStart>> pairs;
-    sample(window_.witness_slots(), ClockAgreement::most_witnesses,
-           [&](Pair pair, HeadStart one) { pairs[pair].push_back(one); });
+    sample(slots, ClockAgreement::most_witnesses, [&](Pair pair, HeadStart one) { pairs[pair].push_back(one); });
     // A thin lane's packets may each pass other probes, so those of two sites bear each other out.
     std::map<std::pair<config::SiteId, config::SiteId>, std::set<Time>> packets;
     const auto packets_beside = [&](Pair pair) -> std::set<Time>& {
@@ -128,7 +145,7 @@ class Comparison {
   }
 
  private:
-  /// How long before it left a packet surely arrived. It was first seen `at`.
+  /// How much sooner a packet surely arrived than it could have. It was first seen `at`.
   struct HeadStart {
     Time at = 0;
     Time size = 0;
@@ -151,8 +168,10 @@ class Comparison {
         for (const Stop& far : stops) {
           if (!sent || far.rank <= near.rank || !same_bytes(*near.seen, *far.seen)) continue;
           if (const auto arrived = true_time(*far.seen)) {
-            visit({+near.seen->node, +far.seen->node},
-                  {stops.front().seen->at(), static_cast<Time>(std::ceil(sent->low - arrived->high))});
+            const Pair pair(+near.seen->node, +far.seen->node);
+            const clock::Us least =
+                clock::min_delay_between(*window_.route.network, timelines_.at(pair.first), timelines_.at(pair.second));
+            visit(pair, {stops.front().seen->at(), static_cast<Time>(std::ceil(sent->low + least - arrived->high))});
           }
         }
       }
@@ -161,7 +180,22 @@ class Comparison {
 
   Window window_;
   boost::container::flat_map<Node, clock::Timeline> timelines_;
+  std::optional<Translation> translation_;
 };
+
+std::map<Pair, Time> leads_on(const Route& route, Second second, const NodeSet& probes) {
+  Window window = end_to_end(route, second);
+  {
+    Comparison lately(window, probes);
+    if (!lately.is_amiss()) return {};
+    std::map<Pair, Time> leads = lately.leads(window.witness_slots());
+    if (!leads.empty() || records_in(route.track->blocks(window.from, window.slots)) > spot_checks) return leads;
+  }
+  // A thin lane takes longer to show it several times.
+  window.slots = window.deep_slots(window.longest_memory());
+  Comparison far_back(window, probes);
+  return far_back.is_amiss() ? far_back.leads(window.slots) : std::map<Pair, Time>();
+}
 
 /// The notices against a probe's source that are known so far.
 std::vector<Contradiction> charges_against(const Route& route, Node node, Second second) {
@@ -303,13 +337,11 @@ std::vector<Dispute> find_disputes(const Route& route, Second second, NodeSet& c
   compared |= reported;
   if (((route.departures() | route.arrivals()) & ~reported) != 0) return disputes;
 
-  const Comparison forth(route, second, with_sources);
-  std::map<Pair, Time> leads = forth.leads();
+  std::map<Pair, Time> leads = leads_on(route, second, with_sources);
   if (leads.empty()) return disputes;
   // Only one direction's transit shows which of a hub's probes disagree.
-  const Route back = route.reversed();
-  leads.merge(Comparison(back, second, with_sources).leads());
-  std::ranges::copy(Court(forth.window(), std::move(leads)).run(), std::back_inserter(disputes));
+  leads.merge(leads_on(route.reversed(), second, with_sources));
+  std::ranges::copy(Court(end_to_end(route, second), std::move(leads)).run(), std::back_inserter(disputes));
   return disputes;
 }
 

@@ -165,12 +165,14 @@ size_t Claims::provisional_lines() const {
   return std::ranges::count(lines_, "provisional", [](const json::object& line) { return field_of(line, "state"); });
 }
 
+bool Claims::has_an_unfiltered_total() const { return filters_.empty() && std::ranges::any_of(lines_, is_a_total); }
+
 std::vector<Claims::Parameters> Claims::possible_requests() const {
   std::vector<Parameters> requests{filters_};
   for (const char* name : {"start", "end", "segment"}) requests.front()[name] = field_of(lines_.front(), name);
   requests.front()["network_version"] = network_version_;
   if (is_a_total(lines_.back())) requests.front()["carrier"] = field_of(lines_.back(), "carrier");
-  if (!filters_.empty() || std::ranges::any_of(lines_, is_a_total)) return requests;
+  if (!filters_.empty()) return requests;
   for (const char* name : {"src_site", "dst_site", "from"}) {
     const std::string value = field_of(lines_.front(), name);
     const auto agrees = [&](const json::object& line) { return is_a_total(line) || field_of(line, name) == value; };
@@ -178,8 +180,8 @@ std::vector<Claims::Parameters> Claims::possible_requests() const {
     std::vector<Parameters> narrower = requests;
     for (Parameters& one : narrower) one[name] = value;
     // Evidence should show no more paths than it must, but few reports are of one probe.
-    requests.insert(std::string_view(name) == "from" ? requests.end() : requests.begin(), narrower.begin(),
-                    narrower.end());
+    const bool is_likelier = std::string_view(name) != "from" && !has_an_unfiltered_total();
+    requests.insert(is_likelier ? requests.begin() : requests.end(), narrower.begin(), narrower.end());
   }
   return requests;
 }

@@ -15,9 +15,11 @@ class Claims {
   /// A total counts as one.
   [[nodiscard]] size_t lines() const { return lines_.size(); }
   [[nodiscard]] size_t provisional_lines() const;
+  /// Whether it reads as the whole of a carrier's account.
+  [[nodiscard]] bool has_an_unfiltered_total() const;
 
   /// The API's parameters for each report that it may be, the likeliest first. Those of 0.7.0 do not state their
-  /// filters, which are guessed only if there is no total: a narrower one must not pass for the carrier's.
+  /// filters, which are guessed.
   using Parameters = std::map<std::string, std::string>;
   [[nodiscard]] std::vector<Parameters> possible_requests() const;
 
