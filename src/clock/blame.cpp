@@ -85,7 +85,24 @@ std::string blame_end(const config::Network& network, std::span<const Timeline> 
   return fmt::format("the clock source of {} is good to only {:.0f} µs: use GNSS or PTP at its site", name, end.error);
 }
 
+/// An end within its half of the limit is not at fault.
+bool is_at_fault(const End& end, const End& other) {
+  return end.error >= std::min(in_us(degraded_above) / 2, std::max(end.error, other.error));
+}
+
 }  // namespace
+
+ClockSuspects suspects_of(std::span<const Timeline> timelines, const Consistent& solved, End from, End to) {
+  using enum ClockSuspects;
+  const auto choose = [](bool is_near, bool is_far, ClockSuspects both) {
+    return is_near == is_far ? both : is_near ? near : far;
+  };
+  const Doubts& doubts = solved.graph.doubts();
+  const NodeSet outvoted = outvoted_sources(timelines);
+  const NodeSet doubted = outvoted.any() ? outvoted : doubts.anchors | doubts.rates;
+  if (doubted.any() || doubts.min_delays) return choose(doubted[from.node], doubted[to.node], either);
+  return choose(is_at_fault(from, to), is_at_fault(to, from), each);
+}
 
 std::string blame(const config::Network& network, std::span<const Timeline> timelines, const Consistent& solved,
                   End from, End to) {
@@ -95,11 +112,9 @@ std::string blame(const config::Network& network, std::span<const Timeline> time
   }
   const Doubts& doubts = solved.graph.doubts();
   if (doubts.anchors.any() || doubts.min_delays || doubts.rates.any()) return blame_contradiction(timelines, solved);
-  // An end within its half of the limit is not at fault.
-  const Us share = std::min(in_us(degraded_above) / 2, std::max(from.error, to.error));
   std::vector<std::string> faults;
-  for (const End& end : {from, to}) {
-    if (end.error >= share) faults.push_back(blame_end(network, timelines, solved.graph, end));
+  for (const auto& [end, other] : {std::pair(from, to), std::pair(to, from)}) {
+    if (is_at_fault(end, other)) faults.push_back(blame_end(network, timelines, solved.graph, end));
   }
   return fmt::format("{}", fmt::join(faults, "; "));
 }

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/clock_suspects.h"
 #include "clock/suspects.h"
 
 namespace sojourn::clock {
@@ -19,5 +20,9 @@ struct End {
 /// Names the probes or hops at fault, and what would mend them.
 [[nodiscard]] std::string blame(const config::Network& network, std::span<const Timeline> timelines,
                                 const Consistent& solved, End from, End to);
+
+/// The ends that blame() finds at fault.
+[[nodiscard]] ClockSuspects suspects_of(std::span<const Timeline> timelines, const Consistent& solved, End from,
+                                        End to);
 
 }  // namespace sojourn::clock

@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "base/clock_suspects.h"
 #include "clock/timeline.h"
 
 namespace sojourn::clock {
@@ -22,6 +23,7 @@ struct PairBound {
   Nanos variation_error{};
   Basis basis = Basis::traffic;
   std::string blame;  ///< If degraded: the probe or hop at fault, and what would mend it.
+  ClockSuspects suspects = ClockSuspects::unrecorded;
 };
 
 /// Whether some hop within a site takes longer than a LAN does for all of its crossings, and none runs the other way. A

@@ -245,8 +245,10 @@ Timed Timekeeper::time(Node from, Node to) {
     timed.stopwatch.least_us = std::max(timed.stopwatch.least_us, clamped(-std::ceil(method.error())));
   }
   if (method.error() > in_us(degraded_above)) {
-    timed.bound.blame =
-        blame(network_, timelines_, solved_, {from, absolute().departure->error}, {to, absolute().arrival->error});
+    const End near{from, absolute().departure->error};
+    const End far{to, absolute().arrival->error};
+    timed.bound.blame = blame(network_, timelines_, solved_, near, far);
+    timed.bound.suspects = suspects_of(timelines_, solved_, near, far);
   }
   return timed;
 }

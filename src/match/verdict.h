@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock_suspects.h"
 #include "batch/batch.h"
 
 namespace sojourn::match {
@@ -56,6 +57,7 @@ struct Circumstances {
   Nanos variation_error{};
   batch::Basis basis = batch::Basis::traffic;
   std::vector<Cause> unknown_because;
+  ClockSuspects suspects = ClockSuspects::unrecorded;
 
   bool operator==(const Circumstances&) const = default;
 };
@@ -99,7 +101,7 @@ struct Entry {
   bool relieves = false;  ///< It had been silent, and took flows that another carrier had just carried.
   bool rowless = false;   ///< The entry holds nothing but these, and has no row.
   bool untold = false;    ///< It had packets that were not sampled, and the lists do not show what became of them.
-  std::vector<WatchTally> watches;  ///< Those with samples, in order of id.
+  std::vector<WatchTally> watches;  ///< Those with samples, or that were thinned, in order of id.
   /// If not 0, only a guess places `from` in time, and its packets may have passed this long before or after the
   /// second.
   uint32_t time_error_ms = 0;

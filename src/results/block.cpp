@@ -110,10 +110,10 @@ Hash hash_of_sums(ByteView sums) { return sha256(Domain::sums, {sums}); }
 
 std::string to_hex(const Hash& hash) { return fmt::format("{:02x}", fmt::join(hash, "")); }
 
-Bytes encode_body(std::span<const match::Verdict* const> verdicts) {
+Bytes encode_body(std::span<const match::Verdict* const> verdicts, Level level) {
   Labels labels;
   std::vector<Sheet> sheets;
-  SheetWriter writer(labels, sheets);
+  SheetWriter writer(labels, sheets, level);
   for (const match::Verdict* verdict : verdicts) {
     for (const RowKind kind : {RowKind::path, RowKind::flow})
       write_sheets(*verdict, kind, &match::SegmentVerdict::settled, writer);

@@ -330,6 +330,9 @@ void Figures::add_trace(const Figures& part, Second time, const Labels& labels) 
   if (part.delay.count() > 0 && labels[part.terms.label].segment != Segment::end_to_end) {
     const Nanos error(part.terms.delay_error_ns + mean_rounding_ns);
     trace.add_delay(time, percentiles_of(part).p50, part.terms.unbounded ? std::nullopt : std::optional(error));
+    const Label& label = labels[part.terms.label];
+    if (part.terms.suspects != ClockSuspects::unrecorded && !label.to.empty())
+      trace.add_suspects(time, part.terms.suspects, labels.probe(label.from), labels.probe(label.to.front()));
   }
   for (const auto& [reason, probe] : labels[part.terms.label].unknown_because)
     trace.add_fault(time, reason, labels.probe(probe));
@@ -371,7 +374,8 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
                      .basis = given.delay_error ? given.basis : batch::Basis::traffic,
                      .unbounded = !given.delay_error,
                      .delay_error_ns = static_cast<uint64_t>(given.delay_error.value_or(0ns).count()),
-                     .variation_error_ns = static_cast<uint64_t>(given.variation_error.count())});
+                     .variation_error_ns = static_cast<uint64_t>(given.variation_error.count()),
+                     .suspects = level_ >= 2 ? given.suspects : ClockSuspects::unrecorded});
   }
   return terms;
 }

@@ -18,7 +18,8 @@ struct Terms {
   bool unbounded = false;  ///< It has timed packets, and none of them has a finite bound.
   uint64_t delay_error_ns = 0;
   uint64_t variation_error_ns = 0;
-  bool is_old = false;  ///< All its seconds turned final under 0.6.0 or earlier.
+  bool is_old = false;                                 ///< All its seconds turned final under 0.6.0 or earlier.
+  ClockSuspects suspects = ClockSuspects::unrecorded;  ///< Of a single second. A roll-up has them in its trace.
 
   bool operator==(const Terms&) const = default;
 };
@@ -116,7 +117,8 @@ struct Figures {
 /// Turns one verdict's tallies into figures.
 class Summariser {
  public:
-  explicit Summariser(Labels& labels) : labels_(labels) {}
+  /// It leaves out what `level` cannot store.
+  explicit Summariser(Labels& labels, Level level = first_level) : labels_(labels), level_(level) {}
 
   /// The terms of each of the entry's circumstances, for summarise().
   [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);
@@ -126,6 +128,7 @@ class Summariser {
 
  private:
   Labels& labels_;
+  Level level_;
   Figures figures_;
   std::vector<int32_t> scratch_;
 };

@@ -148,6 +148,15 @@ void Trace::add_fault(Second time, Reason reason, const std::string& probe) {
   if (blinds_a_tap(reason)) append(faults, {{reason, probe}, time, time + 1});
 }
 
+void Trace::add_suspects(Second time, ClockSuspects suspects, const std::string& near, const std::string& far) {
+  const auto add = [&](const std::string& probe) {
+    append(faults, {{Reason::clock_uncertain, probe}, time, time + 1});
+  };
+  if (suspects == ClockSuspects::either) add("");
+  if (suspects == ClockSuspects::near || suspects == ClockSuspects::each) add(near);
+  if (suspects == ClockSuspects::far || suspects == ClockSuspects::each) add(far);
+}
+
 void Trace::settle() {
   put_in_order(volumes, &Volume::begin);
   put_in_order(levels, &Level::begin);

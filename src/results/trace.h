@@ -47,7 +47,8 @@ struct Trace {
     int32_t level = no_level;  ///< 1 more than the median delay in whole steps, if the clocks are good to a step.
     bool degraded = false;
   };
-  /// Seconds in a row in which a tap was blind.
+  /// Seconds in a row in which a tap was blind. With `clock_uncertain`, the clocks at that probe's end degraded them,
+  /// and with no probe those of either end.
   struct Fault {
     match::Cause cause;
     Second begin = 0;
@@ -68,6 +69,7 @@ struct Trace {
   /// `error` is unset if it has no bound.
   void add_delay(Second time, int64_t median_us, std::optional<Nanos> error);
   void add_fault(Second time, Reason reason, const std::string& probe);
+  void add_suspects(Second time, ClockSuspects suspects, const std::string& near, const std::string& far);
   /// Adds what write() wrote for the same `time`. Damage ends the reading, and leaves the lists usable.
   /// `one_in` is the roll-up's if it has only one, and otherwise 0. `way` is that of the roll-up as a whole.
   void add_stored(ByteView bytes, Second time, uint32_t one_in = 1, uint64_t all_lost = 0, Way way = Way::own_carrier);

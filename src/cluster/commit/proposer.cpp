@@ -29,7 +29,7 @@ VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::Segmen
 }  // namespace
 
 Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
-                     const Rowless& rowless) {
+                     const Rowless& rowless, Level level) {
   Proposal proposal;
   store::FinalRanges final = *parent.final;
   std::vector<const match::Verdict*> verdicts;
@@ -50,7 +50,7 @@ Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
   for (const auto& [site, seconds] : rowless.sites) final.add_to_site(shard, site, seconds);
   for (const auto& [fingerprint, seconds] : rowless.fingerprints) final.fingerprints[fingerprint] |= seconds;
   move_to_sites(atlas, shard, final);
-  const SharedBytes body = results::encode_body(verdicts);
+  const SharedBytes body = results::encode_body(verdicts, level);
   proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
                     body};
   proposal.hash = results::hash_of(proposal.block.header);

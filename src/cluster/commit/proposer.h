@@ -18,7 +18,7 @@ struct Proposal {
 
 /// `findings` have settled segments that are not final at `parent`. Any thread may call this.
 [[nodiscard]] Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
-                                   std::span<const Finding> findings, const Rowless& rowless);
+                                   std::span<const Finding> findings, const Rowless& rowless, Level level);
 
 class Proposer {
  public:

@@ -449,8 +449,8 @@ void Worker::propose() {
   context_.loop.compute(
       Pool::compute,
       [atlas = context_.agreement.atlas(), shard = shard_, parent = tip(),
-       findings = tray_.next_block(agenda_->live_from()),
-       rowless = agenda_->rowless(tip().final)] { return build_block(*atlas, shard, parent, findings, rowless); },
+       findings = tray_.next_block(agenda_->live_from()), rowless = agenda_->rowless(tip().final),
+       level = context_.agreement.level()] { return build_block(*atlas, shard, parent, findings, rowless, level); },
       [this, finish, base = context_.agreement.records()[shard_],
        version = context_.agreement.charter().version](Proposal proposal) {
         proposed_ = proposal.hash;

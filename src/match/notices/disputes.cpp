@@ -1,5 +1,6 @@
 #include "match/notices/disputes.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <map>
 #include <ranges>
@@ -28,7 +29,7 @@ constexpr size_t spot_checks = 24;
 
 /// A packet surely passed it before any stop of a higher rank, unless it is a branch.
 struct Stop {
-  const Sighting* seen = nullptr;
+  Sighting seen;
   int rank = 0;
   bool may_be_a_branch = false;  ///< The later stops may be of another copy.
 };
@@ -43,8 +44,8 @@ std::optional<int> first_hop_limit(const Sighting& seen) {
   return hops ? std::optional(hop_limit_of(seen) + *hops) : std::nullopt;
 }
 
-/// Empty if the packet has a twin.
-Stops stops_of(const Window& window, const Group& group) {
+/// Empty if the packet has a twin. `far_key` is that of its arrival, which differs behind a NAT.
+Stops stops_of(const Window& window, const Group& group, uint64_t far_key) {
   const Route& route = window.route;
   Stops stops;
   bool is_copied = is_multicast(route, group.flow);
@@ -53,16 +54,24 @@ Stops stops_of(const Window& window, const Group& group) {
     if (all.empty()) continue;
     const Sighting* lone = lone_sighting(all, copy_spacing + window.slack);
     if (lone == nullptr) return {};
-    is_copied |= all.size() > 1 && (stage == window.from || stage == window.to);
-    stops.push_back({lone, rank_of(stage)});
+    is_copied |= all.size() > 1 && (stage == route.departure_stage() || stage == route.arrival_stage());
+    stops.push_back({*lone, rank_of(stage)});
   }
-  const Group* passing = route.through != nullptr ? route.through->groups().find(group.key) : nullptr;
-  if (passing == nullptr) return stops;
-  const std::span<const Sighting> on_the_way = passing->within(passing_stage, window.slots);
+  const auto departures = group.within(route.departure_stage(), window.slots);
+  if (route.through == nullptr || departures.empty()) return stops;
+  Crowd on_the_way;
+  for (const uint64_t key : std::set{group.key, far_key}) {
+    const Group* passing = route.through->groups().find(key);
+    if (passing == nullptr) continue;
+    for (const Sighting& seen : passing->within(passing_stage, window.slots)) {
+      on_the_way.push_back(seen);
+      if (key != group.key) make_alike(on_the_way.back(), departures.front());
+    }
+  }
   // A firewall may have raised the hop limit, if the first tap by that is on another carrier than the packet left by,
   // or has it further from its sender than a later one.
   const auto first = std::ranges::max_element(on_the_way, {}, hop_limit_of);
-  const Node source = group.within(window.from, window.slots).front().node;
+  const Node source = departures.front().node;
   const bool is_in_order = first != on_the_way.end() && affinity(route, source, first->node) >= 0 &&
                            std::ranges::all_of(on_the_way, [&](const Sighting& seen) {
                              return first_hop_limit(seen) == first_hop_limit(*first);
@@ -77,15 +86,20 @@ Stops stops_of(const Window& window, const Group& group) {
       return route.taps[seen.node].site.contains(other.node) && hop_limit_of(other) != hop_limit_of(seen);
     });
     stops.push_back(
-        {&seen, rank_of(destination_handoffs) - 1 - hop_limit_of(seen), is_copied || !was_routed_on || !is_in_order});
+        {seen, rank_of(destination_handoffs) - 1 - hop_limit_of(seen), is_copied || !was_routed_on || !is_in_order});
   }
   return stops;
 }
 
 using Pair = std::pair<Node, Node>;
 
-Window end_to_end(const Route& route, Second second) {
-  return {route, route.departure_stage(), route.arrival_stage(), second, first_horizon(second)};
+/// From the source's hand-offs to the destination's. An end whose hand-offs have no source is stood for by its edges.
+Window between_sources(const Route& route, Second second, const NodeSet& with_sources) {
+  const auto choose = [&](Stage inner, Stage edges) {
+    return (route.stages[inner] & with_sources) == 0 && (route.stages[edges] & with_sources) != 0 ? edges : inner;
+  };
+  return {route, choose(route.departure_stage(), source_edges), choose(route.arrival_stage(), destination_edges),
+          second, first_horizon(second)};
 }
 
 /// Holds some probes' sources against the order in which packets passed them.
@@ -114,7 +128,10 @@ class Comparison {
                       sending |= only(block.node);
                       if (!group.within(window_.to, window_.slots).empty()) crossing |= only(block.node);
                     });
-    if (crossing != sending) translation_.emplace(window_, *window_.route.track);
+    if (crossing != sending) {
+      for (const Translation::Move& move : translation_.emplace(window_, *window_.route.track).moves())
+        far_keys_[move.target] = move.source->key;
+    }
     sample(window_.own_slots, spot_checks, [&](Pair, HeadStart one) { found |= one.size > 0; });
     return found;
   }
@@ -162,16 +179,17 @@ class Comparison {
 
   void sample(SlotRange slots, size_t most, const std::function<void(Pair, HeadStart)>& visit) const {
     for_each_sample(window_.route.track->blocks(window_.from, slots), most, [&](const Group& group, const Block&) {
-      const Stops stops = stops_of(window_, group);
+      const auto renamed = far_keys_.find(&group);
+      const Stops stops = stops_of(window_, group, renamed != far_keys_.end() ? renamed->second : group.key);
       for (const Stop& near : stops) {
-        const auto sent = near.may_be_a_branch ? std::nullopt : true_time(*near.seen);
+        const auto sent = near.may_be_a_branch ? std::nullopt : true_time(near.seen);
         for (const Stop& far : stops) {
-          if (!sent || far.rank <= near.rank || !same_bytes(*near.seen, *far.seen)) continue;
-          if (const auto arrived = true_time(*far.seen)) {
-            const Pair pair(+near.seen->node, +far.seen->node);
+          if (!sent || far.rank <= near.rank || !same_bytes(near.seen, far.seen)) continue;
+          if (const auto arrived = true_time(far.seen)) {
+            const Pair pair(+near.seen.node, +far.seen.node);
             const clock::Us least =
                 clock::min_delay_between(*window_.route.network, timelines_.at(pair.first), timelines_.at(pair.second));
-            visit(pair, {stops.front().seen->at(), static_cast<Time>(std::ceil(sent->low + least - arrived->high))});
+            visit(pair, {stops.front().seen.at(), static_cast<Time>(std::ceil(sent->low + least - arrived->high))});
           }
         }
       }
@@ -181,10 +199,11 @@ class Comparison {
   Window window_;
   boost::container::flat_map<Node, clock::Timeline> timelines_;
   std::optional<Translation> translation_;
+  boost::unordered_flat_map<const Group*, uint64_t> far_keys_;
 };
 
 std::map<Pair, Time> leads_on(const Route& route, Second second, const NodeSet& probes) {
-  Window window = end_to_end(route, second);
+  Window window = between_sources(route, second, probes);
   {
     Comparison lately(window, probes);
     if (!lately.is_amiss()) return {};
@@ -341,7 +360,9 @@ std::vector<Dispute> find_disputes(const Route& route, Second second, NodeSet& c
   if (leads.empty()) return disputes;
   // Only one direction's transit shows which of a hub's probes disagree.
   leads.merge(leads_on(route.reversed(), second, with_sources));
-  std::ranges::copy(Court(end_to_end(route, second), std::move(leads)).run(), std::back_inserter(disputes));
+  std::ranges::copy(
+      Court(between_sources(route, second, route.departures() | route.arrivals()), std::move(leads)).run(),
+      std::back_inserter(disputes));
   return disputes;
 }
 

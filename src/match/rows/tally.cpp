@@ -499,6 +499,7 @@ class Tallier {
       circumstances.delay_error = std::max(circumstances.delay_error, bound.delay_error);
       circumstances.variation_error = std::max(circumstances.variation_error, bound.variation_error);
       circumstances.basis = std::max(circumstances.basis, bound.basis);
+      circumstances.suspects = joined(circumstances.suspects, bound.suspects);
     });
     // The fastest packet may have left by another probe, so the offset between two clocks no longer cancels.
     if (size_of(situation.timed_to) > 1) {

@@ -550,29 +550,46 @@ std::vector<Item> items_of(std::span<const Row> rows, const config::History& his
   return items;
 }
 
-/// A bad clock degrades every path that it is on, so it is the one with the most. Without a source there is no fault.
+/// Those of the ends that its seconds name, or of both if they name none.
+Probes suspects_of(const Item& item) {
+  const std::string& named = item.episode->cause.probe;
+  if (named == item.row->from) return {named};
+  Probes probes = item.row->to;
+  if (named.empty()) probes.push_back(item.row->from);
+  std::ranges::sort(probes);
+  return probes;
+}
+
+/// Two ends that contradict each other are both distrusted on all their paths, and neither is to blame alone.
+bool is_a_dispute(const Item& item) {
+  return item.episode->cause.reason == Reason::clock_uncertain && item.episode->cause.probe.empty();
+}
+
+/// Among the suspects, a bad clock is the one with the most degraded paths. Without a source there is no fault.
 std::map<Probes, Items> blame_clocks(const Items& items, const config::History& history) {
-  const auto probes_of = [](const Item* item) {
-    Probes probes = item->row->to;
-    probes.push_back(item->row->from);
-    std::ranges::sort(probes);
-    return probes;
-  };
   std::map<std::string, Items> by_probe;
   for (Item* item : items) {
-    for (const std::string& probe : probes_of(item)) by_probe[probe].push_back(item);
+    for (const std::string& probe : suspects_of(*item)) by_probe[probe].push_back(item);
   }
   std::map<Probes, Items> blamed;
   for (Item* item : items) {
-    std::map<ptrdiff_t, Probes, std::greater<>> by_count;
-    bool all_have_sources = true;
-    for (const std::string& name : probes_of(item)) {
+    const auto has_no_source = [&](const std::string& name) {
       const config::Probe* probe = probe_at(item->episode->start, name, history);
-      all_have_sources &= probe == nullptr || probe->clock.source != config::ClockSource::none;
-      const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
+      return probe != nullptr && probe->clock.source == config::ClockSource::none;
+    };
+    if (has_no_source(item->row->from) || std::ranges::any_of(item->row->to, has_no_source)) continue;
+    const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
+    const Item* dispute = is_a_dispute(*item) ? item : nullptr;
+    std::map<ptrdiff_t, Probes, std::greater<>> by_count;
+    for (const std::string& name : suspects_of(*item)) {
       by_count[std::ranges::count_if(by_probe[name], is_meanwhile)].push_back(name);
+      for (const Item* other : by_probe[name]) {
+        if (dispute == nullptr && is_a_dispute(*other) &&
+            is_mostly_in(*item->episode, SlotRange{other->episode->start, other->episode->end}))
+          dispute = other;
+      }
     }
-    if (all_have_sources) blamed[by_count.begin()->second].push_back(item);
+    blamed[dispute != nullptr ? suspects_of(*dispute) : by_count.begin()->second].push_back(item);
   }
   return blamed;
 }

@@ -21,7 +21,7 @@ struct Episode {
   uint64_t sent = 0;  ///< Samples. For delay and clocks it is about that many.
   uint64_t lost = 0;
   int64_t added_us = 0;      ///< The most by which a second's median delay exceeded the usual, give or take a step.
-  match::Cause cause;        ///< Of a blind tap.
+  match::Cause cause;        ///< Of a blind tap, or of a bad clock as in Trace::Fault.
   bool lost_before = false;  ///< Its counts take in the second before it.
   bool lost_after = false;
   std::optional<double> loss_share;  ///< Of all packets. Unset if that is not known.

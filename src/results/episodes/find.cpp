@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 namespace sojourn::results {
@@ -175,7 +176,7 @@ bool is_a_ragged_end(const Trace::Fault& fault, const Trace& trace) {
 
 void add_blind_taps(const Trace& trace, std::vector<Episode>& episodes) {
   for (const Trace::Fault& fault : trace.faults) {
-    if (is_a_ragged_end(fault, trace)) continue;
+    if (fault.cause.reason == Reason::clock_uncertain || is_a_ragged_end(fault, trace)) continue;
     Episode* const last = episodes.empty() ? nullptr : &episodes.back();
     if (last != nullptr && last->cause == fault.cause && fault.begin - last->end <= longest_lull) {
       last->end = fault.end;
@@ -185,14 +186,50 @@ void add_blind_taps(const Trace& trace, std::vector<Episode>& episodes) {
   }
 }
 
+/// A degraded stretch, once for each end that was at fault in it. Evidence takes a moment to single out one of two
+/// ends, and seconds that are not final have no suspects, so the first and last to be named take in those.
+std::vector<Episode> by_suspect(const Episode& stretch, const Trace& trace) {
+  struct Share {
+    SlotRange span{latest_slot, earliest_slot};
+    Second seconds = 0;
+  };
+  std::map<match::Cause, Share> shares;
+  for (const Trace::Fault& fault : trace.faults) {
+    const SlotRange part{std::max(fault.begin, stretch.start), std::min(fault.end, stretch.end)};
+    if (fault.cause.reason != Reason::clock_uncertain || part.end <= part.begin) continue;
+    Share& share = shares[fault.cause];
+    share.span = {std::min(share.span.begin, part.begin), std::max(share.span.end, part.end)};
+    share.seconds += part.end - part.begin;
+  }
+  std::vector<Episode> episodes;
+  SlotRange named{latest_slot, earliest_slot};
+  for (const auto& [cause, share] : shares) {
+    if (cause.probe.empty() && shares.size() > 1 && share.seconds <= longest_lull) continue;
+    episodes.push_back(
+        {.trouble = Trouble::bad_clock, .start = share.span.begin, .end = share.span.end, .cause = cause});
+    named = {std::min(named.begin, share.span.begin), std::max(named.end, share.span.end)};
+  }
+  if (episodes.empty()) return {stretch};
+  for (Episode& episode : episodes) {
+    if (episode.start == named.begin) episode.start = stretch.start;
+    if (episode.end == named.end) episode.end = stretch.end;
+  }
+  return episodes;
+}
+
 void add_bad_clocks(const Trace& trace, const Volumes& volumes, std::vector<Episode>& episodes) {
+  std::vector<Episode> stretches;
   for (bool open = false; const Trace::Level& level : trace.levels) {
-    if (level.degraded && !(open && level.begin - episodes.back().end <= longest_silence))
-      episodes.push_back({.trouble = Trouble::bad_clock, .start = level.begin});
+    if (level.degraded && !(open && level.begin - stretches.back().end <= longest_silence))
+      stretches.push_back({.trouble = Trouble::bad_clock, .start = level.begin});
     open = level.degraded;
-    if (!open) continue;
-    episodes.back().end = level.end;
-    episodes.back().sent = static_cast<uint64_t>(volumes.between(episodes.back().start, level.end));
+    if (open) stretches.back().end = level.end;
+  }
+  for (const Episode& stretch : stretches) {
+    for (Episode& episode : by_suspect(stretch, trace)) {
+      episode.sent = static_cast<uint64_t>(volumes.between(episode.start, episode.end));
+      episodes.push_back(std::move(episode));
+    }
   }
 }
 

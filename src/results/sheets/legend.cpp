@@ -32,7 +32,32 @@ constexpr unsigned flag_bits_of(unsigned version) { return version == 2 ? 3 : ve
 constexpr unsigned is_old_kind = 4;
 constexpr unsigned kind_codes = 2 * is_old_kind;
 
-auto settings_of(auto& terms) { return std::tie(terms.one_in, terms.loss_wait_ms, terms.basis, terms.unbounded); }
+/// As they are stored.
+struct Settings {
+  uint32_t one_in = 0;
+  uint32_t loss_wait_ms = 0;
+  batch::Basis basis = batch::Basis::anchor;
+  uint8_t clocks = 0;  ///< Suspects times 2, plus 1 if unbounded.
+
+  bool operator==(const Settings&) const = default;
+};
+
+Settings settings_of(const Terms& terms) {
+  return {terms.one_in, terms.loss_wait_ms, terms.basis,
+          static_cast<uint8_t>(2 * static_cast<int>(terms.suspects) + (terms.unbounded ? 1 : 0))};
+}
+
+void read_settings(ByteReader& in, Terms& terms) {
+  Settings settings;
+  get(in, settings);
+  if (settings.clocks / 2 > static_cast<int>(ClockSuspects::either)) return in.reject();
+  terms.one_in = settings.one_in;
+  terms.loss_wait_ms = settings.loss_wait_ms;
+  terms.basis = settings.basis;
+  terms.unbounded = settings.clocks % 2 != 0;
+  terms.suspects = static_cast<ClockSuspects>(settings.clocks / 2);
+}
+
 auto bounds_of(auto& terms) { return std::tie(terms.delay_error_ns, terms.variation_error_ns); }
 
 /// A name is spelt out where it first appears: the start that it shares with the one before, and then the rest.
@@ -115,7 +140,7 @@ class LabelReader {
 
 void read_changes(ByteReader& in, Terms& terms, uint64_t flags) {
   const auto get_all = [&](auto&... fields) { (get(in, fields), ...); };
-  if ((flags & new_settings) != 0) std::apply(get_all, settings_of(terms));
+  if ((flags & new_settings) != 0) read_settings(in, terms);
   if ((flags & new_bounds) != 0) std::apply(get_all, bounds_of(terms));
 }
 
@@ -214,7 +239,7 @@ void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
     const unsigned flags = (settings_of(terms) == settings_of(previous) ? 0 : new_settings) |
                            (bounds_of(terms) == bounds_of(previous) ? 0 : new_bounds);
     out.varint((place - by_label.begin()) * kind_codes + (terms.is_old ? is_old_kind : 0) + flags / new_settings);
-    if ((flags & new_settings) != 0) std::apply(put_all, settings_of(terms));
+    if ((flags & new_settings) != 0) put(out, settings_of(terms));
     if ((flags & new_bounds) != 0) std::apply(put_all, bounds_of(terms));
     previous = terms;
   }

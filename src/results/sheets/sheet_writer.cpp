@@ -23,8 +23,8 @@ bool fits_a_shape(size_t rows, uint64_t packets) {
 
 }  // namespace
 
-SheetWriter::SheetWriter(Labels& labels, std::vector<Sheet>& out)
-    : summariser_(labels), rows_(labels, out, false), losses_(labels, out, false) {}
+SheetWriter::SheetWriter(Labels& labels, std::vector<Sheet>& out, Level level)
+    : summariser_(labels, level), rows_(labels, out, false), losses_(labels, out, false) {}
 
 void SheetWriter::begin(SheetName name, RowKind kind) {
   kind_ = kind;
