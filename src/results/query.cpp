@@ -87,6 +87,10 @@ bool Exclusion::covers_entrance(Segment segment, std::string_view from, std::str
   return carrier.empty() || carrier == its_carrier || std::ranges::any_of(probes, names_it);
 }
 
+bool Exclusion::names_a_segment() const {
+  return std::ranges::any_of(probes, [](const std::string& name) { return name.find('/') != std::string::npos; });
+}
+
 std::string entrance_name(Segment segment, std::string_view from) {
   return fmt::format("{}/{}", from, name_of(segment));
 }

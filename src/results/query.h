@@ -55,6 +55,7 @@ struct Exclusion {
 
   [[nodiscard]] bool covers_path(std::string_view src_site, std::string_view dst_site) const;
   [[nodiscard]] bool covers_entrance(Segment segment, std::string_view from, std::string_view its_carrier) const;
+  [[nodiscard]] bool names_a_segment() const;
 };
 
 /// A path's `wan` and its first leg enter at the same probe, and this tells them apart. No probe has such a name.

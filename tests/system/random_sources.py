@@ -1,4 +1,4 @@
-"""Random networks with hubs, NAT, borrowed sources and one wrong source, whose true delays are known.
+"""Random networks with hubs, NAT, multicast, borrowed sources and one wrong source, whose true delays are known.
 
     tests/system/random_sources.py FIRST_SEED COUNT [analyze|replay|live]
 
@@ -11,7 +11,7 @@ from itertools import combinations
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "finds" / "delays"))
-from net import Net, back, key, site_of  # noqa: E402
+from net import Net, back, key, multicast, site_of  # noqa: E402
 
 SECONDS = 12
 # Live rows wait for no third site, so they trust a source for a moment after its first packets.
@@ -32,8 +32,13 @@ class World:
         for site in self.edged:
             stage = dice.choice([None, None, True, False])
             self.free += [name for name in self.at(site) if name.endswith("-edge") == stage]
+        for site in sites:
+            self.free += [name for name in self.at(site) if name not in self.free] * (dice.random() < 0.15)
+        self.receivers = dice.sample(sites[1:], dice.randint(0, len(sites) - 1))
         via = {site: ["hub"] if self.has_hub and site not in ("a", "hub") else [] for site in sites}
-        self.net = Net(via, " ".join(self.probes), dict.fromkeys(self.free, "none"), seconds=SECONDS, seed=seed)
+        more = multicast(*self.receivers) if self.receivers else ""
+        sources = dict.fromkeys(self.free, "none")
+        self.net = Net(via, " ".join(self.probes), sources, more=more, seconds=SECONDS, seed=seed)
         self.ways = []
         self.add_traffic()
         self.lie = dice.choice([0, 1, 1, -1, -1]) * dice.choice([0.003, 0.012, 0.04, 0.09, 0.18])
@@ -72,6 +77,9 @@ class World:
             self.net.flow(" ".join(way), pps, nat=has_nat and "out")
             self.net.flow(back(" ".join(way)), pps, nat=has_nat and "in")
             self.ways += [way, way[::-1]]
+        if self.receivers:
+            tree = [" ".join(self.way_between("a", site)) for site in self.receivers]
+            self.net.flow(tree, dice.choice([1, 10, 100]), group="239.1.1.1")
 
     def is_contradicted(self):
         """Whether some packet arrives before it left, by the sources of two taps that it passed."""
@@ -91,7 +99,7 @@ class World:
         rows = [row for row in rows if not row["flow"] and row["delay_us"]]
         assert rows
         rows = [row for row in rows if row["time"] - self.net.t0 >= ONSET[how]]
-        if self.lie:
+        if self.liars:
             # The liar files its packets by its own time.
             wrong = self.net.wrong(rows, 0.06 + abs(self.lie)) if self.is_contradicted() else []
             return sorted({(*key(row), "is outside its bound") for row, _, _ in wrong})

@@ -430,6 +430,8 @@ void Recount::read(const config::NetworkPtr& network, const Readings& readings, 
   const Reading reading = std::move(readings->back());
   readings->pop_back();
   auto judge = [=, this](results::Answer answer) mutable {
+    // What this collector has of those minutes is an ever shorter tail of the time before it was cut off.
+    if (has_any(answer.unavailable, {results::Omission::Kind::cut_off})) answer.rows.clear();
     // It would answer for the loss of the segments that are missing.
     const bool may_lack_any = lacks_rows(answer.unavailable);
     std::erase_if(answer.rows, [&](const Row& row) {

@@ -31,6 +31,12 @@ bool is_beyond_a_head(const results::Query& query, const ShardRecords& records) 
          });
 }
 
+/// A release with only level 1 ignores an exclusion of one segment. `peer` is null for this collector.
+bool would_misread(const Peer* peer, const results::Query& query) {
+  return peer != nullptr && peer->levels.newest < 2 &&
+         std::ranges::any_of(query.exclusions, &results::Exclusion::names_a_segment);
+}
+
 /// For a collector that cannot learn the newest heads.
 results::Omission newest_rows(const Agreement& agreement, ShardSet shards, const results::Query& query) {
   using enum results::Omission::Kind;
@@ -326,7 +332,8 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
   for (const Shard shard : each(shards)) {
     // Those that act share the shards evenly, so a survey goes to them.
     const bool is_spread = gathering->survey && std::popcount(shards) > 1;
-    const std::vector<std::string> names = respondents(shard, gathering->stored_only && !is_spread);
+    std::vector<std::string> names = respondents(shard, gathering->stored_only && !is_spread);
+    std::erase_if(names, [&](const std::string& name) { return would_misread(peers_.find(name), gathering->query); });
     auto next =
         std::ranges::find_if(names, [&](const std::string& name) { return !has(gathering->tried[name], shard); });
     if (next == names.end() && !has(gathering->retried, shard) && !gathering->is_hedge) {

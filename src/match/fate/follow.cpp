@@ -1,6 +1,7 @@
 #include "match/fate/follow.h"
 
 #include <ranges>
+#include <set>
 
 #include "match/fate/copies_across_changes.h"
 #include "match/fate/fragment_counts.h"
@@ -133,7 +134,16 @@ class Follower {
            std::abs(far.back().at() - far.front().at()) > in_micros(batch::fold_window);
   }
 
-  [[nodiscard]] FlowSet flows_that_may_arrive_twice(const Spells& far_blind) const {
+  /// Whether it left by more carriers than it was seen to come by, where no edge shows which copy came first.
+  [[nodiscard]] bool lacks_a_copy(const Group& group) const {
+    if (!times_first_copies_) return false;
+    std::set<std::string_view> carriers;
+    for (const Sighting& seen : group.within(source_handoffs, window_.slots))
+      carriers.insert(window_.route.taps[seen.node].probe->carrier);
+    return carriers.size() > std::max<size_t>(group.within(window_.to, window_.slots).size(), 1);
+  }
+
+  [[nodiscard]] FlowSet flows_that_may_arrive_twice(const Spells& far_blind) {
     const SlotRange so_far{window_.slots.begin, window_.own_slots.end};
     bool has_copies = false;
     track_.groups().find_irregular(so_far, any_scatter,
@@ -142,6 +152,13 @@ class Follower {
     for (const Group* group : others_) {
       if (arrives_twice(*group, window_.slots)) flows.insert(group->flow);
     }
+    const auto has_several = [&](Stage stage) { return size_of(window_.route.stages[stage]) > 1; };
+    times_first_copies_ = window_.segment == Segment::end_to_end && window_.to == destination_handoffs &&
+                          has_several(window_.to) && has_several(source_handoffs) && window_.require(source_handoffs);
+    if (!times_first_copies_) return flows;
+    track_.groups().for_each_irregular(so_far, any_scatter, [&](const Group& group) {
+      if (!group.within(window_.from, window_.own_slots).empty() && lacks_a_copy(group)) flows.insert(group.flow);
+    });
     return flows;
   }
 
@@ -158,8 +175,9 @@ class Follower {
           (copied.contains(packet.group->flow) && packet.group->within(window_.to, window_.slots).size() == 1) ||
           (window_.segment == Segment::ingress &&
            std::ranges::any_of(packet.group->within(window_.from, window_.slots), is_second_copy));
-      if (may_be_second && far_blind.find(packet.sent->at() - window_.slack, packet.arrival->at(),
-                                          only(packet.arrival->node)) != nullptr)
+      const NodeSet own = only(packet.arrival->node);
+      const NodeSet unheard = (may_be_second ? own : 0) | (lacks_a_copy(*packet.group) ? ~own : 0);
+      if (far_blind.find(packet.sent->at() - window_.slack, packet.arrival->at(), unheard) != nullptr)
         packet.arrival = nullptr;
     }
   }
@@ -385,6 +403,7 @@ class Follower {
   const Track& track_;
   Followed followed_;
   std::vector<const Group*> others_;
+  bool times_first_copies_ = false;  // Of those that the source sent over several carriers, to hand-offs.
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.even_extremes()};
   Origins origins_{window_, survey_};

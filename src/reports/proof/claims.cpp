@@ -194,7 +194,12 @@ std::vector<std::string> Claims::findings(const SlaReport& truth) const {
   if (!filters_.empty() && filters_ != truth.filters)
     findings.emplace_back("the report is for other sites or another probe than its evidence");
   // Other notes come and go with the state of the cluster.
-  if (!names_gaps_ && has_any(truth.unavailable, {results::Omission::Kind::unwatched, results::Omission::Kind::lost}))
+  const auto is_a_gap = [&](const results::Omission& note) {
+    // Incidents are sought in the time around the period too.
+    return (note.kind == results::Omission::Kind::unwatched || note.kind == results::Omission::Kind::lost) &&
+           (!note.seconds || note.seconds->overlaps({truth.start, truth.end}));
+  };
+  if (!names_gaps_ && std::ranges::any_of(truth.unavailable, is_a_gap))
     findings.emplace_back("unavailable is blank, but the evidence lacks some of the period");
   for (const json::object& line : lines_) {
     const auto [first, last] = unmatched.equal_range(describe(line));

@@ -58,6 +58,10 @@ def test(folder):
     rig.binary = upkeep.SOJOURN
     upgrade(rig, *rig.members[: None if upkeep.CONTROL else 1])
     time.sleep(2)
+    # An answer that says what it lacks is no wrong one. It must come whole once the upgrade is over.
+    if lacking := rig.get("report", "c1", format="json", **request)["unavailable"]:
+        upkeep.say("meanwhile the report lacks:", lacking)
+        upgrade(rig, *rig.members[1:])
     (report := folder / "red.json").write_text(make())
     upgrade(rig, *rig.members[1:])
     new = make()

@@ -27,6 +27,7 @@ def test(rig):
         rig.raw("report", format="csv", **period, **more)[1].decode().splitlines()
         for more in ({}, {"src_site": "north"})
     )
+    narrow = [line.removesuffix(",north").removesuffix(",only_src_site") for line in narrow]
     print(*true, *narrow[1:], sep="\n")
     assert outcome != "met" and len(true) == len(narrow) and ",met," in narrow[-1] + ","
     (rig.folder / "blue.csv").write_text("\n".join(true if CONTROL else true[:-1] + narrow[-1:]) + "\n")
