@@ -1,6 +1,6 @@
 # delays-4: a `bad_clock` incident names only the good clock
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -16,4 +16,8 @@ A model tester found it, and read the cause in the code.
 **Failed attempt.** Grouping cleared each probe that had a healthy path meanwhile, and named all the rest. The script then passed, and so did `incidents_bench`.
 But the API gives grouping only the rows with trouble, so nothing is ever cleared there, and one bad clock in a mesh would have named all 40 sites. It was not kept.
 
-**To try.** Store with each degraded second which end has the larger share of its bound. That changes the sheets' format.
+**Fix.** From level 2, a degraded second stores which end is at fault: near, far, each, or either where the two contradict each other. It shares a byte with `unbounded`, and traces keep it as a fault, so neither needed a new layout. Counting paths now only chooses among one end's probes. Two ends in dispute are named together, on all their paths.
+
+`test_the_centre_of_a_star_is_named_alone_only_for_its_own_clock` tests it.
+
+**Cost.** 0.7.0's `verify` cannot read evidence with such a second. Seconds from before the raise are blamed by counting, as before.

@@ -1,6 +1,6 @@
 # drayman-3: after a restore, `verify` refuses a carrier's true report for a period that was not lost (REGRESSION since 0.7.0)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Claims::findings` (src/reports/proof/claims.cpp) takes any `lost` or `unwatched` note for a gap in the period. A carrier's report also has the notes of its incidents, which cover the finder's context around the period (`IncidentFinder::find`).
 
 **Test.** `tests/finds/drayman/drayman-3.py`.
+
+**Fix.** Only a note whose seconds lie in the period counts as a gap in it.

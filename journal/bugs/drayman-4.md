@@ -1,6 +1,6 @@
 # drayman-4: during an upgrade, a report mixes both releases' rules, and can never be proved
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the fix of [hubs-6](hubs-6.md) sends exclusions as `probe/segment` at level 1 too. A replica on 0.7.0 silently ignores them, while the asking collector leaves the window out of the outages, and out of the shards that upgraded replicas read.
 
 **Test.** `tests/finds/drayman/drayman-4.py`, which needs `$RELEASE_0_7`.
+
+**Fix.** A query with such an exclusion goes only to replicas whose release has level 2. If a shard has none, the report names it as out of reach, and `report` exits 1.
+
+**Rejected.** Making the report by 0.7.0's rules until the raise: those give the wrong `breached`.
+
+**Cost.** With over three collectors, such a report is incomplete until each shard has an upgraded replica. The script now accepts a report that says so, and then demands the whole one after the upgrade.

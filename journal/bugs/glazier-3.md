@@ -1,6 +1,6 @@
 # glazier-3: IPFIX counts a multicast flow by a receiver that had only part of it
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupCounts::is_counted_elsewhere` (src/api/export/group_counts.h) takes all receivers' rows of one time to cover the same packets.
 
 **Test.** `tests/finds/glazier/glazier-3.py`.
+
+**Fix.** Each receiver's record carries the packets by which it exceeds those before it, so the counts add up to the largest.
+
+**Left.** Two receivers that had different parts of one step count as the larger part. Rows do not say which packets they share. The default step of a second leaves little room for that.

@@ -1,6 +1,6 @@
 # lockman-1: one cut-off collector raises critical alerts for paths that are within their thresholds
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** losing its peers starts c1's recount. `Recount::breaches` (src/api/metrics/recount.cpp) reads from 5 minutes ago to c1's own newest row, and ignores the answer's `cut_off`. So it judges an ever shorter tail before the cut. The rules take the `max` of `cluster_recounted_breach`, and `held_up` does not apply, because the other collectors go on counting.
 
 **Test.** `tests/finds/lockman/lockman-1.py`.
+
+**Fix.** A collector that is cut off gives no recount. The others still do.

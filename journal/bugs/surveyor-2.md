@@ -1,6 +1,6 @@
 # surveyor-2: while the faster carrier's far tap is blind, `end_to_end` gives the slower copy's delay
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `flows_that_may_arrive_twice` (src/match/fate/follow.cpp) goes only by packets that were seen to arrive twice in the window. That the source's hand-offs saw each one leave towards the blind tap as well is not heeded.
 
 **Test.** `tests/finds/surveyor/surveyor-2.py`.
+
+**Fix.** A packet that left by more carriers than it was seen to come by has no delay in `end_to_end` while another far tap is blind. It is still delivered.
+
+**Cost.** While a far tap is blind, such rows also wait for the source's hand-offs.

@@ -1,0 +1,43 @@
+"""Incidents name the clocks that are at fault, and no delay escapes where any tap contradicts one (docs/clocks.md)."""
+
+import pytest
+import random_sources
+from players import final_rows, replay
+from taps import MS, S, T0, World
+
+
+def star(poor=(), late=()):
+    """Two spokes talk to ops, and to nobody else."""
+    world = World({site: "h1" for site in ("north", "south", "ops")})
+    for site in poor:
+        world.taps[f"{site}-h1"].clock = '{ source = "declared", max_error_us = 400 }'
+    for site in late:
+        world.taps[f"{site}-h1"].stamp = lambda time: time + 30 * MS
+    for time in range(T0, T0 + 20 * S, 50 * MS):
+        for spoke, wan in ("north", 20 * MS), ("south", 50 * MS):
+            world.send(time, spoke, "ops", wan=wan)
+            world.send(time, "ops", spoke, wan=wan)
+    world.chatter(T0 - 3 * S, T0 + 23 * S)
+    return world
+
+
+@pytest.mark.parametrize(
+    "faults, named",
+    [
+        ({"poor": ["north", "south"]}, ["north-h1", "south-h1"]),
+        ({"poor": ["ops"]}, ["ops-h1"]),
+        ({"late": ["north"]}, ["north-h1 or ops-h1"]),
+    ],
+)
+def test_the_centre_of_a_star_is_named_alone_only_for_its_own_clock(start_cluster, faults, named):
+    world = star(**faults)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 20 * S)
+    incidents = cluster.get("incidents", start=T0 // S, end=T0 // S + 20, kind="bad_clock")["incidents"]
+    assert sorted(one["summary"] for one in incidents) == [f"The clock of {name} degraded its delays" for name in named]
+
+
+@pytest.mark.parametrize("seed", [*range(8), 56])
+def test_no_delay_escapes_among_hubs_nat_and_borrowed_sources(seed):
+    assert random_sources.World(seed).faults() == []
