@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Under `auto`, a busy hub with no NAT drops 10% of what goes from a to b. A declared NAT inside a, between its edge
+"""Under `auto`, a busy hub with no NAT drops 10% of some flows from a to b. A declared NAT inside a, between its edge
 and its hand-off, translates one unrelated flow. `end_to_end` then lacks the loss of one-packet flows, which `wan` and
 the transit have, and so had 0.7.0. --before-hub: the NAT is on the first leg, and all three lack it. --control: no NAT.
 --live uses probes and collectors."""

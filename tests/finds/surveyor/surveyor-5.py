@@ -2,8 +2,7 @@
 """A hub passes a group on to b and c, and every circuit is named. At 8 s it moves b's copy from Red to Blue, which is
 dead. The hub's tap sees each packet enter that circuit, which leads to b alone. Yet Blue's leg has no row, the hub is
 said to drop some, and the rest are unknown on the first leg. 0.7.0 has the loss on Blue's leg. --back: Red dies, Blue
-takes over, and the group then goes back to Red. --control: the circuit that it moves to works. --live uses a
-cluster."""
+takes over, and the group then goes back to Red. --control: the circuit that it moves to works. --live: a cluster."""
 import os
 import sys
 
