@@ -18,6 +18,9 @@ A missing `egress`, which a report reads only as a check, does not count against
 
 **Not chosen.** A list in the charter costs blocks nothing, but would not shrink when a newer backup turns up.
 
-**Cost.** Every later block of that shard carries the list, of at most 128 entries for each loss. With more, or at level 1, the hole is the whole shard's as before.
+**A second fix.** With over 128 entries the hole was the whole shard's as before. That limit now holds only for the newest seconds before the backup, which in a large network are open in nearly every lane.
+`Aftermath.EveryLaneThatWaitedAtTheBackupIsListedHoweverManyThereAre` tests that.
+
+**Cost.** Every later block of that shard carries the list. At level 1 there is none, since 0.7.0 could not read such a block.
 
 **Tests.** `Aftermath.AProbeThatWasLateAtTheBackupCostsOnlyTheSumsThatWaitedForIt`, `tests/finds/cooper/cooper-2.py`.

@@ -14,8 +14,6 @@ A model tester found it, and read the cause in the code.
 **Fix.** A row compares two places. So beyond a lane's marks, time is lost only where probes at two places have no mark, or one has none and another had been given up.
 Otherwise it is judged, and that probe's segments are unknown. That went too far: [tanner-1](tanner-1.md) and [tanner-2](tanner-2.md) narrow it.
 
-**Not chosen.** A floor for each segment would also keep `wan` when both edges die. It needs the agenda to bar single segments.
+**A second fix.** Two dead edges still cost `wan`. [Floors now go by segment](../floors-by-segment.md), and a dead probe's segments are named as lost in place of unknown.
 
-**Cost.** One kind of row can turn final on a single probe's word: an unknown row for time in which its tap was blind. If all of the lane's other probes were cut off just then, and its folder is then lost with the cluster, that row is made again, as unknown for another reason.
-
-**Tests.** `FoldersLostToo.OneEdgeCostsOnlyItsOwnSegmentsWhichAreUnknown`, `FoldersLostToo.WhatTwoEdgesMadeFinalByThemselvesIsNotJudgedAgain` for the opposite case, and `tests/finds/cooper/cooper-4.py`.
+**Tests.** `FoldersLostToo.EdgesCostOnlyTheirOwnSegments`, `FoldersLostToo.WhatTwoEdgesMadeFinalByThemselvesIsNotJudgedAgain` for the opposite case, and `tests/finds/cooper/cooper-4.py`.

@@ -11,6 +11,7 @@ A model tester found it, and read the cause in the code.
 **Fix.** The archive already recorded what stays lost once all of a write-off's blocks are back. It now does so once its first blocks are back, at the height where they end.
 That height also cuts their last page for rolling up. 0.7.0 reads such an entry, and goes on naming the whole hole.
 
-**What stays.** A shard that has no lane still names the whole hole to a query for all paths, since a lost network file may have had lanes there.
+**A second fix.** A shard with no lane went on naming the whole hole to a query for all paths, since a lost network file may have had lanes there. It now does so only where a file is known to be lost or forgotten, or a probe that could tell is yet to be heard.
+`Aftermath.ANewerBackupGivesBackWholeSumsOfALaneThatWasHeardAfterRecover` tests that.
 
 **Tests.** `Aftermath.RowsOfANewerBackupAreRolledUpAndOnlyTheRestStaysLost`, `tests/finds/warden/warden-10.py`. The older tests brought back whole write-offs only.

@@ -39,6 +39,9 @@ struct LostParts {
   /// By a write-off's first height. Before this second, it has lost only what `parts` lists.
   std::map<int64_t, Second> listed_before;
   std::vector<Part> parts;
+  /// Where written-off blocks have turned up: by the height at which they end, what was final in the last of them.
+  /// It outlasts those blocks, but only if it is stored, which takes an entry in `listed_before`.
+  std::map<int64_t, SharedBytes> turned_up;
 };
 
 /// The seconds of each fingerprint that probes' samplers had. A second is under one at most.

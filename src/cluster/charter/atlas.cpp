@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "batch/roster.h"
-#include "match/matcher.h"
 #include "match/quiet.h"
+#include "match/segment.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -150,19 +150,21 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
   SiteFloors& floors = losses_.back().sites[site.id];
   const auto& given_up_until = lost.given_up_until.value;
   Second unawaited_until = lost.seconds.end;
-  bool is_markless = true;
+  std::array<bool, 2> has_mark{};
   for (const config::ProbeId probe : site.probes) {
     const auto position = static_cast<size_t>(network.probe(probe)->position);
     const bool is_settled = lost.floors.contains(probe);
     const Floor floor = is_settled ? lost.floors.at(probe) : lost.highest_floor();
     const SlotRange seconds{lost.seconds.begin, floor.second()};
     const Second until = given_up_until.contains(probe) ? given_up_until.at(probe) : seconds.end;
-    floors.given_up.at(position).add({seconds.end, until});
+    Place& place = floors.places.at(position);
+    place.has_probes = true;
+    place.given_up.add({seconds.end, until});
     unawaited_until = std::min(unawaited_until, until);
-    is_markless &= is_settled && !floor.is_mark;
+    has_mark.at(position) |= !is_settled || floor.is_mark;
     // A floor beyond the lost time stands for a site whose slices the other sites' batches have lost.
     if (lost.is_witnessed(probe) && seconds.end <= lost.seconds.end) {
-      floors.unmarked.at(position).add(seconds);
+      place.unmarked.add(seconds);
       continue;
     }
     floors.alone.all.add(seconds);
@@ -170,20 +172,23 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
     if (floor.is_mark) floors.alone.sent.add(seconds);
     is_settled ? floors.alone.settled.add(seconds) : void(floorless_.insert(probe));
   }
-  if (is_markless) floors.markless.add(lost.seconds);
+  for (size_t position = 0; position < has_mark.size(); ++position) {
+    if (!has_mark.at(position)) floors.places.at(position).silent = floors.places.at(position).unmarked;
+  }
   floors.unawaited.add({lost.seconds.begin, unawaited_until});
 }
 
 void Atlas::add_floors(const LostTime& lost) {
-  heights_at_last_loss_ = lost.heights;
-  losses_.push_back({{lost.kept_until, lost.seconds.end}});
+  losses_.push_back({{lost.kept_until, lost.seconds.end}, lost.heights, lost.lacks_file});
   add_forgotten_floors(lost);
   for (const Era& era : eras_) {
     if (clip(era.seconds, {lost.kept_until, lost.seconds.end}).empty()) continue;
     for (const config::Site& site : era.network->sites) add_site_floors(lost, *era.network, site);
   }
-  if (const Era& era = era_at(lost.kept_until); era.seconds.begin == lost.kept_until)
+  if (const Era& era = era_at(lost.kept_until); era.seconds.begin == lost.kept_until) {
     dated_back_until_[era.version] = lost.seconds.end;
+    losses_.back().lacks_files = true;
+  }
   // A later file is dated back to the end of what was kept, so the sites that it lacks may have lived on unseen.
   for (const config::Site& site : era_at(lost.kept_until - 1).network->sites) {
     if (era_at(lost.kept_until).network->site(site.id) == nullptr)
@@ -231,36 +236,93 @@ RangeSet Atlas::maybe_unkept() const {
   return seconds;
 }
 
-/// A row compares two places, so a probe with no mark cannot have made any final while all the others were waited for.
-RangeSet Atlas::final_beyond_marks(const SiteFloors& low, const SiteFloors& high) {
-  RangeSet seconds = low.unawaited & high.unawaited;
-  RangeSet unmarked;  // These two are of the places before the one in hand.
-  RangeSet given_up;
-  for (const SiteFloors* site : {&low, &high}) {
-    for (size_t position = 0; position < site->unmarked.size(); ++position) {
-      seconds |= (site->unmarked.at(position) & (unmarked | given_up)) | (site->given_up.at(position) & unmarked);
-      unmarked |= site->unmarked.at(position);
-      given_up |= site->given_up.at(position);
-    }
+RangeSet Atlas::of_unknown_lanes() const {
+  RangeSet seconds = SlotRange{second_of(earliest_slot), eras_.front().seconds.begin};
+  for (const Loss& loss : losses_) {
+    // A probe that is yet to be heard may follow a file that is gone.
+    if (loss.lacks_files || !floorless_.empty()) seconds.add(loss.unkept);
   }
-  // With no mark at one end there is no path to measure, and the other end may have been retired with no witness left.
-  return seconds | (unmarked & (low.markless | high.markless));
+  return seconds;
+}
+
+Second Atlas::end_of_losses_below(Shard shard, uint64_t height) const {
+  Second end = second_of(earliest_slot);
+  for (const Loss& loss : losses_) {
+    if (shard < loss.heights.size() && loss.heights[shard] < height) end = std::max(end, loss.unkept.end);
+  }
+  return end;
+}
+
+/// A segment turns final once both of its ends have reported or been given up. Nobody may be left to tell of a
+/// retirement, so a segment is judged again only where that gains something: both ends have reports to give.
+BelowFloors Atlas::final_beyond_marks(const SiteFloors& low, const SiteFloors& high, SlotRange unkept) {
+  using match::Segment;
+  // The stages of a path from the low site. Those of the way back are their mirror image.
+  const std::array stages{&low.places.front(), &low.places.back(), &high.places.back(), &high.places.front()};
+  match::StageSet existing = 0;
+  for (size_t stage = 0; stage < stages.size(); ++stage) existing |= stages.at(stage)->has_probes ? 1U << stage : 0;
+  const auto both_ways = [](Segment there, Segment back) {
+    return static_cast<match::SegmentSet>(match::segment_bit(0, there) | match::segment_bit(1, back));
+  };
+  const std::array<std::pair<Segment, match::SegmentSet>, 4> segments{
+      {{Segment::egress, both_ways(Segment::egress, Segment::ingress)},
+       {Segment::ingress, both_ways(Segment::ingress, Segment::egress)},
+       {Segment::wan, both_ways(Segment::wan, Segment::wan) | (match::all_segments & ~match::main_segments)},
+       {Segment::end_to_end, both_ways(Segment::end_to_end, Segment::end_to_end)}}};
+
+  BelowFloors beyond{.all = low.unawaited & high.unawaited};
+  RangeSet nothing_to_gain = all_time;
+  for (const auto& [segment, bits] : segments) {
+    const std::optional<match::SegmentEnds> ends = match::ends_of(existing, segment);
+    if (!ends) continue;
+    const Place& from = *stages.at(ends->from);
+    const Place& to = *stages.at(ends->to);
+    const RangeSet closed = (from.unmarked & (to.unmarked | to.given_up)) | (from.given_up & to.unmarked);
+    const RangeSet lost = closed | from.silent | to.silent;
+    // The chain names what was open in the blocks that survived, and that goes by whole seconds.
+    beyond.all |= closed - unkept;
+    beyond.of_segments.emplace_back(bits, lost & unkept);
+    if (segment == Segment::wan || (segment == Segment::end_to_end && ends->from == 0 && ends->to == 3))
+      nothing_to_gain &= lost;
+  }
+  if (match::ends_of(existing, Segment::wan)) beyond.all |= nothing_to_gain;
+  std::erase_if(beyond.of_segments, [&](const auto& part) { return (part.second - beyond.all).empty(); });
+  return beyond;
 }
 
 BelowFloors Atlas::below_floors(config::Lane lane) const {
   static const SiteFloors none;
   BelowFloors both;
-  for (const auto& [unkept, sites] : losses_) {
-    const SiteFloors& low = sites.contains(lane.low) ? sites.at(lane.low) : none;
-    const SiteFloors& high = sites.contains(lane.high) ? sites.at(lane.high) : none;
-    const RangeSet beyond = final_beyond_marks(low, high);
-    both.all |= low.alone.all | high.alone.all | beyond;
-    both.settled |= low.alone.settled | high.alone.settled | beyond;
+  for (const Loss& loss : losses_) {
+    const SiteFloors& low = loss.sites.contains(lane.low) ? loss.sites.at(lane.low) : none;
+    const SiteFloors& high = loss.sites.contains(lane.high) ? loss.sites.at(lane.high) : none;
+    const BelowFloors beyond = final_beyond_marks(low, high, loss.unkept);
+    both.all |= low.alone.all | high.alone.all | beyond.all;
+    both.settled |= low.alone.settled | high.alone.settled | beyond.all;
     both.sent |= low.alone.sent | high.alone.sent;
-    both.unkept |= low.alone.unkept | high.alone.unkept | (beyond & unkept);
+    both.unkept |= low.alone.unkept | high.alone.unkept | (beyond.all & loss.unkept);
     both.unlisted |= low.alone.unlisted | high.alone.unlisted;
+    std::ranges::copy(beyond.of_segments, std::back_inserter(both.of_segments));
   }
   return both;
+}
+
+match::SegmentSet Atlas::lost_segments(config::Lane lane, Second second) const {
+  if (std::ranges::none_of(losses_, [second](const Loss& loss) { return loss.unkept.contains(second); })) return 0;
+  const BelowFloors below = below_floors(lane);
+  // Only a capture that is replayed into such time is judged at all, and its operator wants all of its rows.
+  if (below.all.contains(second)) return 0;
+  match::SegmentSet lost = 0;
+  for (const auto& [segments, seconds] : below.of_segments) lost |= seconds.contains(second) ? segments : 0;
+  return lost;
+}
+
+RangeSet BelowFloors::named(match::SegmentSet segments, const RangeSet& life) const {
+  RangeSet seconds = unkept;
+  for (const auto& [its_segments, its_seconds] : of_segments) {
+    if ((its_segments & segments) != 0) seconds |= its_seconds;
+  }
+  return (seconds & life) | unlisted;
 }
 
 const Era& Atlas::era_at(Second second) const {

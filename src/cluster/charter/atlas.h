@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/charter/charter.h"
+#include "match/matcher.h"
 
 namespace sojourn::cluster {
 
@@ -66,6 +67,11 @@ struct BelowFloors {
   RangeSet sent;      ///< Below a sent mark.
   RangeSet unkept;    ///< The part of `all` that lies beyond the blocks that survived.
   RangeSet unlisted;  ///< Those in which only a lost or forgotten network file may have had the site.
+  /// Seconds that are judged, but in which these segments are lost. All lie beyond the blocks that survived.
+  std::vector<std::pair<match::SegmentSet, RangeSet>> of_segments;
+
+  /// What answers name as lost in any of `segments`, if the lane is alive in `life`.
+  [[nodiscard]] RangeSet named(match::SegmentSet segments, const RangeSet& life) const;
 };
 
 /// Immutable.
@@ -102,6 +108,8 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] std::string site_name(config::SiteId id) const;
 
   [[nodiscard]] BelowFloors below_floors(config::Lane lane) const;
+  /// Those that may have had final rows in a second which is judged all the same. They must get no rows again.
+  [[nodiscard]] match::SegmentSet lost_segments(config::Lane lane, Second second) const;
   /// Holds what the site adds to any of its lanes' seconds below floors.
   [[nodiscard]] RangeSet maybe_below_floors(config::SiteId site) const;
   /// The same for all sites, beyond the blocks that survived.
@@ -112,10 +120,15 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   }
   /// Lost time that any lane may have had a part in, since the versions that would tell are forgotten.
   [[nodiscard]] const RangeSet& lost_anywhere() const { return lost_anywhere_; }
+  /// Time in which a lost or forgotten network file may have had lanes that are not known here.
+  [[nodiscard]] RangeSet of_unknown_lanes() const;
+  /// The end of the time that was lost before the shard reached that height.
+  [[nodiscard]] Second end_of_losses_below(Shard shard, uint64_t height) const;
   /// The probes that have a part in some lost time, and no floor in it.
   [[nodiscard]] const std::set<config::ProbeId>& floorless() const { return floorless_; }
   [[nodiscard]] std::optional<uint64_t> height_at_last_loss(Shard shard) const {
-    return shard < heights_at_last_loss_.size() ? std::optional(heights_at_last_loss_[shard]) : std::nullopt;
+    if (losses_.empty() || shard >= losses_.back().heights.size()) return std::nullopt;
+    return losses_.back().heights[shard];
   }
 
   /// The seconds whose verdicts read any of `slots`.
@@ -124,25 +137,32 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   [[nodiscard]] RangeSet reach(const RangeSet& seconds, Reach how) const;
 
  private:
+  /// What the probes at one position of a site may have let turn final beyond their sent marks.
+  struct Place {
+    bool has_probes = false;
+    RangeSet unmarked;  ///< One that has lost its folder may have sent reports.
+    RangeSet silent;    ///< The part of that in which no other probe here has any to give.
+    RangeSet given_up;  ///< One was not waited for.
+  };
+
   /// What a site's probes may have let turn final in lost time.
   struct SiteFloors {
-    BelowFloors alone;  ///< By the probes that have a sent mark, or may yet show one.
-    /// By position: when a probe that has lost its folder may have sent reports, or one was not waited for.
-    std::array<RangeSet, 2> unmarked;
-    std::array<RangeSet, 2> given_up;
-    RangeSet unawaited;  ///< No probe held these up.
-    RangeSet markless;   ///< Lost time in which none of its probes has a mark, or may yet show one.
+    BelowFloors alone;            ///< By the probes that have a sent mark, or may yet show one.
+    std::array<Place, 2> places;  ///< By position.
+    RangeSet unawaited;           ///< No probe held these up.
 
-    [[nodiscard]] RangeSet at_most() const { return alone.all | unmarked[0] | unmarked[1] | unawaited; }
+    [[nodiscard]] RangeSet at_most() const { return alone.all | places[0].unmarked | places[1].unmarked | unawaited; }
   };
 
   /// Each has its own floors, which say nothing of an earlier loss's time.
   struct Loss {
     SlotRange unkept;  ///< Beyond the blocks that survived.
+    std::vector<uint64_t> heights;
+    bool lacks_files = false;  ///< Some of the network files of its time are gone.
     std::map<config::SiteId, SiteFloors> sites;
   };
 
-  [[nodiscard]] static RangeSet final_beyond_marks(const SiteFloors& low, const SiteFloors& high);
+  [[nodiscard]] static BelowFloors final_beyond_marks(const SiteFloors& low, const SiteFloors& high, SlotRange unkept);
   void add_site_floors(const LostTime& lost, const config::Network& network, const config::Site& site);
   void add_lanes();
   void place_sites(Shard shard, const std::map<config::SiteId, RangeSet>& lives);
@@ -161,7 +181,6 @@ class Atlas : public std::enable_shared_from_this<Atlas> {
   std::map<uint64_t, Second> dated_back_until_;
   RangeSet lost_anywhere_;
   std::set<config::ProbeId> floorless_;
-  std::vector<uint64_t> heights_at_last_loss_;
 };
 
 using AtlasPtr = std::shared_ptr<const Atlas>;

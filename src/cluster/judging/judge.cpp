@@ -314,8 +314,12 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
                   {},
                   reads_wide,
                   std::move(judgement.clock_blame)};
-  for (size_t direction = 0; direction < 2; ++direction) {
+  const match::SegmentSet lost = atlas_ ? atlas_->lost_segments(question.lane, question.second) : 0;
+  for (int direction = 0; direction < 2; ++direction) {
     match::Verdict& verdict = judgement.verdicts[direction];
+    for (match::SegmentVerdict& segment : verdict.segments) {
+      if ((lost & match::segment_bit(direction, segment.segment)) != 0) segment.entries.clear();
+    }
     if (std::ranges::all_of(verdict.segments, [](const auto& segment) { return segment.entries.empty(); })) continue;
     finding.verdicts[direction] =
         VerdictPtr(new match::Verdict(std::move(verdict)), [weak = bin_](const match::Verdict* dead) {

@@ -5,6 +5,7 @@
 
 #include "cluster/recovery/floors.h"
 #include "cluster/recovery/restoring_test.h"
+#include "cluster/recovery/write_off.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -126,6 +127,20 @@ TEST(Aftermath, ALaneThatWasSilentForTheLongestWaitCountsAsLostUpToThere) {
   EXPECT_LT(lost.hull().end, end - 6 * hour + 600);
 }
 
+TEST(Aftermath, FullDisksAskProbesToKeepWhatTheyWouldRefuse) {
+  Restoring rig;
+  const auto last_slot = [&] { return rig.servers["c1"].collector->allowance().last_slot; };
+  EXPECT_EQ(last_slot(), std::nullopt);
+  const Second full = rig.now();
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(0);
+  rig.world.run_for(60s);
+  EXPECT_THAT(last_slot(), testing::Optional(testing::AllOf(testing::Gt(first_slot_of(full)),
+                                                            testing::Lt(first_slot_of(full + 25)))));
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(uint64_t{1} << 40);
+  rig.world.run_for(10s);
+  EXPECT_EQ(last_slot(), std::nullopt);
+}
+
 TEST(Aftermath, WhatWasSpooledWhileNoCollectorCouldSaveIsMeasured) {
   for (const bool one_survives : {true, false}) {
     Restoring rig;
@@ -177,18 +192,68 @@ class FoldersLostToo : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(DeadOrNot, FoldersLostToo, testing::Bool());
 
-TEST_P(FoldersLostToo, OneEdgeCostsOnlyItsOwnSegmentsWhichAreUnknown) {
+TEST_P(FoldersLostToo, EdgesCostOnlyTheirOwnSegments) {
   cut_off_sites_from(rig, 0);
   const SlotRange spooled{rig.now() + 20, rig.now() + 30};
   rig.world.run_for(35s);
-  restore_without({"s1-e"});
-  results::Query query = path_query("s1", "s0", spooled);
-  const results::Answer wan = rig.ask("c1", query);
-  EXPECT_EQ(std::ranges::count_if(wan.rows, [](const results::Row& row) { return row.delivered > 6; }), 10);
-  EXPECT_THAT(wan.unavailable, IsEmpty());
-  query.segment = match::Segment::egress;
-  const auto is_unknown = [](const results::Row& row) { return !row.unknown_because.empty(); };
-  EXPECT_EQ(std::ranges::count_if(rig.ask("c1", query).rows, is_unknown), 10);
+  restore_without({"s1-e", "s2-e"});
+  const auto expect = [&](const char* src, const char* dst, match::Segment segment, bool is_measured) {
+    results::Query query = path_query(src, dst, spooled);
+    query.segment = segment;
+    const results::Answer answer = rig.ask("c1", query);
+    SCOPED_TRACE(fmt::format("{} to {}, segment {}", src, dst, static_cast<int>(segment)));
+    EXPECT_EQ(answer.rows.size(), is_measured ? 10U : 0U);
+    EXPECT_THAT(answer.rows, testing::Each(testing::Field(&results::Row::delivered, testing::Gt(6))));
+    EXPECT_EQ(testing::Matches(names_a_loss)(answer.unavailable), !is_measured);
+    query.step = 10;
+    EXPECT_EQ(rig.ask("c1", query).rows.empty(), !is_measured);
+  };
+  using enum match::Segment;
+  expect("s1", "s0", wan, true);
+  expect("s1", "s0", ingress, true);
+  expect("s0", "s1", egress, true);
+  expect("s1", "s2", wan, true);
+  expect("s1", "s0", egress, false);
+  expect("s0", "s1", ingress, false);
+  expect("s0", "s1", end_to_end, false);
+  expect("s2", "s1", end_to_end, false);
+}
+
+/// All the others were cut off before they were retired, so none of them can tell of that.
+TEST_P(FoldersLostToo, WhatOnlyTheLostFolderKnewToBeFinalIsNotJudgedAgain) {
+  for (auto& [name, probe] : rig.probes) probe.cut = name != "s0-h";
+  for (const auto& [name, probe] : rig.probes) {
+    if (probe.cut) or_throw(rig.order(order::Retire{name}));
+  }
+  const results::Query query = path_query("s0", "s1", {rig.now() + 10, rig.now() + 20});
+  rig.world.run_for(30s);
+  ASSERT_THAT(rig.ask("c1", query).rows, testing::SizeIs(10));
+  restore_without({"s0-h"});
+  EXPECT_THAT(rig.ask("c1", query).rows, IsEmpty());
+  EXPECT_THAT(rig.ask("c1", query).unavailable, names_a_loss);
+}
+
+/// The operator of one cluster has retired the probes that were cut off from it, and only an edge's folder knew. The
+/// other cluster was lost at the very moment of that cut. Its `wan` must be measured, so the first one's is again.
+TEST(TwoTruths, AllProbesThatKeptTheirFoldersLostTheClusterOrWereCutOffAndRetired) {
+  using Word = std::tuple<batch::Pin, batch::Retirements, size_t>;
+  std::array<std::map<std::string, Word>, 2> words;
+  for (const bool lives_on : {false, true}) {
+    Restoring rig;
+    for (auto& [name, probe] : rig.probes) probe.cut = !lives_on || name != "s0-e";
+    const Nanos restored_at = rig.world.now() + 30s;
+    if (!lives_on) rig.lose_etcd_and_power();
+    for (const auto& [name, probe] : rig.probes) {
+      if (lives_on && probe.cut) or_throw(rig.order(order::Retire{name}));
+    }
+    rig.world.run_for(restored_at - rig.world.now());
+    rig.probes.erase("s0-e");
+    for (const auto& [name, probe] : rig.probes) {
+      const auto newest = probe.unacknowledged.rbegin()->first.first;
+      words.at(lives_on ? 1 : 0)[name] = {probe.pin, probe.recollection.retirements, newest};
+    }
+  }
+  EXPECT_TRUE(words[0] == words[1]);
 }
 
 TEST_P(FoldersLostToo, WhatTwoEdgesMadeFinalByThemselvesIsNotJudgedAgain) {
@@ -305,6 +370,48 @@ TEST(Aftermath, RowsOfANewerBackupAreRolledUpAndOnlyTheRestStaysLost) {
     EXPECT_THAT(partly.rows, IsEmpty());
     EXPECT_THAT(partly.unavailable, names_a_loss);
   }
+}
+
+TEST(Aftermath, ANewerBackupGivesBackWholeSumsOfALaneThatWasHeardAfterRecover) {
+  Restoring rig;
+  const auto older = rig.backup();
+  rig.world.run_for(24s);
+  auto newer = rig.backup();
+  results::Query back = path_query("s1", "s2", {rig_start + 20, rig_start + 30}, 10);
+  const std::vector<results::Row> rows = rig.ask("c1", back).rows;
+  rig.world.run_for(15s);
+  cut_off_sites_from(rig, 1);
+  restore_all(rig, *older);
+  or_throw(rig.order(order::Recover{}));
+  cut_off_sites_from(rig, 3);
+  rig.world.run_for(10s);
+  rig.crash("c2", false);
+  rig.servers["c2"].disk = std::move(newer);
+  rig.start("c2");
+  rig.world.run_for(20s);
+  EXPECT_THAT(rig.ask("c1", back).rows, testing::AllOf(testing::SizeIs(1), rows));
+  const results::Answer partly = rig.ask("c1", path_query("s1", "s2", {rig_start + 30, rig_start + 40}, 10));
+  EXPECT_THAT(partly.rows, IsEmpty());
+  EXPECT_THAT(partly.unavailable, names_a_loss);
+  back.src_site = back.dst_site = std::nullopt;
+  EXPECT_THAT(rig.ask("c1", back).unavailable, IsEmpty()) << "nor does a shard with no lane name that time";
+}
+
+TEST(Aftermath, EveryLaneThatWaitedAtTheBackupIsListedHoweverManyThereAre) {
+  Charter charter{.revisions = {{1, second_of(earliest_slot), network_text(130)}}};
+  const SlotRange kept{rig_start, rig_start + 600};
+  const LostTime& lost = add_lost_time(charter, kept, kept.end + 60, {});
+  const AtlasPtr atlas = or_throw(Atlas::draw(charter.revisions, nullptr, {}, 0, charter.lost));
+  const std::vector<LaneLife>& lanes = atlas->lanes(0);
+  ASSERT_GT(lanes.size(), 130U);
+  store::FinalRanges final;
+  for (const LaneLife& life : lanes)
+    final.add(life.lane, &life == lanes.data() ? kept : SlotRange{kept.begin, kept.begin + 1});
+  const Stock stock{.tip = results::BlockHeader{.height = 1, .final_ranges = final.encode()}};
+  const auto bridge = or_throw(plan_bridge(0, {100}, {&stock, 1}, true, *atlas, {.lost_time = &lost, .level = 2}));
+  const auto after = or_throw(store::FinalRanges::decode(bridge.value().block.header.final_ranges.view()));
+  EXPECT_FALSE(after.written_off(lanes.front().lane, match::all_segments).contains(rig_start + 300));
+  EXPECT_TRUE(after.written_off(lanes.back().lane, match::all_segments).contains(rig_start + 300));
 }
 
 TEST(Aftermath, ANewFoldersFloorCountsUnlessAWitnessIsHeardAndBothEndsHaveAMark) {

@@ -130,10 +130,9 @@ match::SegmentSet segments_in_any_era(const Atlas& atlas, config::Lane lane) {
   return segments;
 }
 
-/// Lists what the hole takes from each lane before `before`, unless that is too much for every later block to carry.
-bool list_lost_parts(const store::Hole& hole, Second before, const Atlas& atlas, Shard shard, const FinalRanges& kept,
-                     store::LostParts& all) {
-  constexpr size_t most_parts = 128;
+/// What the hole takes from each lane before `before`.
+std::vector<store::LostParts::Part> lost_parts(const store::Hole& hole, Second before, const Atlas& atlas, Shard shard,
+                                               const FinalRanges& kept) {
   const RangeSet seconds = hole.seconds & SlotRange{earliest_slot, before};
   using Part = store::LostParts::Part;
   std::vector<Part> parts;
@@ -148,20 +147,20 @@ bool list_lost_parts(const store::Hole& hole, Second before, const Atlas& atlas,
       const auto same = std::ranges::find(parts.begin() + first, parts.end(), own, &Part::seconds);
       (same != parts.end() ? *same : parts.emplace_back(Part{lane, 0, own})).segments |= bit;
     }
-    if (parts.size() > most_parts) return false;
   }
-  if (!parts.empty()) all.listed_before[hole.heights.begin] = before;
-  std::ranges::move(parts, std::back_inserter(all.parts));
-  return true;
+  return parts;
 }
 
-/// In a large network the newest seconds that were kept are open in too many lanes to list.
+/// Every later block carries the list, and in a large network the newest seconds that were kept are open in nearly all
+/// lanes. Those then count as lost in all.
 void narrow_down(const store::Hole& hole, const Atlas& atlas, Shard shard, const FinalRanges& kept,
                  store::LostParts& all) {
+  constexpr size_t most_parts = 128;
   const RangeSet span = kept.gained_since({});
-  for (const RangeSet& listed : {span, older_part_of(span)}) {
-    if (listed.empty() || list_lost_parts(hole, listed.hull().end, atlas, shard, kept, all)) return;
-  }
+  const auto end_of = [](const RangeSet& seconds) { return seconds.empty() ? earliest_slot : seconds.hull().end; };
+  const bool are_few = lost_parts(hole, end_of(span), atlas, shard, kept).size() <= most_parts;
+  const Second before = all.listed_before[hole.heights.begin] = end_of(are_few ? span : older_part_of(span));
+  std::ranges::move(lost_parts(hole, before, atlas, shard, kept), std::back_inserter(all.parts));
 }
 
 FinalRanges final_in(const BlockHeader* header) {

@@ -19,12 +19,19 @@ void coarsen(RangeSet& times) {
 }
 
 /// A block may have been proposed before they were worked out, or by a collector that had not done so.
-std::shared_ptr<const Tip> with_rests(std::shared_ptr<const Tip> tip, std::span<const WriteOff> known) {
-  for (const WriteOff& rest : known) {
-    if (!rest.hole.heights.empty() || rest_of(tip->final_ranges.write_offs, rest.hole.heights.end) != nullptr) continue;
+std::shared_ptr<const Tip> with_rests(std::shared_ptr<const Tip> tip, const FinalRanges& known) {
+  const auto amend = [&](const auto& change) {
     Tip amended = *tip;
-    amended.final_ranges.write_offs.push_back(rest);
+    change(amended.final_ranges);
     tip = std::make_shared<const Tip>(std::move(amended));
+  };
+  for (const WriteOff& rest : known.write_offs) {
+    if (rest.hole.heights.empty() && rest_of(tip->final_ranges.write_offs, rest.hole.heights.end) == nullptr)
+      amend([&](FinalRanges& ranges) { ranges.write_offs.push_back(rest); });
+  }
+  for (const auto& turned_up : known.lost_parts.turned_up) {
+    if (!tip->final_ranges.lost_parts.turned_up.contains(turned_up.first))
+      amend([&](FinalRanges& ranges) { ranges.lost_parts.turned_up.insert(turned_up); });
   }
   return tip;
 }
@@ -94,7 +101,7 @@ Result<> Library::add_block(const Block& block) {
   const auto shared = std::make_shared<const Page>(std::move(*page));
   publish(before->shard, [&](History& history) {
     history.pages[shared->heights.begin] = shared;
-    history.tip = with_rests(*tip, history.write_offs());
+    history.tip = history.tip ? with_rests(*tip, history.tip->final_ranges) : *tip;
   });
   return {};
 }
@@ -113,16 +120,20 @@ void Library::note_rests_of_write_offs(Shard shard) {
     const RangeSet back = RangeSet(hole.heights) - current->lost();
     if (closed_before == latest_slot || back.range_count() != 1 || !back.contains(hole.heights.begin)) continue;
     const int64_t end = back.hull().end;
-    if (rest_of(current->write_offs(), end) != nullptr || !current->blocks().contains(end - 1)) continue;
-    const auto returned = final_at(end - 1);
+    if (current->tip->final_ranges.lost_parts.turned_up.contains(end) || !current->blocks().contains(end - 1)) continue;
+    auto returned = final_at(end - 1);
     if (!returned) continue;
     const FinalRanges closed = current->blocks().contains(end) ? final_at(end).value_or(current->tip->final_ranges)
                                                                : current->tip->final_ranges;
     // A later `recover` may have closed more, which no block that turns up can have.
     RangeSet seconds = hole.seconds & (closed.gained_since(*returned) | Range{closed_before, latest_slot});
     if (end < hole.heights.end) seconds |= hole.seconds - returned->gained_since({});
-    const WriteOff rest{{{end, end}, seconds}, latest_slot};
-    publish(shard, [&](History& history) { history.tip = with_rests(history.tip, {&rest, 1}); });
+    FinalRanges news;
+    news.write_offs.push_back({{{end, end}, seconds}, latest_slot});
+    returned->write_offs.clear();
+    returned->lost_parts = {};
+    news.lost_parts.turned_up[end] = returned->encode();
+    publish(shard, [&](History& history) { history.tip = with_rests(history.tip, news); });
   }
 }
 
