@@ -81,6 +81,7 @@ struct Archive::State {
   DefaultCap default_cap;
   uint64_t losses_made_up_for = 0;
   bool over_cap = false;
+  bool awaits_pools = false;  // Some minutes cannot expire until their pools are made.
   std::unique_ptr<RollUp> job;
   size_t next_turn = 0;
   LongSums long_sums{library};
@@ -162,10 +163,12 @@ Result<bool> Archive::State::expire(const config::Retention& retention, uint64_t
                            ? *retention.disk_cap_bytes
                            : default_cap.follow(stored + passing_bytes + library.disk().free_bytes(), stored, clock);
   // Pools cannot be written to a full disk, so there the two would wait for each other. The default cap ends such a
-  // wait by falling, once the shortage has lasted.
-  const bool is_stuck = retention.disk_cap_bytes && library.disk().free_bytes() <= stored / 100;
-  return expire_some(library, retention, cap, clock, stored,
-                     is_stuck ? std::map<Shard, RangeSet>() : long_sums.unpooled_heights());
+  // wait by falling, once the shortage has lasted. Above the cap, only pools that are sure to be made are waited for.
+  const uint64_t free = library.disk().free_bytes();
+  const bool is_stuck = stored > cap ? free <= stored / 10 : retention.disk_cap_bytes && free <= stored / 100;
+  const auto unpooled = is_stuck ? std::map<Shard, RangeSet>() : long_sums.unpooled_heights(stored > cap);
+  awaits_pools = !unpooled.empty();
+  return expire_some(library, retention, cap, clock, stored, unpooled);
 }
 
 Result<> Archive::State::repair() {
@@ -281,7 +284,9 @@ Result<> Archive::State::roll_up(std::span<const Shard> followed) {
 
 /// They get what the roll-ups leave of a call's work, and nothing while the disk has no room for them.
 Result<> Archive::State::make_long_sums() {
-  return long_sums.work(clock, over_cap ? 0 : static_cast<int64_t>(most_roll_up_bytes_a_call) - rolled_up_bytes);
+  int64_t budget = static_cast<int64_t>(most_roll_up_bytes_a_call) - rolled_up_bytes;
+  if (over_cap && awaits_pools) SOJOURN_TRY(long_sums.make_pools(budget));
+  return long_sums.work(clock, over_cap ? 0 : budget);
 }
 
 void Archive::State::abandon_jobs(Shard shard) {
@@ -461,6 +466,21 @@ bool Archive::lacks_for(const results::Query& query, Shard shard) const {
   return Inquiry(state_->library, state_->provisional_sheets, query).meets_a_hole(shard);
 }
 
+std::vector<Second> Archive::kept_from() const {
+  std::vector<Second> ends(all_tiers.size(), earliest_slot);
+  for (const HistoryPtr& history : state_->library.histories()) {
+    for (size_t tier = 0; tier < ends.size(); ++tier) {
+      if (const RangeSet& gone = history->shelves->expired[tier].times; !gone.empty())
+        ends[tier] = std::max(ends[tier], gone.hull().end);
+    }
+  }
+  return ends;
+}
+
+bool Archive::has_expired_sooner(const results::Query& query, Shard shard, std::span<const Second> kept_from) const {
+  return Inquiry(state_->library, state_->provisional_sheets, query).meets_expiry(shard, kept_from);
+}
+
 results::Answer Archive::answer(const results::Query& query, std::span<const Shard> shards,
                                 std::span<const std::shared_ptr<const match::Verdict>> verdicts, Second losses_before,
                                 std::function<bool()> goes_on) const {
@@ -510,7 +530,7 @@ void Archive::forgo_shortcuts() {
 
 bool Archive::has_work_left() const {
   const std::lock_guard lock(state_->upkeep);
-  return state_->has_roll_ups_left || (!state_->over_cap && state_->long_sums.has_work_left());
+  return state_->has_roll_ups_left || (state_->over_cap ? state_->awaits_pools : state_->long_sums.has_work_left());
 }
 
 Result<> Archive::sync() {

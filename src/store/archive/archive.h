@@ -113,6 +113,11 @@ class Archive {
 
   /// Whether the answer could depend on heights that are lacking.
   [[nodiscard]] bool lacks_for(const results::Query& query, Shard shard) const;
+  /// For seconds, minutes and hours: the time from which no shard's rows have expired. Does not block.
+  [[nodiscard]] std::vector<Second> kept_from() const;
+  /// Whether the answer would call rows expired that an archive with that kept_from() has not expired.
+  [[nodiscard]] bool has_expired_sooner(const results::Query& query, Shard shard,
+                                        std::span<const Second> kept_from) const;
   /// `verdicts` are the latest uncommitted ones of `shards`; a committed segment beats one of these. From
   /// `losses_before` on, their lost packets are shown as pending. Names in `unavailable` whatever it cannot cover.
   /// `goes_on` is asked before each read, and can stop the answer. With it, no page ends early for its cost.

@@ -242,10 +242,22 @@ TEST_F(UnpooledMinutes, ExpireOverTheCapThoughTheyKeepToTheirShareOfIt) {
   EXPECT_TRUE(has_any(replica_.read(whole(RowKind::flow)).unavailable, {results::Omission::Kind::expired}));
 }
 
+TEST_F(UnpooledMinutes, ArePooledBeforeTheyGiveWayToTheCap) {
+  replica_.retention.flow_minutes = 720h;
+  const uint64_t cap = *(replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() / 10 * 8);
+  settle(replica_);
+  EXPECT_LE(replica_.archive->stored_bytes(), cap);
+  const results::Answer flows = replica_.read(whole(RowKind::flow));
+  EXPECT_TRUE(has_any(flows.unavailable, {results::Omission::Kind::expired}));
+  expect_same(of_the_watch());
+}
+
 TEST_F(UnpooledMinutes, ThatGaveWayLeaveNoShortSumAndAreNamed) {
   replica_.retention.flow_minutes = 720h;
   replica_.retention.disk_cap_bytes = replica_.archive->stored_bytes() / 10 * 8;
-  replica_.maintain();
+  replica_.disk->set_capacity(0);
+  std::ignore = replica_.archive->maintain({}, replica_.retention);
+  replica_.disk->set_capacity(uint64_t{1} << 40);
   replica_.retention = {.flow_seconds = 1h, .flow_minutes = -1s};
   settle(replica_);
   std::set<bool> outcomes;

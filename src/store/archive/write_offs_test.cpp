@@ -12,6 +12,59 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+TEST(Expiry, OfOneLaneLeavesTheSumsOfAnotherThatWasLate) {
+  std::mt19937_64 random(1);
+  ChainMaker maker(0);
+  Replica replica;
+  replica.retention.flow_seconds = 1h;
+  const auto commit = [&](const char* site, SlotRange seconds) {
+    for (Second second = seconds.begin; second < seconds.end; ++second) {
+      const match::Verdict verdict = random_verdict(random, second, "ops", site, 2);
+      replica.commit(std::array{maker.next({&verdict, 1})});
+    }
+  };
+  const SlotRange period{midnight + 2, midnight + 8};
+  commit("north", {midnight, midnight + 30});
+  replica.maintain(3h);
+  commit("south", period);
+  Query query{.start = period.begin, .end = period.end, .step = 0, .segment = match::Segment::wan};
+  const Answer both = replica.read(query);
+  EXPECT_THAT(both.rows,
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Field(&Row::dst_site, "south"))));
+  EXPECT_THAT(both.unavailable, Contains(HasSubstr("expired")));
+  query.src_site = "ops";
+  query.dst_site = "south";
+  EXPECT_THAT(replica.read(query).unavailable, IsEmpty());
+
+  // A lane that has only its later seconds left still gets no sum.
+  query = {.start = midnight + 1, .end = midnight + 30, .step = 0, .src_site = "ops", .dst_site = "north"};
+  EXPECT_THAT(replica.read(query).rows, IsEmpty());
+  EXPECT_THAT(replica.read(query).unavailable, Contains(HasSubstr("expired")));
+}
+
+TEST(Expiry, OfMinutesWaitsForALaneThatWasLate) {
+  std::mt19937_64 random(1);
+  ChainMaker maker(0);
+  Replica replica;
+  replica.retention = {.flow_seconds = 1h, .flow_minutes = 24h};
+  const auto commit = [&](const char* site, Second begin) {
+    for (Second minute = 0; minute < 24; ++minute) {
+      const match::Verdict verdict = random_verdict(random, begin + 60 * minute, "ops", site, 2);
+      replica.commit(std::array{maker.next({&verdict, 1})});
+    }
+  };
+  commit("north", midnight);
+  replica.maintain(5h);
+  commit("south", midnight);
+  commit("north", midnight + 5 * 3600);
+  const Query query{.start = midnight, .end = midnight + 600, .step = 60, .src_site = "ops", .dst_site = "south"};
+  const std::vector<Row> rows = replica.read(query).rows;
+  replica.maintain(23h);
+  EXPECT_THAT(replica.read(query).rows, testing::AllOf(testing::Not(IsEmpty()), rows));
+  replica.maintain(3h);
+  EXPECT_THAT(replica.read(query).unavailable, Contains(HasSubstr("expired")));
+}
+
 /// Block 6 is lost, in the middle of the second page, and block 15 says so.
 class WrittenOff : public testing::Test {
  protected:

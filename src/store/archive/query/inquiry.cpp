@@ -105,4 +105,21 @@ bool Inquiry::meets_a_hole(Shard shard) {
   return has_any(plan.unavailable(), {results::Omission::Kind::lacking});
 }
 
+bool Inquiry::meets_expiry(Shard shard, std::span<const Second> from) {
+  const HistoryPtr history = library_.history(shard);
+  const Grid grid(query_);
+  for (const Tier tier : all_tiers) {
+    if (index_of(tier) >= from.size()) break;
+    const Expired& expired = history->shelves->expired[index_of(tier)];
+    const RangeSet times = expired.times & Range{from[index_of(tier)], latest_slot};
+    if (!query_.after) {
+      if (!(times & grid.served_only_by(tier)).empty()) return true;
+    } else if (tier == Tier::seconds && times.overlaps(grid.window())) {
+      const uint64_t done = query_.after->contains(shard) ? results::height_at(query_.after->at(shard)) : 0;
+      return std::cmp_less(done, expired.heights.hull().end - 1);
+    }
+  }
+  return false;
+}
+
 }  // namespace sojourn::store

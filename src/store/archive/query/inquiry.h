@@ -17,6 +17,8 @@ class Inquiry {
   [[nodiscard]] results::Answer answer(std::span<const Shard> shards, Verdicts provisional);
   /// Whether the answer could depend on heights that are lacking.
   [[nodiscard]] bool meets_a_hole(Shard shard);
+  /// Whether it could depend on rows that have expired at or after these times, one for each tier.
+  [[nodiscard]] bool meets_expiry(Shard shard, std::span<const Second> from);
 
  private:
   [[nodiscard]] std::vector<HistoryPtr> histories_of(std::span<const Shard> shards) const;

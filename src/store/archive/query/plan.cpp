@@ -40,6 +40,17 @@ RangeSet times_of_roll_ups(const Shelves& shelves, Tier tier, Range heights) {
   return times;
 }
 
+/// What is final in the first block after the expired ones.
+std::optional<FinalRanges> final_at_expiry(Reader& reader, const History& history) {
+  const int64_t end = history.shelves->expired[index_of(Tier::seconds)].heights.hull().end;
+  const RangeSet later = history.blocks() & Range{end, greatest_height};
+  if (later.empty()) return std::nullopt;
+  const auto final = reader.block_at(history, later.hull().begin).and_then([](const Block& block) {
+    return FinalRanges::decode(block.header.final_ranges.view());
+  });
+  return final ? std::optional(*final) : std::nullopt;
+}
+
 LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t segments,
                             std::span<const uint32_t> only_flows) {
   results::Labels labels;
@@ -82,6 +93,10 @@ RangeSet Grid::served_by(Tier tier) const {
   RangeSet times = Range{round_up(window_.begin, resolution), round_down(window_.end, resolution)};
   for (const Second cut : cuts_) times -= Range{round_down(cut, resolution), round_up(cut, resolution)};
   return times;
+}
+
+RangeSet Grid::served_only_by(Tier tier) const {
+  return served_by(tier) - (tier != all_tiers.back() ? served_by(all_tiers[index_of(tier) + 1]) : RangeSet());
 }
 
 std::shared_ptr<const LooseSheets> ProvisionalSheets::of(const std::shared_ptr<const match::Verdict>& verdict,
@@ -290,6 +305,21 @@ std::vector<Source> Plan::sources_behind(const History& history, const RangeSet&
   return sources;
 }
 
+RangeSet Gaps::expired_in(const Query& query, config::SiteId src_site, config::SiteId dst_site) const {
+  if (!final_at_expiry) return expired;
+  const auto lane = config::Lane::between(src_site, dst_site);
+  RangeSet final;
+  // Blocks that were written off and turned up had lanes of their own.
+  for (const auto& [hole, closed_before] : final_at_expiry->write_offs)
+    final |= closed_before == latest_slot ? hole.seconds : Range{earliest_slot, closed_before};
+  for (int index = 0; index < match::segment_count; ++index) {
+    const auto segment = static_cast<match::Segment>(index);
+    if ((segments_of(query) & results::only(segment)) != 0)
+      final |= final_at_expiry->seconds(lane, match::segment_bit(src_site == lane.low ? 0 : 1, segment));
+  }
+  return expired & final;
+}
+
 Gaps Plan::note_gaps(Reader& reader, const History& history) {
   const Shelves& shelves = *history.shelves;
   RangeSet lacking = history.outruns_tip() ? grid_.window() : Range{};
@@ -298,13 +328,21 @@ Gaps Plan::note_gaps(Reader& reader, const History& history) {
     const size_t coarser = index_of(tier) + 1;
     const bool has_coarser = coarser < all_tiers.size();
     const RangeSet needed_here = served_[index_of(tier)] - (has_coarser ? served_[coarser] : RangeSet());
-    if (const RangeSet gone = shelves.expired[index_of(tier)].times & needed_here; !gone.empty()) {
+    RangeSet gone = shelves.expired[index_of(tier)].times & needed_here;
+    if (tier == Tier::seconds && !gone.empty()) {
+      // A lane that was late has its seconds in later blocks.
+      gaps.expired = gone;
+      gaps.final_at_expiry = final_at_expiry(reader, history);
+      if (query_.src_site && query_.dst_site)
+        gone = gaps.expired_in(query_, config::id_of(*query_.src_site), config::id_of(*query_.dst_site));
+    }
+    if (!gone.empty()) {
       const char* remedy = tier == Tier::seconds   ? "; a step of whole minutes reaches further back"
                            : tier == Tier::minutes ? "; path rows with a step of whole hours reach further back"
                                                    : "";
       unavailable_.push_back({fmt::format("{} past their retention have expired{}", name_of(tier), remedy),
                               results::Omission::Kind::expired, gone});
-      gaps.doubtful |= gone;
+      if (tier != Tier::seconds) gaps.doubtful |= gone;
       if (has_coarser) (tier == Tier::seconds ? expired_.seconds : expired_.minutes) |= gone;
     }
     for (const Range& hole : history.lacking(tier)) {
@@ -342,7 +380,8 @@ const Standing& Plan::standing(uint32_t direction) {
   const auto index = static_cast<size_t>(owner - histories_.begin());
   standing.part = std::min(index, parts_.size() - 1);
   if (owner == histories_.end()) return standing;
-  standing.doubtful = gaps_[index].doubtful;
+  standing.doubtful =
+      gaps_[index].doubtful | gaps_[index].expired_in(query_, src, src == lane.low ? lane.high : lane.low);
   standing.lost = (*owner)->lost_seconds();
   // The tip does not say what is final in blocks that were written off and have turned up.
   RangeSet turned_up;

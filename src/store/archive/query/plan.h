@@ -21,6 +21,8 @@ class Grid {
   [[nodiscard]] bool rolls_up() const { return length() > 1 || is_for_a_report_; }
   /// The times at which a sheet of that tier lies inside one interval.
   [[nodiscard]] RangeSet served_by(Tier tier) const;
+  /// Those at which no coarser one does.
+  [[nodiscard]] RangeSet served_only_by(Tier tier) const;
 
  private:
   Second step_;
@@ -74,9 +76,15 @@ struct Standing {
 
 /// The times in which one shard's rows may be missing.
 struct Gaps {
-  RangeSet doubtful;  ///< No sum is given over these.
-  RangeSet gone;      ///< No collector has their roll-ups.
-  RangeSet lost;      ///< Their blocks were written off, in some lanes at least.
+  RangeSet doubtful;                           ///< No sum is given over these.
+  RangeSet expired;                            ///< Nor over these, in the lanes that had them final by then.
+  std::optional<FinalRanges> final_at_expiry;  ///< Holds all that the expired blocks made final. Unset if not known.
+  RangeSet gone;                               ///< No collector has their roll-ups.
+  RangeSet lost;                               ///< Their blocks were written off, in some lanes at least.
+
+  /// The part of `expired` in which one direction may have had rows that the query reads.
+  [[nodiscard]] RangeSet expired_in(const results::Query& query, config::SiteId src_site,
+                                    config::SiteId dst_site) const;
 };
 
 class Plan {

@@ -57,6 +57,20 @@ RangeSet times_in(Reader& reader, const Holder& holder) {
   return times;
 }
 
+/// Expired minutes are doubted in every lane of their shard. So they age with those of any lane that was late for the
+/// same time, as far as a lane is waited for. Neighbouring packs share their edges in any case.
+Second stamp_with_late_lanes(const History& history, const Candidate& candidate) {
+  constexpr Second shared_edge = 120;
+  constexpr Second longest_lateness = 7 * 3600;
+  const Pack& pack = *std::get<PackPtr>(candidate.holder);
+  Second stamp = candidate.stamp;
+  for (const PackPtr& other :
+       history.shelves->packs_during(pack.tier, {pack.times.begin, pack.times.end - shared_edge})) {
+    if (other->heights.begin > pack.heights.begin) stamp = std::max(stamp, other->stamp);
+  }
+  return std::min(stamp, candidate.stamp + longest_lateness);
+}
+
 /// The oldest of a tier's files that may go, oldest first.
 std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier tier, const ArchiveLayout& layout) {
   std::vector<Candidate> found;
@@ -104,24 +118,30 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
   };
 
   std::map<Shard, ByTier<Expired>> expiring;
+  uint64_t waiting_bytes = 0;
   for (const Tier tier : all_tiers) {
     uint64_t& bytes = tier_bytes[index_of(tier)];
     for (const Candidate& candidate : candidates(histories, tier, library.layout())) {
-      const bool too_old = std::chrono::seconds(now - candidate.stamp) > ages[index_of(tier)];
+      const auto is_too_old = [&](Second stamp) { return std::chrono::seconds(now - stamp) > ages[index_of(tier)]; };
       const bool makes_way = tier == Tier::seconds && std::exchange(minutes_are_held, false);
       const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
-      if (!too_old && !too_much) break;
-      // Over the cap no pools are made, so they are not waited for.
-      if (tier == Tier::minutes && stored_bytes <= cap && is_unpooled(candidate)) continue;
+      if (!too_much && !is_too_old(candidate.stamp)) break;
+      if (!too_much && tier == Tier::minutes &&
+          !is_too_old(stamp_with_late_lanes(*library.history(candidate.shard), candidate)))
+        continue;
+      bytes -= std::min(bytes, candidate.bytes);
+      stored_bytes -= std::min(stored_bytes, candidate.bytes);
+      if (tier == Tier::minutes && is_unpooled(candidate)) {
+        waiting_bytes += candidate.bytes;
+        continue;
+      }
       Expired& expired = expiring[candidate.shard][index_of(tier)];
       expired.heights |= candidate.heights;
       expired.times |= times_in(library.reader(), candidate.holder);
-      bytes -= std::min(bytes, candidate.bytes);
-      stored_bytes -= std::min(stored_bytes, candidate.bytes);
     }
   }
   for (const auto& [shard, expired] : expiring) SOJOURN_TRY(library.expire(shard, expired));
-  return stored_bytes > cap;
+  return stored_bytes + waiting_bytes > cap;
 }
 
 }  // namespace sojourn::store

@@ -7,7 +7,7 @@
 namespace sojourn::store {
 
 /// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds. The minutes of the heights in
-/// `unpooled` go only for room, and not for their age. Returns whether what is left is still above the cap.
+/// `unpooled` stay for now, and nothing goes in their place. Returns whether what is left is still above the cap.
 [[nodiscard]] Result<bool> expire_some(Library& library, const config::Retention& retention, uint64_t cap, Second now,
                                        uint64_t stored_bytes, const std::map<Shard, RangeSet>& unpooled);
 

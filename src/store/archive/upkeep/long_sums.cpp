@@ -138,9 +138,10 @@ std::vector<PackPtr> LongSums::unchecked_hours(const History& history) {
   return unchecked;
 }
 
-std::map<Shard, RangeSet> LongSums::unpooled_heights() {
+std::map<Shard, RangeSet> LongSums::unpooled_heights(bool only_of_whole_shards) {
   std::map<Shard, RangeSet> heights;
   for (const HistoryPtr& history : library_.histories()) {
+    if (only_of_whole_shards && !is_whole(*history)) continue;
     for (const PackPtr& pack : unchecked_hours(*history)) heights[history->shard].add(pack->heights);
   }
   return heights;
@@ -191,12 +192,16 @@ Result<> LongSums::carry_on(Job& job, int64_t& budget, const std::function<Resul
   return {};
 }
 
+Result<> LongSums::make_pools(int64_t& budget) {
+  return carry_on(pooling_job_, budget, [this] { return next_pooling(); });
+}
+
 Result<> LongSums::work(Second now, int64_t budget) {
   has_work_left_ = false;
   // Pools for a month of a large network's minutes take days, so shortcuts get their half meanwhile.
   int64_t share = budget / 2;
   budget -= share;
-  Result<> pooled = carry_on(pooling_job_, share, [this] { return next_pooling(); });
+  Result<> pooled = make_pools(share);
   if (!makes_shortcuts_) return pooled;
   budget += std::max<int64_t>(share, 0);
   SOJOURN_TRY(look_at_shards(now));

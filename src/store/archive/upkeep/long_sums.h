@@ -17,10 +17,13 @@ class LongSums {
 
   /// Reads about `budget` bytes. `now` is on the archive's clock.
   [[nodiscard]] Result<> work(Second now, int64_t budget);
+  /// The part of that which lets minutes expire.
+  [[nodiscard]] Result<> make_pools(int64_t& budget);
   /// Whether the last work() stopped only for its budget.
   [[nodiscard]] bool has_work_left() const { return has_work_left_; }
-  /// By shard, the heights whose hours may still need their minutes for a pool.
-  [[nodiscard]] std::map<Shard, RangeSet> unpooled_heights();
+  /// By shard, the heights whose hours may still need their minutes for a pool. A shard that lacks any results gets
+  /// no pools for now.
+  [[nodiscard]] std::map<Shard, RangeSet> unpooled_heights(bool only_of_whole_shards);
   /// For a shard whose files are taken away.
   void abandon(Shard shard);
 
