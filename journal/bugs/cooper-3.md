@@ -17,6 +17,7 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** After such an outage a probe learns from its next pong that it may send, up to a second later.
 
-**What stays.** Full disks must go on taking old reports, so their probes stay welcome, and the marks move.
+**A second fix.** Full disks must go on taking old reports, so their probes stay welcome, and their marks moved with each live report that was refused. From level 2 a pong names the last slot that may be in turn, and the probe keeps later reports.
+The marks then stay within about 20 s of the oldest report that is offered. `PinTest.TheMarkStandsStillWhileTheCollectorsDisksAreFull`, `PinTest.AProbeLeavesACollectorWithNoRoomForOneThatHasSome` and `Aftermath.FullDisksAskProbesToKeepWhatTheyWouldRefuse` test that. It costs a byte in each pong.
 
 **Tests.** `Aftermath.WhatWasSpooledWhileNoCollectorCouldSaveIsMeasured`, `tests/finds/cooper/cooper-3.py`. The simulation loses all disks at one moment, so none refuses beforehand.

@@ -125,7 +125,11 @@ class Node final : public Collector {
 
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
 
-  [[nodiscard]] batch::Allowance allowance() const override { return scheduler_.allowance(); }
+  [[nodiscard]] batch::Allowance allowance() const override {
+    batch::Allowance allowance = scheduler_.allowance();
+    allowance.last_slot = intake_.last_slot_to_offer();
+    return allowance;
+  }
   void note_live_save(Nanos took) override { scheduler_.note_live_save(took); }
 
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override {

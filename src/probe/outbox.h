@@ -39,8 +39,9 @@ class Outbox {
   void put_back(SlotRange slots);
   /// Puts it back after a while, so that a report that is always refused holds up no other.
   void defer(SlotRange slots);
-  /// Defers it. Collectors that are nearly full take only old input, so until a live report is taken the oldest go
-  /// first.
+  /// Until a live report is taken. Collectors that are nearly full take only old input.
+  void put_oldest_first() { oldest_first_ = true; }
+  /// Defers it, and puts the oldest first.
   void note_refusal(SlotRange slots);
 
   /// As Spool::take_back(). Whatever is collected from now on must begin at `slot` or later.

@@ -57,6 +57,35 @@ TEST_F(PinTest, TheMarkCoversAllThatWasSentWheneverThePowerFails) {
   }
 }
 
+TEST_F(PinTest, TheMarkStandsStillWhileTheCollectorsDisksAreFull) {
+  for (auto& [name, collector] : collectors)
+    collector->published = std::make_shared<const batch::Directory>(batch::Directory{.level = 2});
+  TestProbe& probe = pinned_probe();
+  const auto make_room = [&](std::optional<Slot> last) {
+    for (auto& [name, collector] : collectors)
+      collector->room_until = (collector->last_slot = last).value_or(latest_slot);
+  };
+  const Slot full = slot_at(world.now() + 2s);
+  for (const Slot last : {full, full + 20 * slots_per_second}) {
+    make_room(last);
+    world.run_for(60s);
+    EXPECT_TRUE(from(probe).covered.contains({earliest_slot, last}));
+    EXPECT_LT(from(probe).status.pin.sent_until, last + 10 * slots_per_second);
+  }
+  make_room(std::nullopt);
+  world.run_for(20s);
+  EXPECT_TRUE(current(probe));
+}
+
+TEST_F(PinTest, AProbeLeavesACollectorWithNoRoomForOneThatHasSome) {
+  for (auto& [name, collector] : collectors)
+    collector->published = std::make_shared<const batch::Directory>(batch::Directory{.level = 2});
+  TestProbe& probe = pinned_probe();
+  collector_of(probe).last_slot = slot_at(world.now());
+  world.run_for(8s);
+  EXPECT_TRUE(current(probe));
+}
+
 TEST_F(PinTest, ItsOwnCollectorIsFoundAmongManyThatTurnItAway) {
   std::vector<Member> members;
   for (uint16_t number = 1; number <= 9; ++number) {

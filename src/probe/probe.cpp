@@ -426,7 +426,17 @@ class Probe::State {
     }
     warn_of_cut_frames();
     warn_of_late_frames();
-    end_timer_ = loop_.after(0ns, [this] { end({}); });  // By then the status has been written.
+    end_timer_ = loop_.after(0ns, [this] { end(outcome_of_a_whole_run()); });  // By then the status has been written.
+  }
+
+  /// Nobody may read the log of a script's replay.
+  [[nodiscard]] Result<> outcome_of_a_whole_run() const {
+    const uint64_t wasted = uplink_.counts().batches_wasted;
+    if (settings_.capture != CaptureKind::file || wasted == 0) return {};
+    return fail(
+        "{} of the file's batches count in no row, since the cluster has closed their time; `sojourn analyze` reads "
+        "such files",
+        wasted);
   }
 
   void end(Result<> outcome) {

@@ -70,6 +70,7 @@ class TestCollector final : public batch::ReportSink {
   [[nodiscard]] batch::ReignId welcome(config::ProbeId /*probe*/, const batch::ProbeStatus& status) const override {
     return status.pin.reign == 0 || status.pin.reign == reign_ || status.pin.reign == succeeds ? reign_ : 0;
   }
+  [[nodiscard]] batch::Allowance allowance() const override { return {.last_slot = last_slot}; }
   [[nodiscard]] bool knows_time() const override { return gives_pongs; }
 
   fakes::Host& host;
@@ -79,6 +80,7 @@ class TestCollector final : public batch::ReportSink {
   Nanos save_time = 5ms;
   Slot poisoned = latest_slot;
   Slot room_until = latest_slot;  ///< As on a disk that is nearly full.
+  std::optional<Slot> last_slot;  ///< What it says of that.
   size_t saved = 0;
   size_t connections = 0;
   std::shared_ptr<const batch::Directory> published;

@@ -4,6 +4,7 @@ import subprocess
 import time
 
 import pytest
+from harness import wait_for
 from players import final_rows, replay, stream_all
 from taps import MS, S, T0, World
 from verdicts import judge
@@ -38,6 +39,23 @@ def test_a_second_capture_is_measured_too(later_s, pause_s, start_cluster):
         replay(cluster, world)
         rows += final_rows(cluster, start, start + SECONDS * S)
     assert_exact(world, rows)
+
+
+def test_a_capture_of_time_that_is_closed_fails(start_cluster, tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    cluster = start_cluster(world.network(), 1)
+    minute = T0 // (60 * S) * 60
+    record(world, (minute + 2) * S)
+    replay(cluster, world)
+
+    def is_closed():
+        rows = cluster.rows(start=minute, end=minute + 60, step=60)
+        return rows and all(row["state"] == "final" for row in rows)
+
+    wait_for(is_closed)
+    record(world, (minute + 40) * S)
+    world.write(tmp_path)
+    assert cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap").wait(60) == 1
 
 
 def test_old_stamps_piped_in_long_after_the_probes_started(start_cluster):

@@ -1,7 +1,10 @@
 // How much a collector's scheduler lets probes bring it just now (docs/load.md).
 #pragma once
 
+#include <optional>
+
 #include "base/memory.h"
+#include "base/time.h"
 #include "batch/thinning.h"
 
 namespace sojourn::batch {
@@ -16,6 +19,7 @@ struct Allowance {
   /// The same for a report that is read by seconds which can still be on time.
   size_t live_per_recent = 1;
   Thinning thinning;
+  std::optional<Slot> last_slot;  ///< While the disks are full. It would refuse any later report.
 };
 
 }  // namespace sojourn::batch

@@ -78,6 +78,8 @@ struct Pong {
   ReignId succeeds = 0;                ///< The reign in the probe's last status, if that was another.
   Thinning thinning;                   ///< What the cluster asks of every probe while it is overloaded.
   Level level = first_level;           ///< The one at which the probe is to send from now on.
+  /// While the disks are full. A later report would only be refused, and move the sent mark for nothing.
+  Since<2, std::optional<Slot>> last_slot;
 };
 
 /// Answers one report.

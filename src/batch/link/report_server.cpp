@@ -189,7 +189,9 @@ class Session : public std::enable_shared_from_this<Session> {
     const Nanos steady = shared_.loop.steady_now();
     const Nanos wall = shared_.loop.wall_now();
     Pong pong{.wall = shared_.sink.agreed_time(steady, wall), .is_confirmed = shared_.sink.confirms_time(steady, wall)};
-    pong.thinning = shared_.sink.allowance().thinning;
+    const Allowance allowance = shared_.sink.allowance();
+    pong.thinning = allowance.thinning;
+    pong.last_slot = {allowance.last_slot};
     if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
     pong.level = level().value_or(first_level);
     if (status_ && level()) pong.reign = shared_.sink.welcome(probe_, *status_);

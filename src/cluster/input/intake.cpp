@@ -168,6 +168,11 @@ bool Intake::is_out_of_turn(Slot slot, Slot offered) const {
          (holds_backlogs_back() && !oldest_needed_.overlaps({slot - run_on_full_disks, slot + 1}));
 }
 
+std::optional<Slot> Intake::last_slot_to_offer() const {
+  const Slot oldest = is_short_of_disks() ? oldest_offered() : latest_slot;
+  return oldest != latest_slot ? std::optional(oldest + 2 * lead_on_full_disks) : std::nullopt;
+}
+
 /// A batch that names the wrong site is saved like any other, since its probe can never put it right. Verdicts read its
 /// time as `settings_differ`, and ignore its records.
 Result<> Intake::admit(config::ProbeId probe) const {

@@ -54,6 +54,8 @@ class Intake {
   /// Whether a probe whose oldest unacknowledged report is `offered` must keep that of `slot` for now, since the disks
   /// fill.
   [[nodiscard]] bool is_out_of_turn(Slot slot, Slot offered) const;
+  /// While too few disks have room: the last slot that may be in turn before the probes are told again.
+  [[nodiscard]] std::optional<Slot> last_slot_to_offer() const;
   /// No more of a backlog comes than its oldest seconds read, until those are final.
   [[nodiscard]] bool holds_backlogs_back() const {
     return store_.room_for_backlog() != store::Room::plenty && !disk_problem();

@@ -19,6 +19,7 @@ struct Contact {
   std::optional<Nanos> heard_at;  ///< On this connection.
   Nanos round_trip{};             ///< The shortest on this connection, or else on the last.
   Nanos wall_offset{};            ///< Its wall clock is at least the steady clock plus this.
+  Slot last_slot = latest_slot;   ///< That its disks have room for.
   uint64_t directory_digest = 0;
   bool downloading = false;
   bool has_hung_up = false;   ///< The connection was ended from the far side.
@@ -42,8 +43,10 @@ struct Contact {
   [[nodiscard]] bool has_shaken_hands() const { return client && client->open(); }
   [[nodiscard]] bool ready() const { return heard_at.has_value(); }
   [[nodiscard]] Nanos silence(Nanos now) const { return now - std::max(*heard_at, excused_until); }
-  /// The last slot for which it takes a report.
-  [[nodiscard]] Slot horizon(Nanos now) const { return slot_at(now + wall_offset + batch::future_tolerance) - 1; }
+  /// The last slot for which its clock lets it take a report.
+  [[nodiscard]] Slot last_due_slot(Nanos now) const { return slot_at(now + wall_offset + batch::future_tolerance) - 1; }
+  /// The last slot for which it takes one.
+  [[nodiscard]] Slot horizon(Nanos now) const { return std::min(last_due_slot(now), last_slot); }
 
   /// Whether pongs still come, given how often it is pinged. They come at that pace however long the way is, so the
   /// round trip matters only for the time that TCP takes to repair a loss, and, in slow start, to send a ping at all.

@@ -118,7 +118,8 @@ void Uplink::judge(Contact& contact) {
   if (const auto oldest = outbox_.oldest_unacknowledged(); &contact == active_ && has_other && oldest &&
                                                            *oldest > contact.horizon(now) &&
                                                            *oldest + slots_per_second <= standby()->horizon(now)) {
-    return give_up(contact, "its clock is behind, so it would refuse reports that another collector takes");
+    return give_up(
+        contact, "its clock is behind or its disks are full, so it would refuse reports that another collector takes");
   }
   // Two losses in a row take TCP this much longer, and moving costs a thin link more: a slow start, and a dial.
   const Nanos repair = loses_segments() ? active_ping_interval + 2 * contact.round_trip : 0ns;
@@ -314,6 +315,7 @@ void Uplink::dial(Contact& contact) {
               [this](Slot slot) {
                 ++counts_.batches_too_late;
                 too_late_.add(slot);
+                if (!sent_again_.contains(slot)) ++counts_.batches_wasted;
               },
           .on_notice =
               [this, &contact](const batch::Notice& notice) {
@@ -474,6 +476,7 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   contact.heard_at = now;
   contact.has_answered = true;
   contact.wall_offset = pong.wall - now;
+  const Slot had_room_until = std::exchange(contact.last_slot, pong.last_slot.value.value_or(latest_slot));
   contact.directory_digest = pong.directory_digest;
   contact.reign = pong.reign;
   if (const batch::ReignId pinned = outbox_.pin().reign; pong.reign != 0 && (pinned == 0 || pinned == pong.succeeds)) {
@@ -493,6 +496,8 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   if (&contact != active_) return;
   hooks_.on_thinning(pong.thinning);
   fetch_directory();
+  if (pong.last_slot.value) outbox_.put_oldest_first();
+  if (contact.last_slot > had_room_until) pump();
 }
 
 void Uplink::fetch_directory() {

@@ -102,6 +102,10 @@ std::optional<Channel> Uplink::next_channel() {
       const auto report = outbox_.take(channel, horizon);
       if (!report) break;
       const auto* whole = std::get_if<batch::Batch>(&*report);
+      if (whole != nullptr) {
+        if (sent_.contains(whole->header.slot)) sent_again_.add(whole->header.slot);
+        sent_.add(whole->header.slot);
+      }
       if (const auto begun = client.begin(channel, *report); !begun) {
         spdlog::error("a batch cannot be sent, and will be unknown: {}", begun.error().message);
         const batch::Gap gap{config::id_of(probe_), batch::slots_of(*report), incarnation_, Reason::spool_lost};
@@ -112,9 +116,11 @@ std::optional<Channel> Uplink::next_channel() {
     }
     if (client.has_chunk(channel)) return channel;
   }
-  if (const auto oldest = outbox_.oldest_unacknowledged(); oldest && *oldest > horizon) {
+  if (const auto oldest = outbox_.oldest_unacknowledged(); oldest && *oldest > active_->last_due_slot(now)) {
     warn(fmt::format("holding reports until they are due: they lie {} s in the collectors' future",
                      (start_of(*oldest) - now - active_->wall_offset) / 1s));
+  } else if (oldest && *oldest > horizon) {
+    warn(fmt::format("collector {}: the disks are nearly full, so older input goes first", active_->member.name));
   }
   return std::nullopt;
 }

@@ -19,6 +19,7 @@ struct UplinkCounts {
   uint64_t reports_acknowledged = 0;
   uint64_t reports_refused = 0;
   uint64_t batches_too_late = 0;
+  uint64_t batches_wasted = 0;  ///< Those of them that were sent only once, so that no earlier copy can have counted.
   uint64_t failovers = 0;
 };
 
@@ -156,6 +157,8 @@ class Uplink {
   Nanos impatient_at_{};               // When patience last ran out.
   Nanos shook_hands_at_{};             // The last handshake left no later than this.
   std::array<Nanos, batch::channel_count> paused_until_{};
+  RangeSet sent_ = SlotRange{earliest_slot, outbox_.usage().saved_until};  // With all that an earlier run may have.
+  RangeSet sent_again_;
   RangeSet too_late_;  // Since the last warning of them.
   Nanos late_warning_due_{};
   Nanos turned_away_since_{};
