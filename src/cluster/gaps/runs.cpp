@@ -117,10 +117,19 @@ Slot folder_began(const Runs& runs, uint64_t origin) {
   return slot_at(began);
 }
 
+bool is_live_by_own_clock(uint64_t incarnation, Nanos age, Slot end) {
+  return end >= slot_at(time_of(incarnation)) && end <= slot_at(time_of(incarnation) + age) + replay_age_slots;
+}
+
+bool ended_live(const Runs::value_type& run, Slot end) {
+  const auto& [incarnation, known] = run;
+  return end >= slot_at(known.began) || is_live_by_own_clock(incarnation, known.ended - known.began, end);
+}
+
 bool ends_a_replay(const Runs& runs) {
   const auto current = current_run(runs);
   const Run& run = current->second;
-  if (run.endings.empty() || run.endings.begin()->second >= slot_at(run.began)) return false;
+  if (run.endings.empty() || ended_live(*current, run.endings.begin()->second)) return false;
   if (run.gaps.size() > run.gaps.count(batch::frameless_reason)) return true;
   // A stream that got no frame has declared no gap either, and ends where its forerunner did.
   const RangeSet gaps = gaps_of_folder(runs, *current);
@@ -134,13 +143,14 @@ bool ends_a_stream(const Runs& runs) {
 RangeSet left_to_live_run(const Runs& runs, Slot margin) {
   const auto current = current_run(runs);
   Slot spooled_from = latest_slot;
-  for (const auto& [incarnation, run] : runs) {
+  for (const auto& other : runs) {
+    const auto& [incarnation, run] = other;
     if (run.origin == current->second.origin || run.rank == 0 || last_run_of(runs, run.origin)->first != incarnation)
       continue;
     if (run.endings.empty()) spooled_from = std::min(spooled_from, folder_began(runs, run.origin));
     // After a live stream, the next run may be out of reach.
     for (const auto& [reason, from] : run.endings)
-      spooled_from = from >= slot_at(run.began) ? std::min(spooled_from, from) : spooled_from;
+      spooled_from = ended_live(other, from) ? std::min(spooled_from, from) : spooled_from;
   }
   if (spooled_from == latest_slot) return {};
   const RangeSet gaps = gaps_of_folder(runs, *current);

@@ -49,6 +49,11 @@ using Book = std::map<config::ProbeId, Runs>;
 /// By the collectors' clocks or the probe's, whichever is earlier: either may be wrong, and the folder's first run may
 /// never have been heard. An incarnation is Unix milliseconds.
 [[nodiscard]] Slot folder_began(const Runs& runs, uint64_t origin);
+/// Whether a run's input, which reached `end` once it had run for `age`, lay in the present of the probe's own clock.
+/// That tells a live run from a replay even if every collector's clock is far ahead.
+[[nodiscard]] bool is_live_by_own_clock(uint64_t incarnation, Nanos age, Slot end);
+/// Whether a run whose input ended at `end` was live, by either clock.
+[[nodiscard]] bool ended_live(const Runs::value_type& run, Slot end);
 /// Whether the current run has ended, and had read a file or old stamps.
 [[nodiscard]] bool ends_a_replay(const Runs& runs);
 /// Whether the current run has ended, and had read a live stream.

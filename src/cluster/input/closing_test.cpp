@@ -369,6 +369,36 @@ TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
   EXPECT_EQ(rig.await_final("c1", back, back + 8, 20s), "");
 }
 
+/// The batches look like a replay, but the probes' own clocks bear them out.
+TEST(FastClock, ClosesNoTimeThatIsYetToComeHoweverFarItIsAhead) {
+  for (const bool are_retired : {true, false}) {
+    Rig rig(1, 1, 2);
+    rig.crash("c1", false);
+    rig.start("c1");
+    rig.servers["c1"].host->set_clock_offset(2h);
+    rig.world.run_for(20s);
+    for (auto& [name, probe] : rig.probes) probe.incarnation = rig.world.now() / 1ms;
+    rig.all_go_live();
+    rig.world.run_for(30s + slot_length / 2);
+    const Slot end = slot_at(rig.world.now());
+    for (auto& [name, probe] : rig.probes) {
+      probe.live = false;
+      if (!are_retired) rig.offer(name, batch::Gap{config::id_of(name), {end, latest_slot}, probe.incarnation});
+    }
+    for (const auto& [name, probe] : rig.probes) ASSERT_TRUE(!are_retired || rig.order(order::Retire{name}));
+    for (int ask = 0; ask < 2; ++ask) {
+      std::ignore = rig.ask("c1", {.start = rig_start, .end = rig.now(), .step = 60});
+      rig.world.run_for(2s);
+    }
+    for (auto& [name, probe] : rig.probes) {
+      probe.live = true;
+      probe.incarnation = rig.world.now() / 1ms;
+      rig.offer(name, batch::Gap{config::id_of(name), {end, slot_at(rig.world.now())}, probe.incarnation});
+    }
+    EXPECT_EQ(rig.await_final("c1", rig.now() + 1, rig.now() + 9, 20s), "") << are_retired;
+  }
+}
+
 TEST(FastClock, ClosesNoTimeThatIsYetToComeAfterAllStreamsHaveEnded) {
   for (const Nanos lead : {8s, 300s}) {
     Rig rig(1, 1, 2);

@@ -291,10 +291,17 @@ RangeSet Coverage::left_to_other_copies(config::ProbeId probe, const Runs& runs,
   return slots;
 }
 
-/// Every collector's clock may be ahead. Batches that are much older than those clocks are a replay, and tell nothing.
-Slot Coverage::borne_out(const Vantage& vantage) const {
+/// Every collector's clock may be ahead. Batches that are much older than those clocks, and than the probe's own, are a
+/// replay, and tell nothing.
+Slot Coverage::borne_out(const Vantage& vantage, config::ProbeId probe) const {
   const Slot by_batches = intake_.newest_slot() + 1 + (vantage.now - intake_.newest_slot_at()) / slot_length;
-  return vantage.sure_slot - by_batches < most_clock_lead ? std::min(by_batches, vantage.sure_slot) : vantage.sure_slot;
+  const auto is_live = [&](const Ledger::Page* page) {
+    if (page == nullptr || page->runs.empty()) return false;
+    const auto& [incarnation, run] = *current_run(page->runs);
+    return is_live_by_own_clock(incarnation, start_of(vantage.sure_slot) - run.began, intake_.newest_slot() + 1);
+  };
+  const bool bear_out = vantage.sure_slot - by_batches < most_clock_lead || is_live(ledger_.page(probe));
+  return bear_out ? std::min(by_batches, vantage.sure_slot) : vantage.sure_slot;
 }
 
 bool Coverage::is_all_over(const Vantage& vantage, Slot ended) const {
@@ -309,12 +316,14 @@ bool Coverage::is_all_over(const Vantage& vantage, Slot ended) const {
 
 /// A run speaks only for the time before it ended, since the next may be spooling out of reach. But when all input has
 /// ended, the last seconds would wait for ever, so what they read is closed too.
-Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const {
+Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, const Runs::value_type& ended,
+                             Slot from) const {
+  const Run& run = ended.second;
   // A live run's own time axis tells when it ended, whatever the collectors' clocks say.
-  Slot end = from >= slot_at(run.began) ? from : slot_at(run.ended);
+  Slot end = ended_live(ended, from) ? from : slot_at(run.ended);
   // It may take long to deliver its backlog, and until then no other run can have its folder.
   if (const Roll::Heard* heard = roll_.heard(probe); heard != nullptr && heard->status.origin == run.origin) {
-    const Slot read = borne_out(vantage) - (vantage.now - heard->at) / slot_length;
+    const Slot read = borne_out(vantage, probe) - (vantage.now - heard->at) / slot_length;
     // A status may have lain in a socket for long.
     const Slot sent = slot_at(run.began + std::chrono::seconds(heard->status.running_seconds));
     end = std::max(end, std::min(read, sent) - slots_per_second);
@@ -370,13 +379,13 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
             Reason::not_capturing);
     usable.fleeting |= !run.endings.empty() || frameless_.holds(probe);
     for (const auto& [reason, from] : run.endings) {
-      const RangeSet slots = RangeSet({from, end_of_ending(vantage, probe, run, from)}) - spared;
+      const RangeSet slots = RangeSet({from, end_of_ending(vantage, probe, current, from)}) - spared;
       close(may_come_back ? slots - paused : slots, incarnation, reason);
     }
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;
-    close(SlotRange{earliest_slot, borne_out(vantage)}, 0, Reason::retired);
+    close(SlotRange{earliest_slot, borne_out(vantage, probe)}, 0, Reason::retired);
   }
   if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);
 }

@@ -84,9 +84,10 @@ class Coverage {
   /// Whether no probe has reported for long after `ended`, and none does now.
   [[nodiscard]] bool is_all_over(const Vantage& vantage, Slot ended) const;
   /// Where the ending that `run` declared from `from` stops.
-  [[nodiscard]] Slot end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const;
+  [[nodiscard]] Slot end_of_ending(const Vantage& vantage, config::ProbeId probe, const Runs::value_type& ended,
+                                   Slot from) const;
   /// Vantage::sure_slot, as far as the probes' batches agree.
-  [[nodiscard]] Slot borne_out(const Vantage& vantage) const;
+  [[nodiscard]] Slot borne_out(const Vantage& vantage, config::ProbeId probe) const;
   [[nodiscard]] Slot claimed_through(config::ProbeId probe, const RangeSet& known) const;
   [[nodiscard]] RangeSet paused_slots(const Vantage& vantage) const;
   /// Whether the probe has come back after its input ended, with batches that were old by then.

@@ -82,7 +82,7 @@ TEST(TwoTruths, AStreamThatEndedShortlyBeforeTheRestIsOverOrBackOutOfReach) {
   });
 }
 
-/// The collectors' clocks read the same in both, and so do the batches.
+/// The collectors' clocks read the same in both, and so do the batches. Nor do the probes' own clocks agree with those.
 TEST(TwoTruths, BatchesThatLookOldAreAReplayOrTheCollectorsClocksAreFarAhead) {
   constexpr Nanos lead = 2h;
   std::array<std::vector<results::Row>, 2> hours;
