@@ -20,6 +20,9 @@ That covers spools and backups too. A mark keeps the old content from coming bac
 
 **Cost.** Two `access` calls for each file that is listed, opened, made, renamed or removed.
 
-**What stays.** A folder's own damaged inode, or an inode that fails with `EIO`, still stops the start and names the file. The second may pass, and the file may be a last copy.
+**A second fix.** A subfolder's damaged inode still stopped the start. It now gets a stand-in too. That holds one note, on which the collector doubts its disk as if files had vanished. It costs two more `access` calls for each folder in a name.
+`disks-5.py --file input` and `FolderDiskTest.NorDoesAFolder` test that.
+
+**No fix.** The data folder's own inode leaves nowhere to put a stand-in. An inode that fails with `EIO` may read again, and the file may be a last copy. Each stops the start with a clear error, and counts as a collector that is down.
 
 **Tests.** `tests/finds/disks/disks-5.py`, `FolderDiskTest.AFileThatWasRefusedDoesNotComeBackWithARepairOfTheFileSystem`.

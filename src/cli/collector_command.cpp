@@ -133,11 +133,21 @@ Ending serve(Options options, cluster::CollectorSettings settings, io::WatchedDi
   return ending.value_or(Ending::asked_to_stop);
 }
 
+void allow_for_lost_folders(Disk& disk) {
+  for (const FileInfo& file : disk.list("").value_or(std::vector<FileInfo>())) {
+    if (!file.name.ends_with(io::lost_folder_note)) continue;
+    or_throw(cluster::doubt_disk(disk));
+    or_throw(disk.remove(file.name));
+  }
+}
+
 /// What a collector vouches for rests on what it read at its start, so it starts again if files vanish.
 void run(const Options& options) {
   const cluster::CollectorSettings settings = settings_of(options);
   for (;;) {
-    io::WatchedDisk disk(or_throw(io::open_folder(options.data_dir)), cluster::holds_saved_data);
+    std::unique_ptr<Disk> folder = or_throw(io::open_folder(options.data_dir));
+    allow_for_lost_folders(*folder);
+    io::WatchedDisk disk(std::move(folder), cluster::holds_saved_data);
     if (serve(options, settings, disk) == Ending::asked_to_stop) return;
     or_throw(cluster::doubt_disk(disk));
   }

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 // A file whose inode is damaged can be neither opened, removed nor replaced. Its name is then marked by an empty file
 // beside it, and stands for another file for good, even if a repair of the file system brings the old content back.
+// So it is with a folder.
 constexpr std::string_view mark_ending = ".refused";
 constexpr std::string_view stand_in_ending = ".instead";
 
@@ -51,12 +52,15 @@ bool is_there(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0; 
 bool has_damaged_inode(const fs::path& path) { return !is_there(path) && (errno == EBADMSG || errno == EUCLEAN); }
 
 /// The stand-in begins as a sector of zeros, which every reader takes for damage. A missing file could go unnoticed.
-Result<> make_stand_in(const fs::path& stand_in, const fs::path& mark) {
+/// A folder's stand-in begins with one such file.
+Result<> make_stand_in(const fs::path& stand_in, const fs::path& mark, bool is_folder) {
   constexpr off_t sector_bytes = 4096;
-  const Descriptor zeros = open_path(stand_in, O_RDWR | O_CREAT | O_TRUNC);
+  const fs::path file = is_folder ? stand_in / lost_folder_note : stand_in;
+  SOJOURN_TRY(create_folders_durably(file.parent_path()));
+  const Descriptor zeros = open_path(file, O_RDWR | O_CREAT | O_TRUNC);
   if (!zeros || ::ftruncate(zeros.get(), sector_bytes) != 0 || ::fsync(zeros.get()) != 0)
-    return fail_to("create", stand_in);
-  SOJOURN_TRY(sync_folder(mark.parent_path()));
+    return fail_to("create", file);
+  SOJOURN_TRY(sync_folder(file.parent_path()));
   if (!open_path(mark, O_RDWR | O_CREAT)) return fail_to("create", mark);
   return sync_folder(mark.parent_path());
 }
@@ -145,7 +149,9 @@ class FolderDisk final : public Disk {
   [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override {
     std::vector<FileInfo> files;
     const size_t slash = prefix.rfind('/');
-    SOJOURN_TRY(collect(slash == std::string::npos ? "" : prefix.substr(0, slash + 1), prefix, files));
+    const std::string subfolder = slash == std::string::npos ? "" : prefix.substr(0, slash + 1);
+    SOJOURN_TRY(
+        folder_of(subfolder).and_then([&](const fs::path& path) { return collect(path, subfolder, prefix, files); }));
     std::ranges::sort(files, {}, &FileInfo::name);
     // A file that is refused and its stand-in give the same name.
     files.erase(std::ranges::unique(files, {}, &FileInfo::name).begin(), files.end());
@@ -179,41 +185,55 @@ class FolderDisk final : public Disk {
  private:
   /// Where the file of that name is, or would be.
   Result<fs::path> path_of(const std::string& name) const {
-    fs::path path = folder_ / name;
+    return folder_of(name).and_then(
+        [&](const fs::path& folder) { return in_use(folder / fs::path(name).filename(), false); });
+  }
+
+  Result<fs::path> folder_of(const std::string& name) const {
+    Result<fs::path> folder = folder_;
+    for (const fs::path& part : fs::path(name).parent_path())
+      folder = folder.and_then([&](const fs::path& parent) { return in_use(parent / part, true); });
+    return folder;
+  }
+
+  /// The path itself, or its stand-in.
+  Result<fs::path> in_use(const fs::path& path, bool is_folder) const {
     const fs::path mark = fs::path(path) += mark_ending;
     if (!is_there(mark) && !has_damaged_inode(path)) return path;
     fs::path stand_in = fs::path(path) += stand_in_ending;
     const std::scoped_lock lock(marking_);
     if (is_there(mark)) return stand_in;
-    SOJOURN_TRY(make_stand_in(stand_in, mark));
+    SOJOURN_TRY(make_stand_in(stand_in, mark, is_folder));
     spdlog::error("the file system refuses {}, so its content counts as lost; check the disk", path.string());
     return stand_in;
   }
 
-  Result<> collect_file(const std::string& name, std::vector<FileInfo>& files) const {
-    const auto path = path_of(name);
-    SOJOURN_TRY(path);
+  static Result<> collect_file(const fs::path& path, const std::string& name, std::vector<FileInfo>& files) {
     std::error_code error;
-    if (const uint64_t size = fs::file_size(*path, error); !error) {
+    if (const uint64_t size = fs::file_size(path, error); !error) {
       files.push_back({name, size});
     } else if (error != std::errc::no_such_file_or_directory && error != std::errc::not_supported) {
-      return fail_to("examine", *path, error);  // It has not vanished, and is no pipe or socket.
+      return fail_to("examine", path, error);  // It has not vanished, and is no pipe or socket.
     }
     return {};
   }
 
-  /// `subfolder` is empty or ends in '/'.
-  Result<> collect(const std::string& subfolder, const std::string& prefix, std::vector<FileInfo>& files) const {
+  /// `subfolder` is the name of `folder`. It is empty or ends in '/'.
+  Result<> collect(const fs::path& folder, const std::string& subfolder, const std::string& prefix,
+                   std::vector<FileInfo>& files) const {
     std::error_code error;
-    for (fs::directory_iterator entry(folder_ / subfolder, error), end; !error && entry != end;
-         entry.increment(error)) {
-      std::string name = subfolder + entry->path().filename().string();
-      if (name.ends_with(stand_in_ending)) name.resize(name.size() - stand_in_ending.size());
+    for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+      std::string leaf = entry->path().filename().string();
+      if (leaf.ends_with(stand_in_ending)) leaf.resize(leaf.size() - stand_in_ending.size());
+      const std::string name = subfolder + leaf;
       if (!name.starts_with(prefix) || name == "lost+found" || name.ends_with(mark_ending)) continue;
       std::error_code unknown;
-      SOJOURN_TRY(entry->is_directory(unknown) ? collect(name + '/', prefix, files) : collect_file(name, files));
+      const bool is_folder = entry->is_directory(unknown);
+      const auto path = in_use(folder / leaf, is_folder);
+      SOJOURN_TRY(path);
+      SOJOURN_TRY(is_folder ? collect(*path, name + '/', prefix, files) : collect_file(*path, name, files));
     }
-    if (error && error != std::errc::no_such_file_or_directory) return fail_to("list", folder_ / subfolder, error);
+    if (error && error != std::errc::no_such_file_or_directory) return fail_to("list", folder, error);
     return {};
   }
 

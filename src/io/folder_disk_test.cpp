@@ -72,6 +72,16 @@ TEST_F(FolderDiskTest, AFileThatWasRefusedDoesNotComeBackWithARepairOfTheFileSys
   EXPECT_EQ(or_throw(disk->open("page"))->size(), 3);
 }
 
+TEST_F(FolderDiskTest, NorDoesAFolder) {
+  write("results/7/page", "stale");
+  write("results.instead/8/page", "ab");
+  write("results.refused", "");
+  write("results/7/pack", "abc");
+  for (const char* prefix : {"", "results/"})
+    EXPECT_THAT(list(prefix), ElementsAre("results/7/pack:3", "results/8/page:2"));
+  EXPECT_FALSE(disk->open("results/7/page"));
+}
+
 TEST_F(FolderDiskTest, AReplacementThatIsCutShortNamesTheCauseAndKeepsTheOldFile) {
   write("file", "abc");
   const auto outcome = with_files_of_at_most(5, [&] { return replace_file(scratch.path / "a/data/file", "defghi"); });
