@@ -12,6 +12,7 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** A collector that hears neither etcd nor a peer that does expires nothing, unless its disk is short of room. It gains no results meanwhile.
 
-**What stays.** A collector with a smaller disk still calls rows expired that another holds.
+**A second fix.** A collector with a smaller disk still called rows expired that another held. From level 2 each tells its peers how far it has expired each tier, and passes a query on to a replica that has kept more of its time.
+`Retention.ACollectorWithASmallerDiskPassesOnWhatItHasExpired` tests that. It costs up to 19 bytes in each beat.
 
 **Tests.** `Retention.ACollectorThatIsCutOffExpiresNothingByItsOldFile`, `tests/finds/cooper/cooper-12.py`.

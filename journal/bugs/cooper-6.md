@@ -12,6 +12,8 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** Once every other collector has been asked for a roll-up in vain, answers name its time as lost, and a summary gives the rest. That needs no `recover`, and ends if the pack turns up.
 
-**What stays.** The time that is named is that of the hours made from the pack, or of all expired seconds if there are none yet. The status does not mention it.
+**Cost.** The time that is named is that of the hours made from the pack, or of all expired seconds if there are none yet.
+
+**A second fix.** The status did not mention it. It now does for a day, and again after a restart. No order can write a roll-up off, so a problem that stayed would keep an alert firing for good.
 
 **Tests.** `Restore.ASummaryGivesWhatIsLeftBesideMinutesThatNobodyHas`, `tests/finds/cooper/cooper-6.py`.

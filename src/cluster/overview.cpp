@@ -162,6 +162,12 @@ Digest Overview::digest() const {
                     "run `sojourn recover` to go on without them",
                     std::popcount(bereft)));
   }
+  if (const ShardSet bereft = the_.chains.lately_bereft_of_roll_ups()) {
+    problems.push_back(fmt::format(
+        "finds that no collector holds some minutes or hours of {} shards, so answers name them as lost; restore a "
+        "backup that has them",
+        std::popcount(bereft)));
+  }
   std::ranges::move(the_.succession.problems(), std::back_inserter(problems));
   if (certificate_warning_) problems.push_back("warns that " + *certificate_warning_);
   if (the_.intake.disk_problem()) problems.push_back("cannot save input: " + the_.intake.disk_problem()->message);

@@ -84,11 +84,11 @@ struct Saved : Rig {
     or_throw(or_throw(folder.create(name))->append(bytes));
   }
 
-  void expect_to_measure() {
+  void expect_to_measure(const testing::Matcher<std::vector<std::string>>& problems = IsEmpty()) {
     EXPECT_TRUE(await_settled(20s));
     const Second from = now() + 22;
     EXPECT_EQ(await_final("c1", from, from + 2, 40s), "");
-    EXPECT_THAT(status("c1").problems, IsEmpty());
+    EXPECT_THAT(status("c1").problems, problems);
   }
 
   fakes::FakeDisk folder;
@@ -704,7 +704,8 @@ TEST(Backup, GoesOnOnceEveryCopyOfARollUpIsLost) {
   rig.lose_all(2, true);
   EXPECT_THAT(rig.warnings, Contains(HasSubstr("damaged")));
   ASSERT_TRUE(rig.order(order::Recover{}));
-  rig.expect_to_measure();
+  const auto lacks_minutes = HasSubstr("no collector holds some minutes");
+  rig.expect_to_measure(testing::ElementsAre(lacks_minutes, lacks_minutes));
   EXPECT_THAT(or_throw(rig.save(true)).warnings, Contains(HasSubstr("no collector has some roll-ups")));
 
   ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# the second version\n"}));
@@ -969,6 +970,35 @@ TEST(Restore, ASummaryGivesWhatIsLeftBesideMinutesThatNobodyHas) {
   const results::Answer summary = rig.ask("c1", {.start = rig_start, .end = rig_start + 240, .step = 0});
   EXPECT_EQ(std::ranges::count(summary.rows, results::Segment::wan, &results::Row::segment), 6);
   EXPECT_THAT(summary.unavailable, testing::ElementsAre(HasSubstr("has lost the results")));
+  EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("some minutes or hours of 1 shards")));
+}
+
+TEST(Retention, ACollectorWithASmallerDiskPassesOnWhatItHasExpired) {
+  Saved rig;
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  rig.world.run_for(290s);
+  const results::Query stream{.start = rig_start, .end = end, .limit = 1'000'000, .after = results::Heights()};
+  rig.expire_at("c1", {.flow_seconds = 1s});
+  ASSERT_TRUE(rig.await_settled(30s));
+  rig.world.run_for(2s);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+  EXPECT_EQ(rig.ask("c1", stream).rows.size(), rows.size());
+  for (const char* name : {"c2", "c3"}) rig.crash(name, false);
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.paths("c1", rig_start, end).unavailable, Contains(HasSubstr("expired")));
+}
+
+TEST(Retention, ANewcomerDoesNotWaitForTheCollectorThatItReplaces) {
+  Saved rig;
+  rig.world.run_for(290s);
+  rig.expire_seconds();
+  rig.crash("c3", true);
+  rig.start("c4");
+  rig.world.run_for(2s);
+  const Nanos ordered = rig.world.now();
+  or_throw(rig.order(order::ChangeMembers{.add = Member{"c4", {"host", 1}}, .remove = "c3"}));
+  EXPECT_LT(rig.world.now() - ordered, 30s);
 }
 
 TEST(Retention, ACollectorThatIsCutOffExpiresNothingByItsOldFile) {

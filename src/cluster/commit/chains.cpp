@@ -325,6 +325,16 @@ bool Chains::nobody_has_more(Shard shard) const {
   });
 }
 
+ShardSet Chains::lately_bereft_of_roll_ups() const {
+  constexpr Nanos told_for = 24h;
+  ShardSet shards = 0;
+  for (const Shard shard : each(agreement_.held())) {
+    const std::optional<Nanos>& since = chains_[shard].lacks_roll_ups_since;
+    if (since && loop_.steady_now() - *since < told_for && nobody_has_more(shard)) shards |= only(shard);
+  }
+  return shards;
+}
+
 /// A newcomer's copy is checked as it arrives. Where none comes, damage must be found before the spare copy goes.
 void Chains::verify_shrunk_shards() {
   for (Shard shard = 0; shard < shard_count; ++shard) {
@@ -357,7 +367,8 @@ std::optional<store::Backfill> Chains::weigh(Shard shard, const Peer& source, co
   poll->asked.insert(source.name);
   const auto has_had_its_turn = [&](const Peer* peer) {
     const Nanos patience = has(peer->shards, shard) ? poll_patience : former_replica_patience;
-    return poll->asked.contains(peer->name) || now - (peer->reachable ? poll->began : peer->reachable_at) > patience;
+    return poll->asked.contains(peer->name) || is_gone(*peer, peers_, agreement_.charter(), now) ||
+           now - (peer->reachable ? poll->began : peer->reachable_at) > patience;
   };
   if (!std::ranges::all_of(peers_.all(), has_had_its_turn)) return std::nullopt;
   return std::exchange(poll, std::nullopt)->word;
@@ -369,7 +380,11 @@ void Chains::backfill() {
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
     const bool lacks = archive_.lacking(shard).has_value();
     if (!lacks) chain.asked_in_vain.clear();
-    archive_.note_search(shard, lacks && nobody_has_more(shard));
+    const bool is_in_vain = lacks && nobody_has_more(shard);
+    archive_.note_search(shard, is_in_vain);
+    if (!lacks) chain.lacks_roll_ups_since.reset();
+    if (is_in_vain && !chain.lacks_roll_ups_since && archive_.lacking_blocks(shard).empty())
+      chain.lacks_roll_ups_since = loop_.steady_now();
     auto wanted = archive_.wanted(shard);
     if (!wanted) {
       chain.poll.reset();

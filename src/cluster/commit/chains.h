@@ -27,6 +27,9 @@ class Chains {
   [[nodiscard]] ShardSet whole() const;
   /// The held shards that lack blocks which no collector has either, and that have not been written off.
   [[nodiscard]] ShardSet bereft() const;
+  /// The held shards that have lately been found to lack roll-ups which no collector has either. Nothing waits for
+  /// those, so no order writes them off.
+  [[nodiscard]] ShardSet lately_bereft_of_roll_ups() const;
   /// The held shards, and those that have moved away but whose new replicas are still catching up.
   [[nodiscard]] ShardSet kept() const { return kept_; }
   [[nodiscard]] bool may_have_lost_staged() const { return archive_.may_have_lost_staged(); }
@@ -75,6 +78,7 @@ class Chains {
     std::set<std::string> asked_in_vain;  ///< For history.
     std::pair<Head, std::set<std::string>> sought_in_vain;  ///< A head that is not here, and who lacks it too.
     std::optional<Poll> poll;
+    std::optional<Nanos> lacks_roll_ups_since;  ///< When nobody was first found to have them.
   };
 
   using Parents = std::map<uint64_t, results::Hash>;

@@ -50,7 +50,8 @@ void ShardRoles::review() {
   const ShardSet held = agreement_.held();
   if (agreement_.can_commit()) could_commit_at_ = now;
   Condition own{.commits = agreement_.synced() && now - could_commit_at_ < etcd_patience,
-                .synced = agreement_.synced()};
+                .synced = agreement_.synced(),
+                .kept_from = peers_.condition().kept_from};
   disk_trust_.describe(own);
   dispatcher_.describe(own);
   loss_mark_.describe(own);

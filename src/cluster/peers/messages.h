@@ -51,6 +51,7 @@ struct Condition {
   std::vector<std::string> out_of_reach;      ///< The members that it does not reach.
   RangeSet unscouted;                         ///< Overdue seconds whose input it has, and may yet find a notice in.
   bool misses_the_gone = false;               ///< Some collector is given up, and no other holds some final results.
+  Since<2, std::vector<Second>> kept_from;    ///< As in store::Archive. A smaller disk expires results sooner.
 
   /// The shards of which it has all the input and history.
   [[nodiscard]] ShardSet settled() const { return intact & whole & able; }

@@ -287,11 +287,24 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   return provisional;
 }
 
+Answerer::Keepers Answerer::keepers() const {
+  Keepers keepers;
+  for (const Peer* peer : peers_.all()) {
+    if (peer->reachable) keepers.emplace_back(peer->shards & peer->condition.whole, peer->condition.kept_from.value);
+  }
+  return keepers;
+}
+
 Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                               const Atlas& atlas, Pulse* pulse, const std::function<void(size_t)>& judged) const {
+                               const Atlas& atlas, const Keepers& keepers, Pulse* pulse,
+                               const std::function<void(size_t)>& judged) const {
   if (request.query.lives_until != earliest_slot) request.query.lives = lives_in(atlas);
   const auto others_may_know_better = [&](Shard shard) {
-    return !request.last_resort && (archive_.suspects_damage(shard) || archive_.lacks_for(request.query, shard));
+    const auto keeps_more = [&](const auto& keeper) {
+      return has(keeper.first, shard) && archive_.has_expired_sooner(request.query, shard, keeper.second);
+    };
+    return !request.last_resort && (archive_.suspects_damage(shard) || archive_.lacks_for(request.query, shard) ||
+                                    std::ranges::any_of(keepers, keeps_more));
   };
   Found found;
   for (const Shard shard : each(shards)) found.declined |= others_may_know_better(shard) ? only(shard) : 0;
@@ -365,13 +378,14 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   loop_.compute(
       pulse ? Pool::survey : Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
-       budget, pulse, end_judging, atlas = agreement_.atlas(), level = agreement_.level()]() mutable {
+       budget, pulse, end_judging, atlas = agreement_.atlas(), keepers = keepers(),
+       level = agreement_.level()]() mutable {
         size_t judged_bytes = 0;
         // A survey may go on for minutes, in which others must be able to judge.
         const auto judged = [&](size_t bytes) {
           pulse ? loop_.post(std::bind_front(end_judging, bytes)) : void(judged_bytes = bytes);
         };
-        Found found = read(request, shards, std::move(provisional), budget, *atlas, pulse.get(), judged);
+        Found found = read(request, shards, std::move(provisional), budget, *atlas, keepers, pulse.get(), judged);
         if (!pulse) found.finish(*atlas, request.query, packs, level);
         return std::pair(std::move(found), judged_bytes);
       },

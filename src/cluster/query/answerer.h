@@ -84,9 +84,13 @@ class Answerer {
   [[nodiscard]] Provisional collect(const ShardQuery& request, ShardSet shards);
   /// Leaves `waiting` as it is and returns false if it must wait its turn to judge.
   bool start(Waiting& waiting, ShardSet shards);
+  /// For each replica in reach that has all of their history, some shards and its Condition::kept_from.
+  using Keepers = std::vector<std::pair<ShardSet, std::vector<Second>>>;
+  [[nodiscard]] Keepers keepers() const;
   /// Runs off the loop. Calls `judged` as soon as it has no more input to read.
   [[nodiscard]] Found read(ShardQuery& request, ShardSet shards, Provisional provisional, size_t judging_bytes,
-                           const Atlas& atlas, Pulse* pulse, const std::function<void(size_t)>& judged) const;
+                           const Atlas& atlas, const Keepers& keepers, Pulse* pulse,
+                           const std::function<void(size_t)>& judged) const;
 
   Loop& loop_;
   Scheduler& scheduler_;

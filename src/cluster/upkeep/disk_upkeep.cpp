@@ -296,6 +296,9 @@ void DiskUpkeep::maintain_archive() {
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());
+        Condition condition = the_.peers.condition();
+        condition.kept_from = {the_.archive.kept_from()};
+        the_.peers.set_condition(condition);
         the_.loop.schedule(period, [this] { maintain_archive(); });
       });
 }

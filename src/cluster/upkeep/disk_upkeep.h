@@ -49,7 +49,7 @@ class DiskUpkeep {
     store::InputStore& store;
     store::Archive& archive;
     Agreement& agreement;
-    const Peers& peers;
+    Peers& peers;
     Intake& intake;
     Chains& chains;
     Roll& roll;
