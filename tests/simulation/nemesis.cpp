@@ -18,6 +18,15 @@ constexpr Nanos quiet_after_damage = 1500ms;
 constexpr Nanos time_to_rest = 1s;
 constexpr Nanos longest_election = 2s;
 
+/// Of the files whose names start so. A copy of the disk has none of its ailments.
+std::set<Bytes> contents_of(const fakes::FakeDisk& disk, const std::string& prefix) {
+  const auto copy = disk.clone();
+  std::set<Bytes> contents;
+  for (const FileInfo& file : or_throw(copy->list(prefix)))
+    contents.insert(or_throw(or_throw(copy->open(file.name))->read(0, file.size)));
+  return contents;
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administrator& administrator)
@@ -388,7 +397,7 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   unsettled_at_ = world_.now();
   if (trouble == Trouble::damaged_disk) {
     damage_is_latent_ = ever_damaged_ = true;
-    victim->disk().damage(world_.random(), std::bind_front(&Nemesis::may_damage, this, victim->name()));
+    damage(*victim);
     if (dice_.one_in(2)) crash(*victim, dice_.one_in(2));
   } else if (trouble == Trouble::member_destroyed) {
     victim->switched_off = true;
@@ -402,15 +411,33 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
 
 /// Nothing may read a roll-up until the hourly scrub, so the cluster can seem whole while its copies are hit one by
 /// one. The loss of every copy is outside the fault model.
-bool Nemesis::may_damage(const std::string& collector, const std::string& file) {
-  if (file.find("/minutes_") == std::string::npos) return true;
-  std::set<std::string>& hit = damaged_roll_ups_[file.substr(0, file.rfind('_'))];
-  if (!hit.contains(collector) && hit.size() + 1 >= std::min(stage_.members.size(), cluster::replicas_per_shard)) {
-    spdlog::info("* the last sound copy of {} is spared", file);
-    return false;
+void Nemesis::damage(CollectorMachine& machine) {
+  std::set<std::string> spared;
+  for (const auto& [roll_up, damaged] : damaged_roll_ups_) {
+    if (is_last_sound_copy(machine.name(), roll_up)) spared.insert(roll_up);
   }
-  hit.insert(collector);
-  return true;
+  std::string hit;
+  machine.disk().damage(world_.random(), [&](const std::string& file) {
+    if (file.find("/minutes_") == std::string::npos) return true;
+    const std::string roll_up = file.substr(0, file.rfind('_') + 1);
+    spared.contains(roll_up) ? spdlog::info("* the last sound copy of {} is spared", file) : void(hit = roll_up);
+    return !hit.empty();
+  });
+  if (hit.empty()) return;
+  damaged_roll_ups_[hit].hit.insert(machine.name());
+  damaged_roll_ups_[hit].contents.merge(contents_of(machine.disk(), hit));
+}
+
+/// A copy that was hit counts again once it has been mended, and not at all once its collector has left.
+bool Nemesis::is_last_sound_copy(const std::string& collector, const std::string& roll_up) {
+  const DamagedRollUp& damaged = damaged_roll_ups_.at(roll_up);
+  const auto is_unsound = [&](const Member& member) {
+    if (member.name == collector || !damaged.hit.contains(member.name)) return false;
+    CollectorMachine& machine = *std::ranges::find(collectors_, member.name, &Machine::name);
+    return std::ranges::includes(damaged.contents, contents_of(machine.disk(), roll_up));
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(stage_.members, is_unsound) + 1,
+                                std::min(stage_.members.size(), cluster::replicas_per_shard));
 }
 
 /// What one bare folder took is a lost copy once its disk is back. If all are bare, they must take nothing.

@@ -44,7 +44,8 @@ class Nemesis {
   void unmount_disks(CollectorMachine* only);
   void plan_disaster();
   void plan_growth();
-  [[nodiscard]] bool may_damage(const std::string& collector, const std::string& file);
+  void damage(CollectorMachine& machine);
+  [[nodiscard]] bool is_last_sound_copy(const std::string& collector, const std::string& roll_up);
   void copy_for_restore();
   [[nodiscard]] bool has_witnesses() const;
   void change_members();
@@ -74,7 +75,11 @@ class Nemesis {
   bool short_of_copies_ = true;
   /// Damage shows only when it is read, so the cluster's word does not end it. A quiet spell does.
   bool damage_is_latent_ = false;
-  std::map<std::string, std::set<std::string>> damaged_roll_ups_;  // With the collectors whose copy was hit.
+  struct DamagedRollUp {
+    std::set<std::string> hit;  ///< The collectors whose copy was, at some time.
+    std::set<Bytes> contents;   ///< What the damage left.
+  };
+  std::map<std::string, DamagedRollUp> damaged_roll_ups_;  // By its name without the stamp.
   bool ever_damaged_ = false;
   bool has_bare_folders_ = false;
   bool recovering_etcd_ = false;
