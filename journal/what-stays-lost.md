@@ -7,16 +7,16 @@ A model read each entry of [0.7.0's list](bugs/known-in-0.7.md) against its test
 | B1 | No fix | A witness that is away looks like a dead probe, and a restart beside one must end in 10 s. The fault model leaves it out. |
 | B2 | No fix | A copy of a spool from before it was sent is a spool that was never sent. Its test gives both. |
 | B4 | No fix by itself | The collectors' disks are equal to the byte in both truths. Only a new order from the operator could tell them apart. |
-| B5 | No fix for the rows | Likewise. The probe's exit status of 0 is a choice, and stays open. |
+| B5 | No fix for the rows | Likewise. The probe now [exits with 1](bugs/B5.md). |
 | B6 | No fix | Likewise: the last seconds of a measurement that is over must turn final. |
-| B7 | Open | Its test hides from the collectors what a probe knows, namely whether it reads a file. A status could say so. It takes every collector's clock being over 10 minutes ahead. |
+| B7 | [Fixed](bugs/B7.md) | Its test had hidden the probes' own clocks. |
 | B9 | No fix | A stalled writer and a dead mirror give the same pipe, and the frames were never acknowledged. |
 | B11 | No fix | Outside the fault model: no copy is left. |
-| B133 | Open | Nothing rules out making the long sums before the cap bites, but the cap would be passed meanwhile. A restore now goes by the collector's own cap ([warden-8](bugs/warden-8.md)). |
+| B133 | [Fixed](bugs/B133.md) | But for a full disk. |
 | B134 | No fix | Each is what the operator ordered. A retired probe's rows are final, and must not change. |
 | B91, B94 | No fix | A silent probe may hold packets that change those rows, as `Standby.*` shows. Missing input is waited for, and `retire` ends the wait. |
-| B92 | Open | Both mixes are still refused, with no wrong row. `tests/known/test_refused_mixes.py`. |
+| B92 | [No fix](bugs/B92.md) | A clock that is ahead gives the same captures as a later recording. |
 | B95 | Open | `expiring` seed 84000252 now passes, by chance: its minute's wait is unchanged. In `mixed` seed 131003760 one collector is removed while out of reach and another's disk is emptied. The order says to run `recover`, and the simulated operator does not. |
 | B96 | No fix | Two copies need two disks, or two zones, with room. Probes spool. |
-| B97 | No fix for the reader | It cannot be told from its crowd. A first start without a name server has no addresses to leave out, and stays open. |
+| B97 | [No fix for the reader](bugs/B97.md) | It cannot be told from its crowd. |
 | B100 | No fix | A probe cannot be made to forget a secret, and a machine cannot refuse a key that it has not been told of. |

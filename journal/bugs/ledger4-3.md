@@ -8,6 +8,6 @@ A model tester found it, on real processes, with collectors that go by name and 
 
 **Fix.** They are kept in the probe's folder, in the new file `addresses`.
 
-**Left.** A probe's very first start still needs the name server.
+A very first start with no name server [costs no user's flow](B97.md).
 
 **Test.** `ProbeTest.LeavesOutTheTrafficOfACollectorThatGoesByName`.

@@ -12,17 +12,17 @@ using lab::Lab;
 const std::vector<Endpoint> collectors{{"10.2.0.7", 7441}, {"10.2.0.8", 7441}};
 constexpr uint16_t reports_port = 2000;
 
-/// All but the `stale` probes have heard of the second collector.
-void mark_batches(Lab& lab, const std::set<std::string>& stale) {
+/// The `stale` probes have only the addresses of so many collectors.
+void mark_batches(Lab& lab, const std::set<std::string>& stale, size_t addresses = 1) {
   for (const config::Probe& probe : lab.network->probes) {
-    const auto known = std::span(collectors).first(stale.contains(probe.name) ? 1 : 2);
+    const auto known = std::span(collectors).first(stale.contains(probe.name) ? addresses : 2);
     const auto mark = batch::mark_own_traffic(*lab.network, known);
     lab.tamper(probe.name, [mark](batch::Batch& batch) { batch.header.own_traffic = mark; });
   }
 }
 
 /// Only `stale` keeps the reports that go to the second collector. The carrier loses 8 of the users' 400 packets.
-Lab with_a_stale_probe(const std::string& stale) {
+Lab with_a_stale_probe(const std::string& stale, size_t addresses = 1) {
   const std::vector<std::string> probes{"ae", "ah", "bh", "be"};
   Lab lab(probes);
   for (size_t place = 0; place < probes.size(); ++place) {
@@ -35,8 +35,18 @@ Lab with_a_stale_probe(const std::string& stale) {
                 {.id = 1000 + n, .src_port = reports_port, .dst_port = 7441, .server = 8});
     }
   }
-  mark_batches(lab, {stale});
+  mark_batches(lab, {stale}, addresses);
   return lab;
+}
+
+TEST(OwnTraffic, AProbeThatFirstStartsWithNoNameServerMeasuresAllOtherFlows) {
+  for (const char* stale : {"ah", "bh"}) {
+    const Lab lab = with_a_stale_probe(stale, 0);
+    const Counts users = lab.sum(Segment::wan, lab::Bytes().src_port).counts;
+    EXPECT_EQ(users.lost, 8);
+    EXPECT_EQ(users.unknown, 0);
+    EXPECT_EQ(lab.sum(Segment::wan).counts.lost, 8);
+  }
 }
 
 TEST(OwnTraffic, AProbeThatHasNotHeardOfACollectorNeitherHidesLossNorMakesAny) {
