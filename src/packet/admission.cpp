@@ -59,7 +59,8 @@ Admission::Admission(const SamplerSettings& settings)
       blind_spots_(sites_, declared_, home_, *network_, settings.feeds),
       hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
       checked_udp_bytes_(settings.hashed_transport_bytes > most_hashed_bytes ? settings.hashed_transport_bytes
-                                                                             : UINT16_MAX) {}
+                                                                             : UINT16_MAX),
+      follows_passing_tunnels_(settings.level >= 2) {}
 
 Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (const Found found = layers_.read_outermost(frame); found != Found::ip) return refuse(frame, found, out);
@@ -148,6 +149,11 @@ Sighting Admission::recall(const Frame& frame) {
   sighting.one_in_log2 = *rates_.one_in_log2(*sighting.carrier);
   const IpPacket& outer = layers_.outermost();
   sighting.is_in_outside_tunnel = layers_.is_tunnel() && route_of(outer).is_outside() && !is_mirror_protocol(outer);
+  if (follows_passing_tunnels_ && layers_.is_tunnel() && !sighting.route.is_lane_of(home_) &&
+      !is_mirror_protocol(outer)) {
+    const Route route = route_of(outer);
+    if (route.src == sighting.route.src && route.dst == sighting.route.dst) sighting.passing_tunnel = &outer;
+  }
   return sighting;
 }
 

@@ -63,9 +63,11 @@ bool PassingCounts::has_unsampled_ways(NodeSet site) const {
   for_each_node(site & carrying_, [&](Node node) {
     const bool goes = customs.role_of(node) == Role::goes;
     (goes ? went : came) += traffic_[node].packets;
-    if (hops_[node] == 0) return;  // They were not counted.
-    for_each_node(customs.before_the_router(node) & carrying_,
-                  [&](Node entrance) { leaves_by_an_entrance |= hops_[entrance] >= hops_[node]; });
+    if (!goes || hops_[node] == 0) return;  // With 0, they were not counted.
+    for_each_node(customs.mates_of(node) & carrying_, [&](Node entrance) {
+      const bool only_comes = customs.role_of(entrance) == Role::comes && customs.before_the_router(entrance) != 0;
+      leaves_by_an_entrance |= only_comes && hops_[entrance] >= hops_[node];
+    });
   });
   return leaves_by_an_entrance || went > came + 1 + came / counted_for_one_in_transit;
 }
