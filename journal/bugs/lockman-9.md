@@ -1,6 +1,6 @@
 # lockman-9: under thinning, a hub's way in gets a leg of its own, and a sound carrier is never `met`
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `PassingCounts::has_unsampled_ways` (src/match/legs/counts.cpp) compares each probe's hops with those of `before_the_router(node)`, which holds the node itself, so `hops_[entrance] >= hops_[node]` is true at a hub that routes. `entrances_in_use` then gives all of its probes a row in both segments.
 
 **Test.** `tests/finds/lockman/lockman-9.py`.
+
+**Fix.** An entrance's hops are compared with those of the exits that it feeds.
+
+**Why the checks missed it.** They asked that no row with packets be missing, and not that no empty one be added.
