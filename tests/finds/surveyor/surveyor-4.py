@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
-"""Under `auto`, a busy hub with no NAT drops 10% of some flows from a to b. A declared NAT inside a, between its edge
-and its hand-off, translates one unrelated flow. `end_to_end` then lacks the loss of one-packet flows, which `wan` and
-the transit have, and so had 0.7.0. --before-hub: the NAT is on the first leg, and all three lack it. --control: no NAT.
+"""Under `auto`, a busy hub with no NAT drops 10% of some flows from a to b. A declared NAT inside a, between edge and
+hand-off, translates one unrelated flow. `end_to_end` then lacks the loss of one-packet flows, which `wan` and the
+transit have, and so had 0.7.0. --before-hub: the NAT is on the first leg, and all three lack it. --control: no NAT.
 --live uses probes and collectors."""
 import os
 import sys
