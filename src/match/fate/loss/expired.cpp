@@ -10,8 +10,7 @@ namespace {
 
 /// By how much a packet's route may be longer than those of the packets that were seen to arrive.
 constexpr int spare_hops = 3;
-/// A path may be this long though its arrivals show fewer hops: a firewall may raise their limits, and a tunnel may
-/// inherit a packet's limit and spend only its own copy.
+/// One flow's route may be this long, however short the others' are.
 constexpr int usual_most_hops = 16;
 constexpr size_t most_copies = 8;
 constexpr size_t packets_of_a_stream = 10;
@@ -31,7 +30,9 @@ class Reach {
   }
 
   [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit) const {
-    if (hop_limit >= std::max(ample_, usual_most_hops + spare_hops + 1)) return true;
+    // A firewall may raise limits, and a tunnel may inherit a packet's limit and spend only its own copy. So the limits
+    // on arrival can show that a path is long, but only a low limit that got through shows that it is short.
+    if (hop_limit >= std::max({ample_, usual_most_hops + spare_hops + 1, lowest_of_all_ + spare_hops})) return true;
     const auto arrived = lowest_arrived_.find(flow);
     if (arrived != lowest_arrived_.end() && arrived->second <= hop_limit) return true;
     // Each flow of a traceroute may take another route, and it tries every limit on them.
