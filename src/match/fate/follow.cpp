@@ -95,32 +95,17 @@ class Follower {
     }
   }
 
-  /// A far tap that returns between a packet and its copy sees a lone arrival, far slower than the flow's others.
-  [[nodiscard]] FlowSet flows_slow_after_blindness(const Spells& far_blind) const {
-    constexpr size_t enough = 256;
-    const Stretch forth = forward_stretch(window_, window_.from, window_.to);
-    const auto follows_blindness = [&](const Sighting& sent, const Sighting& seen) {
-      return far_blind.find(sent.at() - window_.slack, seen.at(), only(seen.node)) != nullptr;
-    };
-    Spread of_all;
-    boost::unordered_flat_map<FlowId, Spread> by_flow;
-    for_each_lone_group(forth, {window_.slots.begin, window_.own_slots.end}, enough,
-                        [&](const Group& group, const Sighting& sent, const Sighting& seen) {
-                          if (follows_blindness(sent, seen) || seen.slot >= window_.own_slots.end) return;
-                          const Time delay = seen.at() - sent.at();
-                          for (Spread* spread : {&of_all, &by_flow[group.flow]}) spread->include(delay);
-                        });
+  /// A far tap that returns between a packet and its copy sees a lone arrival, which jitter can make look like any
+  /// other.
+  [[nodiscard]] FlowSet flows_under_way_in_blindness(const Spells& far_blind) const {
     FlowSet flows;
     for (const Block& block : track_.blocks(window_.from, window_.own_slots)) {
       for (const Group* group : block.groups) {
         const auto near = group->within(window_.from, window_.own_slots);
         const auto far = group->within(window_.to, window_.slots);
-        if (near.size() != 1 || far.size() != 1 || !follows_blindness(near[0], far[0]) ||
-            far_blind.find(far[0].at() + 1, far[0].at() + 1, only(far[0].node)) != nullptr)
-          continue;
-        const Spread& usual = by_flow.contains(group->flow) ? by_flow.at(group->flow) : of_all;
-        if (by_flow.empty() ||
-            far[0].at() - near[0].at() > usual.range.most + usual.width() + in_micros(batch::fold_window))
+        if (near.size() == 1 && far.size() == 1 &&
+            far_blind.find(near[0].at() - window_.slack, far[0].at(), only(far[0].node)) != nullptr &&
+            far_blind.find(far[0].at() + 1, far[0].at() + 1, only(far[0].node)) == nullptr)
           flows.insert(group->flow);
       }
     }
@@ -148,7 +133,7 @@ class Follower {
     bool has_copies = false;
     track_.groups().find_irregular(so_far, any_scatter,
                                    [&](const Group& group) { return has_copies = arrives_twice(group, so_far); });
-    FlowSet flows = has_copies ? flows_slow_after_blindness(far_blind) : FlowSet();
+    FlowSet flows = has_copies ? flows_under_way_in_blindness(far_blind) : FlowSet();
     for (const Group* group : others_) {
       if (arrives_twice(*group, window_.slots)) flows.insert(group->flow);
     }
