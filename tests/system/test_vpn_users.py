@@ -2,7 +2,7 @@
 
 import pytest
 from frames import plain
-from players import analyze
+from players import analyze, final_rows, replay
 from taps import MS, S, T0, World
 from test_cover_limits import encrypted
 from test_odd_captures import totals
@@ -28,12 +28,32 @@ def test_one_who_has_just_connected_hides_no_outage(tmp_path, per_second):
     assert totals(analyze(beside_a_vpn_user(12, per_second), tmp_path))["lost"] == 2400
 
 
+@pytest.mark.parametrize("per_second", [40, 400])
+def test_nor_one_that_outlasts_what_a_verdict_reads(tmp_path, per_second):
+    assert totals(analyze(beside_a_vpn_user(30, per_second), tmp_path))["lost"] == 6000
+
+
+def test_nor_in_a_cluster(start_cluster):
+    world = beside_a_vpn_user(30)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    assert totals(final_rows(cluster, T0, T0 + 50 * S))["lost"] == 6000
+
+
+@pytest.mark.parametrize("one_in", [1, 4])
+def test_a_failover_into_that_tunnel_late_in_the_outage_is_no_loss(tmp_path, one_in):
+    rows = analyze(beside_a_vpn_user(30, is_tunnelled=lambda n: 7000 <= n < 9000 and n % one_in == 0), tmp_path)
+    assert totals([row for row in rows if row["time"] >= T0 // S + 35])["lost"] == 0
+    assert totals(rows)["lost"] >= 17 * 200
+
+
 def test_a_failover_into_that_tunnel_is_no_loss(tmp_path):
     world = beside_a_vpn_user(12, is_tunnelled=lambda n: 3000 <= n < 5400)
     assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
-def test_a_flow_that_took_that_tunnel_earlier_is_not_lost_in_the_outage(tmp_path):
-    rows = analyze(beside_a_vpn_user(12, is_tunnelled=lambda n: n >= 2000 and n % 20 == 0), tmp_path)
+@pytest.mark.parametrize("outage_s", [12, 30])
+def test_a_flow_that_took_that_tunnel_earlier_is_not_lost_in_the_outage(tmp_path, outage_s):
+    rows = analyze(beside_a_vpn_user(outage_s, is_tunnelled=lambda n: n >= 2000 and n % 20 == 0), tmp_path)
     own = [row for row in rows if row["flow"] and row["flow"]["src_port"] == 7000]
     assert own and not any(row["lost"] for row in own)

@@ -450,6 +450,14 @@ std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
   return leaks;
 }
 
+std::vector<batch::TunnelUser> noticed_tunnel_users(Window& window) {
+  std::vector<batch::TunnelUser> users;
+  for (const auto& [doubt, nodes] : doubts_about_taps(window, window.to)) {
+    if (const auto user = batch::TunnelUser::in(doubt)) users.push_back(*user);
+  }
+  return users;
+}
+
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "batch/tunnel_user.h"
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
@@ -11,6 +12,9 @@ namespace sojourn::match {
 /// way `back`, if given, shows it to lack. If a far probe was out of touch, the verdict waits for its review.
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets);
+
+/// What the far stage's notices say of its tunnels. This too waits for reviews.
+[[nodiscard]] std::vector<batch::TunnelUser> noticed_tunnel_users(Window& window);
 
 /// The whole window, for each of a stage's probes that is noticed to miss many packets in its second. The stage must be
 /// held. This too waits for reviews, so ask only where the answer can change a row.

@@ -4,6 +4,8 @@
 
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/outside.h"
+#include "match/fate/loss/whose_tunnel.h"
 #include "match/fate/twins/leaks.h"
 #include "match/notices/disputes.h"
 #include "match/notices/lacked_flows.h"
@@ -166,6 +168,23 @@ void note_lead(const Window& window, Time lead, Scouting& found) {
   tell(window.to, window.from, -lead);
 }
 
+/// Saves what the seconds before an outage show of the far site's new tunnels, for as long as those stay new.
+std::vector<Find> clear_tunnels(Window& window, const Stretch& stretch) {
+  // Each look reads far back, and one in an outage's first 12 s is enough.
+  constexpr Second period = 4;
+  constexpr size_t most_tunnels = 4;
+  const auto has_records = [&](Stage stage) { return records_in(stretch.track.blocks(stage, window.slots)) > 0; };
+  if (window.second % period != 0 || window.slots.end < first_horizon(window.second) || has_records(window.to) ||
+      !has_records(window.from) || tunnel_frames(window, stretch.track, window.to, window.slots).fresh.peak() == 0)
+    return {};
+  std::vector<Find> finds;
+  for (const batch::TunnelUser& user : find_tunnel_users(window, Ledger(window, stretch, window.slack))) {
+    const SlotRange slots{window.own_slots.begin, window.own_slots.begin + 1min / slot_length};
+    if (finds.size() < most_tunnels) finds.push_back({site_at(window.route, window.to), user.notice(slots)});
+  }
+  return finds;
+}
+
 enum class Look : uint8_t { lacks_input, cheap, dear };
 
 /// No tap is doubted until the longest look back has shown that the packets it lacks were not merely slow.
@@ -175,6 +194,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     Window window(route, from, to, second, horizon);
     if (looks_far_back) window.memory = window.longest_memory();
     std::vector<Find> finds;
+    std::vector<Find> clearances;
     std::vector<Time> leads;
     bool may_have_strangers = false;
     window.require(from);
@@ -183,6 +203,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
       route.track->join(second, window.deep_slots(joined[0]));
       if (at_source(from) != at_source(to) && has_unchecked_sources(window)) leads = leads_between_sites(window);
       const Stretch stretch = forward_stretch(window, from, to);
+      if (at_source(from) != at_source(to)) clearances = clear_tunnels(window, stretch);
       may_have_strangers = Ledger::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack);
       if (may_have_strangers) {
         route.reverse->join(second, window.deep_slots(joined[1]));
@@ -196,6 +217,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     for (const size_t track : {0, 1}) joined[track] = std::max(joined[track], window.memory_required[track]);
     if (window.must_join_deep || (!finds.empty() && !std::exchange(looks_far_back, true))) continue;
     for (const Find& find : finds) address(route, find, found);
+    for (const Find& find : clearances) address(route, find, found);
     for (const Time lead : leads) {
       if (lead > 0) note_lead(window, lead, found);
     }

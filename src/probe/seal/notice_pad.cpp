@@ -1,5 +1,7 @@
 #include "probe/seal/notice_pad.h"
 
+#include "batch/tunnel_user.h"
+
 namespace sojourn::probe {
 namespace {
 
@@ -22,6 +24,9 @@ bool is_of_a_fault(const batch::Notice& notice) {
   return notice.kind != batch::Notice::Kind::host_elsewhere && notice.kind != batch::Notice::Kind::late_scouts;
 }
 
+/// One that only clears a tunnel must not crowd out a doubt.
+bool is_a_doubt(const batch::Notice& notice) { return !batch::TunnelUser::in(notice); }
+
 }  // namespace
 
 void NoticePad::add(const batch::Notice& notice, Slot present) {
@@ -32,7 +37,9 @@ void NoticePad::add(const batch::Notice& notice, Slot present) {
   const SlotRange slots{std::clamp(notice.slots.begin, present - memory_slots, present),
                         std::clamp(notice.slots.end, present + 1, present + memory_slots)};
   if (known == entries_.end()) {
-    if (entries_.size() == most_entries) entries_.erase(std::ranges::min_element(entries_, {}, &Entry::last_told));
+    const auto worth = [](const Entry& entry) { return std::pair(is_a_doubt(entry.notice), entry.last_told); };
+    if (entries_.size() == most_entries && !is_a_doubt(notice)) return;
+    if (entries_.size() == most_entries) entries_.erase(std::ranges::min_element(entries_, {}, worth));
     return entries_.push_back({{slots, notice.kind, notice.trait, notice.one_in_log2}, present, present, present});
   }
   SlotRange& doubted = known->notice.slots;
@@ -58,7 +65,9 @@ void NoticePad::write(batch::Header& header, size_t budget_bytes, Nanos steady_n
         return entry.notice.kind == batch::Notice::Kind::wrong_source && header.slot < entry.notice.slots.end;
       });
   // What concerns every flow goes first, and then what has waited longest.
-  std::ranges::stable_sort(entries_, {}, [](const Entry& one) { return std::pair(one.notice.trait != 0, one.due); });
+  std::ranges::stable_sort(entries_, {}, [](const Entry& one) {
+    return std::tuple(!is_a_doubt(one.notice), one.notice.trait != 0, one.due);
+  });
   const size_t room = std::max<size_t>(budget_bytes / budget_per_notice, 2);
   for (Entry& entry : entries_) {
     if (header.notices.size() == room) return;

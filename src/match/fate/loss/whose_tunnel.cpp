@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "match/fate/loss/outside.h"
+#include "match/notices/heed.h"
 
 namespace sojourn::match {
 namespace {
@@ -155,31 +156,40 @@ bool may_have_had_a_flow(const Ledger& ledger, const Series& frames) {
 
 /// Whether much of a lane that is down at that time could lie in the tunnel's rise since then, or in its mere noise.
 bool could_hold_the_lane(const Ledger& ledger, const Series& frames, int64_t busiest_second, Time at) {
-  const Slot stopped = slot_holding(Trail{ledger.all_matches()}.matches_around(at).first.value_or(at));
+  const Time last_match = Trail{ledger.all_matches()}.matches_around(at).first.value_or(at);
+  const Slot stopped = std::max(slot_holding(last_match), ledger.slots().begin + slots_per_second);
   const auto before = static_cast<double>(frames.sum({stopped - slots_per_second, stopped}));
   const double room = std::max(static_cast<double>(busiest_second) - before, 0.0) + 3 * std::sqrt(before);
   return 2 * room >= lacked(ledger, at, at + one_second) * ledger.frames_for_each(1);
 }
 
 /// In an outage the lane lacks a packet for any frame. But a new tunnel is somebody else's if it was as busy
-/// before, while the lane lacked none.
-void leave_out_other_users(const Window& window, const Ledger& ledger, std::map<uint32_t, Tunnel>& tunnels) {
+/// before, while the lane lacked none. Returns those, by their ends.
+std::map<uint32_t, batch::TunnelUser> other_users(const Window& window, const Ledger& ledger,
+                                                  const std::map<uint32_t, Tunnel>& tunnels,
+                                                  const std::function<std::vector<batch::TunnelUser>()>& known) {
   const auto is_new = [](const auto& entry) { return entry.second.is_new; };
   if (ledger.gap_around(time_of(window.own_slots.begin)) < 2 * one_second || std::ranges::none_of(tunnels, is_new))
-    return;
+    return {};
   const std::unique_ptr<Ledger> deep = ledger.far_back(false);
-  if (deep == nullptr) return;
+  if (deep == nullptr) return {};
+  const config::SiteId source = window.route.taps[first_of(window.route.stages[window.from])].probe->site;
+  std::map<uint32_t, batch::TunnelUser> users;
   for (const auto& [ends, past] : tunnels_at(window, *window.route.track, window.to, deep->slots())) {
     const auto tunnel = tunnels.find(ends);
     if (tunnel == tunnels.end() || !is_new(*tunnel)) continue;
-    const double usual = others_frames_a_second(*deep, past.frames, window.slack);
     int64_t busiest = 0;
     for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot)
       busiest = std::max(busiest, past.frames.sum({slot, slot + slots_per_second}));
     if (could_hold_the_lane(*deep, past.frames, busiest, time_of(window.own_slots.begin))) continue;
-    if (static_cast<double>(busiest) <= usual + 2 * std::sqrt(usual) && !may_have_had_a_flow(*deep, past.frames))
-      tunnels.erase(tunnel);
+    batch::TunnelUser user{batch::TunnelUser::name_of(ends, source),
+                           static_cast<uint32_t>(others_frames_a_second(*deep, past.frames, window.slack))};
+    const auto is_as_busy = [&] { return static_cast<double>(busiest) <= user.frames + 2 * std::sqrt(user.frames); };
+    for (const batch::TunnelUser& earlier : is_as_busy() ? std::vector<batch::TunnelUser>() : known())
+      user.frames = std::max(user.frames, earlier.name == user.name ? earlier.frames : 0);
+    if (is_as_busy() && !may_have_had_a_flow(*deep, past.frames)) users.emplace(ends, user);
   }
+  return users;
 }
 
 }  // namespace
@@ -212,7 +222,7 @@ double others_frames_a_second(const Ledger& ledger, const Series& frames, Time l
   return most;
 }
 
-SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
+SortedTunnels sort_tunnels(Window& window, const Ledger& ledger) {
   const SlotRange slots = ledger.slots();
   const Track& track = *window.route.track;
   const Series room = room_for_frames(ledger);
@@ -221,7 +231,8 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
   const double absent_frames = absent_packets(ledger) * ledger.frames_for_each(1);
   SortedTunnels sorted{{}, Series(slots), Series(slots), Series(slots), Series(slots)};
   std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, track, window.to, slots);
-  leave_out_other_users(window, ledger, tunnels);
+  for (const auto& [ends, user] : other_users(window, ledger, tunnels, [&] { return noticed_tunnel_users(window); }))
+    tunnels.erase(ends);
   for (const auto& [ends, tunnel] : tunnels) {
     const Series& frames = tunnel.frames;
     const auto is_explained = [&, are_several = !is_lone(window, tunnel, ledger)] {
@@ -241,6 +252,17 @@ SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger) {
     }
   }
   return sorted;
+}
+
+std::vector<batch::TunnelUser> find_tunnel_users(const Window& window, const Ledger& ledger) {
+  std::vector<batch::TunnelUser> users;
+  const std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, *window.route.track, window.to, ledger.slots());
+  for (const auto& [ends, user] :
+       other_users(window, ledger, tunnels, [] { return std::vector<batch::TunnelUser>(); })) {
+    if (ends != 0 && user.frames > 0) users.push_back(user);
+  }
+  std::ranges::stable_sort(users, std::greater(), &batch::TunnelUser::frames);
+  return users;
 }
 
 bool an_old_tunnel_fits(const Window& window, const Ledger& ledger) {

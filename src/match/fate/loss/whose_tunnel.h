@@ -2,6 +2,7 @@
 // Conservation does: a tunnel that carries only this lane brings no frame for which the lane lacks no packet.
 #pragma once
 
+#include "batch/tunnel_user.h"
 #include "match/fate/loss/ledger.h"
 #include "match/fate/loss/volumes.h"
 
@@ -31,7 +32,10 @@ struct SortedTunnels {
   bool one_fits_absent_flows = false;
 };
 
-[[nodiscard]] SortedTunnels sort_tunnels(const Window& window, const Ledger& ledger);
+[[nodiscard]] SortedTunnels sort_tunnels(Window& window, const Ledger& ledger);
+
+/// While the lane is down: the new tunnels that were as busy before, when it lacked nothing. The busiest come first.
+[[nodiscard]] std::vector<batch::TunnelUser> find_tunnel_users(const Window& window, const Ledger& ledger);
 
 /// Whether the lane lacks a packet for each frame of some old tunnel.
 [[nodiscard]] bool an_old_tunnel_fits(const Window& window, const Ledger& ledger);
