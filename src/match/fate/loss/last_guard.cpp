@@ -13,16 +13,22 @@ namespace {
 /// Stands for the time to a match that is not in the window.
 constexpr Time unbounded = 3600 * one_second;
 
+/// From the last match before that time to the first after it.
+Time absence_around(const Trail& trail, Time sent) {
+  const auto [before, after] = trail.matches_around(sent);
+  return after.value_or(sent + unbounded) - before.value_or(sent - unbounded);
+}
+
+/// A gateway chooses what to tunnel by hosts and service, and not by a client's port.
+uint64_t by_conversation(const Account& account) {
+  const FlowKey& flow = account.flow;
+  const auto conversation = std::tuple(flow.src, flow.dst, flow.proto, std::min(flow.src_port, flow.dst_port));
+  return account.has_addresses ? boost::hash_value(conversation) : account.name;
+}
+
 /// Weighs the frames at the far stage that may hold the lane's packets.
 class Carriage {
  public:
-  /// Which packets the frames may hold.
-  struct Claim {
-    Time least_absence = 0;  ///< A flow whose matches lie closer together stayed on the lane.
-    size_t packets_for_each_frame = 1;
-    bool spares_outages = false;  ///< Otherwise only those beside which the frames are mere keepalives.
-  };
-
   Carriage(const Window& window, Ledger& ledger, Time lead) : window_(window), ledger_(ledger), lead_(lead) {}
 
   [[nodiscard]] double packets_in(const Series& frames, SlotRange slots) const {
@@ -45,7 +51,7 @@ class Carriage {
 
   /// Whether a tunnel was idle for a while in which the lane was not. So an outage makes no steady one seem new.
   [[nodiscard]] bool comes_or_goes(const Series& frames) const {
-    constexpr Slot idle = 2 * slots_per_second;
+    constexpr Slot idle = 3 * slots_per_second / 2;
     for (Slot slot = window_.slots.begin; slot + idle <= window_.slots.end; ++slot) {
       if (frames.sum({slot, slot + idle}) > 0) continue;
       const std::vector<Time>& matches = ledger_.all_matches();
@@ -59,22 +65,60 @@ class Carriage {
     return false;
   }
 
-  /// Excuses as many packets as the frames' busiest stretch could hold, of those that were due when one came. Those
-  /// whose flow was away from the lane the longest go first.
-  void excuse(const Series& frames, Claim claim, std::span<Packet> packets) const {
-    const Time reach = std::min(window_.loss_wait, ledger_.median_delay() + longest_detour) + window_.slack;
+  /// Whether the lane began to lack more just as the tunnel appeared. It may carry more than this lane.
+  [[nodiscard]] bool begins_with_loss(const Series& frames) const {
+    Slot first = window_.slots.begin;
+    while (first < window_.slots.end && frames[first] == 0) ++first;
+    const Time onset = time_of(first) - ledger_.median_delay();
+    const Trail lane{ledger_.all_matches()};
+    const auto missing = [&](Time from, Time to) { return between(ledger_.unarrived(), from, to).size(); };
+    // Later ones may be on their way.
+    const Time last = window_.end() - ledger_.median_delay() - usual_longest_delay;
+    const auto sent = [&](Time from, Time to) {
+      return static_cast<double>(missing(from, to) + lane.matched_within(from, to) + 1);
+    };
+    const double share_before = static_cast<double>(missing(INT64_MIN, onset - 1) + 1) / sent(INT64_MIN, onset - 1);
+    const auto rises_within = [&](Time span, double chance) {
+      const Time to = std::min(onset + span, last);
+      return to > onset && is_beyond_chance(missing(onset, to), share_before * sent(onset, to), chance);
+    };
+    return rises_within(2 * slot_time, 0.5) && rises_within(2 * one_second, 1e-4);
+  }
+
+  /// For frames that are the lane's. Nothing says which packets they hold, so this excuses all that were due when one
+  /// came, unless their flow crossed beside the tunnel.
+  void excuse_all(const Series& frames, bool is_sure, std::span<Packet> packets) const {
+    for (Packet& packet : packets) {
+      if (!may_be_disguised(window_, packet)) continue;
+      const auto may_be_held = [&](const Sighting& twin) {
+        const Time sent = twin.at();
+        const double brought = packets_due(frames, sent);
+        return brought > 0 && !crosses_beside(frames, packet, sent) && (is_sure || is_ample(brought, sent));
+      };
+      // Any of its twins may be the missing one.
+      const auto twins =
+          packet.stands_in ? packet.group->within(window_.from, window_.slots) : std::span(packet.sent, 1);
+      if (std::ranges::any_of(twins, may_be_held))
+        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    }
+  }
+
+  /// For frames that may be keepalives. Excuses as many packets as their busiest stretch could hold, of those that
+  /// were due when one came. Those whose conversation was away from the lane the longest go first.
+  void excuse_some(const Series& frames, std::span<Packet> packets) const {
+    const Trails conversations(ledger_, by_conversation);
     std::vector<std::pair<Time, Packet*>> due;
     for (Packet& packet : packets) {
       if (!may_be_disguised(window_, packet)) continue;
       const Time sent = packet.sent->at();
-      const double brought = packets_in(frames, {slot_holding(sent - lead_), slot_holding(sent + reach) + 1});
+      const double brought = packets_due(frames, sent);
       if (brought == 0) continue;
       // Among many missing packets, a frame is unlikely to hold one of the few that were sampled.
-      if (window_.route.network->one_in > 1 && !claim.spares_outages &&
+      if (window_.route.network->one_in > 1 &&
           lacked(ledger_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && ledger_.lists_all())
         continue;
-      const Time absence = absence_around(packet);
-      if ((absence >= claim.least_absence || packet.stands_in) && !is_in_outage(sent, frames, claim))
+      const Time absence = absence_around(conversations.of(ledger_.account_of(packet.group->flow)), sent);
+      if ((absence >= one_second || packet.stands_in) && !is_in_outage(sent, frames))
         due.emplace_back(absence, &packet);
     }
     std::ranges::stable_sort(due, std::greater(), &std::pair<Time, Packet*>::first);
@@ -82,26 +126,52 @@ class Carriage {
     // Sampling may keep more than its share of them.
     const double mean = most / window_.route.network->one_in;
     const auto room = static_cast<size_t>(std::ceil(std::min(most, mean + 4 * std::sqrt(mean) + 2)));
-    due.resize(std::min(due.size(), room * claim.packets_for_each_frame));
+    due.resize(std::min(due.size(), room));
     for (const auto& [absence, packet] : due) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
   }
 
  private:
-  /// From its flow's last match before it to the first after it.
-  [[nodiscard]] Time absence_around(const Packet& packet) const {
-    const Time sent = packet.sent->at();
-    const auto [before, after] = ledger_.account_of(packet.group->flow).trail.matches_around(sent);
-    return after.value_or(sent + unbounded) - before.value_or(sent - unbounded);
+  /// How many packets the frames hold that came when one which left at `sent` could have.
+  [[nodiscard]] double packets_due(const Series& frames, Time sent) const {
+    const Time reach = std::min(window_.loss_wait, ledger_.median_delay() + longest_detour) + window_.slack;
+    return packets_in(frames, {slot_holding(sent - lead_), slot_holding(sent + reach) + 1});
+  }
+
+  /// In an outage any few frames pass for the lane's. They count if they could hold a fair share of what went missing
+  /// in as long a time, or since it began.
+  [[nodiscard]] bool is_ample(double brought, Time sent) const {
+    const std::vector<Time>& matches = ledger_.all_matches();
+    const auto next = std::ranges::upper_bound(matches, sent);
+    const Time from = std::max(next != matches.begin() ? next[-1] : window_.begin(), sent - one_second - slot_time);
+    return like_numbers * like_numbers * brought >=
+           static_cast<double>(between(ledger_.unarrived(), from, sent).size()) * ledger_.weight_of({});
+  }
+
+  /// Whether its flow crossed just before and after it, or while the tunnel was about as busy as when it was due.
+  [[nodiscard]] bool crosses_beside(const Series& frames, const Packet& packet, Time sent) const {
+    const Trail& flow = ledger_.account_of(packet.group->flow).trail;
+    if (!packet.stands_in && absence_around(flow, sent) < slot_time) return true;
+    const auto is_as_busy_from = [&](Time from) {
+      return 2 * packets_in(frames, {slot_holding(from), slot_holding(from) + slots_per_second + 1}) >
+             packets_due(frames, sent);
+    };
+    // A slower tunnel's frames outlast its packets.
+    const auto [before, after] = flow.matches_around(sent);
+    // The odd match is that of a slow twin.
+    const std::vector<Time>& lane = ledger_.all_matches();
+    const bool resumes = after && like_numbers * like_numbers * (lane.end() - std::ranges::lower_bound(lane, *after)) >=
+                                      between(ledger_.unarrived(), *after, INT64_MAX).size();
+    return (before && is_as_busy_from(*before - one_second - slot_time)) ||
+           (resumes && is_as_busy_from(*after + ledger_.median_delay() + longest_detour + slot_time));
   }
 
   /// Whether nothing crossed for a long run of packets.
-  [[nodiscard]] bool is_in_outage(Time sent, const Series& frames, Claim claim) const {
+  [[nodiscard]] bool is_in_outage(Time sent, const Series& frames) const {
     const std::vector<Time>& matches = ledger_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
     const Time from = next != matches.begin() ? next[-1] : window_.begin();
     const Time to = next != matches.end() ? *next : window_.end();
     const size_t run = between(ledger_.unarrived(), from, to).size();
-    if (claim.spares_outages) return run >= more_than_strays && to - from >= slot_time;
     const double carried = packets_in(frames, {slot_holding(from), slot_holding(to + longest_detour) + 1});
     return run >= long_run && static_cast<double>(run) * ledger_.weight_of({}) > like_numbers * like_numbers * carried;
   }
@@ -142,20 +212,19 @@ void excuse_beside_new_tunnels(const Window& window, Time lead, const std::funct
   for (const auto& [ends, tunnel] : tunnels_at(window, *window.route.track, window.to, window.slots)) {
     if (!tunnel.is_new) continue;
     const Carriage carriage(window, forth(), lead);
-    // A busier one has frames enough for cover.h to tell whose it is.
+    // A busier one has frames enough to tell whose it is.
     if (carriage.packets_in(tunnel.frames, window.slots) < more_than_strays) frames.add(tunnel.frames);
+    if (std::cmp_less(tunnel.frames.sum(window.slots), more_than_strays)) continue;
+    if (carriage.begins_with_loss(tunnel.frames)) carriage.excuse_all(tunnel.frames, false, packets);
   }
-  // So few frames may be keepalives, which must not hide the loss of a busy flow.
-  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse(frames, {.least_absence = one_second}, packets);
+  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse_some(frames, packets);
 }
 
 void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
   const Carriage carriage(window, forth, lead);
   const Series frames = carriage.frames_of_own_tunnels();
   if (frames.peak() == 0 || !carriage.comes_or_goes(frames) || carriage.is_anothers(frames)) return;
-  // These frames are surely the lane's, but nothing says which of its packets they hold.
-  carriage.excuse(frames, {.least_absence = slot_time, .packets_for_each_frame = like_numbers, .spares_outages = true},
-                  packets);
+  carriage.excuse_all(frames, true, packets);
 }
 
 }  // namespace sojourn::match

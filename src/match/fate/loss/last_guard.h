@@ -11,8 +11,8 @@ namespace sojourn::match {
 /// small for what goes missing on the way `forth` does not count, so that an outage stands.
 [[nodiscard]] bool may_leak(const Ledger& forth, const Ledger& back);
 
-/// Makes `inconclusive` the missing packets that a slight, new outside tunnel may have carried. A packet may arrive up
-/// to `lead` before it left.
+/// Makes `inconclusive` the missing packets that a new outside tunnel may have carried, if it is slight, or appeared
+/// just as they began to go missing. A packet may arrive up to `lead` before it left.
 void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
                                std::span<Packet> packets);
 
