@@ -74,6 +74,10 @@ Result<> check(const Batch& batch) {
   for (const Unhealthy& range : header.unhealthy) {
     if (range.begin_us > range.end_us || !is_named(range.reason)) return fail("a batch has a bad unhealthy range");
   }
+  const std::vector<Pause>& pauses = header.additions.value.pauses;
+  if (pauses.size() > most_unhealthy_ranges ||
+      std::ranges::any_of(pauses, [](const Pause& pause) { return pause.begin_us > pause.end_us; }))
+    return fail("a batch has too many pauses, or a bad one");
   const auto has_direction = [](const auto& item) { return is_own(item.direction); };
   const auto is_filed = [](const EncodedSlice& slice) { return slice.direction <= Direction::multicast; };
   if (!std::ranges::all_of(header.hop_samples, has_direction) || !std::ranges::all_of(batch.slices, is_filed) ||
@@ -139,7 +143,11 @@ Result<Report> unpack_earlier_version(const SharedBytes& bytes) {
 
 }  // namespace
 
-Bytes encode_report(const Report& report) { return pack(report_format, report); }
+Bytes encode_report(const Report& report) {
+  const auto* batch = std::get_if<Batch>(&report);
+  const bool has_additions = batch != nullptr && batch->header.additions.value != Additions{};
+  return pack(report_format, report, has_additions ? Additions::level : first_level);
+}
 
 Result<> check_report(const Report& report) {
   return std::visit([](const auto& content) { return check(content); }, report);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/level.h"
 #include "batch/slice.h"
 #include "batch/transit.h"
 
@@ -176,6 +177,25 @@ struct Membership {
   bool operator==(const Membership&) const = default;
 };
 
+/// A silence of the tap, or of one of its interfaces, that passed for a pause in the traffic. It may as well have been
+/// a mirror that flaps, which only a lane can tell.
+struct Pause {
+  uint32_t begin_us = 0;
+  uint32_t end_us = 0;
+
+  bool operator==(const Pause&) const = default;
+};
+
+/// What a probe adds to its headers from this level on.
+struct Additions {
+  static constexpr Level level = 2;
+
+  uint64_t rules_fingerprint = 0;  ///< The sampler's, or 0 below the level.
+  std::vector<Pause> pauses;
+
+  bool operator==(const Additions&) const = default;
+};
+
 struct Header {
   config::ProbeId probe = 0;
   config::SiteId site = 0;
@@ -213,6 +233,7 @@ struct Header {
   /// The least shed bits of every direction, for unwatched and for watched flows. They are 0 unless the budget had no
   /// room for the slices of some directions that were thinned.
   std::array<uint8_t, 2> shed_bits{};
+  Since<Additions::level, Additions> additions;
 
   bool operator==(const Header&) const = default;
 };
@@ -268,7 +289,7 @@ inline constexpr Nanos writer_patience = 60s;
 
 using Report = std::variant<Batch, Gap>;
 
-/// The self-contained form, for the spool and for collectors' disks.
+/// The self-contained form, for the spool and for collectors' disks. It is of the lowest level that holds the report.
 [[nodiscard]] Bytes encode_report(const Report& report);
 /// Checks the header against its limits, and the order of the slices. Times must lie within the axis's ends.
 [[nodiscard]] Result<> check_report(const Report& report);

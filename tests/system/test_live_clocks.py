@@ -47,9 +47,9 @@ class Tap:
         self.write(b"".join(records))
 
 
-def udp(source, destination, number):
+def udp(source, destination, number, port=5001):
     addresses = bytes([10, source, 0, 1, 10, destination, 0, 1])
-    return struct.pack(">BBHHHBBH8sHHHHI", 0x45, 0, 32, 0, 0, 64, 17, 0, addresses, 5000, 5001, 12, 0, number)
+    return struct.pack(">BBHHHBBH8sHHHHI", 0x45, 0, 32, 0, 0, 64, 17, 0, addresses, 5000, port, 12, 0, number)
 
 
 def schedule(a, b, start, seconds):
@@ -127,7 +127,7 @@ def test_a_paused_writer_a_paused_probe_and_an_idle_standby_only_delay(start_clu
     cluster = start_cluster(network({name: declared for name in ("a1", "b1", "b2")}))
     a, b = Tap(cluster, "a1"), Tap(cluster, "b1")
     standby = Tap(cluster, "b2")
-    standby.due.append((time.time(), udp(2, 2, 0)))  # A stream vouches only from its first frame.
+    standby.due.append((time.time(), udp(2, 2, 0, port=3784)))  # A stream vouches only from its first hello.
     standby.flush(time.time())
 
     def each_turn(elapsed):

@@ -6,13 +6,46 @@ from taps import MS, S, T0, World
 from test_odd_captures import totals
 
 
-@pytest.mark.parametrize("dark_ms, period_ms", [(600, 1500), (1000, 3000)])
+@pytest.mark.parametrize("dark_ms, period_ms", [(200, 1100), (600, 1500), (1000, 3000)])
 def test_a_mirror_that_flaps_from_the_start_gives_no_loss(tmp_path, dark_ms, period_ms):
     world = World({"a": "h1", "b": "h1"})
     world.taps["b-h1"].blind = lambda time: (time - T0) // MS % period_ms >= period_ms - dark_ms
     for n in range(6000):
         world.send(T0 + n * 5 * MS, "a", "b", world.packet("a", "b", src_port=7000))
     assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+@pytest.mark.parametrize("gap_ms", [1, 23])
+def test_nor_does_one_that_blinks_again_and_again_beside_traffic_both_ways(tmp_path, gap_ms):
+    """What leaves b is for a third site, and is lost on the way. So no stranger shows the blinks."""
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    world.taps["b-h1"].blind = lambda time: (time - T0) // MS % 500 >= 440
+    for n in range(8000):
+        world.send(T0 + n * MS, "c", "b", world.packet("c", "b", src_port=7000))
+        if n % gap_ms == 0:
+            world.send(T0 + n * MS, "a", "b", world.packet("a", "b", src_port=7000))
+        world.send(T0 + n * MS, "b", "c", world.packet("b", "c", src_port=7000), reach=1)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_outages_as_brief_and_regular_are_loss_if_the_tap_goes_on_hearing_hellos(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(2200):
+        world.send(
+            T0 + n * 5 * MS, "a", "b", world.packet("a", "b", src_port=7000), reach=2 - (n % 220 in range(100, 140))
+        )
+    world.chatter(T0 - S, T0 + 15 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 400
+
+
+@pytest.mark.parametrize("is_a_stray", [True, False])
+def test_one_measured_packet_lets_no_dead_port_vouch(tmp_path, is_a_stray):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(2000):
+        world.send(T0 + n * 10 * MS, "a", "b", reach=2 if n in (0, 1999) else 1)
+    if not is_a_stray:
+        world.chatter(T0 - S, T0 + 24 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == (0 if is_a_stray else 1998)
 
 
 @pytest.mark.parametrize("is_near_tap_busy", [False, True])

@@ -50,6 +50,17 @@ struct Held {
   /// Once worked out from batches, which never change. Every lane of the site needs the same.
   mutable std::shared_ptr<const std::vector<Unshared>> unshared;
   mutable std::shared_ptr<const batch::Traces> traces;  ///< The header's, once a verdict has decoded them.
+
+  /// Whether both keep the same packets of a lane whose sites have the same addresses in their network files. Where
+  /// they do not, the outdated one is blind (Route::superseded). One site's probes also compare what they see of all
+  /// lanes, so theirs must agree in full.
+  [[nodiscard]] bool samples_like(const Held& other) const {
+    const uint64_t rules = header->additions.value.rules_fingerprint;
+    return fingerprint == other.fingerprint ||
+           (rules != 0 && rules == other.header->additions.value.rules_fingerprint &&
+            header->site != other.header->site && header->network_version != 0 && other.header->network_version != 0 &&
+            header->network_version != other.header->network_version);
+  }
 };
 
 class Holdings {

@@ -1,6 +1,7 @@
 #include "match/input/window.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "match/input/translation.h"
 #include "match/matcher.h"
@@ -142,13 +143,24 @@ uint8_t Window::one_in_log2(Node node) const {
 }
 
 bool Window::run_alike(NodeSet nodes, SlotRange range) const {
-  std::optional<uint64_t> fingerprint;
+  const auto knows_both_sites = [&](const Held& held) {
+    return std::ranges::count(route.superseded, held.header->network_version, &Superseded::version) == 0;
+  };
+  boost::container::small_vector<const Held*, 4> kinds;
   bool alike = true;
   for_each_node(nodes, [&](Node node) {
     for (const Held& held :
          route.taps[node].holdings->batches({std::max(range.begin, slots.begin), std::min(range.end, slots.end)})) {
-      alike &= fingerprint.value_or(held.fingerprint) == held.fingerprint;
-      fingerprint = held.fingerprint;
+      const auto is_its_kind = [&](const Held* kind) {
+        return kind->fingerprint == held.fingerprint && kind->header->site == held.header->site &&
+               kind->header->network_version == held.header->network_version;
+      };
+      if (!alike || std::ranges::any_of(kinds, is_its_kind)) continue;
+      alike = std::ranges::all_of(kinds, [&](const Held* kind) {
+        return kind->fingerprint == held.fingerprint ||
+               (kind->samples_like(held) && knows_both_sites(*kind) && knows_both_sites(held));
+      });
+      kinds.push_back(&held);
     }
   });
   return alike;

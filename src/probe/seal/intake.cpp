@@ -162,7 +162,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
 void Intake::listen_for_hellos(std::span<const packet::Frame> frames, Nanos shift) {
   constexpr size_t first_frames = 64;
   // A lane's own packets may be the only beats.
-  if (!sampled_.lane_frames.empty()) silence_.note_hello(tamed(sampled_.lane_frames.front().stamp) + shift);
+  if (!sampled_.lane_frames.empty()) silence_.note_beat(tamed(sampled_.lane_frames.front().stamp) + shift);
   for (const packet::Frame& frame : frames) {
     if (frames_listened_to_ == first_frames) return;
     if (std::ranges::count(sampled_.hollow_frames, frame.stamp) > 0) continue;

@@ -56,7 +56,8 @@ Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet:
     const std::span<const Tick> ticks = *own++;
     known = std::min(known, interface.silence.advance(ticks, through, std::nullopt, harmless, out));
     if (!ticks.empty()) interface.state.is_silent = false;
-    if (out.size() == found) continue;
+    if (std::ranges::count(std::span(out).subspan(found), Reason::tap_silent, &packet::Impairment::reason) == 0)
+      continue;
     interface.state.is_silent = ticks.empty();
     if (through < interface.next_warning) continue;
     interface.next_warning = through + warning_period;

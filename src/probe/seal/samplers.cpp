@@ -16,35 +16,57 @@ packet::FrameCounts sum(const packet::FrameCounts& a, const packet::FrameCounts&
   return std::bit_cast<packet::FrameCounts>(total);
 }
 
+/// The fingerprint that a sampler would have if the network had one site, and no addresses. Never 0.
+uint64_t fingerprint_of_rules(const packet::SamplerSettings& settings) {
+  config::Network bare = *settings.network;
+  bare.sites = {config::Site{}};
+  bare.probes.clear();
+  bare.multicast.clear();
+  const packet::Sampler sampler({.network = std::make_shared<const config::Network>(std::move(bare)),
+                                 .secret = settings.secret,
+                                 .hashed_transport_bytes = settings.hashed_transport_bytes});
+  return sampler.fingerprint() | 1;
+}
+
 }  // namespace
 
 Samplers::Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes) {
   regimes_.push_back({settings, packet::Sampler(settings), wire_budget_bytes});
+  regimes_.back().rules_fingerprint = fingerprint_of_rules(settings);
 }
 
 void Samplers::schedule(const packet::SamplerSettings& settings, size_t wire_budget_bytes, Slot from) {
   while (regimes_.size() > 1 && regimes_.back().wanted_from >= from && regimes_.back().from > sampled_until_) {
     regimes_.pop_back();
   }
-  regimes_.push_back({settings, sampler_for(settings), wire_budget_bytes, from, Nanos::max()});
+  regimes_.push_back(regime_for(settings, wire_budget_bytes, from));
 }
 
-packet::Sampler Samplers::sampler_for(packet::SamplerSettings settings) const {
+packet::SamplerSettings Samplers::shortened(packet::SamplerSettings settings) const {
   settings.hashed_transport_bytes = std::min(settings.hashed_transport_bytes, most_transport_bytes_);
-  packet::Sampler sampler(settings);
-  sampler.go_on_from(regimes_.front().sampler);
-  return sampler;
+  return settings;
+}
+
+Samplers::Regime Samplers::regime_for(const packet::SamplerSettings& settings, size_t wire_budget_bytes,
+                                      Slot from) const {
+  Regime regime{settings, packet::Sampler(shortened(settings)), wire_budget_bytes, from, Nanos::max()};
+  regime.sampler.go_on_from(regimes_.front().sampler);
+  regime.rules_fingerprint = fingerprint_of_rules(shortened(settings));
+  return regime;
 }
 
 void Samplers::shorten_hashes(uint16_t transport_bytes) {
   most_transport_bytes_ = transport_bytes;
   const auto coming =
       std::ranges::find_if(regimes_, [&](const Regime& regime) { return regime.from > sampled_until_; });
-  for (Regime& regime : std::ranges::subrange(coming, regimes_.end())) regime.sampler = sampler_for(regime.settings);
+  for (Regime& regime : std::ranges::subrange(coming, regimes_.end())) {
+    const Nanos from = regime.from;
+    regime = regime_for(regime.settings, regime.wire_budget_bytes, regime.wanted_from);
+    regime.from = from;
+  }
   if (coming == regimes_.begin()) return;
   const Regime& last = *std::prev(coming);
-  regimes_.insert(coming,
-                  {last.settings, sampler_for(last.settings), last.wire_budget_bytes, earliest_slot, Nanos::max()});
+  regimes_.insert(coming, regime_for(last.settings, last.wire_budget_bytes, earliest_slot));
 }
 
 void Samplers::plan(Nanos to_axis, Nanos sealed_until) {

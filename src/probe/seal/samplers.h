@@ -21,6 +21,7 @@ class Samplers {
     uint32_t roster = batch::roster_digest(*settings.network, settings.site);
     uint32_t addresses = batch::addresses_digest(*settings.network);
     batch::OwnTrafficMark own_traffic = batch::mark_own_traffic(*settings.network, settings.collectors);
+    uint64_t rules_fingerprint = 0;  ///< batch::Additions::rules_fingerprint
   };
 
   Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes);
@@ -52,7 +53,8 @@ class Samplers {
   [[nodiscard]] packet::FrameCounts counts() const;
 
  private:
-  [[nodiscard]] packet::Sampler sampler_for(packet::SamplerSettings settings) const;
+  [[nodiscard]] packet::SamplerSettings shortened(packet::SamplerSettings settings) const;
+  [[nodiscard]] Regime regime_for(const packet::SamplerSettings& settings, size_t wire_budget_bytes, Slot from) const;
 
   uint16_t most_transport_bytes_ = UINT16_MAX;
   std::deque<Regime> regimes_;

@@ -271,6 +271,8 @@ struct Sealer::State {
     if (stepped) ++epoch;
     const std::span<const packet::Sample> samples = intake.take(batch.header);
     const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
+    if (regime.settings.level >= batch::Additions::level)
+      batch.header.additions.value = {regime.rules_fingerprint, intake.health().pauses_within(cursor->start, length)};
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
     allow_for_coarse_stamps(batch.header.clock, std::max(stamp_unit, grain.tick()));

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "probe/seal/health.h"
+
 namespace sojourn::probe {
 namespace {
 
@@ -29,6 +31,8 @@ constexpr int short_pause_factor = 8;
 constexpr Nanos longest_short_pause = 1250ms;
 /// More than a stalled connection sends again.
 constexpr uint64_t frames_of_going_on = 4;
+/// Where the traffic runs one way, a briefer silence is taken for a burst of loss.
+constexpr Nanos least_one_way_pause = 100ms;
 constexpr Nanos standby_after = 30s;
 /// Traffic has resumed if this many frames have come, no more than this many times as far apart as before.
 constexpr int64_t frames_in_a_return = 4;
@@ -134,6 +138,12 @@ bool SilenceWatch::is_blink(Nanos silence) const {
          silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
 }
 
+bool SilenceWatch::may_be_a_flap(Nanos silence) const {
+  const bool both_ways = would_miss_many(std::ranges::min(recent_by_direction_), silence);
+  return silence >= (both_ways || kind_.is_fibre ? least_pause : least_one_way_pause) &&
+         silence >= frames_missing_in_long * recent_spacing();
+}
+
 double SilenceWatch::clumps_in(Nanos time) const {
   const int64_t millis = recent_time() / 1ms + 1;
   const int64_t empty = std::max<int64_t>(millis - recent_millis_, 1);
@@ -142,8 +152,7 @@ double SilenceWatch::clumps_in(Nanos time) const {
 
 Nanos SilenceWatch::overdue_after() const {
   if (!first_frame_) return longest_start;
-  // A stream begins with its first frame, so that of a standby follows no silence, whatever it holds.
-  const bool has_heard_hello = first_hello_ <= last_frame_ || (kind_.is_stream && kind_.has_partner);
+  const bool has_heard_hello = std::min(first_hello_, first_beat_) <= last_frame_;
   // A dead port gets the odd stray frame.
   if (!has_heard_hello && ticks_seen_ < ticks_in_a_rhythm) return least_overdue;
   // A busy tap whose writer stalls just after its start has shown no more than one burst.
@@ -158,6 +167,14 @@ Nanos SilenceWatch::overdue_after() const {
 
 void SilenceWatch::watch_from(Nanos time) {
   if (!std::exchange(is_watching_, true)) last_frame_ = time - 1ns;
+}
+
+void SilenceWatch::list_unproven(Nanos until, std::vector<packet::Impairment>& out) {
+  if (!first_frame_ || ticks_seen_ >= ticks_in_a_rhythm || first_beat_ > last_frame_ || first_hello_ <= last_frame_)
+    return;
+  const Nanos begin = std::max(unproven_until_, *first_frame_);
+  unproven_until_ = std::max(begin, until);
+  if (begin < until) out.push_back({begin, until - 1ns, mere_pause});
 }
 
 void SilenceWatch::report(Nanos until, std::vector<packet::Impairment>& out) {
@@ -183,6 +200,7 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
     const bool blink = !suspect && silence <= long_silence && is_blink(silence);
     if (blink) blinks_.push_back(blink_until(until));
     brief_pauses_.add(until, silence, suspect || blink);
+    if (!suspect && may_be_a_flap(silence)) out.push_back({last_frame_ + 1ns, until - 1ns, mere_pause});
   }
   if (suspect) distrust_pause(last_frame_, until);
   if (silence > long_silence) flowing_since_ = until;
@@ -240,6 +258,7 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
     if (tick.stamp - last_frame_ > longest_start) report(tick.stamp, out);
     first_frame_ = flowing_since_ = last_frame_ = tick.stamp;
   }
+  list_unproven(tick.stamp, out);
   judge_blinks(tick.stamp, out);
   if (tick.stamp - last_frame_ >= least_brief_pause) judge_pause(tick.stamp, out);
   for (Blink& blink : blinks_) {
@@ -280,6 +299,7 @@ Nanos SilenceWatch::advance(std::span<const Tick> ticks, Nanos through, std::opt
   std::erase_if(others_, [this](const Tick& tick) {
     return tick.stamp <= last_frame_ || tick.stamp > last_frame_ + longest_short_pause;
   });
+  list_unproven(through, out);
   judge_blinks(through, out);
   if (!blinks_.empty()) return blinks_.front().begin + 1ns;
   if (!is_watching_) return through;

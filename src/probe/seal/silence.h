@@ -36,11 +36,13 @@ class SilenceWatch {
   void set_partnered(bool has_partner) { kind_.has_partner = has_partner; }
   /// The tap has heard a frame that will come again, as a dead port's strays will not.
   void note_hello(Nanos time) { first_hello_ = std::min(first_hello_, time); }
+  /// The same for a lane's packet, which may be a thin lane's first beat or a stray.
+  void note_beat(Nanos time) { first_beat_ = std::min(first_beat_, time); }
   /// For the watch on one interface of several. Call it before advance(), with the next ticks of each other one.
   void note_others(std::span<const Tick> ticks) { others_.insert(others_.end(), ticks.begin(), ticks.end()); }
 
-  /// `ticks` are the next ones, in order, and no more will come before `through`. Appends the suspect silences, and
-  /// returns the time up to which all of them are known: a silence that may yet turn suspect holds it back. So
+  /// `ticks` are the next ones, in order, and no more will come before `through`. Appends the suspect silences and mere
+  /// pauses. Returns the time up to which all are known: a silence that may yet turn suspect holds it back. So
   /// does the part of a suspect one that is after `awaited_from`, since late frames may yet fill it. Of a slow tap's
   /// silence, the first `harmless` is not held back.
   Nanos advance(std::span<const Tick> ticks, Nanos through, std::optional<Nanos> awaited_from, Nanos harmless,
@@ -106,6 +108,8 @@ class SilenceWatch {
   /// Whether a silence of this length would take many frames, of a kind of which so many came lately.
   [[nodiscard]] bool would_miss_many(int64_t recent, Nanos silence) const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
+  /// The same, whatever the tap's habits.
+  [[nodiscard]] bool may_be_a_flap(Nanos silence) const;
   /// Copies, fragments and bursts come together, so a hole is as unlikely as the clumps that it lacks, not the frames.
   /// Their rate follows from the share of milliseconds that have none.
   [[nodiscard]] double clumps_in(Nanos time) const;
@@ -113,13 +117,17 @@ class SilenceWatch {
   [[nodiscard]] Nanos overdue_after() const;
   [[nodiscard]] Nanos recent_time() const;
   [[nodiscard]] Nanos recent_spacing() const { return recent_time() / static_cast<int64_t>(recent_frames_); }
+  /// Until the beats have shown a rhythm, all the tap's time is one pause.
+  void list_unproven(Nanos until, std::vector<packet::Impairment>& out);
   void report(Nanos until, std::vector<packet::Impairment>& out);
 
   TapKind kind_;
   std::optional<Nanos> first_frame_;
   bool is_watching_ = false;
   Nanos first_hello_ = Nanos::max();  // It may lie ahead of the ticks that have been judged.
-  Nanos last_frame_{};                // Or just before the watch began.
+  Nanos first_beat_ = Nanos::max();
+  Nanos unproven_until_ = Nanos::min();
+  Nanos last_frame_{};  // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
   Nanos flowing_since_{};              // The end of the last silence that was long, or was reported.
   Nanos steady_until_ = Nanos::min();  // When the last flow of frames ended that was too long for a burst.

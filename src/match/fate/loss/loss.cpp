@@ -39,6 +39,8 @@ const Held& batch_of(const Window& window, const Packet& packet) {
 
 /// When the far stage's probes ran settings other than `fingerprint`.
 std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint) {
+  // Their files may differ in nothing but third sites' addresses.
+  if (window.run_alike(window.route.stages[window.from] | window.route.stages[window.to], window.slots)) return {};
   std::vector<Blindness> spans;
   for_each_node(window.route.stages[window.to], [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
@@ -155,8 +157,9 @@ class Suspects {
     const Time first = packet.stands_in ? time_of(window_.own_slots.begin) : packet.sent->at();
     const Time last = packet.stands_in ? time_of(window_.own_slots.end) : packet.sent->at();
     // The rest of a datagram that came in part may have taken any circuit.
-    const bool came_in_part =
-        packet.fate == Fate::missing && packet.left_once && !packet.group->within(window_.to, window_.slots).empty();
+    const auto is_timely = [&](const Sighting& seen) { return seen.at() <= last + window_.loss_wait; };
+    const bool came_in_part = packet.fate == Fate::missing && packet.left_once &&
+                              std::ranges::any_of(packet.group->within(window_.to, window_.slots), is_timely);
     const NodeSet reach = came_in_part ? ~NodeSet{0} : reach_of(window_.route, packet.sent->node);
     if (const Blindness* span = spells.find(first + delays.least, last + delays.most, reach))
       packet.give_up(span->reason, span->nodes);

@@ -55,6 +55,91 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
   return runs;
 }
 
+/// The pauses that a tap lists, each in one piece.
+std::vector<Blindness> listed_pauses(const Window& window, Node node) {
+  std::vector<Blindness> pauses;
+  for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+    for (const batch::Pause& part : held.header->additions.value.pauses) {
+      const Time start = time_of(held.slot);
+      const auto goes_on = [&](const Blindness& earlier) { return std::abs(earlier.end - start) <= copy_spacing; };
+      const auto earlier = part.begin_us == 0 ? std::ranges::find_if(pauses, goes_on) : pauses.end();
+      if (earlier != pauses.end()) {
+        earlier->end = start + part.end_us;
+      } else {
+        pauses.push_back({start + part.begin_us, start + part.end_us});
+      }
+    }
+  }
+  return pauses;
+}
+
+/// In an outage the tap pauses too, from one of a router's hellos to the next. A mirror that flaps is busy in between.
+std::vector<Blindness> isolated(const std::vector<Blindness>& pauses) {
+  constexpr Time one_frame = 2000;
+  std::vector<Blindness> alone;
+  std::ranges::copy_if(pauses, std::back_inserter(alone), [&](const Blindness& pause) {
+    return std::ranges::none_of(pauses, [&](const Blindness& other) {
+      return std::abs(other.begin - pause.end) <= one_frame || std::abs(pause.begin - other.end) <= one_frame;
+    });
+  });
+  return alone;
+}
+
+/// Asks of one tap's pauses whether the lane went on sending through them.
+class Darkness {
+ public:
+  /// The tap may have been dark in any of `spells`.
+  Darkness(const Ledger& ledger, const Spells& spells) : ledger_(ledger), due_(likely_delays(ledger)) {
+    for (const Loose& one : ledger.missing()) {
+      if (spells.find(one.at + due_.least, one.at + due_.most, [](const Blindness&) { return true; }) == nullptr)
+        unseen_in_light_[run_of(one)].push_back(one.at);
+    }
+  }
+
+  /// A connection that times out sends its last packets as a pause begins, so only the later half counts.
+  [[nodiscard]] size_t sent_into(const Blindness& pause) const {
+    const Time delay = ledger_.median_delay();
+    return std::ranges::count_if(
+        between(ledger_.unarrived(), std::midpoint(pause.begin, pause.end) - delay, pause.end - delay),
+        [&](const Loose& one) { return !is_lost_anyway(one); });
+  }
+
+  /// For a lane that is too thin to show that in any one pause.
+  [[nodiscard]] bool keeps_sending_through(std::span<const Blindness> pauses) const {
+    size_t sent = 0;
+    Time time = 0;
+    for (const Blindness& pause : pauses) {
+      sent += sent_into(pause);
+      time += (pause.end - pause.begin) / 2;
+    }
+    const auto packets = static_cast<double>(ledger_.matched() + ledger_.unarrived().size());
+    const auto span = static_cast<double>(time_of(ledger_.slots().end - ledger_.slots().begin));
+    return 2 * sent >= more_than_strays && 2 * static_cast<double>(sent) >= packets * static_cast<double>(time) / span;
+  }
+
+  [[nodiscard]] bool may_hide(const Loose& one, const Blindness& spell) const {
+    return one.at + due_.most >= spell.begin && one.at + due_.least < spell.end && !is_lost_anyway(one);
+  }
+
+ private:
+  /// A flow's missing packets between two of its matches.
+  using Run = std::pair<const Account*, Time>;
+
+  static Run run_of(const Loose& one) {
+    return {one.account, one.account->trail.matches_around(one.at).first.value_or(0)};
+  }
+  /// Its flow stays away while the tap is busy too, both before and after.
+  [[nodiscard]] bool is_lost_anyway(const Loose& one) const {
+    const auto run = unseen_in_light_.find(run_of(one));
+    return run != unseen_in_light_.end() && run->second.size() >= more_than_strays && run->second.front() <= one.at &&
+           one.at <= run->second.back();
+  }
+
+  const Ledger& ledger_;
+  DelayRange due_;
+  boost::unordered_flat_map<Run, std::vector<Time>> unseen_in_light_;
+};
+
 }  // namespace
 
 void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
@@ -134,17 +219,29 @@ std::vector<Blindness> take_rests(Window& window, const ClockAgreement& agreemen
 
 void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
   for_each_node(window.route.stages[window.to], [&](Node node) {
-    for (const SlotRange dark : dark_slots(window, node)) {
-      const Time delay = forth().median_delay();
-      // A connection that times out sends its last packets as the pause begins.
-      const Time middle = std::midpoint(time_of(dark.begin), time_of(dark.end));
-      if (between(forth().unarrived(), middle - delay, time_of(dark.end) - delay).size() < more_than_strays) continue;
-      const DelayRange due = likely_delays(forth());
-      for (Packet& packet : packets) {
-        if (packet.fate == Fate::missing && packet.sent->at() + due.most >= time_of(dark.begin - 1) &&
-            packet.sent->at() + due.least < time_of(dark.end + 1))
-          packet.give_up(Reason::inconclusive, only(node));
-      }
+    const std::vector<SlotRange> empty_runs = dark_slots(window, node);
+    const std::vector<Blindness> listed = listed_pauses(window, node);
+    const std::vector<Blindness> pauses = isolated(listed);
+    if (empty_runs.empty() && pauses.empty()) return;
+    const auto around = [](SlotRange run) { return Blindness{time_of(run.begin - 1), time_of(run.end + 1)}; };
+    std::vector<Blindness> spells = window.blindness(window.to, window.slots);
+    std::ranges::copy(listed, std::back_inserter(spells));
+    std::ranges::transform(empty_runs, std::back_inserter(spells), around);
+    const Darkness darkness(forth(), Spells(std::move(spells)));
+
+    std::vector<Blindness> dark;
+    for (const SlotRange run : empty_runs) {
+      if (darkness.sent_into({time_of(run.begin), time_of(run.end)}) >= more_than_strays) dark.push_back(around(run));
+    }
+    const bool in_all = darkness.keeps_sending_through(pauses);
+    std::ranges::copy_if(pauses, std::back_inserter(dark), [&](const Blindness& pause) {
+      return in_all || darkness.sent_into(pause) >= more_than_strays;
+    });
+    for (Packet& packet : packets) {
+      if (packet.fate != Fate::missing) continue;
+      const Loose one{.at = packet.sent->at(), .account = &forth().account_of(packet.group->flow)};
+      if (std::ranges::any_of(dark, [&](const Blindness& spell) { return darkness.may_hide(one, spell); }))
+        packet.give_up(Reason::inconclusive, only(node));
     }
   });
 }
