@@ -69,6 +69,26 @@ TEST(Excursions, OnePacketOfAnotherLegThatMovedAsFarBearsARunOut) { expect_bound
 
 TEST(Excursions, OneThatShowsOnlyAsAContradictionWidensTheBoundByAllOfIt) { expect_bounds_hold({31899, 27089}); }
 
+void expect_only_second_truths_to_escape(int seed) {
+  for (const Lab::Score& score : score_random_lane(seed))
+    EXPECT_TRUE((score.outside_bound == 0 && score.variation_holds) || score.has_second_truth) << seed;
+}
+
+TEST(Excursions, AContradictionWidensTheVariationsBoundToo) {
+  for (const int seed : {1002994, 1003279, 1016763}) expect_only_second_truths_to_escape(seed);
+}
+
+TEST(Excursions, DISABLED_AStepAndBackThatOnePacketProvesWidensTheBounds) {
+  for (const int seed : {1000324, 1004209, 1011024, 1023209, 1032599, 1034394, 1035594, 1038429})
+    expect_only_second_truths_to_escape(seed);
+}
+
+TEST(SecondTruths, ExplainEachEscapeOfTheseRandomLanes) {
+  for (int seed = 1'009'000; seed < 1'010'200; ++seed) expect_only_second_truths_to_escape(seed);
+  const Lab::Score far_out = score_random_lane(1009094)[0];
+  EXPECT_TRUE(far_out.outside_bound > 0 && far_out.has_second_truth);
+}
+
 // The limits that docs/clocks.md lists. In each, a clock that moves and a steady one give the same stamps, and the
 // bound is right for the steady one.
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <random>
 
 #include "clock/solver.h"
@@ -55,6 +56,7 @@ class Lab {
     int outside_bound = 0;
     bool variation_holds = true;
     double worst_miss = 0;
+    bool has_second_truth = false;  ///< Steady clocks give the same stamps, and both bounds are right for them.
   };
 
   static constexpr Second second = 1767225604;
@@ -120,24 +122,21 @@ class Lab {
   [[nodiscard]] const Solution& solution() const { return *solution_; }
 
   [[nodiscard]] Score score(Node from, Node to) const {
-    Score score{.bound = solution_->bound(from, to)};
-    if (score.bound.delay_error) score.error = static_cast<double>(score.bound.delay_error->count()) / 1e3;
-    double least_miss = INFINITY;
-    double most_miss = -INFINITY;
-    for (const Packet& packet : packets_) {
-      if (packet.crossing.from != from || packet.crossing.to != to || second_of(packet.crossing.sent.slot) != second)
-        continue;
-      ++score.packets;
-      const std::optional<int32_t> delay = solution_->delay_us(packet.crossing);
-      if (!delay) continue;
-      ++score.timed;
-      const double miss = *delay - packet.delay;
-      score.outside_bound += std::abs(miss) > score.error ? 1 : 0;
-      score.worst_miss = std::max(score.worst_miss, std::abs(miss));
-      least_miss = std::min(least_miss, miss);
-      most_miss = std::max(most_miss, miss);
+    Score score = score_against(from, to, &Packet::delay);
+    if (score.outside_bound == 0 && score.variation_holds) return score;
+    // The steady clocks may read what the true ones did at any one moment.
+    for (double moment = -3e6; moment <= 4e6 && !score.has_second_truth; moment += 25'000) {
+      const auto delay_if_steady = [&](const Packet& packet) {
+        const auto moved = [&](Node node, double time) {
+          return clocks_[node].moved(time) - clocks_[node].moved(moment);
+        };
+        return packet.delay + moved(packet.crossing.to, packet.left + packet.delay) -
+               moved(packet.crossing.from, packet.left);
+      };
+      if (std::ranges::any_of(packets_, [&](const Packet& packet) { return delay_if_steady(packet) < 0; })) continue;
+      const Score other = score_against(from, to, delay_if_steady);
+      score.has_second_truth = other.outside_bound == 0 && other.variation_holds;
     }
-    score.variation_holds = (most_miss - least_miss) * 1e3 <= static_cast<double>(score.bound.variation_error.count());
     return score;
   }
 
@@ -151,8 +150,11 @@ class Lab {
     double stall_phase;
 
     [[nodiscard]] double reading(double time) const {
-      return time + offset + skew * time + bend * time * time +
-             (time >= tap.step_at && time < tap.step_at + tap.step_for ? tap.step : 0) +
+      return time + offset + skew * time + bend * time * time + moved(time);
+    }
+    /// By its step and its slew.
+    [[nodiscard]] double moved(double time) const {
+      return (time >= tap.step_at && time < tap.step_at + tap.step_for ? tap.step : 0) +
              tap.slew * std::clamp(time - tap.step_at, 0.0, tap.slew_for);
     }
     [[nodiscard]] double time_of(double value) const {
@@ -165,6 +167,7 @@ class Lab {
   struct Packet {
     Crossing crossing;
     double delay = 0;
+    double left = 0;
   };
 
   struct Sighting {
@@ -173,6 +176,28 @@ class Lab {
   };
 
   static Nanos nanos(double time) { return Nanos(std::llround(time * 1e3)); }
+
+  [[nodiscard]] Score score_against(Node from, Node to, const std::function<double(const Packet&)>& truth) const {
+    Score score{.bound = solution_->bound(from, to)};
+    if (score.bound.delay_error) score.error = static_cast<double>(score.bound.delay_error->count()) / 1e3;
+    double least_miss = INFINITY;
+    double most_miss = -INFINITY;
+    for (const Packet& packet : packets_) {
+      if (packet.crossing.from != from || packet.crossing.to != to || second_of(packet.crossing.sent.slot) != second)
+        continue;
+      ++score.packets;
+      const std::optional<int32_t> delay = solution_->delay_us(packet.crossing);
+      if (!delay) continue;
+      ++score.timed;
+      const double miss = *delay - truth(packet);
+      score.outside_bound += std::abs(miss) > score.error ? 1 : 0;
+      score.worst_miss = std::max(score.worst_miss, std::abs(miss));
+      least_miss = std::min(least_miss, miss);
+      most_miss = std::max(most_miss, miss);
+    }
+    score.variation_holds = (most_miss - least_miss) * 1e3 <= static_cast<double>(score.bound.variation_error.count());
+    return score;
+  }
 
   void make_headers(size_t node) {
     const Clock& clock = clocks_[node];
@@ -240,7 +265,7 @@ class Lab {
       }
       crossings_.push_back(crossing);
       // No bound claims to cover a packet that was itself stamped during a stall.
-      if (!sent->stalled && !received->stalled) packets_.push_back({crossing, delay});
+      if (!sent->stalled && !received->stalled) packets_.push_back({crossing, delay, left});
     }
   }
 

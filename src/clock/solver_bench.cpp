@@ -37,6 +37,8 @@ void escapes(benchmark::State& state) {
       state.counters["pairs"] += 1;
       state.counters["delay_outside"] += score.outside_bound > 0 ? 1 : 0;
       state.counters["variation_outside"] += score.variation_holds ? 0 : 1;
+      const bool escapes = score.outside_bound > 0 || !score.variation_holds;
+      state.counters["with_no_second_truth"] += escapes && !score.has_second_truth ? 1 : 0;
     }
   }
 }

@@ -124,7 +124,7 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
           .error = offset.width() / 2 + graph.slew(node) + bent,
-          .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
+          .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node) + bent,
           .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis}),
           .tilt = std::abs(tilt)};
 }
