@@ -1,9 +1,10 @@
 #!/usr/bin/python3 -B
-"""P1, P42: a carrier's outage of a group is the hub's loss, if the hub sends the receiver other multicast by another.
+"""P1, P42: a carrier's outage of a group is the hub's loss, if the hub sends the receiver other traffic by another.
 
 A hub passes one sender's flow on by Red, and another's by Blue. All circuits are named. Red fails. The hub drops
 nothing, and its tap on Red sees every packet leave.
 --groups: the flow on Blue is to another group.
+--unicast: it is unicast.
 --control: there is no flow on Blue.
 """
 
@@ -31,7 +32,8 @@ def test(folder):
         return flow("a", "r", f"10.1.0.{host}", group, 7000 + host, hops, **more)
 
     red = by("r", 1, "239.1.1.1", reach=lambda second, n: 3 if second >= start else None)
-    blue = by("b", 2, "239.1.1.2" if "--groups" in sys.argv else "239.1.1.1")
+    other = "239.1.1.2" if "--groups" in sys.argv else "10.3.0.7" if "--unicast" in sys.argv else "239.1.1.1"
+    blue = by("b", 2, other)
     rig = upkeep.Rig(folder, file, [red] if upkeep.CONTROL else [red, blue])
     assert rig.launch() < start - 2
     upkeep.wait_for(lambda: rig.get("status")["oldest_unfinished"] >= start + 13, 60, "final rows")
