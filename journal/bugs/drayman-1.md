@@ -1,6 +1,6 @@
 # drayman-1: `raise-level` makes delivered ICMP errors in a tunnel lost (REGRESSION since 0.7.0)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -11,3 +11,11 @@ A model tester found it, and read the cause in the code.
   and holdings.cpp hides the level's mark from every other comparison. Most such packets are saved by the strangers that they leave, as `inconclusive`.
 
 **Test.** `tests/finds/drayman/drayman-1.py`, which needs `$RELEASE_0_7`.
+
+**Fix.** Between levels, a flow that may hold ICMP errors is disputed, as a collector's own traffic is while probes disagree on it (`input/own_traffic.h`). Its missing packets are `settings_differ`, on legs too.
+
+**Cost.** While levels differ, such a tunnel's loss is unknown, and on legs and transits all its packets are.
+
+**Rejected.** Hashing an error in a tunnel as at level 1 would part it from its own trace, where a NAT moves the tunnel off the lane.
+
+**Tests.** `MixedLevels.*`. `Quotes.*` holds level 1's digest of an error to that of 0.7.0.

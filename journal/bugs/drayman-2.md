@@ -1,6 +1,6 @@
 # drayman-2: tunnelled ICMP errors to a probe at level 1 hide real loss, on other sites' paths too (REGRESSION since 0.7.0)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -11,3 +11,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** that of [drayman-1](drayman-1.md). The errors reach d under digests that b never reported, so b's tap is taken to leak, and its other lanes hear of that.
 
 **Test.** `tests/finds/drayman/drayman-2.py`, with or without `--cut`. It needs `$RELEASE_0_7`.
+
+**Fix.** That of drayman-1. A disputed flow that both stages see leaves no strangers, as records or as witnesses, and hop samples are not compared across levels. A tunnel that only the far stage sees is still cover.
+
+**Cost.** A site's probes do not audit each other by hop samples while their levels differ.

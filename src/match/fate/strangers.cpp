@@ -1,8 +1,10 @@
 #include "match/fate/strangers.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "match/input/own_traffic.h"
+#include "packet/outside.h"
 
 namespace sojourn::match {
 namespace {
@@ -29,16 +31,28 @@ class StrangerTest {
       return sighting.at() <= latest && same_bytes(sighting, arrival);
     };
     const bool is_unsent = sent.size() > node_count ? sent.front().at() > latest : std::ranges::none_of(sent, sent_it);
-    return is_unsent && !own_traffic_.has(track_.flow(stranger.group->flow));
+    return is_unsent && !is_disputed(stranger.group->flow);
   }
 
  private:
+  /// A tunnel that only the last stage sees is a stranger at any level.
+  [[nodiscard]] bool is_disputed(FlowId flow) const {
+    if (!own_traffic_.may_be_hashed_unlike(track_.flow(flow))) return own_traffic_.has(track_.flow(flow));
+    if (!sent_flows_) {
+      sent_flows_.emplace();
+      for (const Block& block : track_.blocks(from_, sent_in_))
+        for_each_group(block.groups, [&](const Group& group) { sent_flows_->insert(group.flow); });
+    }
+    return packet::is_icmp(track_.flow(flow)) || sent_flows_->contains(flow);
+  }
+
   const Track& track_;
   Stage from_;
   SlotRange sent_in_;
   Time room_;
   Shedding shedding_;
   DisputedOwnTraffic own_traffic_;
+  mutable std::optional<boost::unordered_flat_set<FlowId>> sent_flows_;
 };
 
 }  // namespace

@@ -42,7 +42,8 @@ Batches batches_around(const Route& route, NodeSet others, const Held& held, Slo
   Batches batches;
   for_each_node(others, [&](Node node) {
     for (const Held& other : route.taps[node].holdings->batches({held.slot - reach, held.slot + reach + 1})) {
-      if (!other.troubled && other.fingerprint == held.fingerprint &&
+      // A hop sample does not say whether its digest depends on the level, which only a header's fingerprint has.
+      if (!other.troubled && other.header->fingerprint == held.header->fingerprint &&
           other.header->own_traffic == held.header->own_traffic && other.axis_error <= most_audited_axis_error)
         batches.emplace_back(node, other.header.get());
     }

@@ -1,5 +1,6 @@
 // Probes leave out the traffic of collectors, and hear of a change of collectors at different times. Meanwhile one may
-// keep packets of such a flow that another never would, which is neither loss nor a leak.
+// keep packets of such a flow that another never would, which is neither loss nor a leak. The same holds between
+// probes at different levels, for the flows that may hold ICMP errors (packet/fingerprint.h).
 #pragma once
 
 #include "batch/own_traffic.h"
@@ -21,17 +22,25 @@ class DisputedOwnTraffic {
   explicit DisputedOwnTraffic(const Window& window)
       : DisputedOwnTraffic(window, *window.route.track, window.from, window.slots, window.to, window.slots) {}
 
-  [[nodiscard]] bool any() const { return mark() != 0; }
-  /// Whether some of their probes may have left this flow out, and others not.
-  [[nodiscard]] bool has(const FlowKey& flow) const { return batch::may_be_own_traffic(mark(), flow); }
+  [[nodiscard]] bool any() const { return dispute().mark != 0 || dispute().levels_differ; }
+  /// Whether some of their probes may have left a packet of this flow out, and others not.
+  [[nodiscard]] bool has(const FlowKey& flow) const {
+    return batch::may_be_own_traffic(dispute().mark, flow) || may_be_hashed_unlike(flow);
+  }
+  /// The same, for their levels alone.
+  [[nodiscard]] bool may_be_hashed_unlike(const FlowKey& flow) const;
 
  private:
-  /// All the batches' marks in one, or 0 if they are the same.
-  [[nodiscard]] batch::OwnTrafficMark mark() const;
+  struct Dispute {
+    batch::OwnTrafficMark mark = 0;  ///< All the batches' marks in one, or 0 if they are the same.
+    bool levels_differ = false;
+  };
+
+  [[nodiscard]] const Dispute& dispute() const;
 
   const Route& route_;
   std::array<std::pair<NodeSet, SlotRange>, 2> ends_;
-  mutable std::optional<batch::OwnTrafficMark> mark_;
+  mutable std::optional<Dispute> dispute_;
 };
 
 }  // namespace sojourn::match

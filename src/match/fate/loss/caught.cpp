@@ -10,6 +10,7 @@
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
 #include "match/input/hop_audit.h"
+#include "match/input/own_traffic.h"
 #include "match/notices/heed.h"
 
 namespace sojourn::match {
@@ -151,6 +152,7 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
   const Shedding shedding(*route.track, {window.to}, window.slots);
   const Time spread = copy_spacing + window.slack;
   const SlotRange sent_in{window.witness_slots().begin, window.slots.end};
+  const DisputedOwnTraffic dispute(window);
   std::vector<std::pair<FlowId, Blindness>> passed;
   route.track->groups().for_each_irregular(
       sent_in, {sent_in.begin - window.slots.begin, spread}, [&](const Group& group) {
@@ -162,6 +164,7 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
               group.within(stage, {std::max<Slot>(sent->slot - 1, window.slots.begin), window.slots.end}), spread);
           if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread + distrust >= window.end())
             continue;
+          if (dispute.has(route.track->flow(group.flow))) return;
           // The later stage may have seen a slow twin, which passed the far one before the window.
           if (!window.require_deep(*route.track, window.to) || !group.within(window.to, window.deep_slots()).empty())
             return;

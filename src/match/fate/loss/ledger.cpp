@@ -366,8 +366,16 @@ void Ledger::enter_witnesses() {
     return far.at - sent.at > window_.loss_wait + lead_ ||
            (far.at - sent.at > slow && !would_list(stretch_, stretch_.from, meanwhile, sent.witness->id));
   };
+  const DisputedOwnTraffic dispute(window_, stretch_.track, stretch_.from, stretch_.slots, stretch_.to, stretch_.slots);
+  // A tunnel that only the last stage sees is a stranger at any level.
+  const auto is_disputed = [&](const batch::Witness& witness) {
+    if (!dispute.any()) return false;
+    const Account& account = open(witness);
+    return dispute.may_be_hashed_unlike(account.flow) && (account.is_icmp() || !account.trail.matched.empty());
+  };
   for (const auto& [id, sent] : left) {
     const auto far = arrived.find(id);
+    if (far == arrived.end() && is_disputed(*sent.witness)) continue;
     if (far != arrived.end() && may_be_a_twins(sent.at, sent.again, far->second.at + batch::witness_step_us)) continue;
     if (far != arrived.end() && may_be_unlisted_twins(sent, far->second)) continue;
     const Loose packet{.at = sent.at, .node = sent.node, .is_extra = true};
@@ -389,6 +397,7 @@ void Ledger::enter_witnesses() {
   omits_strangers_ = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
                                          [](const Block& block) { return block.evidence.witness_zero_bits > 0; });
   for (const Seen& seen : strange_witnesses(stretch_, sent_in, trip)) {
+    if (is_disputed(*seen.witness)) continue;
     Loose one{.at = seen.at,
               .account = &open(*seen.witness),
               .node = seen.node,

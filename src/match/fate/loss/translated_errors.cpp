@@ -9,17 +9,14 @@
 namespace sojourn::match {
 namespace {
 
-enum class Quotes : uint8_t { hashed, spared, mixed };
-
-Quotes quotes_in(const Window& window) {
-  std::array<bool, 2> found{};
-  for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
-    for (const Held& held : window.route.taps[node].holdings->batches(
-             {slot_holding(time_of(window.own_slots.begin) - window.slack) - 1, window.slots.end})) {
-      if (window.slots.contains(held.slot)) found[packet::spares_quotes(held.header->fingerprint) ? 1 : 0] = true;
-    }
+/// Between different levels, missing ICMP packets are already unknown (input/own_traffic.h).
+bool hashes_quotes(const Window& window) {
+  bool hashes = false;
+  for_each_node(window.route.stages[window.from], [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.own_slots))
+      hashes |= !packet::spares_quotes(held.header->fingerprint);
   });
-  return !found[1] ? Quotes::hashed : found[0] ? Quotes::mixed : Quotes::spared;
+  return hashes;
 }
 
 class ErrorSigns {
@@ -105,13 +102,10 @@ class ErrorSigns {
 }  // namespace
 
 void excuse_translated_errors(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  std::optional<Quotes> quotes;
+  if (!hashes_quotes(window)) return;
   std::optional<ErrorSigns> signs;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || !packet::is_icmp(window.route.track->flow(packet.group->flow))) continue;
-    if (!quotes) quotes = quotes_in(window);
-    if (quotes == Quotes::mixed) packet.give_up(Reason::settings_differ, window.route.stages[window.to]);
-    if (quotes != Quotes::hashed) continue;
     if (!signs) signs.emplace(window, ledger);
     if (!signs->is_translated(window.route.track->flow(packet.group->flow))) continue;
     if (signs->has_stand_in(packet) || signs->may_be_passed_over(packet))
