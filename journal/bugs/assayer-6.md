@@ -1,8 +1,8 @@
 # assayer-6: one-way flows that a hub's load balancer sends elsewhere are all lost
 
-State: open.
+State: partly fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** medium. False loss with no fault. It is a variation of [flows-6](flows-6.md).
 - **Promise:** P1, P49, P202.
@@ -10,3 +10,12 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** a new destination puts the packet on another lane, where it is a sample and leaves no trace that its first lane reads. `add_hub_traces` marks only what is exchanged with a hub's own addresses, and `wan` looks for traces only at its far stage.
 
 **Test.** `tests/finds/assayer/assayer-6.py`.
+
+**Fix.** A hub's probes leave a `transit` trace of each sample from another site, marked with that site and tagged with the destination's (`batch/destination_traces.h`). The format is unchanged, and earlier collectors ignore them.
+`excuse_redirected` reads them if a server's flows vanish whole while others cross. The script passes, also with `--own`. `test_redirected.py` has both, and dead flows that must stay lost.
+
+**Cost.** Such a verdict waits for the hub's probes. At a hub, `transit` traces fill their 32nd of the budget sooner.
+
+**Rejected.** Reading the hub's traces for every loss would hold up `wan` in just the outage that takes the hub's probes down. Doubting every dead flow that ends at a hub needs no traces, but hides what its firewall drops.
+
+**Left.** With `--local` only the hub's edge sees the new address, and a lane holds no batches of a hub's edges. A path whose every flow is moved looks like an outage, so the hub is not asked. Both are `test_assayer_6_*` in `tests/known/test_nat.py`. A server with one sample in a window is not asked about either.

@@ -16,4 +16,6 @@ Found by a model tester. All 10,000 packets arrived, and all were lost in `wan`.
 
 **Second fix.** Beside much other traffic with the hub, traces were shed, and a quiet translated path left none. Each service of each of the hub's addresses now keeps one in every batch (`test_a_quiet_flow_through_the_nat_of_a_busy_hub_is_not_lost`).
 
-**Limit.** The loss can still show if the NAT shares its address and service with a far busier sender, or the hub has many times more services than a 64th of the budget can list.
+**Third fix.** A quiet flow was still lost if the NAT gave it the address and service of a far busier sender, which crowded out its traces. The rule for [assayer-6](assayer-6.md) now asks the hub about a server whose flows vanish whole. The test is the last in `test_redirected.py`, where 10 of 16 packets were lost.
+
+**Limit.** That takes two samples in a window, and other packets that cross.

@@ -1,6 +1,6 @@
 # surveyor-4: a NAT inside the source hides a busy hub's drops of short flows (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `excuse_untraced_at_hubs` (src/match/fate/loss/renamed_at_hubs.cpp) takes any alias on the lane for a NAT at the hub, once hubs' traces are shed. The taps have shown that the name changed before the hub.
 
 **Test.** `tests/finds/surveyor/surveyor-4.py`, also with `--before-hub`.
+
+**Fix.** An alias no longer counts as a sign of a hub's NAT. The case that it was added for (miller-8) is now met by the rule for [assayer-6](assayer-6.md), which spares short flows whose server gets other packets.
+
+**Cost.** None.

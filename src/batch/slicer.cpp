@@ -6,6 +6,7 @@
 #include "batch/auto_rates.h"
 #include "batch/columns.h"
 #include "batch/copy_habit.h"
+#include "batch/destination_traces.h"
 #include "batch/digest_widths.h"
 #include "batch/flow_numbers.h"
 #include "batch/hub_traces.h"
@@ -448,6 +449,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.traces.assign(sidelights.traces.begin(), sidelights.traces.end());
   if (state.network)
     add_hub_traces(*state.network, header.site, samples, wire_budget_bytes / transit_share, state.traces);
+  if (state.network) add_destination_traces(*state.network, header.site, samples, state.traces);
   header.traces = encode_traces(
       state.traces, is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes),
       wire_budget_bytes / transit_share);

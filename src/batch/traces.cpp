@@ -27,6 +27,7 @@ constexpr auto extra = static_cast<size_t>(packet::OffLane::extra);
 
 uint64_t entry_of(uint64_t digest, uint16_t tag) { return packet::portable_part_of(digest) << port_tag_bits | tag; }
 
+constexpr auto portable_part = [](uint64_t entry) { return entry >> port_tag_bits; };
 constexpr auto core_in = [](uint64_t entry) { return packet::core_of(entry << (64 - entry_bits)); };
 
 std::array<uint16_t, 3> tags_of(const FlowKey& flow) {
@@ -121,13 +122,19 @@ Result<Traces> Traces::decode(ByteView bytes) {
 }
 
 Likeness Traces::likeness_of(uint64_t digest, const FlowKey& flow) const {
-  const auto portable_part = [](uint64_t entry) { return entry >> port_tag_bits; };
   if (std::ranges::binary_search(entries_, packet::portable_part_of(digest), {}, portable_part)) return Likeness::whole;
   const auto shares_a_port = [&](uint64_t entry) {
     return std::ranges::count(tags_of(flow), entry & low_bits(port_tag_bits)) > 0;
   };
   const auto alike = std::ranges::equal_range(entries_, packet::core_of(digest), {}, core_in);
   return std::ranges::any_of(alike, shares_a_port) ? Likeness::core : Likeness::none;
+}
+
+std::vector<uint16_t> Traces::tags_with(uint64_t digest) const {
+  std::vector<uint16_t> tags;
+  for (const uint64_t entry : std::ranges::equal_range(entries_, packet::portable_part_of(digest), {}, portable_part))
+    tags.push_back(entry & low_bits(port_tag_bits));
+  return tags;
 }
 
 std::vector<uint64_t> Traces::syns_like(uint64_t digest, const FlowKey& flow) const {

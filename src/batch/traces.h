@@ -26,6 +26,8 @@ class Traces {
 
   /// The best that any trace shows of this packet. Only the portable bits of `digest` count.
   [[nodiscard]] Likeness likeness_of(uint64_t digest, const FlowKey& flow) const;
+  /// The port tags of the traces that agree with `digest` in all its portable bits.
+  [[nodiscard]] std::vector<uint16_t> tags_with(uint64_t digest) const;
   /// The digests of the traces that this packet may have left, if it is a SYN that was edited (packet/extra_traces.h).
   [[nodiscard]] std::vector<uint64_t> syns_like(uint64_t digest, const FlowKey& flow) const;
   /// False if no extra trace could be like any of this flow's packets in its core.

@@ -1,6 +1,5 @@
 #include "match/fate/loss/renamed_at_hubs.h"
 
-#include "match/fate/loss/hub_sightings.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -27,11 +26,9 @@ void excuse_untraced_at_hubs(const Window& window, const StageTraces& traces, co
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || traces.would_list_from_a_hub(*packet.group, *packet.sent)) continue;
     if (!has_a_nat) has_a_nat = shows_a_hubs_nat(window, traces);
-    // Any NAT on the lane may be the hub's, and the hub's own packets may have crowded out all its traces.
-    if (!*has_a_nat && !window.route.track->has_aliases()) return;
+    if (!*has_a_nat) return;
     const Account& account = ledger().account_of(packet.group->flow);
-    if (!account.is_rewritten && !account.trail.matched.empty()) continue;
-    if (*has_a_nat || traces.at_hubs().may_have_moved_untraced(*packet.group, *packet.sent))
+    if (account.is_rewritten || account.trail.matched.empty())
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }

@@ -10,7 +10,7 @@ namespace sojourn::match {
 /// Makes unknown the steps that are lost, though a probe on the way may have traced their packets.
 void doubt_steps_off_the_lane(Window& window, std::span<Packet> steps);
 
-/// Where a hub may be moving packets off the lane, makes unknown the missing ones whose traces would have been shed,
+/// Where a hub is seen to move packets off the lane, makes unknown the missing ones whose traces would have been shed,
 /// unless their flows cross unchanged. `traces` are the far stage's.
 void excuse_untraced_at_hubs(const Window& window, const StageTraces& traces, const std::function<Ledger&()>& ledger,
                              std::span<Packet> packets);

@@ -5,6 +5,7 @@
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/partners.h"
 #include "match/fate/loss/proxied.h"
+#include "match/fate/loss/redirected.h"
 #include "match/fate/loss/renamed_at_hubs.h"
 #include "match/fate/loss/suspects.h"
 #include "match/fate/loss/translated_errors.h"
@@ -228,6 +229,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   excuse_beside_rewriting(window, with_lookalikes, packets);
   excuse_thinned_elsewhere(window, far_rates, seen_in, ledger, packets);
   excuse_untraced_at_hubs(window, traces, ledger, packets);
+  excuse_redirected(window, ledger, packets);
   excuse_translated_errors(window, ledger, packets);
   // A pair from any part of the window gives its flow a match in the ledger, so any must be able to show new IDs.
   excuse_proxied(window, traces, Strangers(window, forth, window.slots, -wait.least), packets);

@@ -1,0 +1,169 @@
+#include "match/fate/loss/redirected.h"
+
+#include "batch/destination_traces.h"
+#include "match/fate/loss/hub_sightings.h"
+#include "match/fate/loss/suspects.h"
+#include "match/ways/chains.h"
+
+namespace sojourn::match {
+namespace {
+
+config::SiteId site_at(const Window& window, Stage stage) {
+  return window.route.taps[first_of(window.route.stages[stage])].probe->site;
+}
+
+/// The hand-offs of the hubs that the segment runs through, or into.
+NodeSet hub_taps_of(const Window& window) {
+  const Route& route = window.route;
+  const bool enters_a_hub =
+      window.to == destination_edges && batch::is_a_hub(*route.network, site_at(window, window.to));
+  return (at_source(window.from) != at_source(window.to) ? route.on_the_way : 0) |
+         (enters_a_hub ? route.stages[destination_handoffs] : 0);
+}
+
+/// Whether the lane was in no outage then. Its traffic may have been about to begin or end.
+bool others_cross(const Window& window, const Ledger& ledger, Time sent) {
+  const Time usual_gap = (window.end() - window.begin()) / static_cast<Time>(ledger.matched());
+  if (ledger.gap_around(sent) <=
+      std::clamp(static_cast<Time>(long_run) * usual_gap, slot_time, std::max(window.loss_wait, slot_time)))
+    return true;
+  const std::vector<Time>& matches = ledger.all_matches();
+  if (sent <= matches.front())
+    return matches.front() - sent < slot_time &&
+           between(ledger.unarrived(), INT64_MIN, matches.front() - slot_time).empty();
+  return sent >= matches.back() && sent - matches.back() < slot_time &&
+         between(ledger.unarrived(), matches.back() + slot_time, INT64_MAX).empty();
+}
+
+/// The flows to one address and port that never cross.
+struct Server {
+  std::vector<Packet*> suspects;
+  size_t packets = 0;   ///< Of all its flows in the window.
+  size_t vanished = 0;  ///< Those of the flows that never cross.
+  // What the hubs' traces show of any of those.
+  bool has_moved = false;
+  bool has_stayed = false;
+};
+using Servers = boost::unordered_flat_map<uint32_t, Server>;
+
+/// Those that lack more packets than chance loses.
+Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+  Servers servers;
+  if (ledger.matched() == 0) return servers;
+  for (Packet& packet : packets) {
+    if (!may_be_disguised(window, packet) || is_multicast(window.route, packet.group->flow)) continue;
+    const Account& account = ledger.account_of(packet.group->flow);
+    if (account.trail.matched.empty() && others_cross(window, ledger, packet.sent->at()))
+      servers[account.server].suspects.push_back(&packet);
+  }
+  if (servers.empty()) return servers;
+  for (const Account& account : ledger.accounts()) {
+    const auto server = servers.find(account.server);
+    if (server == servers.end()) continue;
+    server->second.packets += account.trail.matched.size() + account.trail.missing;
+    server->second.vanished += account.trail.matched.empty() ? account.trail.missing : 0;
+  }
+  const double odds = std::max(ledger.share_missing(0), least_odds);
+  erase_if(servers, [&](const auto& server) {
+    return !is_beyond_chance(server.second.vanished, odds * static_cast<double>(server.second.packets), 1e-2);
+  });
+  return servers;
+}
+
+class HubTraces {
+ public:
+  HubTraces(const Window& window, NodeSet taps)
+      : window_(window),
+        source_(site_at(window, window.route.departure_stage())),
+        own_tag_(packet::port_tag(batch::destination_number(*window.route.network, site_at(window, window.to)))) {
+    for_each_node(taps, [&](Node node) {
+      // This decodes them.
+      taps_.emplace_back(node, StageTraces(window.route, only(node), window.slots));
+      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+        if (held.traces) shed_bits_ = std::max(shed_bits_, held.traces->shed_bits(packet::OffLane::transit));
+      }
+    });
+  }
+
+  [[nodiscard]] bool would_list(const Group& group, const Sighting& sent) const {
+    return !sent.watch_only && group.leading_zeros >= shed_bits_;
+  }
+
+  struct Found {
+    bool came = false;  ///< To a hub, on its own lane.
+    bool has_moved = false;
+  };
+
+  [[nodiscard]] Found find(const Group& group, const Sighting& sent) const {
+    const Track& track = *window_.route.track;
+    const uint64_t digest = batch::marked_for_source(track.groups().digest_of(group, sent), source_);
+    NodeSet came = 0;
+    NodeSet redirected = 0;
+    NodeSet renamed = 0;
+    for (const auto& [node, traces] : taps_) {
+      for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots)) {
+        if (!held.traces) continue;
+        for (const uint16_t tag : held.traces->tags_with(digest)) (tag == own_tag_ ? came : redirected) |= only(node);
+      }
+      if (traces.find(track, group, sent, window_.slots).is_whole) renamed |= only(node);
+    }
+    // Any host may have sent what has a plain trace.
+    const NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
+    // Its sender may have sent the same bytes to another site too, but those pass the tap at which it came.
+    return {came != 0, elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0))};
+  }
+
+ private:
+  const Window& window_;
+  config::SiteId source_;
+  uint16_t own_tag_;
+  int shed_bits_ = 0;
+  std::vector<std::pair<Node, StageTraces>> taps_;
+};
+
+void note_signs(const Window& window, Ledger& ledger, const HubTraces& traces, Servers& servers) {
+  const SlotRange so_far{window.slots.begin, window.own_slots.end};
+  window.route.track->groups().for_each_irregular(so_far, any_scatter, [&](const Group& group) {
+    const auto sent = group.within(window.from, so_far);
+    if (sent.empty() || !group.within(window.to, window.slots).empty() || !traces.would_list(group, sent[0])) return;
+    const Account& account = ledger.account_of(group.flow);
+    const auto server = servers.find(account.server);
+    if (server == servers.end() || !account.trail.matched.empty()) return;
+    const auto [came, has_moved] = traces.find(group, sent[0]);
+    server->second.has_moved |= has_moved;
+    server->second.has_stayed |= came && !has_moved;
+  });
+}
+
+}  // namespace
+
+void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  const NodeSet taps = hub_taps_of(window);
+  if (taps == 0 || std::ranges::none_of(packets, [&](const Packet& one) { return may_be_disguised(window, one); }))
+    return;
+  Servers servers = singled_out(window, ledger(), packets);
+  if (servers.empty() || !window.require(taps, window.slots)) return;
+  const HubTraces traces(window, taps);
+  note_signs(window, ledger(), traces, servers);
+  std::optional<HubSightings> sightings;
+  // With no trace either way. A hub that drops a share of all packets takes whole flows only if they are short.
+  const auto may_have_moved = [&](const Server& server, const Packet& packet) {
+    const bool is_whole =
+        server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
+    if (server.has_stayed || !is_whole || (taps & window.route.on_the_way) == 0) return false;
+    if (!sightings) sightings.emplace(window);
+    return sightings->may_have_moved_untraced(*packet.group, *packet.sent);
+  };
+  for (const auto& [name, server] : servers) {
+    for (Packet* packet : server.suspects) {
+      if (traces.find(*packet->group, *packet->sent).has_moved) {
+        packet->give_up(Reason::packets_rewritten, window.route.stages[window.to]);
+      } else if (!traces.would_list(*packet->group, *packet->sent) &&
+                 (server.has_moved || may_have_moved(server, *packet))) {
+        packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+      }
+    }
+  }
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,66 @@
+"""A hub's balancer or NAT moves flows to another lane. Those are not lost, but what the hub drops is."""
+
+from dataclasses import replace
+
+import pytest
+from players import analyze
+from taps import MS, S, T0
+from translated import Translated, fates
+
+SITES = {"a": "h1", "b": "h1", "c": "e1 h1 h2", "d": "h1"}
+TAILS = {"b": ["c-h2", "b-h1"], "c": ["c-e1"], "d": ["c-h2", "d-h1"]}
+
+
+def through_hub_c(one_in=1, seconds=8, per_second=100, **keys):
+    """Site a sends to each other site, and that traffic arrives."""
+    world = Translated(one_in, SITES, {site: 'via = ["c"]' for site in "abd"} | keys)
+    for n in range(seconds * per_second):
+        for site, tail in TAILS.items():
+            packet = world.packet("a", site, src_port=6000)
+            world.carry(T0 + n * S // per_second, *[(tap, packet) for tap in ["a-h1", "c-h1", *tail]])
+    world.chatter(T0 - S, T0 + (seconds + 4) * S)
+    return world
+
+
+def balance(world, service, servers, flows=12, packets=1600):
+    """One-way flows for an address of site `service` go to each of the `servers` in turn."""
+    for n in range(packets):
+        asked = world.packet("a", service, src_port=20000 + n % flows, dst_port=514, ip_id=n + 1)
+        site = servers[n % flows % len(servers)]
+        given = replace(asked, dst=world.host(site, number=77))
+        world.carry(T0 + n * 8 * S // packets, ("a-h1", asked), ("c-h1", asked), *[(tap, given) for tap in TAILS[site]])
+
+
+@pytest.mark.parametrize("one_in, flows", [(1, 12), (1, 1600), (4, 12), ("auto", 12)])
+@pytest.mark.parametrize("service", "bc")
+def test_one_way_flows_that_a_balancer_sends_to_another_site_are_not_lost(tmp_path, service, one_in, flows):
+    world = through_hub_c(one_in)
+    balance(world, service, "bd", flows)
+    rows = analyze(world, tmp_path)
+    assert fates(rows, "end_to_end", ("a", service), dst_port=514)["unknown"] > 100
+    assert not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("has_a_like", [False, True], ids=["alone", "beside the same bytes for another site"])
+@pytest.mark.parametrize("taps_passed", [1, 2, 3])
+def test_a_dead_flow_through_a_hub_is_lost(tmp_path, taps_passed, has_a_like):
+    world = through_hub_c()
+    for n in range(400):
+        packet = world.packet("a", "b", src_port=20000, dst_port=514)
+        world.carry(T0 + n * 20 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", "c-h2"][:taps_passed]])
+        like = replace(packet, dst=world.host("d"))
+        world.carry(T0 + n * 20 * MS, *[(tap, like) for tap in ["a-h1", "c-h1", *TAILS["d"]] * has_a_like])
+    assert fates(analyze(world, tmp_path), dst_port=514) == {"lost": 400}
+
+
+def test_a_quiet_flow_is_not_lost_though_the_hubs_nat_gives_it_the_name_of_a_far_busier_sender(tmp_path):
+    world = through_hub_c("auto", b='via = ["c"]\nlink_mbps = 50', c="link_mbps = 50")
+    for n in range(48_000):
+        busy = replace(world.packet("c", "b", src_port=30000, dst_port=514), src="198.51.3.1")
+        world.carry(T0 + n * S // 6000, ("c-h2", busy), ("b-h1", busy))
+    for n in range(16):
+        packet = world.packet("a", "b", src_port=20000, dst_port=514, ip_id=n + 1)
+        public = replace(packet, src="198.51.3.1")
+        world.carry(T0 + n * S // 2, ("a-h1", packet), ("c-h1", packet), ("c-h2", public), ("b-h1", public))
+    rows = analyze(world, tmp_path)
+    assert fates(rows, dst_port=514)["unknown"] == 16 and not any(row["lost"] for row in rows)
