@@ -1,8 +1,8 @@
 # cases-7: more flows are sampled whole or not at all
 
-State: open.
+State: partly fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Promise:** P8, P10; B48. Sixty flows of 480 distinct packets are due 30 samples each at 1 in 16.
 
@@ -17,3 +17,9 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Elsewhere:** constant TCP polls over IPv6 with no timestamps got 0 samples of 11,000 (0.6.0: 690), and so did datagrams that differ only in length. B48 names both.
 
 **Test.** `tests/finds/cases/cases-7.py`.
+
+**Fix.** The rule's second half now holds at a fixed rate too: a path whose samples stand for far too few of its packets has `inconclusive`, and that second counts against a report's coverage. The test is `test_a_path_whose_packets_mostly_had_no_draw_of_their_own_says_so`.
+
+**Cost.** A path that is mostly one constant flow needs a watch before a report can say `met`.
+
+**Left.** The packets still get no draw of their own, so the script fails. They differ only in what a NAT or firewall changes, or in bytes that not every tap holds ([K62](K62.md)). Selecting by those brings back false loss behind such devices. A row cannot tell if they are under a quarter of the path.

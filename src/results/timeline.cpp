@@ -13,6 +13,8 @@ Second read_duration(ByteReader& in) { return static_cast<uint32_t>(in.varint())
 
 // Lists do not say which of the unsampled packets were a watch's.
 Health health_of(const match::WatchTally& watch) {
+  // It was thinned to no sample, so its path's state says nothing of it.
+  if (watch.sent == 0 && watch.one_in > 1) return Health::unclear;
   const Health health = health_of(
       Fates{.sent = watch.sent, .delivered = watch.delivered, .lost = watch.lost, .untold = watch.one_in > 1});
   return health == Health::unclear ? Health::silent : health;
@@ -29,7 +31,7 @@ void Timeline::add_watch(Second time, const match::WatchTally& watch) {
   if (health == Health::silent) return;
   WatchedSeconds& own = watch_with(watch.id);
   own.states.add(time, health, watch.lost);
-  if (health != Health::good) own.failures.push_back({time, watch.sent, watch.lost});
+  if (health != Health::good && health != Health::unclear) own.failures.push_back({time, watch.sent, watch.lost});
 }
 
 void Timeline::add(const Timeline& other) {

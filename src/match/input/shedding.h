@@ -49,6 +49,8 @@ class Shedding {
   }
   /// For flows whose slices are too old to say that they are watched.
   [[nodiscard]] uint8_t watched_bits() const { return watched_bits_; }
+  /// Those of an unwatched flow that no slice lists.
+  [[nodiscard]] uint8_t unlisted_bits() const { return unwatched_bits_; }
 
   /// What shed bits are compared with: the digest's leading zeros, unless a slice lists its core.
   [[nodiscard]] int zeros_of(const Group& group, const Sighting& sighting) const {

@@ -20,12 +20,31 @@ bool falls_short(uint64_t samples, uint64_t packets, uint8_t bits, double clump)
   return expected - found + (samples > 0 ? found * std::log(found / expected) : 0) > least_surprise * clump;
 }
 
+/// A watch that is thinned may have had packets though it has no sample. Its tally says so (rows/unsampled.h).
+void note_thinned_watches(const Window& window, const Track& track, Stage stage, Entry& entry) {
+  const config::Network& network = *window.route.network;
+  if (network.watches.empty()) return;
+  Shedding shedding(track, {stage}, window.slots);
+  shedding.include(*window.route.track, window.to);
+  for (const config::Watch& watch : network.watches) {
+    const bool is_favoured = network.is_auto ? watch.flows != config::FlowFilter() : watch.one_in < network.one_in;
+    const uint8_t bits = is_favoured ? shedding.watched_bits() : shedding.unlisted_bits();
+    if (bits > 0) tally_of(entry, config::id_of(watch.name)).one_in = 1U << bits;
+  }
+}
+
 }  // namespace
+
+WatchTally& tally_of(Entry& entry, uint32_t watch) {
+  const auto place = std::ranges::lower_bound(entry.watches, watch, {}, &WatchTally::id);
+  return place != entry.watches.end() && place->id == watch ? *place : *entry.watches.insert(place, {watch});
+}
 
 void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
                          Entry& entry) {
-  if (even_bits == 0 || !entry.traffic) return;
+  note_thinned_watches(window, track, stage, entry);
   const auto rate_bits = static_cast<uint8_t>(even_bits + window.one_in_log2(from));
+  if (rate_bits == 0 || !entry.traffic) return;
   const Counts& counts = entry.path.counts;
   const double clump = 1 + counts.companions / std::max(static_cast<double>(counts.sent()), 1.0);
   if (!falls_short(counts.sent(), entry.traffic->packets, rate_bits, clump)) return;
@@ -50,7 +69,7 @@ void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, 
 
   // Flows may share the path's circumstances, and their rows lack nothing.
   Circumstances own = entry.circumstances[entry.path.circumstances];
-  const Cause cause{Reason::over_budget, entry.from};
+  const Cause cause{even_bits > 0 ? Reason::over_budget : Reason::inconclusive, entry.from};
   if (std::ranges::binary_search(own.unknown_because, cause)) return;
   own.unknown_because.insert(std::ranges::upper_bound(own.unknown_because, cause), cause);
   entry.path.circumstances = entry.circumstances.size();

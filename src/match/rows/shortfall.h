@@ -1,4 +1,4 @@
-// Thinning mostly leaves out the whole of a fast flow whose packets are identical (docs/rates.md).
+// Sampling mostly leaves out the whole of a fast flow whose packets are identical (docs/rates.md).
 // The path's samples then say nothing of it. But probes count every packet, so the row can tell that it has too few.
 #pragma once
 
@@ -7,8 +7,11 @@
 
 namespace sojourn::match {
 
-/// Adds `over_budget` to the path's row if the probe's records at `even_bits` stand for far fewer packets than it
-/// counted. Its slices are those of `stage` in `track`.
+/// Makes one if the entry has none. `watch` is config::id_of() its name.
+WatchTally& tally_of(Entry& entry, uint32_t watch);
+
+/// Adds a reason to the path's row if the probe's records at `even_bits` stand for far fewer packets than it counted.
+/// Gives each watch that was thinned a tally. The probe's slices are those of `stage` in `track`.
 void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
                          Entry& entry);
 

@@ -6,6 +6,7 @@
 #include "match/circuits.h"
 #include "match/input/own_traffic.h"
 #include "match/rows/moves.h"
+#include "match/rows/shortfall.h"
 #include "match/rows/tally.h"
 #include "match/rows/unowed.h"
 
@@ -291,7 +292,7 @@ void tally_watch(Entry& entry, uint32_t id, const std::vector<bool>& is_watched)
     sum.delivered += flow.counts.delivered;
     sum.lost += flow.counts.lost;
   }
-  if (sum.sent > 0) entry.watches.insert(std::ranges::lower_bound(entry.watches, id, {}, &WatchTally::id), sum);
+  if (sum.sent > 0) tally_of(entry, id) = sum;
 }
 
 }  // namespace

@@ -105,13 +105,21 @@ double least_p99_ms(const ReportLine& line, const results::Row& row, const auto&
   return is_telling ? (figures.p50 - error_bound - figures.percentile_error.value_or(0)) / 1000 : -INFINITY;
 }
 
+/// For packets that a percentile does not allow for.
+void allow_for_untimed(ReportLine& line, uint64_t packets, Rows rows) {
+  if (packets == 0 || percent(packets, line.sum.packets.timed + packets) <= slow_percent) return;
+  double longest_ms = 0;
+  for (const results::Row* row : rows) longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
+  for (std::optional<Bounds>* range : {&line.p99_delay_range_ms, &line.p99_variation_range_ms}) {
+    if (*range) *range = Bounds{0, std::max((*range)->high, longest_ms)};
+  }
+}
+
 void add_delays(ReportLine& line, Rows rows) {
   double sum_ms = 0;
-  double longest_ms = 0;
   uint64_t unplaced = line.sum.missed;  // Open packets that no row's range allows for.
   bool all_bounded = true;
   for (const results::Row* row : rows) {
-    longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
     if (!row->delay || !row->delay->p99_range) unplaced += row->estimates().most_open();
     if (const auto& variation = row->variation)
       take_in(line.p99_variation_ms, line.p99_variation_range_ms, *variation, variation->error_bound);
@@ -135,10 +143,7 @@ void add_delays(ReportLine& line, Rows rows) {
   if (timed > 0 && percent(line.sum.overweight.timed, timed) <= slow_percent)
     line.mean_delay_ms = sum_ms / static_cast<double>(timed);
   if (!all_bounded) line.p99_delay_range_ms.reset();
-  if (unplaced == 0 || percent(unplaced, timed + unplaced) <= slow_percent) return;
-  for (std::optional<Bounds>* range : {&line.p99_delay_range_ms, &line.p99_variation_range_ms}) {
-    if (*range) *range = Bounds{0, std::max((*range)->high, longest_ms)};
-  }
+  allow_for_untimed(line, unplaced, rows);
 }
 
 Outcome at_most(const std::optional<Bounds>& truth, std::optional<double> limit) {
@@ -188,6 +193,16 @@ void add_figures(ReportLine& line, Rows rows, results::Missed missed) {
   add_counts(line, counted, missed);
   add_delays(line, counted);
   allow_for_doubtful_packets(line);
+}
+
+void allow_for_thinning(ReportLine& line, Rows rows, uint32_t one_in) {
+  // So many times `one_in` packets leave no sample once in twenty times.
+  constexpr uint64_t unseen_samples = 3;
+  if (!line.loss_range_percent || one_in <= line.sum.coarsest) return;
+  results::RowSum sum = line.sum;
+  sum.coarsest = one_in;
+  line.loss_range_percent->high = std::max(line.loss_range_percent->high, 100 * sum.loss_range().value().high);
+  allow_for_untimed(line, unseen_samples * one_in, rows);
 }
 
 void judge(ReportLine& line, Outcome best, Outcome worst) {

@@ -8,6 +8,8 @@ namespace sojourn::reports {
 /// Seconds in which no probe ran. Call it before add_figures().
 void add_unwatched(ReportLine& line, uint64_t seconds);
 void add_figures(ReportLine& line, std::span<const results::Row* const> rows, results::Missed missed);
+/// For a watch that some seconds thinned to no sample, at a rate of `one_in` or denser. Its rows cannot show that.
+void allow_for_thinning(ReportLine& line, std::span<const results::Row* const> rows, uint32_t one_in);
 
 /// Sets the outcomes from `line.thresholds`. None is worse than `worst`, and none but no_threshold better than `best`.
 void judge(ReportLine& line, Outcome best, Outcome worst);

@@ -156,6 +156,17 @@ class Reporter {
     return records_.at(watch).time_on(path, excluded_seconds(exclusions_, path));
   }
 
+  /// A watch has unknown seconds beyond its path's if it was thinned to no sample. No flow's rate is sparser than its
+  /// path's, so this returns that, or else 1.
+  [[nodiscard]] uint32_t sparsest_unsampled(const Rows& path, const std::string& watch) const {
+    uint32_t one_in = 1;
+    for (const results::Row* row : request_.rules == Rules::of_0_7 ? Rows() : path) {
+      if (results::time_of(*row, watch).availability.unknown > results::time_of(*row, "").availability.unknown)
+        one_in = std::max(one_in, row->one_in);
+    }
+    return one_in;
+  }
+
   /// How much of the rows' outages is one of another row again, as where two taps watch one circuit.
   [[nodiscard]] results::Availability repeated_outages(const Rows& rows, const std::string& watch) const {
     if (rows.size() < 2) return {};
@@ -214,6 +225,7 @@ class Reporter {
     const results::Silence silence = silence_of(key, rows);
     add_unwatched(line, silence.unwatched.size() * std::max<int64_t>(std::ssize(path), 1));
     add_figures(line, rows, lines_.unseen_of(key));
+    if (!key.watch.empty()) allow_for_thinning(line, rows, sparsest_unsampled(path, key.watch));
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
