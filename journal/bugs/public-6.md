@@ -1,8 +1,8 @@
 # public-6: `reordered` is not exact at 1 in 1
 
-State: open.
+State: partly fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 Wrong answer, small; plain use. P220.
 
@@ -12,3 +12,9 @@ Wrong answer, small; plain use. P220.
 - **Rule:** keep the tap's order within a microsecond, or call the count a lower bound.
 
 **Test.** `tests/finds/public/public-6.py`.
+
+**Fix.** A slice lists a flow's records in the tap's order, so that now decides between packets that left in one microsecond. `test_close_packets.py` checks it on each segment, and that a burst in order counts for nothing.
+
+**Cost.** None.
+
+**Left.** Packets that arrive in one microsecond still tie, since a plain packet keeps only the time of its arrival. So do those that left together under different DSCPs. `test_public_6_*` in `tests/known/test_nat.py` shows the first.

@@ -13,6 +13,19 @@ int64_t turn_of(const Place& place) {
   return static_cast<int64_t>(bits_of(place)) >> std::countr_zero(bits_of(Place{.offset_us = 1}));
 }
 
+/// A flow's trips in one list keep their tap's order, even within a microsecond. Those in two lists, or in none, do
+/// not.
+using List = uint8_t;
+constexpr List no_list = 0;
+constexpr List plain_list = 1;
+
+/// A slice lists each DSCP and each name of a flow apart, and the steps of a way come in no such order.
+List list_of(const Window& window, const Packet* packet) {
+  if (packet == nullptr || !packet->left_once || window.pursuers != nullptr || window.route.track->has_aliases())
+    return no_list;
+  return plain_list + 1 + packet->sent->dscp;
+}
+
 struct Trip {
   int64_t left = 0;  // Its turn.
   Place arrival{};
@@ -36,13 +49,16 @@ class Race {
     leads_[flow] = {INT64_MAX, never, never};
   }
 
-  [[gnu::always_inline]] bool is_overtaken(FlowId flow, int64_t left, Place arrival) {
+  [[gnu::always_inline]] bool is_overtaken(FlowId flow, int64_t left, Place arrival, List list) {
     Lead& lead = leads_[flow];
-    if (!comes_before(arrival, lead.arrival, 0)) [[unlikely]]
-      return comes_before(left < lead.left ? lead.arrival : lead.former, arrival, doubt_);
+    if (!comes_before(arrival, lead.arrival, 0)) [[unlikely]] {
+      const bool left_earlier = left < lead.left || (list != no_list && list == lead.list);
+      return comes_before(left_earlier ? lead.arrival : lead.former, arrival, doubt_);
+    }
     if (left < lead.left) lead.former = lead.arrival;
     lead.left = left;
     lead.arrival = arrival;
+    lead.list = list;
     return false;
   }
 
@@ -51,6 +67,7 @@ class Race {
     int64_t left = 0;
     Place arrival{};
     Place former{};  // The earliest of those that left in a later microsecond.
+    List list = no_list;
   };
 
   [[gnu::always_inline]] static bool comes_before(const Place& one, const Place& other, Time doubt) {
@@ -127,7 +144,8 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
     for (const PlainTrip& trip : run.trips) last_arrival = std::max(last_arrival, trip.arrived().at());
   }
   add_pursuers(window, from, last_arrival, others);
-  std::ranges::sort(others, std::greater(), [](const Trip& trip) { return std::pair(trip.flow.id(), trip.left); });
+  std::ranges::sort(others, std::greater(),
+                    [](const Trip& trip) { return std::tuple(trip.flow.id(), trip.left, trip.packet); });
 
   // A flow's plain trips are taken in order, and its others are slipped in among them.
   const size_t flows = window.route.track->groups().flows().size();
@@ -151,7 +169,7 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
   const auto run_others = [&](FlowId flow, int64_t that_left_after) {
     for (uint32_t& next = next_of[flow]; next != 0 && others[next - 1].left > that_left_after;) {
       const Trip& trip = others[next - 1];
-      if (race.is_overtaken(flow, trip.left, trip.arrival) && trip.packet != nullptr)
+      if (race.is_overtaken(flow, trip.left, trip.arrival, list_of(window, trip.packet)) && trip.packet != nullptr)
         overtaken.push_back({trip.flow, trip.packet});
       next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
     }
@@ -164,7 +182,8 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
       const uint32_t next = next_of[flow.id()];
       if (left < lefts[next]) [[unlikely]]
         run_others(flow.id(), left);
-      if (race.is_overtaken(flow.id(), left, one.arrival())) overtaken.push_back({flow, nullptr, one.is_extra()});
+      const List list = in_parts.empty() || !in_parts[one.key().id()] ? plain_list : no_list;
+      if (race.is_overtaken(flow.id(), left, one.arrival(), list)) overtaken.push_back({flow, nullptr, one.is_extra()});
     }
   }
   for (const Trip& trip : others) run_others(trip.flow.id(), INT64_MIN);

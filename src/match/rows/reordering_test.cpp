@@ -38,7 +38,8 @@ TEST(Reordering, FlowsClassesAndThePathCountEachOvertakenSampleOnce) {
       lab.cross(one.left, one.arrived - one.left, one.bytes);
       if (one.left < 1s || one.left >= 2s) continue;
       const bool is_overtaken = std::ranges::any_of(crossings, [&](const Crossing& other) {
-        return other.bytes.dscp == one.bytes.dscp && other.left > one.left && other.arrived < one.arrived;
+        return other.bytes.dscp == one.bytes.dscp && std::pair(other.left, &other) > std::pair(one.left, &one) &&
+               other.arrived < one.arrived;
       });
       by_flow[one.bytes.dscp] += is_overtaken ? 1 : 0;
       if (one.bytes.watch_only) continue;
