@@ -1,8 +1,8 @@
 # miller-9: a heartbeat with 0.3 ms of jitter still gets its neighbours' delay
 
-State: open.
+State: fixed.
 
-A model tester found it, and read the cause in the code. No fix has been tried.
+A model tester found it, and read the cause in the code.
 
 - **Severity:** a wrong delay, and a false loss. No regression: it is [porter-4](porter-4.md) with more jitter.
 - **Promise:** P7, P12, P69. Plain use.
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code. No fix has been tried.
 - **Cause:** `better_fit_than` (src/match/fate/twins/rhythm.cpp) wants the true fit's whole width to be under a quarter of the false fit's median step, which here is about 0.14 ms.
 
 **Test.** `tests/finds/miller/miller-9.py`.
+
+**Fix.** The two fits are compared by one measure, the median step between neighbouring delays. The other route must be four times as good, or twice in a stream of 128 packets or more.
+
+**Cost.** None.

@@ -9,7 +9,7 @@ namespace sojourn::match {
 /// The spans of the second in which a near probe's record may be such a copy.
 [[nodiscard]] std::vector<Blindness> spans_of_orphaned_copies(const Window& window);
 
-/// Makes repeats of the packets in those spans that have no copy of their own.
+/// Makes repeats of the packets in those spans that have fewer copies than the tap makes.
 void doubt_orphaned_copies(const Window& window, std::span<const Blindness> spans, std::span<Packet> packets);
 
 }  // namespace sojourn::match

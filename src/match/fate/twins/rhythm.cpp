@@ -8,6 +8,7 @@ constexpr size_t most_steps = 1 << 18;
 /// An uneven rhythm fits one delay far better than the others.
 constexpr Time worse_fit = 4;
 constexpr Time stamp_noise = 50;
+constexpr size_t long_rhythm = 128;
 
 /// The delays of the arrivals, if each has a sender within `room` of `delay`. Sets `skips` if several senders in a row
 /// then have no arrival.
@@ -34,6 +35,15 @@ std::optional<Spread> fit(std::span<const Passage> senders, std::span<const Pass
   if (delays.packets < 2 || delays.width() > room || delays.range.most > rules.timely) return std::nullopt;
   skips |= skipped;
   return delays;
+}
+
+/// How much one packet's delay differs from the last one's. One outlier, or one change of route, does not move it.
+Time median_step(std::span<const Time> delays) {
+  std::vector<Time> steps;
+  for (size_t next = 1; next < delays.size(); ++next) steps.push_back(std::abs(delays[next] - delays[next - 1]));
+  const auto median = steps.begin() + std::ssize(steps) / 2;
+  std::ranges::nth_element(steps, median);
+  return *median;
 }
 
 }  // namespace
@@ -82,31 +92,30 @@ std::optional<DelayRange> better_fit_than(DelayRange usual, std::span<const Pass
     if (!arrival.contested && next != senders.begin() && arrival.at - next[-1].at <= usual.most)
       pairs.emplace_back(next - senders.begin() - 1, arrival.at);
   }
+  if (pairs.size() < fewest_in_a_rhythm) return std::nullopt;
+  const Time half_a_beat = shortest_gap(senders) / 2;
+  std::vector<Time> each;
+  // Leaves the delays in `each`.
   const auto delays_from = [&](ptrdiff_t beats_later, Time widest) {
     Spread delays;
+    each.clear();
     for (const auto& [sender, came] : pairs) {
       const ptrdiff_t other = sender + beats_later;
       if (other < 0 || other >= std::ssize(senders)) continue;
-      delays.include(came - senders[other].at);
+      delays.include(each.emplace_back(came - senders[other].at));
       if (delays.width() > widest) return Spread();
     }
     return delays;
   };
-  if (pairs.size() < fewest_in_a_rhythm) return std::nullopt;
-  const Time half_a_beat = shortest_gap(senders) / 2;
-  // One outlier, or one change of route, must not count against the usual delay. So it is judged by its median step.
-  std::vector<Time> steps;
-  const auto usual_delay = [&](size_t pair) { return pairs[pair].second - senders[pairs[pair].first].at; };
-  for (size_t pair = 1; pair < pairs.size(); ++pair)
-    steps.push_back(std::abs(usual_delay(pair) - usual_delay(pair - 1)));
-  const auto median = steps.begin() + std::ssize(steps) / 2;
-  std::ranges::nth_element(steps, median);
-  const Time widest = std::min(*median - stamp_noise, half_a_beat) / worse_fit;
+  delays_from(0, INT64_MAX);
+  const Time usual_step = median_step(each) - stamp_noise;
+  // Chance gives a long stream no fit that is even twice as good.
+  const Time largest_step = usual_step / (pairs.size() < long_rhythm ? worse_fit : 2);
   std::optional<DelayRange> found;
-  for (ptrdiff_t beats = -std::ssize(senders); widest > 0 && beats < std::ssize(senders); ++beats) {
-    const Spread delays = delays_from(beats, widest);
+  for (ptrdiff_t beats = -std::ssize(senders); largest_step > 0 && beats < std::ssize(senders); ++beats) {
+    const Spread delays = delays_from(beats, half_a_beat);
     if (delays.packets < std::max(fewest_in_a_rhythm, pairs.size() * 3 / 4) ||
-        delays.range.least < rules.delays.least || delays.range.most > rules.timely)
+        delays.range.least < rules.delays.least || delays.range.most > rules.timely || median_step(each) > largest_step)
       continue;
     // A rhythm that repeats fits several delays.
     if (found) return std::nullopt;
