@@ -176,8 +176,12 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     return packet.give_up(blind->reason, blind->nodes);
   if (!window_.run_alike(next | only(missing.from.node()), window_.slots))
     return packet.give_up(Reason::settings_differ, next);
+  // It left in an earlier second, whose `wan` was compared at a lower rate.
+  const auto left = packet.group->within(route_.departure_stage(), window_.slots);
+  const bool was_thinned = !missing.ruling && route_.through->groups().find(packet.group->key) != packet.group &&
+                           left.size() == 1 && left[0].slot < window_.own_slots.begin;
   // A hub may drop a spare copy on purpose.
-  const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : end_blind != nullptr;
+  const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : end_blind != nullptr || was_thinned;
   if (is_beyond_wan && !missing.from.is_guess && (next & noticed()) == 0 &&
       (itinerary_.customs().goes_on(packet.group->flow, missing.from) ||
        (!missing.ruling && nothing_hides(packet, missing.from, next)))) {
@@ -190,7 +194,9 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
   } else if (end_blind != nullptr && !missing.ruling) {
     packet.give_up(end_blind->reason, end_blind->nodes);
   } else {
-    packet.give_up(Reason::inconclusive, next != 0 ? next : only(missing.from.node()));
+    const bool is_over_budget = was_thinned && !missing.is_spare;
+    packet.give_up(is_over_budget ? Reason::over_budget : Reason::inconclusive,
+                   next != 0 ? next : only(missing.from.node()));
   }
 }
 
