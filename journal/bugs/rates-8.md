@@ -1,6 +1,6 @@
 # rates-8: under `auto`, a path's only translated flow was lost
 
-State: partly fixed.
+State: fixed.
 
 Found by a model tester. Its rows had 19 to 182 losses, though every packet arrived.
 
@@ -22,4 +22,4 @@ The test is `test_a_scan_at_the_near_probe_makes_no_thinned_flow_through_a_nat_l
 
 **Limit.** That sign is absent if the public address lies in a subnet that the near tap sees too, or if the budget has no room for the counts.
 
-**Still open.** Of four link speeds tried beside a scan, two are mended. The others still lost 11 and 25 packets, the latter in the last two seconds of traffic. The cause is not traced, and no test shows it yet.
+**Third fix.** Beside a scan, up to 25 packets were still lost as the traffic ended ([rates-11](rates-11.md)).

@@ -3,29 +3,36 @@
 import struct
 from dataclasses import replace
 
+import pytest
 from players import analyze
 from taps import MS, T0
+from test_close_packets import BURSTS, reordered
+from test_redirected import balance, through_hub_c
+from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
 
 
-def test_b135_a_quiet_flow_that_gets_new_ip_ids_on_a_busy_path_is_not_lost(tmp_path):
-    world = Translated(16)
-    world.background(20, 5000)
-    for n in range(200):
-        packet = world.packet("a", "b", src_port=30000 + n % 10, dst_port=5000, ip_id=n + 1)
-        world.carry(T0 + n * 100 * MS, ("a-h1", packet), ("b-h1", replace(packet, ip_id=n + 9000)))
-    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
+@pytest.mark.parametrize("edit, per_second", [(with_new_ip_ids, 2), (syns_with_new_headers, 10)], ids=["b135", "b136"])
+def test_an_edited_packet_is_not_lost_though_no_other_sample_of_its_servers_shows_the_device(
+    tmp_path, edit, per_second
+):
+    assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
 
 
-def test_b136_ipv6_syns_that_get_new_addresses_numbers_and_timestamps_are_not_lost(tmp_path):
-    world = Translated(16)
-    world.background(20, 5000)
-    for n in range(100):
-        stamps = [b"\1\1\x08\x0a" + struct.pack("!II", n + shift, 0) for shift in (1, 777_777)]
-        syn = world.packet("a", "b", v6=True, proto=6, flags=2, payload=b"", seq=99 * n, tcp_options=stamps[0])
-        edited = replace(syn, src="fd00:1:9::1", seq=world.random.randrange(2**32), tcp_options=stamps[1])
-        world.carry(T0 + n * 200 * MS, ("a-h1", syn), ("b-h1", edited))
-    assert fates(analyze(world, tmp_path), proto=6)["lost"] == 0
+def test_assayer_6_flows_that_a_balancer_gives_to_a_server_at_the_hub_are_not_lost(tmp_path):
+    world = through_hub_c()
+    balance(world, "b", "bc")
+    assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_assayer_6_a_path_whose_every_flow_a_balancer_sends_elsewhere_is_not_lost(tmp_path):
+    world = through_hub_c(per_second=0)
+    balance(world, "b", "d")
+    assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_public_6_packets_that_arrive_in_one_microsecond_have_an_order(tmp_path):
+    assert reordered(tmp_path, (0, 1, 2, 4, 3, 5, 6, 7), 107)[0] == BURSTS
 
 
 def test_b145_loss_before_a_udp_proxy_in_the_far_site_is_found_under_sampling(tmp_path):

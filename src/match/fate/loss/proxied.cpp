@@ -1,9 +1,9 @@
 #include "match/fate/loss/proxied.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <ranges>
 
 #include "match/fate/loss/suspects.h"
+#include "packet/extra_traces.h"
 
 namespace sojourn::match {
 namespace {
@@ -70,61 +70,112 @@ void follow(const Window& window, const StageTraces& traces, StrangersByCore& pa
   for (auto& [flow, trail] : services.with_own_ids) std::ranges::sort(trail.matched);
 }
 
-/// Sampling may pass over all that a quiet flow brings in one window. So of the suspects' flows that lose several
-/// packets and get none through, returns those that earlier brought strangers and nothing else.
-boost::unordered_flat_set<FlowId> renumbered_flows(Window& window, auto&& suspects) {
-  const Track& track = *window.route.track;
-  boost::unordered_flat_map<FlowId, size_t> missing;
-  for (const Packet& packet : suspects) {
-    const Slot slot = packet.sent->slot;
-    // Reading far back is dear, and an outage must not ask for it.
-    if (is_ipv4(track.flow(packet.group->flow).src) && !track.blocks(window.to, {slot + 1, slot + 2}).empty())
-      missing.try_emplace(packet.group->flow);
+/// Whether selection hashed a field that devices are known to change: a datagram's IP ID, or the timestamps of a SYN
+/// that has no ID.
+bool may_be_drawn_anew(const Track& track, const Group& group, const Sighting& seen) {
+  const FlowKey& flow = track.flow(group.flow);
+  if (flow.proto == udp) return is_ipv4(flow.src);
+  return flow.proto == tcp && packet::has_syn_mark(track.groups().digest_of(group, seen));
+}
+
+/// A device may treat one flow so, or all of one server's.
+std::array<uint64_t, 2> names_of(const Track& track, FlowId id) {
+  const FlowKey& flow = track.flow(id);
+  const auto server = flow.src_port < flow.dst_port ? packet::Side::source : packet::Side::destination;
+  return {id, uint64_t{end_of(flow, server)} << 32};
+}
+
+/// Sampling may pass over all that a quiet flow brings in one window. So this looks further back, for the names under
+/// which strangers came and nothing else did.
+class RedrawnNames {
+ public:
+  RedrawnNames(Window& window, std::span<Packet* const> suspects) : window_(window), track_(*window.route.track) {
+    for (const Packet* packet : suspects) {
+      // Reading far back is dear, and an outage must not ask for it.
+      if (track_.blocks(window.to, {packet->sent->slot + 1, packet->sent->slot + 2}).empty()) continue;
+      for (const uint64_t name : names_of(track_, packet->group->flow)) open_.try_emplace(name);
+    }
+    if (open_.empty()) return;
+    keep_those_with_other_loose_packets();
+    read(window.slots, window.slots);
+    const Time memory = window.longest_memory();
+    if (open_.empty() || !window.require_deep(track_, window.from, memory) ||
+        !window.require_deep(track_, window.to, memory)) {
+      open_.clear();
+      return;
+    }
+    const SlotRange deep = window.deep_slots(memory);
+    for (auto& [name, signs] : open_) signs.has_strangers = false;
+    read({deep.begin + window.loss_wait / slot_time, deep.end}, deep);
   }
-  if (missing.empty()) return {};
-  track.groups().for_each_irregular(window.slots, any_scatter, [&](const Group& group) {
-    const auto flow = missing.find(group.flow);
-    if (flow != missing.end() && group.within(window.to, window.slots).empty() &&
-        !group.within(window.from, window.slots).empty())
-      ++flow->second;
-  });
-  erase_if(missing, [](const auto& flow) { return flow.second < 2; });
-  boost::unordered_flat_set<FlowId> renumbered;
-  std::vector<uint8_t> is_asked(missing.empty() ? 0 : track.groups().flows().size());
-  for (const auto& [flow, packets] : missing) is_asked[flow] = 1;
-  const auto read = [&](SlotRange arrived_in, SlotRange sent_in) {
-    for (const Block& block : track.blocks(window.to, arrived_in)) {
-      if (missing.empty()) return;
+
+  [[nodiscard]] bool has(FlowId flow) const {
+    return std::ranges::any_of(names_of(track_, flow), [&](uint64_t name) {
+      const auto found = open_.find(name);
+      return found != open_.end() && found->second.has_strangers;
+    });
+  }
+
+ private:
+  struct Signs {
+    size_t loose = 0;  // Missing packets and strangers.
+    bool has_strangers = false;
+  };
+
+  void keep_those_with_other_loose_packets() {
+    track_.groups().for_each_irregular(window_.slots, any_scatter, [&](const Group& group) {
+      const auto near = group.within(window_.from, window_.slots);
+      const auto far = group.within(window_.to, window_.slots);
+      if (near.empty() == far.empty() || !may_be_drawn_anew(track_, group, near.empty() ? far[0] : near[0])) return;
+      for (const uint64_t name : names_of(track_, group.flow)) {
+        if (const auto found = open_.find(name); found != open_.end()) ++found->second.loose;
+      }
+    });
+    erase_if(open_, [](const auto& name) { return name.second.loose < 2; });
+  }
+
+  void read(SlotRange arrived_in, SlotRange sent_in) {
+    if (open_.empty()) return;
+    const Shedding near_rates(track_, {window_.from}, sent_in);
+    std::vector<uint8_t> is_settled(track_.groups().flows().size());
+    for (const Block& block : track_.blocks(window_.to, arrived_in)) {
+      if (open_.empty()) return;
       for_each_group(block.groups, [&](const Group& group) {
-        if (is_asked[group.flow] == 0) return;
-        if (group.within(window.from, sent_in).empty()) {
-          renumbered.insert(group.flow);
-        } else {
-          is_asked[group.flow] = 0;
-          missing.erase(group.flow);
-          renumbered.erase(group.flow);
+        if (is_settled[group.flow] != 0) return;
+        is_settled[group.flow] = 1;
+        for (const uint64_t name : names_of(track_, group.flow)) {
+          const auto found = open_.find(name);
+          if (found == open_.end()) continue;
+          is_settled[group.flow] = 0;
+          const Sighting& seen = group.within(window_.to, arrived_in).front();
+          if (!may_be_drawn_anew(track_, group, seen)) return;
+          if (!group.within(window_.from, sent_in).empty()) {
+            open_.erase(found);
+          } else if (near_rates.keeps(group, seen)) {
+            found->second.has_strangers = true;
+          }
         }
       });
     }
-  };
-  read(window.slots, window.slots);
-  const Time memory = window.longest_memory();
-  if (missing.empty() || !window.require_deep(track, window.from, memory) ||
-      !window.require_deep(track, window.to, memory))
-    return {};
-  const SlotRange deep = window.deep_slots(memory);
-  read({deep.begin + window.loss_wait / slot_time, deep.end}, deep);
-  return renumbered;
-}
+  }
+
+  Window& window_;
+  const Track& track_;
+  boost::unordered_flat_map<uint64_t, Signs> open_;  // The suspects' names under which nothing is known to cross.
+};
 
 }  // namespace
 
 void excuse_renumbered(Window& window, std::span<Packet> packets) {
-  auto suspects = std::views::filter(packets, [&](const Packet& one) { return may_have_a_new_id(window, one); });
-  const boost::unordered_flat_set<FlowId> flows = renumbered_flows(window, suspects);
+  std::vector<Packet*> suspects;
   for (Packet& packet : packets) {
-    if (flows.contains(packet.group->flow) && may_have_a_new_id(window, packet))
-      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+    if (may_be_disguised(window, packet) && packet.sent->one_in_log2 > 0 &&
+        may_be_drawn_anew(*window.route.track, *packet.group, *packet.sent))
+      suspects.push_back(&packet);
+  }
+  const RedrawnNames redrawn(window, suspects);
+  for (Packet* packet : suspects) {
+    if (redrawn.has(packet->group->flow)) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -9,7 +9,8 @@ namespace sojourn::match {
 /// `traces` and `all` are the far stage's.
 void excuse_proxied(const Window& window, const StageTraces& traces, const Strangers& all, std::span<Packet> packets);
 
-/// The same for a quiet flow whose IP IDs a device changes in place. It reads far back, so ask it last.
+/// The same for a quiet flow or server whose packets a device changes in place, so that each stage draws for them
+/// alone. It reads far back, so ask it last.
 void excuse_renumbered(Window& window, std::span<Packet> packets);
 
 }  // namespace sojourn::match

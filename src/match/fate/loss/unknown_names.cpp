@@ -27,14 +27,22 @@ boost::unordered_flat_map<Tag, uint8_t> listed_bits(std::span<const Block> block
   return bits;
 }
 
-/// The flows that have records in any of the blocks, and their aliases.
-void add_flows(const Track& track, std::span<const Block> blocks, boost::unordered_flat_set<FlowId>& flows) {
+/// The flows that have records in any of the blocks, and their aliases. Only digests with so many `zeros` count.
+void add_flows(const Track& track, std::span<const Block> blocks, uint8_t zeros,
+               boost::unordered_flat_set<FlowId>& flows) {
   for (const Block& block : blocks) {
     for_each_group(block.groups, [&](const Group& group) {
+      if (group.leading_zeros < zeros) return;
       flows.insert(group.flow);
       for (const Alias& alias : track.aliases_of(group.flow)) flows.insert(alias.flow);
     });
   }
+}
+
+/// The names at the far stage that have had their chance to be paired: the near stage would have kept a record too.
+void add_tried_names(const Window& window, SlotRange due, boost::unordered_flat_set<FlowId>& flows) {
+  const Track& track = *window.route.track;
+  add_flows(track, track.blocks(window.to, due), Shedding(track, {window.from}, window.slots).base_bits, flows);
 }
 
 /// Removes the tags that agree with any of `others` in the bits that both have.
@@ -51,8 +59,8 @@ void remove_shared(boost::unordered_flat_map<Tag, uint8_t>& tags,
   });
 }
 
-/// Whether the far stage counted packets in a place, such as a subnet, that neither the near stage nor any of its own
-/// records has. That is all that shows of a NAT whose packets were thinned away.
+/// Whether the far stage counted packets in a place, such as a subnet, that neither the near stage nor any name that
+/// was tried has. That is all that shows of a NAT whose packets were thinned away.
 bool has_new_places(const Window& window, SlotRange due) {
   const Track& track = *window.route.track;
   boost::unordered_flat_set<packet::Place> places;
@@ -66,7 +74,7 @@ bool has_new_places(const Window& window, SlotRange due) {
   }
   if (!is_counted || places.empty()) return false;
   boost::unordered_flat_set<FlowId> flows;
-  add_flows(track, track.blocks(window.to, due), flows);
+  add_tried_names(window, due, flows);
   for (const FlowId flow : flows) for_each_place(track.flow(flow), [&](packet::Place place) { places.erase(place); });
   return !places.empty();
 }
@@ -89,10 +97,9 @@ uint8_t shed_bits_of_unknown_names(const Window& window, SlotRange due) {
   if (Shedding(track, {window.from}, window.slots).thins_unlisted_flows() && !track.has_aliases()) return 0;
   boost::unordered_flat_set<uint8_t> widths;
   for (const auto& [tag, bits] : unknown) widths.insert(tag.second);
-  // A name with a record at the far stage has had its chance to be paired.
   boost::unordered_flat_set<FlowId> known;
-  add_flows(track, track.blocks(window.from, window.slots), known);
-  add_flows(track, track.blocks(window.to, due), known);
+  add_flows(track, track.blocks(window.from, window.slots), 0, known);
+  add_tried_names(window, due, known);
   for (const FlowId flow : known) {
     const uint64_t hash = batch::rate_hash(track.flow(flow));
     for (const uint8_t width : widths) unknown.erase({hash >> (64 - width), width});
