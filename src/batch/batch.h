@@ -192,6 +192,7 @@ struct Additions {
 
   uint64_t rules_fingerprint = 0;  ///< The sampler's, or 0 below the level.
   std::vector<Pause> pauses;
+  std::optional<std::array<bool, 2>> whole_hop_lists;  ///< By direction. See hop_lists.h.
 
   bool operator==(const Additions&) const = default;
 };

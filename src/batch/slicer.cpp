@@ -9,6 +9,7 @@
 #include "batch/destination_traces.h"
 #include "batch/digest_widths.h"
 #include "batch/flow_numbers.h"
+#include "batch/hop_lists.h"
 #include "batch/hub_traces.h"
 #include "batch/list_coder.h"
 #include "batch/multicast.h"
@@ -26,7 +27,6 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr size_t most_hop_samples_per_direction = 16;
 /// Each pair of hop samples needs this much budget, so that on a thin link they take under a tenth of it.
 constexpr size_t budget_bytes_per_hop_pair = 384;
 /// A slice that says only that its path is in use needs this much budget, and takes under a sixteenth of that.
@@ -42,19 +42,20 @@ constexpr size_t orphan_bytes = 12;
 constexpr size_t tunnel_bytes = 9;
 constexpr size_t trace_length_bytes = 4;
 
-std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const ClockEvidence& clock,
-                                          size_t budget_bytes) {
+void choose_hop_samples(std::span<const Kept> records, size_t budget_bytes, Header& header) {
   const size_t hop_samples_per_direction =
       std::clamp<size_t>(budget_bytes / budget_bytes_per_hop_pair, 1, most_hop_samples_per_direction);
   std::array<std::vector<HopSample>, 2> smallest;
   std::array<uint64_t, 2> bars{UINT64_MAX, UINT64_MAX};
   std::array<std::array<size_t, 2>, 2> counts{};  // By direction: the records with no copies, and with some.
+  std::array<bool, 2> is_whole{true, true};
   std::vector<uint64_t> folded;
   for (const Kept& kept : records) {
     const packet::Sample& sample = *kept.sample;
     const auto direction = static_cast<size_t>(sample.direction);
     if (!is_own(sample.direction)) continue;
     ++counts[direction][kept.copies > 0 ? 1 : 0];
+    is_whole[direction] &= sample.digest <= bars[direction];
     if (sample.digest > bars[direction]) continue;
     if (kept.copies > 0) folded.push_back(sample.digest);
     std::vector<HopSample>& chosen = smallest[direction];
@@ -63,8 +64,9 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
       place->repeated = true;
       continue;
     }
-    chosen.insert(place, {sample.digest, offset_in(clock, sample.stamp), sample.direction, source_tag(sample.flow),
-                          kept.repeated, flow_tag(sample.flow)});
+    chosen.insert(place, {sample.digest, offset_in(header.clock, sample.stamp), sample.direction,
+                          source_tag(sample.flow), kept.repeated, flow_tag(sample.flow)});
+    is_whole[direction] &= chosen.size() <= hop_samples_per_direction;
     if (chosen.size() > hop_samples_per_direction) chosen.pop_back();
     if (chosen.size() == hop_samples_per_direction) bars[direction] = chosen.back().digest;
   }
@@ -74,7 +76,8 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
     const auto [single, copied] = counts[static_cast<size_t>(sample.direction)];
     sample.repeated |= copied < copied_for_each_single * single && std::ranges::count(folded, sample.digest) > 0;
   }
-  return std::move(smallest[0]);
+  header.hop_samples = std::move(smallest[0]);
+  if (header.additions.value != Additions()) header.additions.value.whole_hop_lists = is_whole;
 }
 
 /// Traces get the share of any other evidence, but never so much that records which would fit are shed.
@@ -410,7 +413,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
                          : nullptr;
   const std::span<Kept> records = state.repeats.fold(is_auto ? state.choice->kept : samples, loss_wait);
   header.copy_lag_us = state.copy_habit.learn(samples, sidelights.unsampled, header.clock.start + header.clock.length);
-  header.hop_samples = choose_hop_samples(state.with_left_out(records), header.clock, wire_budget_bytes);
+  choose_hop_samples(state.with_left_out(records), wire_budget_bytes, header);
   state.open_runs(state.numbers.number(records), header.one_in_log2);
   state.fill_runs(records, header.clock);
   if (is_auto) state.open_drafts_for_rates();

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/prefetch.h"
+#include "batch/hop_lists.h"
 #include "clock/site_memo.h"
 #include "packet/digest.h"
 
@@ -86,7 +87,7 @@ bool shows_inbound(const batch::Header* header, uint64_t digest) {
 bool may_hold_inbound(const batch::Header* header, uint64_t digest) {
   if (header == nullptr) return false;
   bool has_inbound = false;
-  bool is_covered = header->records <= header->hop_samples.size() && header->shed_bits[0] == 0;
+  bool is_covered = batch::lists_all_hops(*header, batch::Direction::inbound);
   for (const batch::HopSample& sample : header->hop_samples) {
     if (sample.direction == batch::Direction::outbound) continue;
     has_inbound = true;

@@ -87,21 +87,29 @@ class Reference {
     }
   }
 
-  /// Those that are right. None if the receipts leave it open.
+  /// Whether the receipts leave the rows of `wan` and beyond open. `egress` and `ingress` read no hub.
+  [[nodiscard]] bool has_a_doubtful_hub(config::Lane lane, Second second) {
+    return std::ranges::any_of(config::sites_on_the_way(*network_, lane),
+                               [&](config::SiteId site) { return is_doubtful(site, second); });
+  }
+
+  /// Those that are right. None if the receipts of an end leave it open.
   std::vector<Groups> rows(config::Lane lane, Second second) {
+    if (is_doubtful(lane.low, second) || is_doubtful(lane.high, second)) return {};
     std::vector<config::SiteId> sites{lane.low, lane.high};
     std::ranges::copy(config::sites_on_the_way(*network_, lane), std::back_inserter(sites));
     std::vector<config::ProbeId> probes;
-    for (const config::SiteId site : sites) {
-      if (doubtful_[site].overlaps(match::reach(*network_, second, axis_error_))) return {};
-      std::ranges::copy(network_->site(site)->probes, std::back_inserter(probes));
-    }
+    for (const config::SiteId site : sites) std::ranges::copy(network_->site(site)->probes, std::back_inserter(probes));
     std::vector<Groups> choices;
     add_choices(lane, second, probes, choices);
     return choices;
   }
 
  private:
+  [[nodiscard]] bool is_doubtful(config::SiteId site, Second second) {
+    return doubtful_[site].overlaps(match::reach(*network_, second, axis_error_));
+  }
+
   /// One that was sampled under the probe's own file vouches for nothing, unless that has this version's addresses.
   [[nodiscard]] batch::Batch as_due(batch::Batch batch) const {
     batch::Header& header = batch.header;
@@ -140,9 +148,11 @@ class Reference {
 
 /// Segments turn final apart, so each may equal any one of `choices`.
 void compare(Stage& stage, const emulator::Route& route, Second second, std::span<const Groups> choices,
-             const Groups& rows) {
+             const Groups& rows, bool only_within_sites) {
   for (const auto& [src, dst] : {std::pair(route.src, route.dst), std::pair(route.dst, route.src)}) {
     for (const emulator::SegmentEnds& ends : emulator::segments_of(route)) {
+      if (only_within_sites && ends.segment != match::Segment::egress && ends.segment != match::Segment::ingress)
+        continue;
       const GroupKey key{second, emulator::site_name(src), emulator::site_name(dst), ends.segment};
       const auto rows_in = [&](const Groups& groups) {
         return groups.contains(key) ? with_gaps_alike(groups.at(key)) : std::vector<Row>();
@@ -275,13 +285,16 @@ void check_against_receipts(Stage& stage, const Groups& rows) {
                                               config::id_of(emulator::site_name(route.dst)));
       std::vector<Groups> choices;
       bool is_known = true;
+      bool has_a_doubtful_hub = false;
       for (const config::Revision* revision : revisions) {
         std::vector<Groups> expected = reference_of(*revision).rows(lane, second);
         is_known &= !expected.empty();
+        has_a_doubtful_hub |= reference_of(*revision).has_a_doubtful_hub(lane, second);
         std::ranges::move(expected, std::back_inserter(choices));
       }
-      ++stage.outcome.counts[is_known ? "lane seconds with a reference" : "lane seconds without a reference"];
-      if (is_known) compare(stage, route, second, choices, rows);
+      ++stage.outcome.counts[is_known && !has_a_doubtful_hub ? "lane seconds with a reference"
+                                                             : "lane seconds without a reference"];
+      if (is_known) compare(stage, route, second, choices, rows, has_a_doubtful_hub);
     }
   }
 }

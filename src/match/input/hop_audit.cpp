@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "batch/hop_lists.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -55,9 +57,7 @@ Batches batches_around(const Route& route, NodeSet others, const Held& held, Slo
 bool covers(const batch::Header& header, const batch::HopSample& sample) {
   const auto& listed = header.hop_samples;
   if (!listed.empty() && listed.front().source == 0) return false;
-  // Both directions have the same room, so the shorter list is complete.
-  const size_t its_way = std::ranges::count(listed, sample.direction, &batch::HopSample::direction);
-  return (header.records <= listed.size() && header.shed_bits[0] == 0) || 2 * its_way < listed.size() ||
+  return batch::lists_all_hops(header, sample.direction) ||
          std::ranges::any_of(listed, [&](const batch::HopSample& other) {
            return other.direction == sample.direction && other.digest >= sample.digest;
          });
