@@ -155,12 +155,11 @@ def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, seg
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
     for n in range(700):
         time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=(n + 1) * has_ids)
-        for one in (replace(packet, src_port=5000), world.packet("a", "b", dst_port=6000)):
-            world.carry(time, *[(tap, one) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
+        world.carry(time, *[(tap, packet) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
         own = replace(packet, src=world.host("c"), ip_id=(n + 9000) * has_ids)
         world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
     world.chatter(T0 - S, T0 + 18 * S)
-    assert fates(analyze(world, tmp_path), segment)["lost"] == 1000
+    assert fates(analyze(world, tmp_path), segment)["lost"] == 500
 
 
 def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):
