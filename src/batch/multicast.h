@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/level.h"
 #include "batch/batch.h"
 
 namespace sojourn::batch {
@@ -11,6 +12,9 @@ namespace sojourn::batch {
 /// Routers go on sending a group for up to this long after its last member leaves: 2 s to ask for others, and 3 s for a
 /// prune to be overridden. What arrives later shows that somebody still wants it.
 inline constexpr Nanos time_to_leave = 5500ms;
+
+/// Below this level a header's memberships are of whole groups alone: no channels, senders or names.
+inline constexpr Level level_with_channels = 2;
 
 /// Never 0. It is stored, so it must never change.
 [[nodiscard]] uint32_t group_tag(const Address& group);
@@ -24,6 +28,12 @@ inline constexpr Nanos life_of_a_hop_limit = 1s;
 
 /// For what one host sends to a group. It is stored too.
 [[nodiscard]] uint32_t sender_tag(const Address& group, const Address& host);
+
+/// Routers may take each of a group's senders by another hand-off. So a receiver's tap lists them among its channels,
+/// under this tag, unless they are too many. While it lists them all, it has an entry for no group and no host too.
+[[nodiscard]] inline uint32_t senders_channel_tag(const Address& group = {}, const Address& host = {}) {
+  return std::max(~sender_tag(group, host) & ~hop_limit_bits, hop_limit_bits + 1);
+}
 
 /// A witness has only hashes of its flow, but a verdict needs its group to know who was owed it. So an entry with this
 /// tag holds no ages, but a group's address and those hashes. A release that knows no such entry passes over it.

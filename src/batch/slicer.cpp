@@ -419,7 +419,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (is_auto) state.open_drafts_for_rates();
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
-  if (state.network && !state.network->multicast.empty())
+  if (sidelights.may_name_groups && state.network && !state.network->multicast.empty())
     state.name_witnesses_groups(sidelights.unsampled, header, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   if (!is_auto || state.choice->rates.empty())

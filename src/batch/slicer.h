@@ -14,6 +14,7 @@ struct Sidelights {
   std::span<const packet::PlaceFrames> places;
   std::span<const packet::Trace> traces;
   std::span<const packet::TunnelFrame> tunnel_frames;
+  bool may_name_groups = true;  ///< Whether the level in force has name_groups().
 };
 
 /// Remembers which flows need checks, so one slicer serves one probe, slot after slot.

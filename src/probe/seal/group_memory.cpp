@@ -10,6 +10,8 @@ using packet::GroupSign;
 constexpr size_t most_groups = 16384;
 constexpr size_t budget_bytes_per_group = 16 * 12;
 constexpr size_t fewest_listed = 8;
+/// The channels of single senders may fill so many batches, and so leave time in a window for all the others.
+constexpr size_t turns_of_senders = 2;
 /// A few packets that were held up do not show that a group goes on.
 constexpr int most_stragglers = 2;
 /// A sender that is wanted again stays in the batches while some verdict may still read its leave.
@@ -80,6 +82,27 @@ void GroupMemory::note_channel(const GroupSign& sign, config::SiteId source) {
   }
 }
 
+void GroupMemory::note_senders_channel(const GroupSign& sign, size_t most) {
+  if (sign.sender == Address() || sign.is_for_shared_tree || sign.stamp < crowded_until_) return;
+  const uint32_t tag = batch::senders_channel_tag(sign.group, *sign.sender);
+  const auto is_one = [](const auto& one) { return one.second.is_one_senders; };
+  const auto is_full = [&] { return std::cmp_greater(std::ranges::count_if(channels_, is_one), most); };
+  if (!channels_.contains(tag) && is_full()) {
+    std::erase_if(channels_, [&](const auto& one) {
+      return is_one(one) && std::ranges::max(one.second.last) < sign.stamp - longest_join;
+    });
+    if (is_full()) {
+      std::erase_if(channels_, is_one);
+      crowded_until_ = sign.stamp + longest_join;
+      return;
+    }
+  }
+  for (const uint32_t listed : {tag, batch::senders_channel_tag()}) {
+    channels_[listed].is_one_senders = true;
+    channels_[listed].note(sign);
+  }
+}
+
 bool GroupMemory::has_left(const Address& group) const {
   const auto found = groups_.find(batch::group_tag(group));
   return found != groups_.end() && found->second.is_left();
@@ -138,15 +161,17 @@ std::vector<batch::Membership> GroupMemory::refused_senders(Nanos end) const {
   return refused;
 }
 
-void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
+void GroupMemory::write(batch::Header& header, size_t budget_bytes, bool lists_channels) {
   const Nanos end = header.clock.start + header.clock.length;
   const auto signs = signs_.take_before(end);
+  const size_t room = std::clamp(budget_bytes / budget_bytes_per_group, fewest_listed, batch::most_memberships);
   // A file that is read again has signs from before its first batch, and a join among them must stand.
   const Nanos begin = signs.empty() ? header.clock.start : std::min(header.clock.start, signs.front().stamp - 1ms);
   for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = begin;
   for (const GroupSign& sign : signs) {
     if (sign.sender) {
       note_sender(sign, *sign.sender);
+      note_senders_channel(sign, turns_of_senders * room);
     } else {
       sign.source ? note_channel(sign, *sign.source) : note_group(sign);
     }
@@ -155,7 +180,6 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;
   for (const auto& [tag, group] : groups_) (group.is_left() ? listed : wanted).push_back(group.as_of(end, tag));
-  const size_t room = std::clamp(budget_bytes / budget_bytes_per_group, fewest_listed, batch::most_memberships);
   if (const size_t most_left = room - room / 4; listed.size() > most_left) {
     // The entry for all the rest bears the latest of their times, so that the groups which still arrive outlive it.
     std::ranges::sort(listed, {}, [](const batch::Membership& one) { return one.ages_ms[GroupSign::left]; });
@@ -163,13 +187,14 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes) {
     listed.back() = {0, {listed.back().ages_ms[GroupSign::left]}};
   }
   // A batch ends in a channel if there is any, which lets a verdict tell whether it has heard of them all.
-  const size_t kept_free = channels_.empty() ? 0 : 1;
-  const std::vector<batch::Membership> refused = refused_senders(end);
+  const size_t channels = lists_channels ? channels_.size() : 0;
+  const size_t kept_free = std::min<size_t>(channels, 1);
+  const auto refused = lists_channels ? refused_senders(end) : std::vector<batch::Membership>();
   for (size_t left = std::min(refused.size(), (room - listed.size()) / 3); left > 0; --left)
     listed.push_back(refused[senders_turn_++ % refused.size()]);
   for (size_t left = std::min(wanted.size(), room - kept_free - listed.size()); left > 0; --left)
     listed.push_back(wanted[turn_++ % wanted.size()]);
-  for (size_t left = std::min(channels_.size(), room - listed.size()); left > 0; --left) {
+  for (size_t left = std::min(channels, room - listed.size()); left > 0; --left) {
     auto next = channels_.upper_bound(last_channel_listed_);
     if (next == channels_.end()) next = channels_.begin();
     last_channel_listed_ = next->first;

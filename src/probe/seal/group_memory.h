@@ -23,7 +23,8 @@ class GroupMemory {
 
   /// Fills in the memberships as of the batch's end, in about a sixteenth of its budget. Groups that were left come
   /// first, and the others take turns. So do refused senders, and the channels (batch::channel_tag), which come last.
-  void write(batch::Header& header, size_t budget_bytes);
+  /// Those two are remembered even while the level in force has no place for them.
+  void write(batch::Header& header, size_t budget_bytes, bool lists_channels = true);
 
  private:
   struct Group {
@@ -37,6 +38,7 @@ class GroupMemory {
   struct Channel : Group {
     uint8_t hop_limit = 0;
     Nanos hop_limit_seen{};
+    bool is_one_senders = false;  ///< Its tag is a batch::senders_channel_tag().
   };
 
   /// One host that sends to a group.
@@ -51,6 +53,7 @@ class GroupMemory {
   [[nodiscard]] std::vector<batch::Membership> refused_senders(Nanos end) const;
   void note_group(const packet::GroupSign& sign);
   void note_channel(const packet::GroupSign& sign, config::SiteId source);
+  void note_senders_channel(const packet::GroupSign& sign, size_t most);
 
   StampQueue<packet::GroupSign> signs_;
   std::vector<uint32_t> left_before_;
@@ -58,6 +61,7 @@ class GroupMemory {
   size_t turn_ = 0;
   std::map<uint32_t, Channel> channels_;  // By tag.
   uint32_t last_channel_listed_ = 0;
+  Nanos crowded_until_ = Nanos::min();                     // It lists no sender's channel before then.
   std::map<std::pair<Address, Address>, Sender> senders_;  // By group and host.
   size_t senders_turn_ = 0;
   std::map<Address, Nanos> open_joins_;  // By group: the last join for any sender, unless a leave has followed it.

@@ -58,5 +58,31 @@ TEST(GroupMemory, ChannelsTakeTurnsInTheRoomThatGroupsLeave) {
               UnorderedElementsAre(batch::channel_tag(group(0), 1) | 60, batch::channel_tag(group(0), 2) | 60));
 }
 
+TEST(GroupMemory, ListsEachSenderOrNone) {
+  GroupMemory memory({});
+  const auto add_senders = [&](uint8_t count, Nanos time) {
+    for (uint8_t number = 0; number < count; ++number)
+      memory.signs().push_back(
+          {.stamp = time, .group = group(1), .kind = GroupSign::arrived, .sender = Address{0x20, number}});
+  };
+  const auto with_tag = [](uint32_t tag) { return Field(&batch::Membership::group, tag); };
+  add_senders(1, 1s);
+  EXPECT_THAT(listed_at(memory, 2s), UnorderedElementsAre(with_tag(batch::senders_channel_tag()),
+                                                          with_tag(batch::senders_channel_tag(group(1), {0x20}))));
+  add_senders(50, 3s);
+  EXPECT_THAT(listed_at(memory, 4s), IsEmpty());
+}
+
+TEST(GroupMemory, ListsOnlyWholeGroupsUntilTheLevelHasChannels) {
+  GroupMemory memory({});
+  memory.signs() = {{1s, group(1), GroupSign::arrived},
+                    {1s, group(1), GroupSign::arrived, 1, 60},
+                    {.stamp = 1s, .group = group(1), .sender = Address{0x20, 1}}};
+  batch::Header header{.clock = {.start = 2s}};
+  memory.write(header, 0, false);
+  EXPECT_THAT(header.memberships, ElementsAre(Field(&batch::Membership::group, batch::group_tag(group(1)))));
+  EXPECT_THAT(listed_at(memory, 3s), Contains(Field(&batch::Membership::group, batch::channel_tag(group(1), 1) | 60)));
+}
+
 }  // namespace
 }  // namespace sojourn::probe

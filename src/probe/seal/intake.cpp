@@ -3,6 +3,7 @@
 #include <bit>
 #include <numeric>
 
+#include "batch/multicast.h"
 #include "packet/fingerprint.h"
 #include "packet/hollow.h"
 #include "packet/layers.h"
@@ -276,15 +277,20 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.fingerprint = packet::fingerprint_at(regime.settings.level, regime.sampler.fingerprint());
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);
-  groups_.write(header, regime.wire_budget_bytes);
+  lists_channels_ = regime.settings.level >= batch::level_with_channels;
+  groups_.write(header, regime.wire_budget_bytes, lists_channels_);
   samples_.take_before(first);
   return samples_.take_before(last);
 }
 
 batch::Sidelights Intake::take_sidelights() {
-  return {lane_frames_.take_before(sealed_until_), unsampled_.take_before(sealed_until_),
-          fragments_.take_before(sealed_until_),   place_frames_.take_before(sealed_until_),
-          traces_.take_before(sealed_until_),      tunnel_frames_.take_before(sealed_until_)};
+  return {lane_frames_.take_before(sealed_until_),
+          unsampled_.take_before(sealed_until_),
+          fragments_.take_before(sealed_until_),
+          place_frames_.take_before(sealed_until_),
+          traces_.take_before(sealed_until_),
+          tunnel_frames_.take_before(sealed_until_),
+          lists_channels_};
 }
 
 bool Intake::take_steps(Nanos end) {

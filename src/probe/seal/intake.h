@@ -112,6 +112,7 @@ class Intake {
   size_t frames_listened_to_ = 0;
   std::optional<Nanos> sealed_from_;
   Nanos sealed_until_ = Nanos::min();
+  bool lists_channels_ = true;  // In the batch that ends then.
 };
 
 }  // namespace sojourn::probe
