@@ -1,6 +1,6 @@
 # drayman-5: a carrier's outage of a group is lost in the hub, if the hub sends the receiver other traffic by a second carrier
 
-State: open.
+State: fixed.
 
 A model tester found it. The cause is a reading of the code, and is not confirmed.
 
@@ -12,3 +12,5 @@ A model tester found it. The cause is a reading of the code, and is not confirme
   `GroupWays::dead_ends_before` also takes the unused exit on Blue for a dead end inside the hub. Neither explains the cases of two groups and of unicast, which were not traced.
 
 **Test.** `tests/finds/drayman/drayman-5.py`, alone, or with `--groups` or `--unicast`.
+
+**Fix.** Those guesses are deleted ([the design](../own-branch.md)).

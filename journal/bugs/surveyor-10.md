@@ -1,6 +1,6 @@
 # surveyor-10: while a source's tap is blind, that carrier's drops of a group are loss on another carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `own_copy_left_unseen` (src/match/fate/twins/onward.cpp) covers only packets that arrived. For a missing one, `GroupWays::way` (src/match/ways/group_ways.cpp) finds no departure on the receiver's way, and falls back on the copy that was seen, though the tap on that way is blind.
 
 **Test.** `tests/finds/surveyor/surveyor-10.py`, also with `--outage`.
+
+**Fix.** While the way's own tap is blind, the arrivals no longer count as proof that the file is wrong (`GroupWays::is_for_others`). Such a packet is `inconclusive` if the other copy could have reached the receiver, and otherwise in no row.

@@ -1,6 +1,6 @@
 # surveyor-5: a hub moves a group onto a dead circuit, and that leg has no row (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupWays::entries` (src/match/ways/group_ways.cpp) keeps the hand-off that last had the group, and adds the sole end of the circuit that the packet entered. That gives two dead ends, the hub and the leg, and `ends_at_its_dead_ends` (src/match/legs/branches.cpp) then places the loss on neither, though the hub has stopped using the old exit.
 
 **Test.** `tests/finds/surveyor/surveyor-5.py`, also with `--back`.
+
+**Fix.** A circuit that leads to this receiver alone has lost what entered it, whatever the other dead ends are ([the design](../own-branch.md)).

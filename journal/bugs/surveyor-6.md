@@ -1,6 +1,6 @@
 # surveyor-6: a hub that never sees a group hides the loss on its direct leg (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** a hub with no sign of the group may take it by any hand-off (`entries_of_hub`, src/match/ways/group_ways.cpp). So c's copy on Red is a second dead end for b, and `ends_at_its_dead_ends` (src/match/legs/branches.cpp) wants them all on one carrier.
 
 **Test.** `tests/finds/surveyor/surveyor-6.py`.
+
+**Fix.** The ways of the packets around it rule out the other dead end ([the design](../own-branch.md)).

@@ -1,6 +1,6 @@
 # surveyor-7: senders of one group that take different carriers give false loss
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,11 @@ A model tester found it, and read the cause in the code.
 - **Cause:** a receiver's way is kept by group and source site (`channel_tag`, `takers_among` in src/match/ways/group_ways.cpp), and not by sender. So both hand-offs are owed every sender's packets.
 
 **Test.** `tests/finds/surveyor/surveyor-7.py`, also with `--joins`.
+
+**Fix.** A receiver's tap lists each sender among its channels, from level 2 on. A hand-off that has only other senders is not owed this one's copies.
+
+**Rejected.** The window's arrivals would do with no fault, but not in an outage.
+
+**Cost.** One more entry for each sender, which takes turns with the channels.
+
+**Left.** A tap that has seen more senders than fill two batches lists none, and is owed them all again.

@@ -1,6 +1,6 @@
 # surveyor-9: a group's outage after a hub leaves its leg after 3 s, if other traffic takes another circuit
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `keep_own_branch` (src/match/legs/journey.cpp) keeps a missing packet's going only if it is among `customs_.exits()`, which any flow's arrivals in the window set. Once the group's last arrival has left the window, only Red is an exit. The receiver's remembered way and the circuit's name are not asked.
 
 **Test.** `tests/finds/surveyor/surveyor-9.py`.
+
+**Fix.** That guess is deleted ([the design](../own-branch.md)).

@@ -1,6 +1,6 @@
 # While a source's tap is blind, another receiver's copy is delivered in its place
 
-State: fixed for paths with no hub, and otherwise open.
+State: fixed.
 
 Found by `tests/system/random_ways.py 60000 60` with each `--twist`. None had false loss.
 With a blind tap 8 of the 60 networks had a wrong row or warning, with a low TTL 2, and with GRE or 1 in 16 one each, which is seed 60017 in all four.
@@ -11,4 +11,4 @@ With a blind tap 8 of the 60 networks had a wrong row or warning, with a low TTL
 
 **Test.** `test_nor_has_one_with_a_twist`, seed 60050.
 
-**Left.** These are in `tests/known/test_open_ways.py`, and were not traced: the same at a hub's blind exit (60026), healthy taps that are said to miss packets (60017 and 60034), and an outage after a move that reads as `ttl_expired` (60018).
+**The other seeds.** A hub's blind exit (60026) and healthy taps that were said to miss packets (60017 and 60034) went with [the old guesses](../own-branch.md). 60018 is [an idle circuit's sign](prune-beside-an-idle-circuit.md).

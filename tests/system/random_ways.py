@@ -12,6 +12,7 @@ import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -37,6 +38,10 @@ def carrier_of(tap):
     return tap.split("-")[1].rstrip("0123456789")
 
 
+class Unsent(list):
+    """A branch that is left out. It takes its share of random numbers, so that the others keep their times."""
+
+
 class Graph(World):
     """`via` has each site's hubs, and `circuits` each tap's circuit or "". A tap is SITE-edge or SITE-CARRIER[N]."""
 
@@ -44,8 +49,11 @@ class Graph(World):
         super().__init__(dict.fromkeys(via, ""), one_in)
         self.via, self.circuits, self.flows = via, circuits, 0
         self.taps = {tap: Tap(tap, site_of(tap), "edge" if "-edge" in tap else "handoff") for tap in circuits}
-        self.extra_settings = f'[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = {json.dumps(receivers)}\n'
+        self.list_receivers(receivers)
         self.chatter(T0 - 5 * S, T0 + (SECONDS + 6) * S)
+
+    def list_receivers(self, receivers):
+        self.extra_settings = f'[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = {json.dumps(receivers)}\n'
 
     def network(self):
         keys = {site: f"link_mbps = 2000\nvia = {json.dumps(hubs)}" for site, hubs in self.via.items()}
@@ -66,16 +74,17 @@ class Graph(World):
         second = self.random.random() / per_second
         while second < SECONDS:
             packet = replace(self.packet(source, source, src_port=20000 + self.flows), dst=to)
-            seen = {}
-            for branch in map(tuple, branches_at(second)):
+            seen, heard = {}, set()
+            for branch in branches_at(second):
                 time, ttl = T0 + round(second * S), first_ttl
                 for index, tap in enumerate(branch):
                     if index and site_of(branch[index - 1]) == site_of(tap):
                         time, ttl = time + self.random.randrange(80 * US, 120 * US), ttl - 1
                     elif index:
                         time += 10 * MS + self.random.randrange(300 * US)
-                    time, ttl = seen.setdefault(branch[: index + 1], (time, ttl))
-            for taps, (time, ttl) in seen.items():
+                    time, ttl = seen.setdefault(tuple(branch[: index + 1]), (time, ttl))
+                    heard |= set() if isinstance(branch, Unsent) else {tuple(branch[: index + 1])}
+            for taps, (time, ttl) in (one for one in seen.items() if one[0] in heard):
                 hearer = self.taps[taps[-1]]
                 hearer.hear(time, hearer.wire(hearer.rewrite(replace(packet, ttl=ttl))))
             second += self.random.uniform(0.5, 1.5) / per_second
@@ -128,8 +137,10 @@ class Outcome:
 
 
 class Trial:
-    def __init__(self, seed, twist=None):
-        self.seed, self.random, self.twist = seed, Random(seed), twist
+    """With `alone` as "multicast" or "unicast", only the first source sends, and only to the victim."""
+
+    def __init__(self, seed, twist=None, alone=None):
+        self.seed, self.random, self.twist, self.alone = seed, Random(seed), twist, alone
         draw = self.random
         self.hubs = ["ha", "hb"][: draw.choice([0, 1, 1, 2])]
         self.ends = ["ra", "rb", "rc"][: draw.randint(1, 3)]
@@ -146,6 +157,8 @@ class Trial:
         self.graph = Graph(via, circuits | edges, self.receivers, 16 if twist == "1-in-16" else 1)
         self.trees = {source: self.tree(source) for source in self.sources}
         self.choose_fault()
+        if alone:
+            self.graph.list_receivers([self.victim])
         self.sent, self.lost = Counter(), Counter()
         self.twist_taps()
 
@@ -202,10 +215,16 @@ class Trial:
             tap = site_of(tap) if segment == "transit" else carrier_of(tap)
         return source, to, segment, tap
 
+    def is_left_out(self, source, to):
+        return bool(self.alone) and (source, to) != ("sa", self.victim)
+
+    def branch(self, source, to, taps):
+        return Unsent(taps) if self.is_left_out(source, to) else taps
+
     def send(self, source, ways, second):
         """Gives one packet's branches, and notes their truth."""
         fails = self.fault in ("outage", "hub", "move") or (self.fault == "scattered" and self.random.random() < 0.1)
-        branches = [self.graph.edge(source)]
+        branches = [self.branch(source, self.victim if len(ways) != 1 else next(iter(ways)), self.graph.edge(source))]
         for to, way in ways.items():
             cuts = [
                 at for at in range(len(way)) if fails and FAILS < second < MENDS and way[at : at + 2] == self.broken
@@ -217,23 +236,28 @@ class Trial:
                     key = self.key_of(source, to, segment, tap)
                     self.sent[key] += 1
                     self.lost[key] += bool(cuts) and (segment == "wan" or at == cuts[0])
-            branches.append(self.graph.edge(source) + passed)
+            branches.append(self.branch(source, to, self.graph.edge(source) + passed))
         return branches
 
     def play(self, source):
         graph, first, later = self.graph, self.trees[source], self.later_trees[source]
-        before, after = ({tap for way in tree.values() for tap in way} for tree in (first, later))
+        before, after = (
+            {tap for to, way in tree.items() if not self.is_left_out(source, to) for tap in way}
+            for tree in (first, later)
+        )
         graph.router_says(-1, before, source, joins=True)
         graph.router_says(CHANGE - 0.02, after - before, source, joins=True)
         graph.router_says(CHANGE - 0.01, before - after, source, joins=False)
         ttl = 16 if self.twist == "low-ttl" else 64
+        group = graph.host(self.victim) if self.alone == "unicast" else GROUP
         graph.flow(
-            source, GROUP, 30, lambda second: self.send(source, first if second < CHANGE else later, second), ttl
+            source, group, 30, lambda second: self.send(source, first if second < CHANGE else later, second), ttl
         )
         for to, way in self.tree(source).items():
             if self.random.random() < 0.6:
                 graph.flow(source, graph.host(to), 15, lambda second: self.send(source, {to: way}, second))
-                graph.flow(to, graph.host(source), 15, lambda _: [graph.edge(to) + way[::-1] + graph.edge(source)])
+                back = self.branch(source, to, graph.edge(to) + way[::-1] + graph.edge(source))
+                graph.flow(to, graph.host(source), 15, lambda _: [back])
 
     def failed_checks(self, key, shown):
         source, to, segment, _ = key
@@ -245,13 +269,12 @@ class Trial:
         is_inner = segment in ("wan", "leg", "transit")
         has_left = self.fault == "leave" and to == self.victim
         is_in_doubt = any(leg["unknown"] for leg in on_path(shown, "leg"))
+        # Where circuits do not prove the way, a packet may be unknown on another than its own.
+        # Nor do captures show which of two hubs on one carrier it passed.
+        counted = row["sent"] if self.is_provable else (row["sent"] - row["unknown"]) * (len(self.hubs) < 2)
         checks = {
             "false_loss": row["lost"] > (self.lost[key] if is_inner else dropped * (segment == "end_to_end")),
-            "off_the_way": self.is_provable
-            and is_inner
-            and source in self.sources
-            and not has_left
-            and row["sent"] > self.sent[key],
+            "off_the_way": is_inner and source in self.sources and not has_left and counted > self.sent[key],
             "step_hides_loss": is_inner
             and not is_in_doubt
             and row["lost"] + row["unknown"] + row["repeats"] < self.lost[key],
@@ -260,16 +283,42 @@ class Trial:
         }
         return [name for name, failed in checks.items() if failed and not (TWISTS.get(self.twist) and "hides" in name)]
 
-    def run(self):
+    def played(self):
         for source in self.sources:
             self.play(source)
         if self.fault == "leave":
             self.graph.hosts_leave(CHANGE - 1, self.victim)
-        rows, warnings = self.graph.analyze()
+        return self.graph
+
+    def totals(self, rows):
         shown = defaultdict(Counter, {key: Counter() for key in self.sent})
         for row in rows:
             shown[self.key_of(row["src_site"], row["dst_site"], row["segment"], row["from"])] += counts_of(row)
+        return shown
+
+    def compare(self, shown):
+        """Other receivers and sources may only turn sure counts unknown. Alone, a group has the `wan` of unicast."""
+        trials = (Trial(self.seed, self.twist, kind) for kind in ("multicast", "unicast"))
+        alone, unicast = (trial.totals(trial.played().analyze()[0]) for trial in trials)
+        keys = sorted(key for key in {*shown, *alone} if key[:2] == ("sa", self.victim))
+
+        def doubts(counts, key):
+            kinds = ("leg", "transit") if key[2] in ("leg", "transit") else key[2:3]
+            return sum(counts[other]["unknown"] + counts[other]["repeats"] for other in keys if other[2] in kinds)
+
+        for key in keys:
+            pairs = ((shown, alone), (alone, shown))
+            if any(one[key]["lost"] > other[key]["lost"] + doubts(other, key) for one, other in pairs):
+                yield "others_change_it", f"{key} has {dict(shown[key])}, and alone {dict(alone[key])}"
+            if key[2] == "wan" and self.fault != "leave" and alone[key] != unicast[key]:
+                yield "unlike_unicast", f"{key} has {dict(alone[key])}, and as unicast {dict(unicast[key])}"
+
+    def run(self, compares=False):
+        rows, warnings = self.played().analyze()
+        shown = self.totals(rows)
         faults = defaultdict(list)
+        for name, line in self.compare(shown) if compares else ():
+            faults[name].append(line)
         for key in sorted(shown):
             for name in self.failed_checks(key, shown):
                 faults[name].append(
@@ -287,8 +336,14 @@ class Trial:
         return Outcome(self.seed, traits, dict(faults), placed, sum(self.lost[key] for key in steps), story)
 
 
-def outcome_of(seed, twist=None):
-    return Trial(seed, twist).run()
+def outcome_of(seed, twist=None, compares=False):
+    return Trial(seed, twist).run(compares)
+
+
+def places_enough(outcomes):
+    """With named two-ended circuits, 99% of drops must be lost on their own step."""
+    provable = [one for one in outcomes if "named-two-ended" in one.traits]
+    return sum(one.placed for one in provable) >= 0.99 * sum(one.dropped for one in provable)
 
 
 def main():
@@ -296,15 +351,15 @@ def main():
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int)
     parser.add_argument("--twist", choices=TWISTS)
+    parser.add_argument("--compare", action="store_true", help="also run one path alone, as a group and as unicast")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("-v", "--verbose", action="store_true", help="print each wrong network, and its wrong counts")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:
-        outcomes = list(
-            pool.map(outcome_of, range(options.first, options.first + options.count), [options.twist] * options.count)
-        )
-    for one in filter(lambda one: one.faults, outcomes):
-        print(one.seed, *one.traits, "|", *one.faults)
+        judge = partial(outcome_of, twist=options.twist, compares=options.compare)
+        outcomes = list(pool.map(judge, range(options.first, options.first + options.count)))
+    for one in filter(lambda one: one.faults or not (options.twist or places_enough([one])), outcomes):
+        print(one.seed, *one.traits, "|", *one.faults or [f"placed {one.placed} of {one.dropped}"])
         if options.verbose:
             print(one.story, *(f"  {name}: {line}" for name in one.faults for line in one.faults[name]), sep="\n")
     for trait in sorted({trait for one in outcomes for trait in one.traits}) + ["all"]:
@@ -314,7 +369,7 @@ def main():
             f"{sum('false_loss' in one.faults for one in some)} with false loss,",
             f"{sum(one.placed for one in some)} of {sum(one.dropped for one in some)} drops on their own step",
         )
-    return any(one.faults for one in outcomes)
+    return any(one.faults for one in outcomes) or not (TWISTS.get(options.twist) or places_enough(outcomes))
 
 
 if __name__ == "__main__":

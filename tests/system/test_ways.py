@@ -2,15 +2,17 @@
 
 from collections import Counter
 from dataclasses import replace
+from itertools import product
 from random import Random
 
 import pytest
 from frames import TUNNELS, carried, ethernet, ip
-from random_ways import FAILS, GROUP, MENDS, TWISTS, Graph, counts_of, outcome_of
+from random_ways import FAILS, GROUP, MENDS, TWISTS, Graph, counts_of, outcome_of, places_enough
 from taps import S, T0
 
 # The later ones each showed a fault that the first twelve do not.
-CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3143, 50015]
+CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
+CHECKED_SEEDS += [50330, 50357, 50483, 50498, 50539, 50688, 60017, 70044, 70079, 70104, 70236, 70420, 70471, 70494]
 
 
 def graph_of(taps, receivers="", **via):
@@ -44,11 +46,19 @@ def counts(rows, name, to="b"):
 @pytest.mark.parametrize("seed", CHECKED_SEEDS)
 def test_a_random_network_has_no_wrong_row(seed):
     outcome = outcome_of(seed)
+    assert outcome.faults == {} and places_enough([outcome]), outcome.story
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(seed):
+    outcome = outcome_of(seed, compares=True)
     assert outcome.faults == {}, outcome.story
 
 
-@pytest.mark.parametrize("twist", TWISTS)
-@pytest.mark.parametrize("seed", [60000, 60050])
+@pytest.mark.parametrize(
+    "seed, twist",
+    [*product([60000, 60050], TWISTS), (60018, "low-ttl"), (60026, "blind-tap"), (60034, "blind-tap")],
+)
 def test_nor_has_one_with_a_twist(seed, twist):
     outcome = outcome_of(seed, twist)
     assert outcome.faults == {}, outcome.story

@@ -30,11 +30,14 @@ NodeSet bridging(const Route& route, Passed passed) {
 
 }  // namespace
 
-void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_all, Burst& burst) {
+void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_all, NodeSet blind, Burst& burst) {
   const FlowId flow = burst.group->flow;
   Passed passed = passed_by(route, burst);
   passed.went |= bridging(route, passed);
+  burst.sent_on_by = passed.went & route.on_the_way;
   NodeSet way = ways.way(flow, ways.entries(flow, passed), passed, hubs_see_all);
+  if (way == ~NodeSet{0} && blind != 0 && !burst.arrived.empty())
+    way = ways.way(flow, ways.entries(flow, passed), {passed.came, passed.went | blind, passed.sent}, hubs_see_all);
   // A hub that did not see an arriving packet go may have missed that, which only its whole journey can show.
   if (!burst.arrived.empty()) {
     for_each_node(feeders_of(route, way & passed.came) & route.on_the_way, [&](Node exit) {
@@ -45,50 +48,6 @@ void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_al
   const auto is_off_it = [&](const Visit& one) { return !way.contains(one.node()); };
   for (Journey* visits : {&burst.sent, &burst.on_the_way})
     visits->erase(std::remove_if(visits->begin(), visits->end(), is_off_it), visits->end());
-}
-
-bool ends_at_its_dead_ends(const Route& route, GroupWays& ways, const Customs& customs, const Burst& burst,
-                           Journey& journey) {
-  const auto jumps = [&](const Visit& near, const Visit& far) {
-    return !route.taps[near.node()].site.contains(far.node()) &&
-           (near.role == Role::comes || (feeders_of(route, far.nodes) & near.nodes) == 0);
-  };
-  if (may_mix_branches(route, burst) && std::ranges::adjacent_find(journey, jumps) != journey.end()) return false;
-  const FlowId flow = burst.group->flow;
-  Passed passed = passed_by(route, burst);
-  for (const Visit& visit : journey) passed.went |= visit.role == Role::goes ? visit.nodes : 0;
-  Passed ends = ways.dead_ends(flow, passed);
-  const auto [before, after] = customs.goes_direct_around(flow, journey.front().at());
-  // The packets that left by the same hand-off and arrived show which sites it was to pass.
-  const std::optional<bool> goes_direct = customs.goes_direct_by(flow, journey.front().node());
-  if (goes_direct == true && (before == true || after == true)) ends.came = 0;
-  if (const NodeSet shown = goes_direct ? customs.way_of(flow).value_or(0) : customs.way_of_others(route, flow).some)
-    ends = {ends.came & shown, ends.went & shown};
-  const Visit last = journey.back();
-  const Tap& tap = route.taps[last.node()];
-  // No chain of the network file fits. With no other copy, it can have been lost only after its last sighting.
-  if ((ends.came | ends.went) == 0) return journey.size() == burst.sent.size() + burst.on_the_way.size();
-  if (last.role == Role::comes) {
-    const NodeSet further = ways.way(flow, ways.entries(flow, passed), passed, true) & ~tap.site & ~route.departures();
-    const bool passes_others_on =
-        customs.way_of(flow).value_or(customs.way_of_others(route, flow).all).contains(last.node()) ||
-        (customs.role_of(flow, last) == Role::comes &&
-         (customs.mates_of(last.node()) & feeders_of(route, further & (route.on_the_way | route.arrivals()))) != 0);
-    return ends.came.contains(last.node()) && (passes_others_on || (ends.went | (ends.came & ~tap.site)) == 0);
-  }
-  // The journey's earlier legs were seen to deliver it.
-  for (const Visit& earlier : std::span(journey.data(), ends.went.contains(last.node()) ? journey.size() - 1 : 0))
-    ends.went &= ~only(earlier.node()) | last.nodes;
-  if (ends.came == 0) {
-    bool is_one_carrier = true;
-    for_each_node(ends.went, [&](Node end) { is_one_carrier &= route.taps[end].probe->carrier == tap.probe->carrier; });
-    return is_one_carrier;
-  }
-  const NodeSet hub = route.taps[first_of(ends.came)].site;
-  if ((ends.went | (ends.came & ~hub)) != 0 || hub.contains(last.node())) return false;
-  const auto is_the_end = [&](const Visit& one) { return ends.came.contains(one.node()); };
-  journey.push_back(*std::ranges::find_if(burst.on_the_way, is_the_end));
-  return true;
 }
 
 bool may_mix_branches(const Route& route, const Burst& burst) {

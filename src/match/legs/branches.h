@@ -7,12 +7,8 @@
 namespace sojourn::match {
 
 /// For a multicast packet that was seen to leave. Takes out the copies that were for other receivers, which may be all.
-void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_all, Burst& burst);
-
-/// For a lost multicast packet: whether its dead ends all belong to the carrier or the hub of the journey's last step.
-/// If they are all at a hub that the journey has yet to reach, it adds that visit.
-[[nodiscard]] bool ends_at_its_dead_ends(const Route& route, GroupWays& ways, const Customs& customs,
-                                         const Burst& burst, Journey& journey);
+/// Its own may have left unseen by one of the `blind` hand-offs.
+void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_all, NodeSet blind, Burst& burst);
 
 /// Whether several hubs saw a multicast packet that one end did not. Their sightings need not lie on one chain, so a
 /// gap between them shows nothing of their taps.

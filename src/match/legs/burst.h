@@ -11,6 +11,7 @@ struct Burst {
   Journey sent;                  ///< Each sighting by itself, in order of time.
   Journey on_the_way;
   Journey arrived;
+  NodeSet sent_on_by = 0;  ///< For multicast: the hand-offs by which hubs sent it to any receiver.
   bool has_twins = false;  ///< The window has other bursts of these bytes.
   /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
   bool may_be_scattered = false;

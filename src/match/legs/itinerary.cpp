@@ -7,6 +7,7 @@
 #include "match/fate/twins/onward.h"
 #include "match/legs/copies.h"
 #include "match/legs/hop_limits.h"
+#include "match/legs/own_branch.h"
 
 namespace sojourn::match {
 namespace {
@@ -177,12 +178,35 @@ void Itinerary::keep_own_copies(Burst& burst) {
     burst.on_the_way.erase(std::remove_if(burst.on_the_way.begin(), burst.on_the_way.end(), is_beyond),
                            burst.on_the_way.end());
   }
-  keep_receivers_branch(route_, group_ways_, hubs_see_all(), burst);
+  keep_receivers_branch(route_, group_ways_, hubs_see_all(), blind_as_it_left(burst), burst);
 }
 
-bool Itinerary::places_the_loss(const Burst& burst, Journey& journey) {
-  return !burst.arrived.empty() || !is_multicast(route_, burst.group->flow) ||
-         ends_at_its_dead_ends(route_, group_ways_, customs_, burst, journey);
+bool Itinerary::places_the_loss(const Burst& burst, const Journey& journey) {
+  if (!burst.arrived.empty() || !is_multicast(route_, burst.group->flow)) return true;
+  Visit sent = journey.front();
+  Journey on_the_way = burst.on_the_way;
+  return keep_own_branch(burst, &sent, on_the_way, nullptr);
+}
+
+/// Leaves in `on_the_way` only a multicast packet's own branch, and makes `sent` the copy that this begins with.
+bool Itinerary::keep_own_branch(const Burst& burst, Visit* sent, Journey& on_the_way, const Visit* arrival) {
+  Journey copies;
+  for (const Visit& copy : burst.sent) {
+    if (sent != nullptr && sent->nodes.contains(copy.node()))
+      copies.insert(copy.seen == sent->seen ? copies.begin() : copies.end(), copy);
+  }
+  Branch branch = own_branch(route_, group_ways_, customs_, slack_,
+                             {burst.group->flow, {copies.data(), copies.size()}, on_the_way, arrival});
+  if (branch.sent != nullptr) sent->seen = branch.sent->seen;
+  on_the_way = std::move(branch.on_the_way);
+  return branch.is_sure;
+}
+
+Journey Itinerary::put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
+  std::optional<Visit> own = sent != nullptr ? std::optional(*sent) : std::nullopt;
+  if (is_multicast(route_, burst.group->flow)) keep_own_branch(burst, own ? &*own : nullptr, on_the_way, arrival);
+  return trace_journey(route_, customs_, burst.group->flow, slack_, own ? &*own : nullptr, std::move(on_the_way),
+                       arrival);
 }
 
 Feeders::Traces Itinerary::trace_groups() {
@@ -398,15 +422,10 @@ Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_w
     if (const std::optional<Visit> one_side = merged(on_the_way, copy_spacing + slack_))
       on_the_way.assign(1, *one_side);
   }
-  Journey journey = trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
-  // Of a group's copies, the one that was passed on is the one that fits the next sighting.
-  if (sent != nullptr && journey.size() > 1 && is_multicast(route_, burst.group->flow)) {
-    const auto fit = [&](const Visit& one) { return best_affinity(route_, only(one.node()), journey[1].nodes); };
-    for (const Visit& copy : burst.sent) journey[0].seen = fit(copy) > fit(journey[0]) ? copy.seen : journey[0].seen;
-  }
+  Journey journey = put_in_order(burst, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
   if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
-  customs_.learn(route_, burst.group->flow, journey);
+  customs_.learn(route_, burst.group->flow, journey, burst.sent_on_by);
   if (!may_mix_branches(route_, burst)) note_gaps(journey);
   return journey;
 }
@@ -547,7 +566,7 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
   const Time apart = (witnesses_.empty() ? usual_longest_delay : 2 * slowest_) + slack_ + copy_spacing;
   boost::container::small_vector<Burst, 1> bursts;
   while (!left.empty()) {
-    Burst& burst = bursts.emplace_back(Burst{all.group});
+    Burst& burst = bursts.emplace_back(Burst{.group = all.group, .sent_on_by = all.sent_on_by});
     const Sighting& first = *left.front().first->seen;
     // What is seen before the only sender has a wrong clock, unless a twin can have left unseen.
     const bool is_one_packet =

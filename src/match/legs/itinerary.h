@@ -33,8 +33,10 @@ class Itinerary {
 
   /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
-  /// Whether the journey's last step may be blamed for a packet that `wan` calls lost, as by ends_at_its_dead_ends().
-  [[nodiscard]] bool places_the_loss(const Burst& burst, Journey& journey);
+  /// The same without learning.
+  [[nodiscard]] Journey put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
+  /// Whether the journey's last step may be blamed for a packet that `wan` calls lost, as by Branch::is_sure.
+  [[nodiscard]] bool places_the_loss(const Burst& burst, const Journey& journey);
   /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.
   [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
   /// As Residents::was_to_cross(), for a journey that ends at a hub.
@@ -80,6 +82,7 @@ class Itinerary {
   [[nodiscard]] const Residents& residents(Role role);
   [[nodiscard]] const Window& ends_window();
   void keep_own_copies(Burst& burst);
+  bool keep_own_branch(const Burst& burst, Visit* sent, Journey& on_the_way, const Visit* arrival);
   void survey();
   void survey(const Burst& burst);
   [[nodiscard]] bool survey_plain(GroupPair groups);
@@ -101,7 +104,7 @@ class Itinerary {
   GroupWays group_ways_;
   std::optional<Window> ends_window_;  // Once asked for.
   Customs customs_;
-  PlainJourneys plain_{route_, slots_, customs_};
+  PlainJourneys plain_{route_, slots_, customs_, group_ways_};
   Timetable timetable_;
   RoutedMirrors routed_mirrors_;
   bool has_fragments_ = false;  // On the way.

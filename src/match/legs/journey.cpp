@@ -17,8 +17,7 @@ class Tracer {
 
   Journey run(const Visit* sent) {
     if (sent != nullptr) journey_.push_back(*sent);
-    if (!left_.empty() && is_multicast(route_, flow_)) keep_own_sites();
-    while (!left_.empty() && !branches_off()) pass_a_site();
+    while (!left_.empty()) pass_a_site();
     if (arrival_ != nullptr) journey_.push_back(*arrival_);
     return std::move(journey_);
   }
@@ -26,64 +25,6 @@ class Tracer {
  private:
   [[nodiscard]] int fit_after_last(const Visit& visit) const {
     return journey_.empty() ? 0 : affinity(route_, journey_.back().node(), visit.node());
-  }
-
-  /// A group may pass a site only for the sake of other receivers.
-  void keep_own_sites() {
-    const std::optional<NodeSet> own = arrival_ != nullptr ? sites_before(*arrival_) : customs_.way_of(flow_);
-    if (own) take([&](const Visit& one) { return !own->contains(one.node()); });
-  }
-
-  /// Works back to the source. Each site has it from the last one before it whose carrier fits best.
-  /// One that is not seen to pass it on may be a mere receiver.
-  [[nodiscard]] NodeSet sites_before(const Visit& arrival) const {
-    NodeSet sites = 0;
-    for (const Visit* next = &arrival;;) {
-      const Visit* best = nullptr;
-      std::pair best_fit(journey_.empty() ? INT_MIN : fit_after_last(*next), false);
-      for (const Visit& one : left_) {
-        std::pair fit(affinity(route_, one.node(), next->node()), was_routed(one));
-        if (fit.first < 0 && !fit.second && passes_half_seen(one, next)) fit.first = 0;
-        // A wrong clock must not hide a site without which the packet could not have come.
-        bool is_better = fit > best_fit || (fit == best_fit && one.at() <= next->at() + slack_);
-        if (fit.first == best_fit.first && fit.second) {
-          const int lean = compare_feeders(one, best != nullptr ? *best : journey_.back(), *next);
-          if (lean != 0) is_better = lean > 0;
-        }
-        if (sites.contains(one.node()) || one.hop_limit < next->hop_limit || !is_better || is_routed_later(one))
-          continue;
-        best = &one;
-        best_fit = fit;
-      }
-      if (best == nullptr) return sites;
-      const NodeSet site = route_.taps[best->node()].site;
-      sites |= site;
-      next = &*std::ranges::find_if(left_, [&](const Visit& one) { return site.contains(one.node()); });
-    }
-  }
-
-  [[nodiscard]] int compare_feeders(const Visit& one, const Visit& other, const Visit& next) const {
-    const bool are_abreast = one.hop_limit == other.hop_limit && std::max(one.at(), other.at()) <= next.at() + slack_;
-    return customs_.feeders().compare(route_.track->flow(flow_).dst, one.node(), other.node(), next.node(),
-                                      are_abreast);
-  }
-
-  [[nodiscard]] bool was_routed(const Visit& visit) const {
-    return std::ranges::any_of(left_, [&](const Visit& one) { return is_routed_to(one, visit); });
-  }
-  [[nodiscard]] bool is_routed_to(const Visit& from, const Visit& to) const {
-    return to.hop_limit < from.hop_limit && route_.taps[from.node()].site.contains(to.node());
-  }
-  /// Whether its site's router had yet to pass it on.
-  [[nodiscard]] bool is_routed_later(const Visit& visit) const {
-    return std::ranges::any_of(left_, [&](const Visit& one) { return is_routed_to(visit, one); });
-  }
-
-  /// Whether the remaining sightings are of copies for a group's other receivers.
-  [[nodiscard]] bool branches_off() const {
-    if (arrival_ == nullptr || !is_multicast(route_, flow_)) return false;
-    return std::ranges::all_of(left_,
-                               [&](const Visit& one) { return fit_after_last(one) < fit_after_last(*arrival_); });
   }
 
   /// Removes those that are `wanted`, and gives them in order.
@@ -116,16 +57,13 @@ class Tracer {
     Journey going = take([&](const Visit& one) { return site.contains(one.node()) && one.hop_limit >= lowest; });
     const auto same_probe = std::stable_partition(going.begin(), going.end(),
                                                   [&](const Visit& one) { return one.node() != coming.node(); });
-    if (same_probe != going.begin() && !is_multicast(route_, flow_)) going.erase(same_probe, going.end());
+    if (same_probe != going.begin()) going.erase(same_probe, going.end());
     const Visit* next = left_.empty() ? arrival_ : &left_.front();
     const auto is_a_copy = [&](const Visit& one) {
       return customs_.before_the_router(coming.node()).contains(one.node());
     };
     if (going.empty() && !std::ranges::all_of(alike, is_a_copy)) going = take_bridged(coming, alike, next != nullptr);
     for (const Visit& copy : alike) coming.add_copy(copy);
-    if (!going.empty() && is_multicast(route_, flow_)) keep_own_branch(going, next);
-    if (going.empty() && is_multicast(route_, flow_) && !passes_half_seen(coming, next) && may_end_there(coming))
-      return;
     if (going.empty()) return journey_.push_back(with_role(coming, next));
     journey_.push_back(coming);
     // Of frames on several carriers, the one that went on is the one that fits the next sighting.
@@ -159,65 +97,7 @@ class Tracer {
     return going;
   }
 
-  /// A site makes a copy of a multicast packet for each receiver. Leaves the one that is for this path, if any.
-  void keep_own_branch(Journey& going, const Visit* next) const {
-    const auto fit = [&](const Visit& one) {
-      if (next != nullptr) return affinity(route_, one.node(), next->node());
-      if (customs_.exits() != 0 && (customs_.exits() & route_.taps[one.node()].site) != 0)
-        return customs_.exits().contains(one.node()) ? 1 : -1;
-      int best = -1;
-      for_each_node(route_.taps[one.node()].partners & ~route_.departures(),
-                    [&](Node onward) { best = std::max(best, affinity(route_, one.node(), onward)); });
-      return best;
-    };
-    const Visit best = std::ranges::max(going, {}, fit);
-    going.assign(next == nullptr && fit(best) < 0 ? 0 : 1, best);
-  }
-
   [[nodiscard]] NodeSet unsighted_at(const Visit& visit) const { return customs_.unsighted_at(route_, visit, slack_); }
-
-  /// Whether it changed carriers before the next visit, as it would by passing this site's blind side.
-  [[nodiscard]] bool passes_half_seen(const Visit& visit, const Visit* next) const {
-    const NodeSet blind = unsighted_at(visit);
-    if (next == nullptr) return came_by_a_blind_tap(visit);
-    if (blind == 0 || fit_after_last(*next) >= 0) return false;
-    const auto fits = [&](NodeSet in, NodeSet out) {
-      return best_affinity(route_, journey_.back().nodes, in) >= 0 && best_affinity(route_, out, next->nodes) >= 0;
-    };
-    return fits(blind, visit.nodes) || fits(visit.nodes, blind);
-  }
-
-  /// Whether the site's other side leads to any of the later sightings of a packet that arrived.
-  [[nodiscard]] bool has_a_way_on(const Visit& coming) const {
-    const NodeSet mates = customs_.mates_of(coming.node());
-    const NodeSet exits = mates != 0 ? mates : route_.taps[coming.node()].site & route_.on_the_way & ~coming.nodes;
-    NodeSet later = arrival_->nodes;
-    for (const Visit& one : left_) later |= one.nodes;
-    return exits == 0 || best_affinity(route_, exits, later) >= 0;
-  }
-
-  /// Whether it is the site's own copy of a group that reaches the path's destination directly.
-  [[nodiscard]] bool may_end_there(const Visit& coming) const {
-    if (const std::optional<Role> role = customs_.role_of(flow_, coming)) {
-      // The site passes the group on at other times. If this one arrived without that, its route has changed.
-      const NodeSet site = route_.taps[coming.node()].site;
-      // A blind tap may have missed its going, unless the group still went direct just before.
-      const bool went_direct =
-          !journey_.empty() && customs_.goes_direct_around(flow_, journey_.front().at())[0] == true;
-      // A blind source shows none of the packets that went direct, before the first that the site passed on.
-      if (role == Role::comes && journey_.empty() && arrival_ == nullptr &&
-          customs_.goes_direct_around(flow_, coming.at())[0] != false)
-        return true;
-      if (role == Role::goes || arrival_ == nullptr || (customs_.leaky() & site) != 0 ||
-          fit_after_last(*arrival_) < fit_after_last(coming) ||
-          (!went_direct && has_a_way_on(coming) &&
-           customs_.blind().find(coming.at() - slack_, arrival_->at() + slack_, site) != nullptr))
-        return false;
-    }
-    if (arrival_ == nullptr && !journey_.empty() && customs_.way_of_others(route_, flow_).some.contains(coming.node()))
-      return false;
-    return journey_.empty() || may_go_direct(route_, journey_.back().node(), coming.node());
-  }
 
   /// Whether it left its source by a carrier that does not lead to the only hub's other side.
   [[nodiscard]] bool likely_ends_at(const Visit& visit) const {
@@ -315,10 +195,6 @@ bool passes_abreast(const Route& route, const Journey& on_the_way) {
          });
 }
 
-bool may_go_direct(const Route& route, Node from, Node hub) {
-  return best_affinity(route, only(from), route.arrivals()) >= affinity(route, from, hub);
-}
-
 bool skips_a_site(const Route& route, Node from, Node to) {
   const Tap& near = route.taps[from];
   const Tap& far = route.taps[to];
@@ -326,19 +202,20 @@ bool skips_a_site(const Route& route, Node from, Node to) {
   return !near.partners.contains(to) && (near.partners & others) != 0 && (far.partners & others) != 0;
 }
 
-void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
+void Customs::learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
-    NodeSet& way = ways_.try_emplace(flow, 0).first->second;
-    for (const Visit& visit : journey) way |= route.taps[visit.node()].site;
-    GroupWay& group = group_ways_.try_emplace(route.track->flow(flow).dst, GroupWay{way, way}).first->second;
-    group = {group.some | way, group.all & way};
-    direct_by_exit_[{flow, journey.front().node()}] |= journey.size() == 2;
-    if (journey.size() == 2 && route.departures().contains(journey.front().node()) &&
-        blind_.find(journey.front().at(), journey.back().at(), route.taps[journey.front().node()].partners) == nullptr)
-      direct_[{flow, journey.front().at()}] = true;
+    const Node first = journey.front().node();
+    ShownWay way{route.departures() & only(first)};
+    for (const Visit& visit : journey) way.taken |= visit.nodes & route.on_the_way;
+    way.seen = way.taken | others;
+    // It may only seem to have gone direct.
+    if (journey.size() > 2 ||
+        blind_.find(journey.front().at(), journey.back().at(), route.taps[first].partners) == nullptr) {
+      ways_[{flow, journey.front().at()}] = way;
+      std::vector<ShownWay>& known = group_ways_[route.track->flow(flow).dst];
+      if (std::ranges::count(known, way) == 0) known.push_back(way);
+    }
   }
-  const bool leaves_a_hub = journey.size() > 1 && route.on_the_way.contains(journey[journey.size() - 2].node());
-  if (leaves_a_hub && is_multicast(route, flow)) direct_.try_emplace({flow, journey.front().at()}, false);
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];
     const Visit& next = journey[index + 1];
@@ -352,7 +229,6 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
         onward_.try_emplace(key_of(flow, visit.node(), static_cast<uint8_t>(visit.role)), INT64_MIN).first->second;
     latest = std::max(latest, visit.at());
     if (!is_transit) {
-      exits_ |= visit.nodes;
       learn_role(flow, visit);
       continue;
     }
@@ -388,32 +264,26 @@ std::optional<Role> Customs::role_of(Node node) const {
   return comes ? Role::comes : Role::goes;
 }
 
-std::optional<NodeSet> Customs::way_of(FlowId flow) const {
-  const auto known = ways_.find(flow);
-  return known != ways_.end() ? std::optional(known->second) : std::nullopt;
-}
-
-std::array<std::optional<bool>, 2> Customs::goes_direct_around(FlowId flow, Time time) const {
+std::array<std::optional<ShownWay>, 2> Customs::ways_around(FlowId flow, Time time) const {
   const auto of_the_flow = [&](auto found, auto end) {
     return found != end && found->first.first == flow ? std::optional(found->second) : std::nullopt;
   };
-  return {of_the_flow(std::reverse_iterator(direct_.lower_bound({flow, time})), direct_.rend()),
-          of_the_flow(direct_.upper_bound({flow, time}), direct_.end())};
+  return {of_the_flow(std::reverse_iterator(ways_.lower_bound({flow, time})), ways_.rend()),
+          of_the_flow(ways_.upper_bound({flow, time}), ways_.end())};
 }
 
-std::optional<bool> Customs::goes_direct_by(FlowId flow, Node exit) const {
-  const auto known = direct_by_exit_.find({flow, exit});
-  return known != direct_by_exit_.end() ? std::optional(known->second) : std::nullopt;
+std::vector<ShownWay> Customs::ways_shown(const Route& route, FlowId flow, Time time) const {
+  std::vector<ShownWay> ways;
+  for (const std::optional<ShownWay>& way : ways_around(flow, time)) {
+    if (way) ways.push_back(*way);
+  }
+  const auto others = group_ways_.find(route.track->flow(flow).dst);
+  return ways.empty() && others != group_ways_.end() ? others->second : ways;
 }
 
 NodeSet Customs::unsighted_at(const Route& route, const Visit& visit, Time slack) const {
   const Time reach = slack + copy_spacing;
   return blind_.nodes(visit.at() - reach, visit.at() + reach) & route.taps[visit.node()].site;
-}
-
-Customs::GroupWay Customs::way_of_others(const Route& route, FlowId flow) const {
-  const auto known = group_ways_.find(route.track->flow(flow).dst);
-  return known != group_ways_.end() && !way_of(flow) ? known->second : GroupWay();
 }
 
 bool Customs::goes_on(FlowId flow, const Visit& visit) const {

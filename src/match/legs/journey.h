@@ -53,12 +53,17 @@ void sort_by_hops(Journey& on_the_way);
 /// Whether two of a site's probes saw it on the same side of the router, as they do copies over two carriers.
 [[nodiscard]] bool passes_abreast(const Route& route, const Journey& on_the_way);
 
-/// Whether the destination fits a packet that leaves by `from` as well as a hub's probe does.
-[[nodiscard]] bool may_go_direct(const Route& route, Node from, Node hub);
-
 /// Whether a packet that left by one probe, and was next seen at the other, must have passed a site in between. If
 /// their circuits differ and no site joins them, the network file is wrong instead.
 [[nodiscard]] bool skips_a_site(const Route& route, Node from, Node to);
+
+/// The way of a multicast packet that arrived.
+struct ShownWay {
+  NodeSet taken = 0;  ///< The hand-offs of the source and of hubs that saw its own copy.
+  NodeSet seen = 0;   ///< With the hubs' that saw others.
+
+  bool operator==(const ShownWay&) const = default;
+};
 
 /// What the plain journeys of a window show of the route, by which the others are read.
 class Customs {
@@ -67,7 +72,8 @@ class Customs {
   explicit Customs(Spells blind = {}, Feeders feeders = Feeders())
       : blind_(std::move(blind)), feeders_(std::move(feeders)) {}
 
-  void learn(const Route& route, FlowId flow, const Journey& journey);
+  /// `others` saw its copies for a group's other receivers.
+  void learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others = 0);
   void learn_role(FlowId flow, const Visit& visit);
   void add_leaky(NodeSet nodes) { leaky_ |= nodes; }
 
@@ -78,19 +84,10 @@ class Customs {
   [[nodiscard]] std::optional<Role> role_of(Node node) const;
   /// Whether a later packet of the flow went on from such a visit. Since an earlier one, its host may have moved.
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
-  /// For multicast: the probes of the sites that its packets passed, if any arrived.
-  [[nodiscard]] std::optional<NodeSet> way_of(FlowId flow) const;
-  /// Likewise: whether the last packet that left before that time went direct, and whether the next one did.
-  [[nodiscard]] std::array<std::optional<bool>, 2> goes_direct_around(FlowId flow, Time time) const;
-  /// Likewise: whether some packet that left by that probe arrived, and if so, whether one did so direct.
-  [[nodiscard]] std::optional<bool> goes_direct_by(FlowId flow, Node exit) const;
-  /// The probes of the sites that some of a group's flows pass, and that all do.
-  struct GroupWay {
-    NodeSet some = 0;
-    NodeSet all = 0;
-  };
-  /// Empty if the flow's own packets show its way.
-  [[nodiscard]] GroupWay way_of_others(const Route& route, FlowId flow) const;
+  /// For multicast: the ways of the last packet that left before that time and arrived, and of the next.
+  [[nodiscard]] std::array<std::optional<ShownWay>, 2> ways_around(FlowId flow, Time time) const;
+  /// Those two, or else the ways of its group's other flows.
+  [[nodiscard]] std::vector<ShownWay> ways_shown(const Route& route, FlowId flow, Time time) const;
   /// The taps of its site that were blind as it passed.
   [[nodiscard]] NodeSet unsighted_at(const Route& route, const Visit& visit, Time slack) const;
   /// The probes that saw the other side of the transits that this one saw.
@@ -101,7 +98,6 @@ class Customs {
   [[nodiscard]] const Feeders& feeders() const { return feeders_; }
   /// The probes on the way that missed a packet and did not say so.
   [[nodiscard]] NodeSet leaky() const { return leaky_; }
-  [[nodiscard]] NodeSet exits() const { return exits_; }
 
  private:
   Spells blind_;
@@ -110,18 +106,15 @@ class Customs {
   boost::unordered_flat_map<uint64_t, Role> roles_;                       // By flow, node and hop limit.
   boost::unordered_flat_map<uint64_t, Time> onward_;                      // The latest, by flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
-  boost::unordered_flat_map<FlowId, NodeSet> ways_;
-  std::map<Address, GroupWay> group_ways_;
-  std::map<std::pair<FlowId, Time>, bool> direct_;
-  std::map<std::pair<FlowId, Node>, bool> direct_by_exit_;
+  std::map<std::pair<FlowId, Time>, ShownWay> ways_;
+  std::map<Address, std::vector<ShownWay>> group_ways_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;
-  NodeSet exits_ = 0;  // Packets that left by these were seen again.
 };
 
 /// Puts one packet's sightings on the way in order, between its visits to the two ends, either of which may be null.
-/// `slack` is how far apart two probes' times can be wrong.
+/// Those of a multicast packet must be of one branch. `slack` is how far apart two probes' times can be wrong.
 [[nodiscard]] Journey trace_journey(const Route& route, const Customs& customs, FlowId flow, Time slack,
                                     const Visit* sent, Journey on_the_way, const Visit* arrival);
 

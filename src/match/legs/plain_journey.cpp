@@ -4,8 +4,8 @@
 
 namespace sojourn::match {
 
-PlainJourneys::PlainJourneys(const Route& route, SlotRange slots, const Customs& customs)
-    : route_(route), slots_(slots), customs_(customs) {}
+PlainJourneys::PlainJourneys(const Route& route, SlotRange slots, const Customs& customs, GroupWays& ways)
+    : route_(route), slots_(slots), customs_(customs), ways_(ways) {}
 
 bool PlainJourneys::find(GroupPair groups, Stops& stops) {
   if (groups.at_ends == nullptr) return false;
@@ -56,9 +56,11 @@ bool PlainJourneys::keep_own_branch(FlowId flow, const Sighting& arrival, Stops&
     const int onward = fit(stops[2]->node, arrival.node);
     if (fit(stops[0]->node, stops[1]->node) < direct || onward < direct) return false;
     // The hub may have passed it on for another receiver, over the carrier that also brings it here direct.
-    return onward > direct ||
-           (stops[2]->at() <= arrival.at() && customs_.feeders().compare(route_.track->flow(flow).dst, stops[2]->node,
-                                                                         stops[0]->node, arrival.node, false) >= 0);
+    const int fall = hop_limit_of(*stops[1]) - hop_limit_of(*stops[2]);
+    return onward > direct || (stops[2]->at() <= arrival.at() &&
+                               ways_.has_hops_for(flow, route_.taps[stops[1]->node].site, only(arrival.node), fall) &&
+                               customs_.feeders().compare(route_.track->flow(flow).dst, stops[2]->node, stops[0]->node,
+                                                          arrival.node, false) >= 0);
   }
   const Visit copy{.seen = stops[1], .hop_limit = hop_limit_of(*stops[1])};
   stops.pop_back();

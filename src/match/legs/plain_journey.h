@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "match/legs/journey.h"
+#include "match/ways/group_ways.h"
 
 namespace sojourn::match {
 
@@ -21,7 +22,7 @@ constexpr Role role_of_stop(size_t index) { return index % 2 == 0 ? Role::goes :
 
 class PlainJourneys {
  public:
-  PlainJourneys(const Route& route, SlotRange slots, const Customs& customs);
+  PlainJourneys(const Route& route, SlotRange slots, const Customs& customs, GroupWays& ways);
 
   /// False unless the packet's is plain, and trace_journey() would give the same. It may lack its arrival, and then has
   /// an odd number of stops.
@@ -35,6 +36,7 @@ class PlainJourneys {
   const Route& route_;
   SlotRange slots_;
   const Customs& customs_;
+  GroupWays& ways_;
   Stage source_ = route_.departure_stage();
   Stage destination_ = route_.arrival_stage();
   std::vector<std::optional<int8_t>> fits_;  // For each two probes, once asked for.

@@ -219,9 +219,8 @@ void Sieve::add_pursuers() {
   });
   itinerary_.for_each_burst(others, [&](Burst& burst) {
     if (burst.has_twins || burst.sent.size() != 1) return;
-    const Journey journey =
-        trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, burst.sent.data(),
-                      burst.on_the_way, burst.arrived.empty() ? nullptr : burst.arrived.data());
+    const Journey journey = itinerary_.put_in_order(burst, burst.sent.data(), burst.on_the_way,
+                                                    burst.arrived.empty() ? nullptr : burst.arrived.data());
     for (size_t index = 0; index + 1 < journey.size(); ++index) {
       const Visit& from = journey[index];
       const Visit& to = journey[index + 1];

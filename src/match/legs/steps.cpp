@@ -115,9 +115,23 @@ class StepFollower {
     return true;
   }
 
+  /// Several of the source's copies may lead to a group's receiver, of which `wan` counted one. The hubs show which one
+  /// arrived. False if there is no such choice.
+  bool drop_others_copies(Burst& burst, const Senders& senders) {
+    const Sender& sender = senders.front();
+    if (senders.size() > 1 || is_single(sender.sent.nodes) || !sender.arrival || sender.ruling.duplicates > 0 ||
+        sender.ruling.count > 1 || burst.has_twins || !is_multicast(route_, burst.group->flow))
+      return false;
+    const Node own = itinerary_.put_in_order(burst, &sender.sent, burst.on_the_way, &*sender.arrival).front().node();
+    const auto is_anothers = [&](const Visit& one) { return one.node() != own; };
+    burst.sent.erase(std::remove_if(burst.sent.begin(), burst.sent.end(), is_anothers), burst.sent.end());
+    return true;
+  }
+
   void follow(Burst& burst) {
     if (!begins_a_step(burst) || follow_one_by_one(burst)) return;
     Senders senders = senders_of(burst);
+    if (!senders.empty() && drop_others_copies(burst, senders)) senders = senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
     if (follow_copies_apart(burst, senders) || follow_there_and_back(burst, senders)) return;
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&
@@ -303,32 +317,6 @@ class StepFollower {
            !itinerary_.was_to_cross(burst.group->flow, journey);
   }
 
-  /// For a missing packet of a group, last seen coming to a hub. That may be the hub's own copy, while this path's went
-  /// direct. False if the packets around it show that the hub was to pass it on.
-  bool follow_past_a_receiver(const Burst& burst, const Journey& journey, const Packet& ruling) {
-    const bool is_unseen = ruling.fate == Fate::unknown && burst.arrived.empty();
-    if ((ruling.fate != Fate::lost && !is_unseen) || journey.back().role != Role::comes ||
-        !is_multicast(route_, burst.group->flow))
-      return false;
-    const Visit& sent = journey.front();
-    const auto [before, after] = itinerary_.customs().goes_direct_around(burst.group->flow, sent.at());
-    // A blind receiver shows none of the packets that went direct.
-    const bool may_have_gone_unseen =
-        is_unseen && !before && after && may_go_direct(route_, sent.node(), journey[1].node());
-    const auto [some, all] = itinerary_.customs().way_of_others(route_, burst.group->flow);
-    if (!before && !after && !is_unseen && (some & ~all).contains(journey.back().node())) {
-      Packet unsure = ruling;
-      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
-      book_.add_steps(burst, journey, &unsure);
-      return true;
-    }
-    if (before != true && after != true && !may_have_gone_unseen) return false;
-    Packet direct = ruling;
-    if (before != true || after != true) direct.give_up(Reason::inconclusive, only(journey.back().node()));
-    book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &direct);
-    return true;
-  }
-
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
@@ -349,7 +337,6 @@ class StepFollower {
       journey.pop_back();
       return book_.add_steps(burst, journey, is_torn ? &ruling : &got_across);
     }
-    if (arrival == nullptr && follow_past_a_receiver(burst, journey, ruling)) return;
     const bool passes_a_hub = journey.size() > 1 && route_.on_the_way.contains(journey[1].node());
     if (passes_a_hub && ((has_twins_on_the_way(burst, journey) && may_hide_a_twin(burst, sender)) ||
                          has_an_unseen_copy(burst) || has_a_missed_copy(burst, ruling)))
@@ -482,10 +469,10 @@ class StepFollower {
 
   /// Twins that no site on the way saw have one leg, on which they fare as in `wan`.
   void follow_directly(const Burst& burst, const Sender& sender) {
-    if (!book_.is_own(sender.sent)) return;
     const Packet& ruling = sender.ruling;
-    Journey journey{sender.sent};
-    if (sender.arrival && ruling.fate == Fate::delivered) journey.push_back(*sender.arrival);
+    const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
+    const Journey journey = itinerary_.put_in_order(burst, &sender.sent, {}, arrival);
+    if (!book_.is_own(journey.front())) return;
     book_.add_steps(burst, journey, &ruling);
     Packet& packet = book_.packets_of(sender.sent).back();
     packet.count = ruling.count;
@@ -548,9 +535,8 @@ class StepFollower {
     const bool may_be_swapped = !std::ranges::all_of(senders, is_sure) && passes_abreast(route_, burst.on_the_way);
     for (const Sender& sender : senders)
       book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived && !may_be_swapped);
-    const Journey journey =
-        trace_journey(route_, itinerary_.customs(), burst.group->flow, window_.slack, &senders.front().sent,
-                      burst.on_the_way, burst.arrived.empty() ? nullptr : &burst.arrived.front());
+    const Journey journey = itinerary_.put_in_order(burst, &senders.front().sent, burst.on_the_way,
+                                                    burst.arrived.empty() ? nullptr : &burst.arrived.front());
     const auto frames_in = [](const Journey& visits) {
       uint32_t frames = 0;
       for (const Visit& visit : visits) frames += 1 + visit.extra_copies;

@@ -121,19 +121,37 @@ GroupWays::Choice GroupWays::choose(const Takers& takers, Time sent) const {
   return {.likeliest = takers.is_sure ? ways_in(takers.took) : 0};
 }
 
-/// An idle circuit's tap matters only once the group has stopped, and no other tap saw a leave.
+/// An idle circuit's tap matters only once the group has stopped.
 const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missing) {
   const Takers& in_use = takers_among(flow, route_->arrivals());
   if (!is_missing || in_use.goes_on) return in_use;
   const Address& group = route_->track->flow(flow).dst;
-  const NodeSet usable = with_standbys(*route_, route_->arrival_stage());
-  if (!takers_.contains({group, usable})) {
-    const NodeSet heard = route_->arrivals() | route_->stages[destination_edges];
-    window_->require(heard, window_->slots);
-    if (signs_of_group(*window_, group, heard).had_left(time_of(window_->own_slots.end), window_->slack))
-      takers_.try_emplace({group, usable}, in_use);
-  }
-  return takers_among(flow, usable);
+  const auto [known, is_new] = standbys_.try_emplace(group, 0);
+  if (is_new) known->second = standbys_to_hear(*window_, group);
+  return takers_among(flow, route_->arrivals() | known->second);
+}
+
+GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
+  const Takers& takers = receivers_takers(flow, (passed.came & route_->arrivals()) == 0);
+  const Choice choice = choose(takers, passed.sent);
+  if (is_single(takers.took) || !takers.is_sure) return choice;
+  const FlowKey& key = route_->track->flow(flow);
+  NodeSet own = 0;
+  NodeSet others = 0;
+  for_each_node(takers.took, [&](Node tap) {
+    const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
+    if (is_new) known->second = signs_of_senders_channel(*window_, key, tap);
+    const std::optional<Signs>& signs = known->second;
+    if (!signs) return;
+    if (signs->was_wanted(passed.sent, window_->slack) || signs->last_arrival() > passed.sent) {
+      own |= only(tap);
+    } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
+      others |= only(tap);
+    }
+  });
+  if (own == 0 || others == 0) return choice;
+  const NodeSet likeliest = choice.likeliest & ~others;
+  return {choice.due & ~others, choice.doubtful & ~others, likeliest != 0 ? likeliest : own};
 }
 
 NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub, Time sent) {
@@ -143,15 +161,64 @@ NodeSet GroupWays::entries_of_hub(FlowId flow, NodeSet hub, Time sent) {
 }
 
 NodeSet GroupWays::exits_of_hub(FlowId flow, NodeSet hub, Time sent) {
+  hub &= route_->on_the_way;
   const Takers& takers = takers_among(flow, hub);
   return taps_where(takers.signs, takers.took & ~entries_of_hub(flow, hub, sent), [&](const Signs& own) {
     return own.first_arrival() <= sent && own.was_wanted(sent, window_->slack) && !own.had_left(sent, window_->slack);
   });
 }
 
+bool GroupWays::has_signs(FlowId flow, NodeSet hub) { return takers_among(flow, hub & route_->on_the_way).is_sure; }
+
+/// A tap remembers the highest hop limit of all that a site sends to a group, so that speaks only for a lone flow.
+bool GroupWays::is_its_groups_only_flow(FlowId flow) {
+  if (!flows_) {
+    flows_.emplace();
+    for (const Stage stage : {route_->departure_stage(), route_->arrival_stage()}) {
+      for (const Block& block : route_->track->blocks(stage, window_->slots)) {
+        for (const Group* group : block.groups) {
+          if (is_multicast(*route_, group->flow)) (*flows_)[route_->track->flow(group->flow).dst].insert(group->flow);
+        }
+      }
+    }
+  }
+  return (*flows_)[route_->track->flow(flow).dst].size() == 1;
+}
+
+bool GroupWays::has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall) {
+  const Takers& at_hub = takers_among(flow, hub & route_->on_the_way);
+  const Takers& further =
+      takers_among(flow, (entries & route_->on_the_way) != 0 ? route_->taps[first_of(entries)].site & route_->on_the_way
+                                                             : route_->arrivals());
+  int came = 0;
+  for (const auto& [tap, signs] : at_hub.signs) came = std::max<int>(came, signs.hop_limits.most);
+  const auto needs_more = [&](Node entry) {
+    const auto found = further.signs.find(entry);
+    return found != further.signs.end() && found->second.hop_limits.least > came - fall;
+  };
+  bool lacks_them = came != 0 && at_hub.is_sure && further.is_sure;
+  for_each_node(entries, [&](Node entry) { lacks_them &= needs_more(entry); });
+  return !lacks_them || !is_its_groups_only_flow(flow);
+}
+
+NodeSet GroupWays::sole_ends(Node exit) {
+  const auto [known, is_new] = sole_ends_.try_emplace(exit, 0);
+  if (is_new) known->second = sole_ends_of(*route_, exit);
+  return known->second;
+}
+
+NodeSet GroupWays::feeders(NodeSet entries) {
+  NodeSet exits = 0;
+  for_each_node(entries, [&](Node entry) {
+    const auto [known, is_new] = feeders_.try_emplace(entry, 0);
+    if (is_new) known->second = feeders_of(*route_, only(entry));
+    exits |= known->second;
+  });
+  return exits;
+}
+
 NodeSet GroupWays::doubtful_entries(FlowId flow, Passed passed) {
-  return choose(receivers_takers(flow, (passed.came & route_->arrivals()) == 0), passed.sent).doubtful &
-         ~entries(flow, passed);
+  return receivers_choice(flow, passed).doubtful & ~entries(flow, passed);
 }
 
 NodeSet GroupWays::pruned_entries(FlowId flow, Passed passed) {
@@ -162,15 +229,11 @@ NodeSet GroupWays::pruned_entries(FlowId flow, Passed passed) {
 
 NodeSet GroupWays::entries(FlowId flow, Passed passed) {
   const NodeSet came = passed.came & route_->arrivals();
-  const Choice choice = choose(receivers_takers(flow, came == 0), passed.sent);
+  const Choice choice = receivers_choice(flow, passed);
   if (came != 0) return came | choice.due;
   NodeSet entries = choice.likeliest;
   // What entered a circuit to this receiver alone was for it, even if no tap saw the join.
-  for_each_node(passed.went, [&](Node exit) {
-    const auto [known, is_new] = sole_ends_.try_emplace(exit, 0);
-    if (is_new) known->second = sole_ends_of(*route_, exit);
-    entries |= known->second;
-  });
+  for_each_node(passed.went, [&](Node exit) { entries |= sole_ends(exit); });
   return entries != 0 ? entries : route_->arrivals();
 }
 
@@ -180,9 +243,7 @@ NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries, Passed passed, bool r
   while (entries != 0) {
     const Node entry = first_of(entries);
     entries &= ~only(entry);
-    const auto [feeders, is_new] = feeders_.try_emplace(entry, 0);
-    if (is_new) feeders->second = feeders_of(*route_, only(entry));
-    const NodeSet exits = preferring(feeders->second, passed.came.contains(entry) ? passed.went : 0);
+    const NodeSet exits = preferring(feeders(only(entry)), passed.came.contains(entry) ? passed.went : 0);
     way |= only(entry) | exits;
     for_each_node(exits & route_->on_the_way, [&](Node exit) {
       const NodeSet hub = route_->taps[exit].site & route_->on_the_way & ~hubs;
@@ -215,6 +276,9 @@ bool GroupWays::is_for_others(FlowId flow, NodeSet left, NodeSet way) {
     may_be_handed_on |= (route_->taps[exit].partners & way) != 0 && best_affinity(*route_, only(exit), ahead) < 0;
   });
   if (may_be_handed_on) return false;
+  // While the way's own tap is blind, packets that arrive seem to have left by others too.
+  const auto is_on_the_way = [&](const Blindness& span) { return (span.nodes & way & route_->departures()) != 0; };
+  if (std::ranges::any_of(window_->blindness(route_->departure_stage(), window_->slots), is_on_the_way)) return true;
   // And the network file may be wrong.
   if (!proven_exits_) {
     proven_exits_.emplace();
@@ -228,31 +292,6 @@ bool GroupWays::is_for_others(FlowId flow, NodeSet left, NodeSet way) {
     }
   }
   return !(*proven_exits_)[flow].contains(left);
-}
-
-Passed GroupWays::dead_ends_before(FlowId flow, NodeSet entries, Passed passed) {
-  Passed ends;
-  NodeSet unreached = 0;
-  while (entries != 0) {
-    const NodeSet exits = feeders_of(*route_, std::exchange(entries, 0));
-    ends.went |= exits & passed.went;
-    for_each_node(exits & route_->on_the_way, [&](Node exit) {
-      const NodeSet hub = route_->taps[exit].site & route_->on_the_way;
-      // Of its exits that may lead to the receiver, the one that lacks the packet may be the one that does.
-      const NodeSet unused = hub & exits & ~passed.went & ~passed.came;
-      if ((hub & exits & passed.went) == 0 || (unused != 0 && (unused & exits_of_hub(flow, hub, passed.sent)) != 0))
-        ends.came |= hub & passed.came;
-      if ((hub & (passed.came | unreached)) != 0) return;
-      unreached |= hub;
-      entries |= entries_of_hub(flow, hub, passed.sent);
-    });
-  }
-  return ends;
-}
-
-Passed GroupWays::dead_ends(FlowId flow, Passed passed) {
-  const Passed ends = dead_ends_before(flow, entries(flow, passed), passed);
-  return (ends.came | ends.went) != 0 ? ends : dead_ends_before(flow, route_->arrivals(), passed);
 }
 
 }  // namespace sojourn::match

@@ -38,8 +38,18 @@ class GroupWays {
   /// so do the hubs' signs if it `reads_hubs`. Empty if it left only for other receivers, and all if nothing fits.
   [[nodiscard]] NodeSet way(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
 
-  /// For a missing packet: the last sightings from which it could still have reached the destination.
-  [[nodiscard]] Passed dead_ends(FlowId flow, Passed passed);
+  /// As feeders_of() and sole_ends_of().
+  [[nodiscard]] NodeSet feeders(NodeSet entries);
+  [[nodiscard]] NodeSet sole_ends(Node exit);
+  /// The hand-offs by which a hub takes the group, or all if its signs do not say.
+  [[nodiscard]] NodeSet entries_of_hub(FlowId flow, NodeSet hub, Time sent);
+  /// Those by which it sends the group on, or did until it stopped with no leave.
+  [[nodiscard]] NodeSet exits_of_hub(FlowId flow, NodeSet hub, Time sent);
+  /// False if it may have other entries and exits than those, or none.
+  [[nodiscard]] bool has_signs(FlowId flow, NodeSet hub);
+  /// False if the group comes to those entries with a higher hop limit than it can have had from that hub, whose
+  /// routers take `fall` from it. Taps remember hop limits through an outage.
+  [[nodiscard]] bool has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall);
 
  private:
   /// The hand-offs by which a site takes a group at one time.
@@ -65,18 +75,20 @@ class GroupWays {
   [[nodiscard]] Choice choose(const Takers& takers, Time sent) const;
   const Takers& takers_among(FlowId flow, NodeSet taps);
   const Takers& receivers_takers(FlowId flow, bool is_missing);
-  NodeSet entries_of_hub(FlowId flow, NodeSet hub, Time sent);
-  /// The hand-offs by which a hub sends the group on, or did until it stopped with no leave.
-  NodeSet exits_of_hub(FlowId flow, NodeSet hub, Time sent);
+  /// What the receiver's hand-offs say, less those that take the group only from the site's other senders.
+  Choice receivers_choice(FlowId flow, Passed passed);
+  bool is_its_groups_only_flow(FlowId flow);
   NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
-  Passed dead_ends_before(FlowId flow, NodeSet entries, Passed passed);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);
 
   const Route* route_;
   Window* window_;
   std::map<std::pair<Address, NodeSet>, Takers> takers_;
+  std::map<Address, NodeSet> standbys_;
+  std::map<std::tuple<Address, Address, Node>, std::optional<Signs>> senders_;  // By group, host and tap.
   std::map<Node, NodeSet> feeders_;
   std::map<Node, NodeSet> sole_ends_;
+  std::optional<std::map<Address, std::set<FlowId>>> flows_;         // Those that left the source, by group.
   std::optional<std::map<FlowId, std::set<NodeSet>>> proven_exits_;  // Those of each packet that arrived.
 };
 

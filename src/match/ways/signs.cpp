@@ -1,6 +1,7 @@
 #include "match/ways/signs.h"
 
 #include "batch/multicast.h"
+#include "match/ways/chains.h"
 
 namespace sojourn::match {
 namespace {
@@ -14,10 +15,17 @@ constexpr Time longest_lead = 1'000'000;
 
 Time latest(const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); }
 
-/// Adds the entries whose tags are wanted. Gives the tag of the last one that has an arrival, or 0.
-uint32_t add_signs(const Window& window, Node tap, const auto& is_wanted, Signs& signs) {
+/// For the tag of a channel's entry that has an arrival.
+void note_hop_limit(uint32_t tag, Signs& signs) {
+  const auto limit = static_cast<uint8_t>(tag & batch::hop_limit_bits);
+  signs.hop_limits = {signs.hop_limit != 0 ? std::min(signs.hop_limits.least, limit) : limit,
+                      std::max(signs.hop_limits.most, limit)};
+  signs.hop_limit = limit;
+}
+
+/// Adds the entries whose tags are wanted.
+void add_signs(const Window& window, Node tap, const auto& is_wanted, Signs& signs, bool are_channels = false) {
   constexpr uint64_t oldest_ms = uint64_t{1} << 40;
-  uint32_t last_tag = 0;
   Slot heard_until = window.slots.begin;
   for (const Held& held : window.route.taps[tap].holdings->batches(window.slots)) {
     const Slot away_from = std::exchange(heard_until, held.slot + 1);
@@ -29,13 +37,12 @@ uint32_t add_signs(const Window& window, Node tap, const auto& is_wanted, Signs&
         return age > 0;
       };
       add(GroupSign::joined, signs.joins);
-      if (add(GroupSign::arrived, signs.arrivals)) last_tag = entry.group;
+      if (add(GroupSign::arrived, signs.arrivals) && are_channels) note_hop_limit(entry.group, signs);
       // A probe dates the leaves that it remembers to its restart, though they stood while it was away.
       if (add(GroupSign::left, signs.leaves) && away_from < held.slot)
         signs.leaves.push_back(std::min(signs.leaves.back(), time_of(away_from)));
     }
   }
-  return last_tag;
 }
 
 }  // namespace
@@ -102,8 +109,7 @@ Signs signs_of_channel(const Window& window, const Address& group, config::SiteI
     return std::ranges::count(wanted, tag & ~batch::hop_limit_bits) > 0;
   };
   Signs signs;
-  const uint32_t last_tag = add_signs(window, tap, is_wanted, signs);
-  signs.hop_limit = static_cast<uint8_t>(last_tag & batch::hop_limit_bits);
+  add_signs(window, tap, is_wanted, signs, true);
   return signs;
 }
 
@@ -112,6 +118,34 @@ Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap) {
   add_signs(
       window, tap, [own = batch::sender_tag(flow.dst, flow.src)](uint32_t tag, Slot) { return tag == own; }, signs);
   return signs;
+}
+
+std::optional<Signs> signs_of_senders_channel(const Window& window, const FlowKey& flow, Node tap) {
+  const auto under = [&](uint32_t own) {
+    Signs signs;
+    add_signs(
+        window, tap, [&](uint32_t tag, Slot) { return tag == own; }, signs);
+    return signs;
+  };
+  if (under(batch::senders_channel_tag()).last_wanted() == 0 || !lists_every_channel(window, tap, window.slots))
+    return std::nullopt;
+  return under(batch::senders_channel_tag(flow.dst, flow.src));
+}
+
+NodeSet standbys_to_hear(Window& window, const Address& group) {
+  const Route& route = window.route;
+  const NodeSet edges = route.stages[destination_edges];
+  const NodeSet standbys = with_standbys(route, route.arrival_stage()) & ~route.arrivals();
+  window.require(route.arrivals() | edges, window.slots);
+  const auto have_left = [&](NodeSet taps) {
+    return signs_of_group(window, group, taps).had_left(time_of(window.own_slots.end), window.slack);
+  };
+  if (standbys == 0 || have_left(edges)) return 0;
+  if (!have_left(route.arrivals() | edges)) return standbys;
+  const NodeSet ends = route.whole_stages[source_handoffs] | route.whole_stages[destination_handoffs];
+  NodeSet fed_by_hubs = 0;
+  for_each_node(standbys, [&](Node tap) { fed_by_hubs |= (route.taps[tap].partners & ~ends) != 0 ? only(tap) : 0; });
+  return fed_by_hubs;
 }
 
 bool lists_every_channel(const Window& window, Node tap, SlotRange slots) {

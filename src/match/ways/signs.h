@@ -16,6 +16,10 @@ struct Signs {
   std::vector<Time> joins;
   std::vector<Time> arrivals;
   uint8_t hop_limit = 0;  ///< Of a channel's last arrival, or else 0.
+  struct {
+    uint8_t least = 0;
+    uint8_t most = 0;
+  } hop_limits;  ///< Of all the arrivals that the window lists.
 
   /// 0 for never.
   [[nodiscard]] Time last_arrival() const;
@@ -39,6 +43,14 @@ struct Signs {
 
 /// Those of one host's packets to a group. A tap lists them only if it has seen that sender refused.
 [[nodiscard]] Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap);
+
+/// The same from among its channels, where it has those of every sender. Unset if the tap may have left some out.
+[[nodiscard]] std::optional<Signs> signs_of_senders_channel(const Window& window, const FlowKey& flow, Node tap);
+
+/// For a group that has stopped arriving: the receiver's hand-offs on idle circuits whose signs may say why. After a
+/// router's prune, that leaves those that a hub feeds, which are idle too if the group was lost before the hub. After
+/// the hosts' leave it leaves none. This requires the taps in use.
+[[nodiscard]] NodeSet standbys_to_hear(Window& window, const Address& group);
 
 /// Channels take turns where a batch has no room for all. Unless this holds, one that has no sign may yet be wanted.
 [[nodiscard]] bool lists_every_channel(const Window& window, Node tap, SlotRange slots);

@@ -29,7 +29,7 @@ class Reach {
     }
   }
 
-  [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit) const {
+  [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit, NodeSet standbys = 0) const {
     // A firewall may raise limits, and a tunnel may inherit a packet's limit and spend only its own copy. So the limits
     // on arrival can show that a path is long, but only a low limit that got through shows that it is short.
     if (hop_limit >= std::max({ample_, usual_most_hops + spare_hops + 1, lowest_of_all_ + spare_hops})) return true;
@@ -39,7 +39,8 @@ class Reach {
     const auto [lowest, highest] = tried_.at(hosts_of(flow));
     // Nobody keeps sending a stream whose packets all expire.
     const bool is_a_stream = hop_limit >= ample_ && packets_.contains(flow) && packets_.at(flow) >= packets_of_a_stream;
-    return lowest == highest && (is_a_stream || lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit));
+    return lowest == highest &&
+           (is_a_stream || lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit, standbys));
   }
 
  private:
@@ -48,12 +49,12 @@ class Reach {
   [[nodiscard]] Hosts hosts_of(FlowId flow) const { return {track_.flow(flow).src, track_.flow(flow).dst}; }
 
   /// The far taps remember a group's last hop limit through an outage. One above the packet's own was another host's.
-  [[nodiscard]] bool last_had_hops_to_spare(FlowId flow, uint8_t hop_limit) const {
+  [[nodiscard]] bool last_had_hops_to_spare(FlowId flow, uint8_t hop_limit, NodeSet standbys) const {
     const Route& route = window_.route;
     if (!is_multicast(route, flow) || route.departures() == 0) return false;
-    const auto [known, is_new] = had_spare_hops_.try_emplace({flow, hop_limit});
+    const auto [known, is_new] = had_spare_hops_.try_emplace({flow, hop_limit, standbys});
     bool& had_some = known->second;
-    for_each_node(is_new ? route.stages[window_.to] : 0, [&](Node tap) {
+    for_each_node(is_new ? route.stages[window_.to] | standbys : 0, [&](Node tap) {
       const config::SiteId source = route.taps[first_of(route.departures())].probe->site;
       const uint8_t left = signs_of_channel(window_, track_.flow(flow).dst, source, tap).hop_limit;
       had_some |= spare_hops < left && left <= hop_limit;
@@ -93,7 +94,7 @@ class Reach {
   std::map<FlowId, size_t> packets_;                    // Those with a low limit.
   std::map<FlowId, uint8_t> lowest_arrived_;
   uint8_t lowest_of_all_ = UINT8_MAX;
-  mutable std::map<std::pair<FlowId, uint8_t>, bool> had_spare_hops_;
+  mutable std::map<std::tuple<FlowId, uint8_t, NodeSet>, bool> had_spare_hops_;
 };
 
 /// Of the packet, or of any twin that it may stand for. 0 if none is low.
@@ -126,13 +127,19 @@ std::vector<FlowId> flows_that_may_expire(const Window& window) {
   return flows;
 }
 
-void excuse_expired(const Window& window, std::span<Packet> packets) {
+void excuse_expired(Window& window, std::span<Packet> packets) {
   std::optional<Reach> reach;
   for (Packet& packet : packets) {
     const uint8_t hop_limit = packet.fate == Fate::missing ? lowest_limit(window, packet) : 0;
     if (hop_limit == 0) continue;
     if (!reach) reach.emplace(window);
-    if (!reach->is_enough(packet.group->flow, hop_limit)) packet.give_up(Reason::ttl_expired, only(packet.sent->node));
+    const FlowId flow = packet.group->flow;
+    if (reach->is_enough(flow, hop_limit)) continue;
+    // The hand-off that remembers the group's hop limit may be idle, since a hub has nothing to send it.
+    const bool asks_standbys = is_multicast(window.route, flow) && window.to == destination_handoffs;
+    const NodeSet standbys = asks_standbys ? standbys_to_hear(window, window.route.track->flow(flow).dst) : 0;
+    window.require(standbys, window.slots);
+    if (!reach->is_enough(flow, hop_limit, standbys)) packet.give_up(Reason::ttl_expired, only(packet.sent->node));
   }
 }
 

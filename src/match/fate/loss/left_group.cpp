@@ -156,10 +156,13 @@ class Leaves {
     if (at_source(window_.to) && goes_on_leaving(flow, sent)) return std::nullopt;
     const bool has_stopped = !interest_at(flow, in_use_).arrives_after(sent);
     std::optional<Reason> reason = interest_at(flow, in_use_).excuse(sent);
-    if (!reason && is_refused(flow, sent)) reason = Reason::left_group;
-    // A prune may be the very reason why a circuit is idle.
-    if (!reason && has_stopped)
-      reason = interest_at(flow, in_use_ | with_standbys(route_, destination_handoffs)).excuse(sent);
+    const bool is_unwanted = !reason && is_refused(flow, sent);
+    // A prune may be the very reason why a circuit is idle. Or the router has joined by it, and a hub sends nothing.
+    if (has_stopped && !is_unwanted) {
+      const NodeSet standbys = reason ? standbys_of(flow) : with_standbys(route_, destination_handoffs);
+      reason = interest_at(flow, in_use_ | standbys).excuse(sent);
+    }
+    if (is_unwanted) reason = Reason::left_group;
     if (reason)
       return Blindness{.reason = *reason, .nodes = route_.stages[std::max(window_.to, route_.arrival_stage())]};
     // A leave reaches the source only through a hand-off.
@@ -169,6 +172,11 @@ class Leaves {
  private:
   const Interest& interest_at(FlowId flow, NodeSet taps) {
     return interests_.try_emplace({route_.track->flow(flow).dst, taps}, window_, flow, taps).first->second;
+  }
+  NodeSet standbys_of(FlowId flow) {
+    const auto [known, is_new] = standbys_.try_emplace(route_.track->flow(flow).dst, 0);
+    if (is_new) known->second = standbys_to_hear(window_, known->first);
+    return known->second;
   }
   Exits& exits() { return exits_ ? *exits_ : exits_.emplace(window_); }
 
@@ -200,6 +208,7 @@ class Leaves {
   NodeSet in_use_ = route_.stages[destination_handoffs] | route_.stages[destination_edges];
   std::map<std::pair<Address, NodeSet>, Interest> interests_;
   std::map<std::tuple<Address, Address, Stage>, Refusal> refusals_;
+  std::map<Address, NodeSet> standbys_;
   std::optional<Exits> exits_;
 };
 

@@ -43,13 +43,13 @@ NodeSet one_copy_for_each(const Route& route, GroupWays& ways, FlowId flow, Node
   return chosen;
 }
 
-/// Whether a packet arrived straight from hand-offs that were blind, so that those which saw it had others' copies.
-bool own_copy_left_unseen(const Window& window, Passed passed) {
-  if (passed.came == 0 || window.route.through != nullptr) return false;
-  const NodeSet feeders = feeders_of(window.route, passed.came);
+/// Whether an arrival can have come only from hand-offs that were blind, so that those which saw it had others' copies.
+bool own_copy_left_unseen(const Window& window, GroupWays& ways, FlowId flow, Passed passed) {
+  if (passed.came == 0 || (ways.feeders(passed.came) & passed.went) != 0) return false;
+  const NodeSet way = ways.way(flow, passed.came, {passed.came, window.route.departures()}, false);
   const Time reach = window.slack + copy_spacing;
-  return (feeders & passed.went) == 0 &&
-         Spells(window.blindness(window.from, window.slots)).find(passed.sent - reach, passed.sent + reach, feeders) !=
+  return (way & passed.went) == 0 &&
+         Spells(window.blindness(window.from, window.slots)).find(passed.sent - reach, passed.sent + reach, way) !=
              nullptr;
 }
 
@@ -221,9 +221,9 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   const bool is_wan = window.segment == Segment::wan;
   if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
   passed.came = nodes_of(group->within(route.arrival_stage(), window.slots));
-  if (is_wan && own_copy_left_unseen(window, passed)) return nullptr;
-  if (passed.came != 0 && is_single(passed.went)) return group;
   if (!group_ways_) group_ways_.emplace(route, window);
+  if (is_wan && own_copy_left_unseen(window, *group_ways_, group->flow, passed)) return nullptr;
+  if (passed.came != 0 && is_single(passed.went)) return group;
   const NodeSet shown = ways_in(window, group->flow).value_or(0);
   NodeSet entries = group_ways_->entries(group->flow, passed);
   if ((shown & entries) != 0) {
