@@ -1,6 +1,6 @@
 # lockman-8: under overload a healthy tap is called leaky, and a carrier's loss turns unknown
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `covers` (src/match/input/hop_audit.cpp) takes a list of hop samples to be complete if `header.records <= listed.size()` and `header.shed_bits[0] == 0`. But the list is chosen before thinning and cut at 16, `records` is counted after thinning, and `thin_slice` leaves the header's `shed_bits` at 0. So what the other stage lists beyond the cut counts as missed. `may_hold_inbound` (src/clock/hops.cpp) makes the same test.
 
 **Test.** `tests/finds/lockman/lockman-8.py`.
+
+**Fix.** From level 2 the probe says for each direction whether its list is whole. Below that, a list of 16 never counts as whole. Both readers now ask one function.
+
+**Left.** Below level 2, on a link so thin that lists are cut at under 16, it is as before.
