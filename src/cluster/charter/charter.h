@@ -44,6 +44,8 @@ struct Charter {
   Level level = first_level;                     ///< The one in force (base/level.h). The charter is written at it.
   Second level_from = second_of(earliest_slot);  ///< The first second that this level's rules judge.
   FormerFiles former_files;
+  /// The probes that could not tell the last `recover` which of their reports are gone, with the time of that order.
+  Since<2, std::map<config::ProbeId, Slot>> unaccounted;
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;
   [[nodiscard]] batch::Retirements retirements() const;

@@ -97,6 +97,7 @@ Recovery::Recovery(const Parts& parts, bool is_veteran)
     });
   }
   the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) { take_own_stock(respond); });
+  repeat(the_.loop, echo_wait, [this] { account_for_probes(); });
 }
 
 void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
@@ -219,7 +220,7 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   std::erase_if(vouched.owed, [](const auto& probe) { return probe.second.owes_earlier_gap; });
   const Look look = look_for_input(vouched, end_of_earlier_losses(attempt->stocks));
   if (look.lost.empty()) return write_heads(attempt, stayed_up > 0 ? Memory::living : Memory::saved);
-  const std::optional<Look> confirmed = look_twice(look);
+  const std::optional<Look> confirmed = look_twice(look, first_look_);
   if (confirmed && !confirmed->awaited.empty()) return write_heads(attempt, Memory::outdated);
   attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
 }
@@ -401,12 +402,12 @@ Recovery::Look Recovery::look_for_input(const Attempt& attempt, Slot explained_b
 }
 
 /// A report that is on its way also looks lost, but not for long.
-std::optional<Recovery::Look> Recovery::look_twice(Look look) {
-  if (!first_look_ || look.at - first_look_->at > 2 * second_look_after) first_look_ = look;
-  if (look.at - first_look_->at < second_look_after) return std::nullopt;
-  for (auto& [probe, slots] : look.lost) slots &= first_look_->lost[probe];
-  look.awaited &= first_look_->awaited;
-  first_look_.reset();
+std::optional<Recovery::Look> Recovery::look_twice(Look look, std::optional<Look>& first) {
+  if (!first || look.at - first->at > 2 * second_look_after) first = look;
+  if (look.at - first->at < second_look_after) return std::nullopt;
+  for (auto& [probe, slots] : look.lost) slots &= first->lost[probe];
+  look.awaited &= first->awaited;
+  first.reset();
   return look;
 }
 
@@ -527,9 +528,9 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     if (awaits_probes(*attempt) ||
         (the_.loop.steady_now() - started_ < probes_awaited && std::ranges::any_of(attempt->owed, may_hide_losses)))
       return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
-    return conclude(*attempt);
+    return leave_accounts_open(attempt);
   }
-  if (const std::optional<Look> confirmed = look_twice(look)) {
+  if (const std::optional<Look> confirmed = look_twice(look, first_look_)) {
     RangeSet seconds;
     for (const auto& [probe, slots] : confirmed->lost) {
       for (const SlotRange range : slots) {
@@ -546,6 +547,71 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     }
   }
   attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
+}
+
+/// A probe that is away shows none of its lost reports, and one with a backlog only those before that. Nor does any row
+/// wait for a lost report until the other probes' reports of that time have come.
+void Recovery::leave_accounts_open(const AttemptPtr& attempt) {
+  if (the_.agreement.level() < the_.agreement.charter().unaccounted.since) {
+    if (!hears_all_at_work(*attempt) && !seconds_written_off(attempt->stocks).empty())
+      deeds_.emplace_back("If rows still wait once every probe is back, run `sojourn recover` again.");
+    return conclude(*attempt);
+  }
+  const auto edit = [this](Charter& charter) {
+    for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes)
+      charter.unaccounted.value[probe.id] = slot_at(the_.peers.wall_now());
+    return true;
+  };
+  the_.agreement.amend(edit, [this, attempt](const Result<>& amended) {
+    amended ? conclude(*attempt) : attempt->reply({Kind::try_another, amended.error().message});
+  });
+}
+
+void Recovery::account_for_probes() {
+  const auto& unaccounted = the_.agreement.charter().unaccounted.value;
+  const auto is_heard = [this](const auto& one) { return !the_.roll.copies_heard(one.first, status_lasts).empty(); };
+  // One collector does it for all.
+  const auto comes_first = [this](const Peer* peer) {
+    return peer->reachable && peer->condition.commits && peer->name < the_.agreement.self();
+  };
+  if (std::ranges::none_of(unaccounted, is_heard) || !the_.agreement.can_commit() ||
+      std::ranges::any_of(the_.peers.all(), comes_first))
+    return;
+  std::map<config::ProbeId, Owed> told = owed();
+  std::erase_if(told, [&](const auto& one) {
+    return !one.second.is_witness || one.second.owes_earlier_gap || !unaccounted.contains(one.first);
+  });
+  for (auto& [probe, its] : told) its.from = std::min(its.from, unaccounted.at(probe));
+  the_.loop.schedule(echo_wait, [this, told = std::move(told), sounded_at = the_.peers.sound()] {
+    std::set<const Peer*> gone;
+    for (const Peer* peer : the_.peers.all()) {
+      if (peer->heard_through >= sounded_at) continue;
+      // It may hold those reports.
+      if (!is_gone(*peer, the_.peers, the_.agreement.charter(), the_.loop.steady_now())) return;
+      gone.insert(peer);
+    }
+    gone_ = std::move(gone);
+    settle_accounts(told);
+  });
+}
+
+/// Input that was deleted when its rows were final looks lost too, but nothing reads a gap there.
+void Recovery::settle_accounts(const std::map<config::ProbeId, Owed>& owed) {
+  Look look{the_.loop.steady_now()};
+  for (const auto& [probe, its] : owed) {
+    for (Shard shard = 0; shard < shard_count; ++shard) look.lost[probe] |= lost_slots(probe, its.from, shard);
+  }
+  const std::optional<Look> confirmed = look_twice(look, first_account_);
+  if (!confirmed) return;
+  for (const auto& [probe, slots] : confirmed->lost) {
+    for (const SlotRange range : slots) the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
+  }
+  const auto is_settled = [look, owed](const auto& one) {
+    return owed.contains(one.first) && owed.at(one.first).from >= one.second && look.lost.at(one.first).empty();
+  };
+  if (std::ranges::none_of(the_.agreement.charter().unaccounted.value, is_settled)) return;
+  const auto edit = [is_settled](Charter& charter) { return std::erase_if(charter.unaccounted.value, is_settled) > 0; };
+  the_.agreement.amend(edit, [](const Result<>&) {});
 }
 
 /// Another collector may have begun the order, or this one before it restarted. So what is gone is read from the chains

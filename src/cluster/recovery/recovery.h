@@ -83,6 +83,10 @@ class Recovery {
   [[nodiscard]] bool has_lost_the_ledger() const;
   void recall_terms(const Attempt& attempt) const;
   void give_up_input(const AttemptPtr& attempt);
+  void leave_accounts_open(const AttemptPtr& attempt);
+  /// Does for the charter's unaccounted probes what the order could not, as they come to be heard.
+  void account_for_probes();
+  void settle_accounts(const std::map<config::ProbeId, Owed>& owed);
   void conclude(const Attempt& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);
@@ -97,8 +101,8 @@ class Recovery {
   [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;
   /// Slots that are `explained_before` went with an earlier loss, and are left out.
   [[nodiscard]] Look look_for_input(const Attempt& attempt, Slot explained_before = earliest_slot) const;
-  /// What was lost at an earlier look too. Nothing until enough time has passed since that.
-  [[nodiscard]] std::optional<Look> look_twice(Look look);
+  /// What was lost at the `first` look too. Nothing until enough time has passed since that.
+  [[nodiscard]] static std::optional<Look> look_twice(Look look, std::optional<Look>& first);
   [[nodiscard]] bool has_used_heights_again(const Attempt& attempt) const;
   [[nodiscard]] static RangeSet final_seconds(const Attempt& attempt);
   [[nodiscard]] bool hears_all_at_work(const Attempt& attempt) const;
@@ -112,6 +116,7 @@ class Recovery {
   bool is_veteran_;
   std::array<uint64_t, shard_count> own_heights_{};  // See Stock.
   std::optional<Look> first_look_;
+  std::optional<Look> first_account_;
   std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.
   bool has_written_off_ = false;    // One of those deeds says what is gone.
   std::set<const Peer*> gone_;  // For good, as of the last attempt. What they last said of their disks does not count.

@@ -84,9 +84,10 @@ Second first_second(const FinalRanges& final, std::span<const Stock> stocks, con
 }
 
 /// A later second cannot have been final, and is judged with the lost input as a gap. But a probe that is not heard may
-/// have lost later input than the others, and then a margin stands in for its word.
+/// have lost later input than the others, and then a margin stands in for its word, unless etcd tells what was final.
 RangeSet seconds_gone_with(const RangeSet& lost_slots, const Atlas& atlas, const Aftermath& aftermath) {
-  return aftermath.all_heard ? seconds_of(lost_slots) : atlas.readers(lost_slots, Reach::widest);
+  return aftermath.all_heard || !aftermath.span.empty() ? seconds_of(lost_slots)
+                                                        : atlas.readers(lost_slots, Reach::widest);
 }
 
 /// Seconds that may have been final are closed, and so are those whose input is gone. The rest are judged as usual.
