@@ -16,7 +16,7 @@ A model read each entry of [0.7.0's list](bugs/known-in-0.7.md) against its test
 | B134 | No fix | Each is what the operator ordered. A retired probe's rows are final, and must not change. |
 | B91, B94 | No fix | A silent probe may hold packets that change those rows, as `Standby.*` shows. Missing input is waited for, and `retire` ends the wait. |
 | B92 | [No fix](bugs/B92.md) | A clock that is ahead gives the same captures as a later recording. |
-| B95 | Open | `expiring` seed 84000252 now passes, by chance: its minute's wait is unchanged. In `mixed` seed 131003760 one collector is removed while out of reach and another's disk is emptied. The order says to run `recover`, and the simulated operator does not. |
+| B95 | [Fixed](bugs/B95.md) | It had three causes. |
 | B96 | No fix | Two copies need two disks, or two zones, with room. Probes spool. |
 | B97 | [No fix for the reader](bugs/B97.md) | It cannot be told from its crowd. |
 | B100 | No fix | A probe cannot be made to forget a secret, and a machine cannot refuse a key that it has not been told of. |

@@ -9,6 +9,6 @@ a ping on one of them, so the dial never came and the pause never ended.
 
 **Fix.** The dial goes by what was queued before the tick's pings. No cost.
 
-**Not traced.** The collector neither acknowledged nor refused that report for 20 s, while its shards moved in a cluster of two.
+**Fixed later,** as [B95](B95.md): the collector neither acknowledged nor refused that report for 20 s, while its shards moved in a cluster of two.
 
 **Test.** `UplinkTest.OnAThinLinkPingsToTwoCollectorsDoNotPutOffADialForGood`.

@@ -8,6 +8,7 @@ Found by a model tester. The probes exited 0 with no warning, and there were no 
 
 **Fix.** Such batches count as too late, like those for final seconds: the probe warns, and the status and metrics count them.
 
-**What stays.** They still get no rows. The file of their time is gone, and another could name the wrong carrier.
+**No fix** for the rows. Only so many versions fit in the charter, and when the oldest goes nothing shows that a capture of its time is to come. Another version could name the wrong carrier.
+Reports keep more versions, as differences, and judging by those would only move the limit. The probe now [exits with 1](B5.md), and `analyze` reads the capture. `TwoTruths.AVersionThatIsForgottenHasNoCaptureOfItsTimeOrOneToCome` builds both.
 
 **Test.** `Keeping.AReplayFromBeforeTheOldestVersionIsNamedAsTooLate`.

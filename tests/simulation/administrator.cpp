@@ -49,8 +49,10 @@ void Administrator::attempt(const std::string& title, const cluster::Order& orde
   cluster::give_order(host_, host_, stage_.members, order, patience, progress,
                       [this, title, order, done](const Result<std::string>& outcome) {
                         spdlog::info("{}: {}", title, outcome ? *outcome : outcome.error().message);
-                        if (!outcome) {
-                          return host_.schedule(500ms, [=, this, next = resumed(order, outcome.error(), collectors_)] {
+                        // A leaver that may hold the last copy of something is not switched off.
+                        if (!outcome || outcome->find("cannot leave yet") != std::string::npos) {
+                          const Error why = outcome ? Error{*outcome} : outcome.error();
+                          return host_.schedule(500ms, [=, this, next = resumed(order, why, collectors_)] {
                             attempt(title, next, done);
                           });
                         }

@@ -192,6 +192,7 @@ void Intake::refuse(Error why, Done done) {
 
 void Intake::save(const Arrival& arrival, Done done) {
   const store::BatchId& id = arrival.parcel.id;
+  if (awaited_.empty()) follow_placement();
   Result<> admitted = admit(id.probe);
   if (admitted && !deliver(arrival.parcel))
     admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
@@ -282,6 +283,18 @@ void Intake::note_any_failure() {
   for (Awaited& awaited : awaited_) awaited.met_failure = true;
 }
 
+/// A new replica fetches only what some row needs. So once too few of a report's addressees are left, it must be sent
+/// again.
+void Intake::follow_placement() {
+  const auto were_its = [this](const Peer* peer) { return placed_[peer != nullptr ? peer->name : agreement_.self()]; };
+  if (std::exchange(placed_at_, agreement_.placed_at()) == agreement_.placed_at()) return;
+  if (with_quorum(were_its) != all_shards) {
+    for (Awaited& awaited : awaited_) awaited.met_failure = true;
+  }
+  placed_ = {{agreement_.self(), agreement_.held()}};
+  for (const Peer* peer : peers_.all()) placed_[peer->name] = peer->shards;
+}
+
 void Intake::announce_failure() {
   note_any_failure();
   Condition condition = peers_.condition();
@@ -292,6 +305,7 @@ void Intake::announce_failure() {
 void Intake::acknowledge() {
   const Nanos now = loop_.steady_now();
   note_any_failure();
+  follow_placement();
   for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const Peer* peer) { return shards_at(peer, awaited.probe, awaited.slot); };
     const Nanos patience = awaited.met_failure ? longest_wait_while_failing : longest_wait;

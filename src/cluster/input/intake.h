@@ -117,6 +117,7 @@ class Intake {
   void note_held(std::vector<store::Holding> holdings);
   void retry_unread();
   void note_any_failure();
+  void follow_placement();
   /// This disk has dropped some parts, or is about to.
   void announce_failure();
   void acknowledge();
@@ -137,6 +138,8 @@ class Intake {
   size_t probes_behind_ = 0;
   uint64_t usual_part_bytes_ = 0;
   std::vector<Awaited> awaited_;
+  std::map<std::string, ShardSet> placed_;  // By collector, the shards that the awaited reports were sent there for.
+  std::optional<Nanos> placed_at_;
 
   std::vector<std::pair<std::vector<Peer*>, Outgoing>> outgoing_;
   Nanos backlog_until_{};  // Some has been saved lately.

@@ -160,6 +160,27 @@ TEST(Keeping, ABacklogThatWaitsForAnotherLeavesRoomForThat) {
   EXPECT_EQ(rig.await_final("c1", begin, begin + 60, 120s), "");
 }
 
+/// One of its two copies is on the collector that leaves, and no row needs it, so nobody fetches it.
+TEST(Keeping, AReportWhoseShardsMoveAsItIsSavedIsAnsweredSoon) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Rig rig(seed, 2, 2);
+    rig.start("c3");
+    Nanos longest{};
+    Slot slot = first_slot_of(rig_start - 86'400);
+    std::function<void()> offer = [&] {
+      Collector& collector = *rig.servers["c1"].collector;
+      collector.save(rig.batch_of("s0-h", slot++), [&, since = rig.world.now()](const Result<>&) {
+        longest = std::max(longest, rig.world.now() - since);
+      });
+      rig.servers["c1"].host->schedule(5ms, offer);
+    };
+    rig.servers["c1"].host->post(offer);
+    or_throw(rig.order(order::ChangeMembers{.add = Member{"c3", {"host", 1}}, .remove = "c2"}));
+    rig.world.run_for(22s);
+    EXPECT_LT(longest, 3s) << seed;
+  }
+}
+
 TEST(Keeping, DisksThatAnOutageOfEtcdFilledTakeEverySpoolInTurn) {
   Rig rig(8, 3, 3);
   rig.all_go_live();

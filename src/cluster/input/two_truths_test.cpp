@@ -126,5 +126,23 @@ TEST(TwoTruths, AMinuteThatIsAskedForHasOneCaptureOrASecondToCome) {
   });
 }
 
+/// Only so many versions fit in the charter, so the oldest must go before anyone can know.
+TEST(TwoTruths, AVersionThatIsForgottenHasNoCaptureOfItsTimeOrOneToCome) {
+  expect_the_same_and_final([](Rig& rig, bool has_older) {
+    for (size_t edit = 0; edit < most_revisions + 6; ++edit) {
+      or_throw(rig.order(order::Apply{"edited.toml", fmt::format("{}# {}\n", network_text(2), edit)}));
+      rig.world.run_for(1s);
+    }
+    const Second recent = rig.now() - 10;
+    for (const auto& [name, probe] : rig.probes) rig.replay(name, recent, recent + 6);
+    rig.world.run_for(10s);
+    for (auto& [name, probe] : rig.probes) {
+      probe.cut = true;
+      if (has_older) rig.replay(name, rig_start - 600, rig_start - 590);
+    }
+    return results::Query{.start = recent, .end = recent + 2};
+  });
+}
+
 }  // namespace
 }  // namespace sojourn::cluster
