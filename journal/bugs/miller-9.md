@@ -11,6 +11,8 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/miller/miller-9.py`.
 
-**Fix.** The two fits are compared by one measure, the median step between neighbouring delays. The other route must be four times as good, or twice in a stream of 128 packets or more.
+**Fix.** In a stream of 48 packets or more, the two fits are compared by one measure, the median step between neighbouring delays. The other route must be four times as good.
+
+**Failed attempt.** The first version did so from 16 packets on, and asked only twice as good a fit from 128. In 400 fresh mixes, three then had delays outside their bound, and one a false loss. One of them is in `tests/system/mended_mixes`.
 
 **Cost.** None.

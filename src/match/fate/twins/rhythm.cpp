@@ -8,7 +8,7 @@ constexpr size_t most_steps = 1 << 18;
 /// An uneven rhythm fits one delay far better than the others.
 constexpr Time worse_fit = 4;
 constexpr Time stamp_noise = 50;
-constexpr size_t long_rhythm = 128;
+constexpr size_t long_rhythm = 48;
 
 /// The delays of the arrivals, if each has a sender within `room` of `delay`. Sets `skips` if several senders in a row
 /// then have no arrival.
@@ -109,13 +109,14 @@ std::optional<DelayRange> better_fit_than(DelayRange usual, std::span<const Pass
   };
   delays_from(0, INT64_MAX);
   const Time usual_step = median_step(each) - stamp_noise;
-  // Chance gives a long stream no fit that is even twice as good.
-  const Time largest_step = usual_step / (pairs.size() < long_rhythm ? worse_fit : 2);
+  // Among so many delays, chance gives a short stream one with small steps. So its whole width must be as small.
+  const Time widest = pairs.size() < long_rhythm ? std::min(usual_step, half_a_beat) / worse_fit : half_a_beat;
   std::optional<DelayRange> found;
-  for (ptrdiff_t beats = -std::ssize(senders); largest_step > 0 && beats < std::ssize(senders); ++beats) {
-    const Spread delays = delays_from(beats, half_a_beat);
+  for (ptrdiff_t beats = -std::ssize(senders); usual_step > 0 && beats < std::ssize(senders); ++beats) {
+    const Spread delays = delays_from(beats, widest);
     if (delays.packets < std::max(fewest_in_a_rhythm, pairs.size() * 3 / 4) ||
-        delays.range.least < rules.delays.least || delays.range.most > rules.timely || median_step(each) > largest_step)
+        delays.range.least < rules.delays.least || delays.range.most > rules.timely ||
+        worse_fit * median_step(each) > usual_step)
       continue;
     // A rhythm that repeats fits several delays.
     if (found) return std::nullopt;
