@@ -1,6 +1,6 @@
 # surveyor-11: behind an undeclared NAT, a subnet's outage is wholly `inconclusive` (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it. The cause is a guess from the code.
 
@@ -10,3 +10,7 @@ A model tester found it. The cause is a guess from the code.
 - **Cause:** not traced. The rules for cut-off subnets (src/match/fate/loss/cut_off.cpp) now count traced packets as arrivals, and may take the other subnet's translated answers for this one's in disguise.
 
 **Test.** `tests/finds/surveyor/surveyor-11.py`. It asks only for what 0.7.0 found.
+
+**Fix.** Once the other subnet's traced packets counted as arrivals, this one was singled out, and any strangers on the way back could be its answers. But those were the other subnet's answers, which the far stage had traced. `are_strangers_enough` now leaves such strangers out.
+
+**Cost.** None.

@@ -76,7 +76,10 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
 }
 
 bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {
-  return std::ssize(strangers_in(silent)) * window_.route.network->one_in * 2 * trickle >= asked;
+  // One that the far stage traced did not go round it.
+  return std::ranges::count(strangers_in(silent), false, &Loose::is_traced) * window_.route.network->one_in * 2 *
+             trickle >=
+         asked;
 }
 
 size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const {
