@@ -12,7 +12,7 @@ A model tester found it, and read the cause in the code.
 **Test.** `tests/finds/assayer/assayer-6.py`.
 
 **Fix.** A hub's probes leave a `transit` trace of each sample from another site, marked with that site and tagged with the destination's (`batch/destination_traces.h`). The format is unchanged, and earlier collectors ignore them.
-`excuse_redirected` reads them if a server's flows vanish whole while others cross. The script passes, also with `--own`. `test_redirected.py` has both, and dead flows that must stay lost.
+`excuse_redirected` reads them if a server's flows vanish whole while others from the same probe cross. The script passes, also with `--own`. `test_redirected.py` has both, and dead flows that must stay lost.
 
 **Cost.** Such a verdict waits for the hub's probes. At a hub, `transit` traces fill their 32nd of the budget sooner.
 

@@ -64,3 +64,18 @@ def test_a_quiet_flow_is_not_lost_though_the_hubs_nat_gives_it_the_name_of_a_far
         world.carry(T0 + n * S // 2, ("a-h1", packet), ("c-h1", packet), ("c-h2", public), ("b-h1", public))
     rows = analyze(world, tmp_path)
     assert fates(rows, dst_port=514)["unknown"] == 16 and not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("taps_passed", [1, 3])
+def test_one_carriers_outage_is_loss_though_a_busy_hub_sheds_its_traces(tmp_path, taps_passed):
+    sites = {"a": "h1 h2", "b": "h1 h2", "c": "h1 h2 h3 h4"}
+    world = Translated("auto", sites, {"a": 'via = ["c"]', "c": "link_mbps = 100"})
+    ways = ["a-h1", "c-h1", "c-h2", "b-h1"], ["a-h2", "c-h3", "c-h4", "b-h2"]
+    for n in range(30_000):
+        world.carry(T0 + n * S // 2500, *zip(ways[1][2:], [world.packet("c", "b", src_port=30000)] * 2))
+    for n in range(600):
+        for way, is_cut in zip(ways, (100 <= n < 500, False)):
+            packet = world.packet("a", "b", src_port=20000 + ways.index(way), dst_port=500 + n % 20)
+            world.carry(T0 + n * 20 * MS, *[(tap, packet) for tap in way[: taps_passed if is_cut else 4]])
+    world.chatter(T0 - S, T0 + 16 * S)
+    assert fates(analyze(world, tmp_path)) == {"delivered": 800, "lost": 400}

@@ -1,5 +1,7 @@
 #include "match/fate/loss/redirected.h"
 
+#include <map>
+
 #include "batch/destination_traces.h"
 #include "match/fate/loss/hub_sightings.h"
 #include "match/fate/loss/suspects.h"
@@ -21,39 +23,55 @@ NodeSet hub_taps_of(const Window& window) {
          (enters_a_hub ? route.stages[destination_handoffs] : 0);
 }
 
-/// Whether the lane was in no outage then. Its traffic may have been about to begin or end.
-bool others_cross(const Window& window, const Ledger& ledger, Time sent) {
-  const Time usual_gap = (window.end() - window.begin()) / static_cast<Time>(ledger.matched());
-  if (ledger.gap_around(sent) <=
-      std::clamp(static_cast<Time>(long_run) * usual_gap, slot_time, std::max(window.loss_wait, slot_time)))
-    return true;
-  const std::vector<Time>& matches = ledger.all_matches();
-  if (sent <= matches.front())
-    return matches.front() - sent < slot_time &&
-           between(ledger.unarrived(), INT64_MIN, matches.front() - slot_time).empty();
-  return sent >= matches.back() && sent - matches.back() < slot_time &&
-         between(ledger.unarrived(), matches.back() + slot_time, INT64_MAX).empty();
-}
+/// How the packets fared that entered at one probe.
+class Entrance {
+ public:
+  Entrance(const Window& window, const Ledger& ledger, Node node) {
+    for (const Account& account : ledger.accounts()) {
+      if (account.trail.nodes.contains(node)) std::ranges::copy(account.trail.matched, std::back_inserter(matches_));
+    }
+    std::ranges::sort(matches_);
+    for (const Loose& one : ledger.unarrived()) {
+      if (one.node == node) unarrived_ = {std::min(unarrived_.least, one.at), std::max(unarrived_.most, one.at)};
+    }
+    const Time usual_gap = (window.end() - window.begin()) / (std::ssize(matches_) + 1);
+    longest_gap_ = std::max(std::min(static_cast<Time>(long_run) * usual_gap, window.loss_wait), slot_time);
+  }
+
+  /// Whether it was in no outage then. Its traffic may have been about to begin or end.
+  [[nodiscard]] bool is_open_at(Time sent) const {
+    if (matches_.empty()) return false;
+    if (sent <= matches_.front()) return matches_.front() - unarrived_.least <= longest_gap_;
+    if (sent >= matches_.back()) return unarrived_.most - matches_.back() <= longest_gap_;
+    const auto next = std::ranges::upper_bound(matches_, sent);
+    return *next - next[-1] <= longest_gap_;
+  }
+
+ private:
+  std::vector<Time> matches_;
+  DelayRange unarrived_{INT64_MAX / 2, INT64_MIN / 2};  // When the first and the last left.
+  Time longest_gap_;
+};
 
 /// The flows to one address and port that never cross.
 struct Server {
   std::vector<Packet*> suspects;
-  size_t packets = 0;   ///< Of all its flows in the window.
-  size_t vanished = 0;  ///< Those of the flows that never cross.
-  // What the hubs' traces show of any of those.
-  bool has_moved = false;
-  bool has_stayed = false;
+  size_t packets = 0;      ///< Of all its flows in the window.
+  size_t vanished = 0;     ///< Those of the flows that never cross.
+  bool has_moved = false;  ///< The hubs' traces show that of some of those.
 };
 using Servers = boost::unordered_flat_map<uint32_t, Server>;
 
 /// Those that lack more packets than chance loses.
 Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> packets) {
   Servers servers;
-  if (ledger.matched() == 0) return servers;
+  std::map<Node, Entrance> entrances;
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || is_multicast(window.route, packet.group->flow)) continue;
     const Account& account = ledger.account_of(packet.group->flow);
-    if (account.trail.matched.empty() && others_cross(window, ledger, packet.sent->at()))
+    const Node node = packet.sent->node;
+    if (account.trail.matched.empty() &&
+        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(packet.sent->at()))
       servers[account.server].suspects.push_back(&packet);
   }
   if (servers.empty()) return servers;
@@ -89,12 +107,7 @@ class HubTraces {
     return !sent.watch_only && group.leading_zeros >= shed_bits_;
   }
 
-  struct Found {
-    bool came = false;  ///< To a hub, on its own lane.
-    bool has_moved = false;
-  };
-
-  [[nodiscard]] Found find(const Group& group, const Sighting& sent) const {
+  [[nodiscard]] bool show_it_moved(const Group& group, const Sighting& sent) const {
     const Track& track = *window_.route.track;
     const uint64_t digest = batch::marked_for_source(track.groups().digest_of(group, sent), source_);
     NodeSet came = 0;
@@ -110,7 +123,7 @@ class HubTraces {
     // Any host may have sent what has a plain trace.
     const NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
     // Its sender may have sent the same bytes to another site too, but those pass the tap at which it came.
-    return {came != 0, elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0))};
+    return elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0));
   }
 
  private:
@@ -121,18 +134,22 @@ class HubTraces {
   std::vector<std::pair<Node, StageTraces>> taps_;
 };
 
-void note_signs(const Window& window, Ledger& ledger, const HubTraces& traces, Servers& servers) {
+/// Returns whether a flow of any of the servers is shown not to have moved. Something then drops flows.
+bool note_signs(const Window& window, Ledger& ledger, const HubTraces& traces, Servers& servers) {
+  bool has_drops = false;
   const SlotRange so_far{window.slots.begin, window.own_slots.end};
   window.route.track->groups().for_each_irregular(so_far, any_scatter, [&](const Group& group) {
     const auto sent = group.within(window.from, so_far);
     if (sent.empty() || !group.within(window.to, window.slots).empty() || !traces.would_list(group, sent[0])) return;
     const Account& account = ledger.account_of(group.flow);
-    const auto server = servers.find(account.server);
-    if (server == servers.end() || !account.trail.matched.empty()) return;
-    const auto [came, has_moved] = traces.find(group, sent[0]);
-    server->second.has_moved |= has_moved;
-    server->second.has_stayed |= came && !has_moved;
+    if (!account.trail.matched.empty()) return;
+    const bool has_moved = traces.show_it_moved(group, sent[0]);
+    if (const auto server = servers.find(account.server); server != servers.end()) {
+      server->second.has_moved |= has_moved;
+      has_drops |= !has_moved;
+    }
   });
+  return has_drops;
 }
 
 }  // namespace
@@ -144,19 +161,22 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   Servers servers = singled_out(window, ledger(), packets);
   if (servers.empty() || !window.require(taps, window.slots)) return;
   const HubTraces traces(window, taps);
-  note_signs(window, ledger(), traces, servers);
+  const bool has_drops = note_signs(window, ledger(), traces, servers);
   std::optional<HubSightings> sightings;
   // With no trace either way. A hub that drops a share of all packets takes whole flows only if they are short.
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
     const bool is_whole =
         server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
-    if (server.has_stayed || !is_whole || (taps & window.route.on_the_way) == 0) return false;
+    if (has_drops || !is_whole || (taps & window.route.on_the_way) == 0) return false;
     if (!sightings) sightings.emplace(window);
-    return sightings->may_have_moved_untraced(*packet.group, *packet.sent);
+    if (window.lacking() != 0) return true;
+    const Group* passing = window.route.through->groups().find(packet.group->key);
+    return passing != nullptr && !passing->within(passing_stage, window.slots).empty() &&
+           sightings->may_have_moved_untraced(*packet.group, *packet.sent);
   };
   for (const auto& [name, server] : servers) {
     for (Packet* packet : server.suspects) {
-      if (traces.find(*packet->group, *packet->sent).has_moved) {
+      if (traces.show_it_moved(*packet->group, *packet->sent)) {
         packet->give_up(Reason::packets_rewritten, window.route.stages[window.to]);
       } else if (!traces.would_list(*packet->group, *packet->sent) &&
                  (server.has_moved || may_have_moved(server, *packet))) {
