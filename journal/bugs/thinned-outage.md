@@ -13,3 +13,7 @@ Found by the first 200 mixes of `scenarios/nat_mix.py`, beside the same mixes wi
 **Test.** `test_an_outage_of_thinned_flows_through_a_nat_is_loss`.
 
 **Left.** At an outage's edges, and under partial loss, such packets are still unknown (B77; `tests/known/mixes/auto-hidden-loss-behind-a-nat.toml`).
+
+In 1,000 fresh mixes (`nat_mix.py --first 440000`) no loss was false. Of the owed loss, 99.80% was found, and 99.999% in the same mixes with no NAT.
+
+**Rejected, by argument.** Doubting only the rates of names that no pair shows would find more. But the far probe lists flows by short hashes, and a known flow that shares one would turn the translated flow's packets into false loss.

@@ -53,3 +53,14 @@ def test_b88_bursts_of_ipv6_acks_are_delivered_across_a_firewall_that_renumbers(
         ack = world.packet("a", "b", v6=True, proto=6, src_port=30000, payload=b"", ack=1428 * n, tcp_options=stamps)
         world.carry(T0 + n // 8 * 40 * MS + n % 8 * MS // 10, ("a-h1", ack), ("b-h1", replace(ack, ack=ack.ack + 7)))
     assert fates(analyze(world, tmp_path), proto=6)["delivered"] == 800
+
+
+def test_b139_a_path_finds_the_loss_of_a_fast_flow_of_identical_packets_or_says_that_it_cannot(tmp_path):
+    """The flow is a fifth of the path, and loses half."""
+    world = Translated("auto", keys=dict.fromkeys("ab", "link_mbps = 10"))
+    world.background(6, 2000)
+    same = world.packet("a", "b", v6=True, src_port=7)
+    for n in range(3000):
+        world.send(T0 + n * 2 * MS, "a", "b", same, reach=1 + n % 2)
+    rows = [row for row in analyze(world, tmp_path) if row["src_site"] == "a" and not row["flow"]]
+    assert any(row["lost"] or row["unknown_because"] for row in rows)

@@ -3,6 +3,7 @@
 import os
 from collections import Counter, defaultdict
 from dataclasses import replace
+from functools import cache
 from random import Random
 
 import pytest
@@ -11,6 +12,9 @@ from random_ways import Graph, site_of
 from taps import MS, S, T0, US
 
 SECONDS, FAILS, MENDS = 16, 5, 11
+SEEDS = range(int(os.environ.get("COPY_SEEDS", 25)))
+# tests/known/test_hidden_copies.py expects each of these to fail.
+SEEDS_THAT_HIDE_LOSS = (8, 18, 22, 24)
 # The two copies' ways. Taps that follow each other at different sites share a circuit.
 SHAPES = {
     "two hubs": ("a-red h-red1 h-red2 b-red", "a-blue g-blue1 g-blue2 b-blue"),
@@ -59,22 +63,38 @@ class CopiedFlow:
             self.world.taps[tap].hear(time, plain(replace(packet, ttl=ttl)))
             truth[tap]["lost" if dead_leg and tap == dead_leg[0] else "delivered"] += 1
 
-    def may_be_unknown(self):
-        """`wan` follows no copy that begins or ends at a hub (assayer-13). And if answers pass only a dead carrier's
-        taps, those may be seeing the other's frames (docs/identical-packets.md#two-carriers)."""
-        is_dead = [self.share == 1 and self.sick[0] in way for way in self.answers]
-        return self.shape.startswith("the hub") or is_dead == [True]
-
     def __str__(self):
         return f"{self.shape}, named={self.named}, {self.sick} drops {self.share}, answers by {self.answers}"
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("COPY_SEEDS", 25))))
-def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
+@cache
+def run(seed):
     flow = CopiedFlow(seed)
-    all_rows = flow.world.analyze()[0]
-    drops_the_only_copy = flow.shape == "the hub passes one on" and flow.sick[0] == "a-red"
-    assert drops_the_only_copy or not any(row["lost"] for row in all_rows if row["segment"] == "transit"), str(flow)
+    return flow, flow.world.analyze()[0]
+
+
+def hidden_loss(seed):
+    """By tap: how many more than 1% of the copies that its leg lost are not called lost."""
+    flow, rows = run(seed)
+    legs = [row for row in rows if row["src_site"] == "a" and row["segment"] == "leg"]
+    found = {tap: sum(row["lost"] for row in legs if row["from"] == tap) for tap in flow.delay_ms}
+    return +Counter({tap: 0.99 * flow.truth[tap]["lost"] - lost for tap, lost in found.items()})
+
+
+@pytest.mark.parametrize("seed", [seed for seed in SEEDS if seed not in SEEDS_THAT_HIDE_LOSS])
+def test_each_copys_loss_is_found(seed):
+    assert not hidden_loss(seed), str(run(seed)[0])
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
+    flow, all_rows = run(seed)
+    # A hub that passes on only Red's copy drops the packet itself if only Blue's came.
+    dropped = {"h-blue": flow.truth["a-red"]["lost"]} if flow.shape == "the hub passes one on" else {}
+    in_transit = Counter()
+    for row in all_rows:
+        in_transit[row["from"]] += row["lost"] if row["segment"] == "transit" else 0
+    assert +in_transit == +Counter(dropped), str(flow)
     legs = [row for row in all_rows if row["src_site"] == "a" and row["segment"] == "leg"]
     assert {row["from"] for row in legs if row["sent"]} <= flow.delay_ms.keys(), str(flow)
     for tap, ms in flow.delay_ms.items():
@@ -84,7 +104,6 @@ def test_each_copy_has_its_own_fate_and_delay_on_each_leg(seed):
         assert got["sent"] <= truth.total() <= got["sent"] + got["repeats"], story
         assert got["lost"] <= truth["lost"] and got["delivered"] <= truth["delivered"], story
         assert got["delivered"] >= 0.99 * truth["delivered"], story
-        assert flow.may_be_unknown() or got["lost"] >= 0.99 * truth["lost"], story
         for delay in filter(None, (row["delay_us"] for row in rows)):
             assert 1000 * ms <= delay["min"] and delay["max"] <= 1000 * ms + 120 + delay["error_bound"], story
         assert all(why["reason"] != "tap_missed_packets" for row in rows for why in row["unknown_because"]), story

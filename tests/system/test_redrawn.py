@@ -21,18 +21,18 @@ def syns_with_new_headers(world, n):
     return syn, replace(syn, src="fd00:1:9::1", seq=world.random.randrange(2**32), tcp_options=stamps[1])
 
 
-def beside_a_busy_flow(edit, per_second, is_dropped=lambda n: False):
+def beside_a_busy_flow(edit, per_second, is_dropped=lambda n: False, first=0):
     world = Translated(16)
     world.background(20, 5000)
     for n in range(20 * per_second):
-        near, far = edit(world, n)
+        near, far = edit(world, first + n)
         world.carry(T0 + n * S // per_second, *[("a-h1", near), ("b-h1", far)][: 2 - is_dropped(n)])
     return world
 
 
-@pytest.mark.parametrize("edit, per_second", [(with_new_ip_ids, 10), (syns_with_new_headers, 25)])
-def test_what_arrives_edited_is_not_lost(tmp_path, edit, per_second):
-    found = fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)
+@pytest.mark.parametrize("edit, per_second, first", [(with_new_ip_ids, 10, 0), (syns_with_new_headers, 6, 3000)])
+def test_what_arrives_edited_is_not_lost_once_its_server_has_had_a_stranger(tmp_path, edit, per_second, first):
+    found = fates(analyze(beside_a_busy_flow(edit, per_second, first=first), tmp_path), dst_port=5000)
     assert found["unknown"] > 0 and found["lost"] == 0
 
 

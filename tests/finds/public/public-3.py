@@ -36,7 +36,9 @@ def main():
     wrong = [delay for delay in delays if abs(delay["mean"] - 20000) > delay["error_bound"]]
     path = total(rows, dst_site="e")
     shown = "".join(f", such as {d['mean']} +- {d['error_bound']} us for 20000" for d in (wrong or delays)[:1])
-    is_counted = sum(row["delivered"] for row in mine) > 10 and path["packets"] <= len(times) + 1000
+    # A row that cannot tell the receivers' copies apart has no `packets`. In the control, every row can.
+    has_its_packets = path["packets"] == len(times) + 1000 if CONTROL else path["packets"] <= len(times) + 1000
+    is_counted = sum(row["delivered"] for row in mine) > 10 and has_its_packets
     return is_counted and (len(delays) > 10 or not CONTROL) and not wrong, (
         f"{len(wrong)} of {len(delays)} delays to e lie outside their bound{shown}; the path has "
         f"{path['packets']} packets where {len(times) + 1000} went to e, and {path['duplicates']} duplicates"

@@ -1,0 +1,11 @@
+# B88: some packets across a NAT or a renumbering firewall stay unknown
+
+State: open.
+
+Recorded from the project's own reading. docs/nat.md lists the cases. None gives a wrong count.
+
+**Cause.** In the tested case, a burst of IPv6 ACKs has one core, and the firewall changes all that tells them apart. A digest holds a hash of the numbers, so a collector cannot see that all were shifted alike.
+
+**Not tried.** Pairing equally many by their order would count them rightly. But a pair is always timed, and two that swapped places would get delays outside their bound.
+
+**Test.** `test_b88_*` in `tests/known/test_nat.py`. [cases-2](cases-2.md) and [flows-7](flows-7.md) are two more of the cases.

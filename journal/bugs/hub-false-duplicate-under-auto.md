@@ -1,0 +1,9 @@
+# hub-false-duplicate-under-auto: a leg counts a twin as a duplicate
+
+State: open.
+
+Found by mix 440401 of `scenarios/nat_mix.py`, the only one of 1,000 with a wrong row. It has `auto`, a surge, identical packets and an outage in the hub. In one second the first leg and the transit have `duplicates` 1, where there was none. Their other counts are right.
+
+**Cause.** Not traced.
+
+**Test.** `tests/known/mixes/hub-false-duplicate-of-twins-under-auto-440401.toml`.
