@@ -6,11 +6,18 @@ groups:
       # So a series that is under 5 minutes old counts whole, unless it is only Prometheus that has just met it.
       # A path that has just left its pool also brings along what it had there.
       - record: instance:sojourn_newly_scraped:bool
-        expr: sojourn_collector_uptime_seconds > 600 unless sojourn_collector_uptime_seconds offset 5m
+        expr: sojourn_collector_uptime_seconds > 600 unless last_over_time(sojourn_collector_uptime_seconds[5m] offset 5m)
+      # The scrape of 5 minutes ago failed, but an earlier one of the same process says which series it had.
+      - record: instance:sojourn_missed_a_scrape:bool
+        expr: >
+          sojourn_collector_uptime_seconds - last_over_time(sojourn_collector_uptime_seconds[5m] offset 5m) > 240
+          unless sojourn_collector_uptime_seconds offset 5m
       - record: path:sojourn_lost_packets:increase5m
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_lost_packets_total unless sojourn_path_lost_packets_total offset 5m
+              unless (last_over_time(sojourn_path_lost_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_lost_packets_total[5m])
             or sojourn_path_recently_pooled{counter="lost_packets"})
@@ -18,6 +25,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_delivered_packets_total unless sojourn_path_delivered_packets_total offset 5m
+              unless (last_over_time(sojourn_path_delivered_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_delivered_packets_total[5m])
             or sojourn_path_recently_pooled{counter="delivered_packets"})
@@ -25,6 +34,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_unknown_packets_total unless sojourn_path_unknown_packets_total offset 5m
+              unless (last_over_time(sojourn_path_unknown_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_unknown_packets_total[5m])
             or sojourn_path_recently_pooled{counter="unknown_packets"})
@@ -32,6 +43,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_estimated_lost_packets_total unless sojourn_path_estimated_lost_packets_total offset 5m
+              unless (last_over_time(sojourn_path_estimated_lost_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_estimated_lost_packets_total[5m])
             or sojourn_path_recently_pooled{counter="estimated_lost_packets"})
@@ -39,6 +52,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_estimated_delivered_packets_total unless sojourn_path_estimated_delivered_packets_total offset 5m
+              unless (last_over_time(sojourn_path_estimated_delivered_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_estimated_delivered_packets_total[5m])
             or sojourn_path_recently_pooled{counter="estimated_delivered_packets"})
@@ -46,6 +61,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_slow_packets_total unless sojourn_path_slow_packets_total offset 5m
+              unless (last_over_time(sojourn_path_slow_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_slow_packets_total[5m])
             or sojourn_path_recently_pooled{counter="slow_packets"})
@@ -53,6 +70,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_bounded_packets_total unless sojourn_path_bounded_packets_total offset 5m
+              unless (last_over_time(sojourn_path_bounded_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_bounded_packets_total[5m])
             or sojourn_path_recently_pooled{counter="bounded_packets"})
@@ -60,6 +79,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_down_seconds_total unless sojourn_path_down_seconds_total offset 5m
+              unless (last_over_time(sojourn_path_down_seconds_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_down_seconds_total[5m])
             or sojourn_path_recently_pooled{counter="down_seconds"})
@@ -67,6 +88,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_up_seconds_total unless sojourn_path_up_seconds_total offset 5m
+              unless (last_over_time(sojourn_path_up_seconds_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_up_seconds_total[5m])
             or sojourn_path_recently_pooled{counter="up_seconds"})
@@ -74,6 +97,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_varying_packets_total unless sojourn_path_varying_packets_total offset 5m
+              unless (last_over_time(sojourn_path_varying_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_varying_packets_total[5m])
             or sojourn_path_recently_pooled{counter="varying_packets"})
@@ -81,6 +106,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_timed_packets_total unless sojourn_path_timed_packets_total offset 5m
+              unless (last_over_time(sojourn_path_timed_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_timed_packets_total[5m])
             or sojourn_path_recently_pooled{counter="timed_packets"})
@@ -88,6 +115,8 @@ groups:
         expr: >
           sum by (src_site, dst_site, segment, carrier, hub) (
             (sojourn_path_compared_packets_total unless sojourn_path_compared_packets_total offset 5m
+              unless (last_over_time(sojourn_path_compared_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_compared_packets_total[5m])
             or sojourn_path_recently_pooled{counter="compared_packets"})
@@ -146,17 +175,18 @@ groups:
             unless max by (probe) (sojourn_cluster_probe_reporting))
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
       # So they do once a probe has been retired, which takes its series away.
-      # Not by increase(), which has no value where its range holds only one scrape.
+      # Not by increase(), which has no value where its range holds only one scrape, nor by a plain offset, which has none
+      # after a scrape that failed.
       - record: path:sojourn_held_up:bool
         expr: >
           path:sojourn_decided_packets:increase5m
           and on () cluster:sojourn_results_may_wait:bool
           unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_delivered_packets_total > 0
-              unless sojourn_path_delivered_packets_total == sojourn_path_delivered_packets_total offset 1m)
+              unless sojourn_path_delivered_packets_total == last_over_time(sojourn_path_delivered_packets_total[5m] offset 1m))
           unless on (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_lost_packets_total > 0
-              unless sojourn_path_lost_packets_total == sojourn_path_lost_packets_total offset 1m)
+              unless sojourn_path_lost_packets_total == last_over_time(sojourn_path_lost_packets_total[5m] offset 1m))
       - record: site:sojourn_probe_alert:bool
         expr: max by (site) (ALERTS{alertname=~"SojournProbeDown|SojournProbeBlind", alertstate="firing"})
 
@@ -174,6 +204,8 @@ groups:
           sum by (src_site, dst_site, segment, carrier, hub) (
             sojourn_path_down_seconds_total - sojourn_path_down_seconds_total offset 1m >= 0
             or (sojourn_path_down_seconds_total unless sojourn_path_down_seconds_total offset 5m
+              unless (last_over_time(sojourn_path_down_seconds_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool))
       - record: path:sojourn_decided_seconds:increase5m
         expr: path:sojourn_down_seconds:increase5m + path:sojourn_up_seconds:increase5m
@@ -224,13 +256,16 @@ groups:
           (path:sojourn_loss_alert:bool unless on (src_site, dst_site, segment, carrier, hub) sojourn_path_lost_packets_total)
           or (path:sojourn_loss_alert:bool and on () changes(sojourn_collector_shards_led[15m]) > 0)
       # Traffic has left a path that has no packets while another carrier or the pool that took it has some, or that has
-      # had none for half an hour. A silence that is the monitor's own fault does not count.
+      # had none for half an hour. It has left a leg or transit that has none while packets arrive by another route.
+      # A silence that is the monitor's own fault does not count.
       - record: path:sojourn_deserted:bool
         expr: >
           (
             (path:sojourn_loss_alert:bool unless path:sojourn_sent_packets:increase5m > 0) and (
               path:sojourn_loss_alert:bool
                 and on (src_site, dst_site, segment, hub) path:sojourn_decided_packets:increase5m > 0
+              or path:sojourn_loss_alert:bool{segment=~"leg|transit",dst_site!=""}
+                and on (src_site, dst_site) path:sojourn_delivered_packets:increase5m{segment="wan"} > 0
               or path:sojourn_taken_over:bool
                 and on (src_site, segment, carrier, hub) path:sojourn_decided_packets:increase5m{dst_site=""} > 0
               or path:sojourn_loss_alert:bool unless max_over_time(path:sojourn_sent_packets:increase5m[25m]) > 0
@@ -337,24 +372,32 @@ groups:
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_lost_packets_total unless sojourn_watch_lost_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_lost_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_lost_packets_total[5m]))
       - record: watch:sojourn_estimated_lost_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_estimated_lost_packets_total unless sojourn_watch_estimated_lost_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_estimated_lost_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_estimated_lost_packets_total[5m]))
       - record: watch:sojourn_estimated_delivered_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_estimated_delivered_packets_total unless sojourn_watch_estimated_delivered_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_estimated_delivered_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_estimated_delivered_packets_total[5m]))
       - record: watch:sojourn_delivered_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_delivered_packets_total unless sojourn_watch_delivered_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_delivered_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_delivered_packets_total[5m]))
       - record: watch:sojourn_weight:ratio5m
@@ -363,24 +406,32 @@ groups:
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_slow_packets_total unless sojourn_watch_slow_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_slow_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_slow_packets_total[5m]))
       - record: watch:sojourn_varying_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_varying_packets_total unless sojourn_watch_varying_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_varying_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_varying_packets_total[5m]))
       - record: watch:sojourn_timed_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_timed_packets_total unless sojourn_watch_timed_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_timed_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_timed_packets_total[5m]))
       - record: watch:sojourn_compared_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier, hub) (
             (sojourn_watch_compared_packets_total unless sojourn_watch_compared_packets_total offset 5m
+              unless (last_over_time(sojourn_watch_compared_packets_total[5m] offset 5m)
+                and on (instance) instance:sojourn_missed_a_scrape:bool)
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_compared_packets_total[5m]))
       - record: watch:sojourn_own_max_loss:ratio
@@ -423,10 +474,10 @@ groups:
           watch:sojourn_lost_packets:increase5m and on () cluster:sojourn_results_may_wait:bool
           unless on (watch, src_site, dst_site, segment, carrier, hub) (
             sojourn_watch_delivered_packets_total > 0
-              unless sojourn_watch_delivered_packets_total == sojourn_watch_delivered_packets_total offset 1m)
+              unless sojourn_watch_delivered_packets_total == last_over_time(sojourn_watch_delivered_packets_total[5m] offset 1m))
           unless on (watch, src_site, dst_site, segment, carrier, hub) (
             sojourn_watch_lost_packets_total > 0
-              unless sojourn_watch_lost_packets_total == sojourn_watch_lost_packets_total offset 1m)
+              unless sojourn_watch_lost_packets_total == last_over_time(sojourn_watch_lost_packets_total[5m] offset 1m))
 
       # Only wan names a carrier, so end_to_end speaks only where wan does not.
       - alert: SojournWatchLoss
@@ -542,7 +593,9 @@ groups:
           unless on () (
             sojourn_cluster_probe_backlog_seconds > 30
             and (delta(sojourn_cluster_probe_backlog_seconds[2m]) < 0 or (
-              sojourn_cluster_probe_backlog_seconds and on () min(sojourn_cluster_probe_backlog_seconds) <= 30)))
+              sojourn_cluster_probe_backlog_seconds and on () min(sojourn_cluster_probe_backlog_seconds) <= 30))
+            unless on () min(
+              sojourn_cluster_lag_apart_from_backlogs_seconds unless on (instance) sojourn_collector_reaches_etcd == 0) > 60)
           unless on () max(sojourn_collector_reaches_etcd) == 0
         for: 5m
         labels: {severity: critical}
@@ -560,10 +613,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.collector }} is at its memory budget, so some rows come later"
+      # A collector refuses input once it is down to its reserve, which is far over 5% of a small disk.
       - alert: SojournCollectorDiskLow
         expr: >
           sojourn_collector_free_bytes
             < (sojourn_collector_free_bytes + sojourn_collector_result_bytes + sojourn_collector_input_bytes) / 20
+          or sojourn_collector_free_bytes
+            < 1.5 * clamp_max((sojourn_collector_free_bytes + sojourn_collector_input_bytes) / 3, 4 * 2^30)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -808,3 +808,77 @@ tests:
       - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+995x10}
     alert_rule_test:
       - {eval_time: 8m, alertname: SojournWatchLoss, exp_alerts: []}
+
+  - name: beside a dead probe, a scrape that fails does not pass for counters that move
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b"}', values: 1x10 0x9}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x9 40 40 stale 40x7}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1000x10 10000 stale 10000x7}
+      - {series: 'sojourn_watch_lost_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0x9 40 40 stale 40x7}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0x9 40 40 stale 40x7}
+      - {series: 'sojourn_watch_delivered_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0+1000x10 10000 stale 10000x7}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{src_site="a",dst_site="b",segment="wan",watch="w"}', values: 0+1000x10 10000 stale 10000x7}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname=~"Sojourn(Path|Watch)Loss"}[20m])', eval_time: 19m, exp_samples: []}
+
+  - name: five minutes after a scrape that failed, an old series is not new, and a new one is not old
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_collector_uptime_seconds{instance="c1"}', values: 10+60x2 stale _ 310+60x9}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}', values: 0 400 400 stale _ 400x9}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}', values: 0+100x2 stale _ 500+100x9}
+      - {series: 'sojourn_collector_uptime_seconds{instance="c2"}', values: 9000+60x2 stale _ 9300+60x9}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan",instance="c2"}', values: _x6 400x8}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan",instance="c2"}', values: _x6 100+100x8}
+      # This one has restarted, so its series is new again.
+      - {series: 'sojourn_collector_uptime_seconds{instance="c3"}', values: 9000+60x2 stale _ 70+60x9}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="d",segment="wan",instance="c3"}', values: 0x2 stale _ _ 400x8}
+    promql_expr_test:
+      - expr: sum by (dst_site) (path:sojourn_lost_packets:increase5m)
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{dst_site="b"}', value: 0}
+          - {labels: '{dst_site="c"}', value: 400}
+          - {labels: '{dst_site="d"}', value: 400}
+
+  - name: a leg's loss alert ends once packets arrive by another hub, but not while they die before its own
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red",hub="h"}', values: 0+50x10 500x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="leg",carrier="Red",hub="h"}', values: 0+950x10 9500x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+950x21}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="leg",carrier="Red",hub="h"}', values: 0+50x10 500x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="leg",carrier="Red",hub="h"}', values: 0+950x10 9500x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0+950x10 9500x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="leg",carrier="Red"}', values: 0x10 1000+1000x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="leg",carrier="Red"}', values: 0+1000x10 10000x10}
+    promql_expr_test:
+      - expr: count by (dst_site) (ALERTS{alertname="SojournPathLoss", hub="h"})
+        eval_time: 20m
+        exp_samples: [{labels: '{dst_site="c"}', value: 1}]
+
+  - name: a probe's backlog explains only the lateness of its own paths
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_backlog_seconds{probe="b1",site="b"}', values: 3000-60x20}
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c1"}', values: 3000x20}
+      - {series: 'sojourn_cluster_unexplained_lag_seconds{instance="c1"}', values: 3000x20}
+      - {series: 'sojourn_cluster_lag_apart_from_backlogs_seconds{instance="c1"}', values: 0x10 60+60x9}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SojournFinalityLate",alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="SojournFinalityLate",alertstate="firing"})', eval_time: 19m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a small disk is an alert before it is down to its reserve
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_collector_free_bytes{collector="c1"}', values: 5000000000x10}
+      - {series: 'sojourn_collector_input_bytes{collector="c1"}', values: 12000000000x10}
+      - {series: 'sojourn_collector_result_bytes{collector="c1"}', values: 3000000000x10}
+      - {series: 'sojourn_collector_free_bytes{collector="c2"}', values: 5000000000x10}
+      - {series: 'sojourn_collector_input_bytes{collector="c2"}', values: 100000000x10}
+      - {series: 'sojourn_collector_result_bytes{collector="c2"}', values: 14900000000x10}
+    promql_expr_test:
+      - expr: count by (collector) (ALERTS{alertname="SojournCollectorDiskLow"})
+        eval_time: 10m
+        exp_samples: [{labels: '{collector="c1"}', value: 1}]
