@@ -48,8 +48,17 @@ void MarginGauge::describe_etcd(Margin& margin) const {
   }
 }
 
-void MarginGauge::describe_shards(Margin& margin) const {
+void MarginGauge::describe_shards(Margin& margin, std::span<const CollectorView> collectors) const {
   std::set<std::string> lacking;
+  std::set<std::string> cut_off;
+  // Where none reaches etcd, the fault is etcd's.
+  if (std::ranges::any_of(collectors, &CollectorView::reaches_etcd)) {
+    for (const CollectorView& one : collectors) {
+      if (one.reachable && !one.reaches_etcd) cut_off.insert(one.name);
+    }
+  }
+  size_t short_of_a_copy = 0;
+  size_t short_of_etcd = 0;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const std::vector<std::string>& replicas = shards_[shard].names;
     if (replicas.empty()) continue;
@@ -59,20 +68,30 @@ void MarginGauge::describe_shards(Margin& margin) const {
       lacking.insert(name);
       std::erase(sound, name);
     }
-    const int spare = Quorum::to_spare(seats_, replicas, sound);
+    const int by_copies = Quorum::to_spare(seats_, replicas, sound);
+    // Any replica can hold a copy, but only one that reaches etcd can commit.
+    const auto commits = [&](const std::string& name) { return !cut_off.contains(name); };
+    const int spare = std::min(by_copies, static_cast<int>(std::ranges::count_if(sound, commits)) - 1);
     margin.collectors = std::min(margin.collectors.value_or(spare), spare);
-    if (sound != replicas) margin.shards_short_of_copies.push_back(shard);
+    short_of_a_copy += sound != replicas ? 1 : 0;
+    short_of_etcd += spare < by_copies ? 1 : 0;
+    if (sound != replicas || spare < by_copies) margin.shards_short_of_copies.push_back(shard);
   }
-  if (lacking.empty()) return;
-  margin.problems.push_back(fmt::format("finds {} of {} shards short of a copy, on {}; {}",
-                                        margin.shards_short_of_copies.size(), shard_count, fmt::join(lacking, ", "),
-                                        outlook(margin.collectors.value_or(0))));
+  const std::string_view prospect = outlook(margin.collectors.value_or(0));
+  if (short_of_a_copy > 0) {
+    margin.problems.push_back(fmt::format("finds {} of {} shards short of a copy, on {}; {}", short_of_a_copy,
+                                          shard_count, fmt::join(lacking, ", "), prospect));
+  }
+  if (short_of_etcd > 0) {
+    margin.problems.push_back(fmt::format("finds that too few replicas of {} shards reach etcd, which {} cannot; {}",
+                                          short_of_etcd, fmt::join(cut_off, ", "), prospect));
+  }
 }
 
 void MarginGauge::describe(Status& status) const {
   status.etcd_members = etcd_;
   describe_etcd(status.margin);
-  describe_shards(status.margin);
+  describe_shards(status.margin, status.collectors);
   for (std::string& problem : status.margin.problems)
     status.problems.push_back(problem.insert(0, status.answered_by + " "));
 }

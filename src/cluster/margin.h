@@ -16,7 +16,7 @@ class MarginGauge {
   void note_etcd(std::vector<EtcdMember> members) { etcd_ = std::move(members); }
   /// Call at least once a second. `now` is on the steady clock.
   void note_copies(std::span<const Seat> seats, const ShardRecords& records, const SoundCopies& sound, Nanos now);
-  /// Fills in `margin` and `etcd_members`, and adds to `problems`.
+  /// Reads `collectors`, fills in `margin` and `etcd_members`, and adds to `problems`.
   void describe(Status& status) const;
 
  private:
@@ -26,7 +26,7 @@ class MarginGauge {
   };
 
   void describe_etcd(Margin& margin) const;
-  void describe_shards(Margin& margin) const;
+  void describe_shards(Margin& margin, std::span<const CollectorView> collectors) const;
 
   std::vector<EtcdMember> etcd_;
   std::vector<Seat> seats_;

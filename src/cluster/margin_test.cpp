@@ -75,6 +75,29 @@ TEST(Margin, ACopyInReachCountsUntilItHasBeenBehindForAWhile) {
   EXPECT_THAT(margin_of(gauge).problems, ElementsAre(HasSubstr("on c2, c3; too few are left")));
 }
 
+TEST(Margin, IsSpentOnceOnlyOneReplicaReachesEtcd) {
+  const std::vector<Seat> seats{{{"c1"}}, {{"c2"}}, {{"c3"}}};
+  ShardRecords records;
+  for (ShardRecord& record : records) record.placement.replicas = {"c1", "c2", "c3"};
+  MarginGauge gauge;
+  gauge.note_copies(seats, records, {{"c1", all_shards}, {"c2", all_shards}, {"c3", all_shards}}, 10s);
+  const auto margin_without = [&](size_t cut_off) {
+    Status status{"c1"};
+    for (const Seat& seat : seats) {
+      const bool reaches_etcd = status.collectors.size() >= cut_off;
+      status.collectors.push_back({.name = seat.member.name, .reachable = true, .reaches_etcd = reaches_etcd});
+    }
+    gauge.describe(status);
+    return status.margin;
+  };
+  EXPECT_EQ(margin_without(1).collectors, 1);
+  EXPECT_THAT(margin_without(1).shards_short_of_copies, IsEmpty());
+  EXPECT_EQ(margin_without(2).collectors, 0);
+  EXPECT_THAT(margin_without(2).shards_short_of_copies, SizeIs(shard_count));
+  EXPECT_THAT(margin_without(2).problems, ElementsAre(HasSubstr("which c1, c2 cannot; there is no failure to spare")));
+  EXPECT_THAT(margin_without(3).problems, IsEmpty());
+}
+
 TEST(Margin, EtcdNeedsMostOfThoseThatVote) {
   const auto spare = [](std::vector<EtcdMember> members) {
     MarginGauge gauge;
