@@ -1,6 +1,6 @@
 # lockman-4: after all collectors restart, the metrics' p99 is 50 ms off, "within 45 µs"
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -9,4 +9,8 @@ A model tester found it, and read the cause in the code.
 - **Shows:** a path has 69 ms for 20 s and then 19 ms. All collectors are killed and started. `path_delay_p99_seconds` is 19.29 ms within 0.045 ms, where the rows of this minute and the last give 69.29 ms.
 - **Cause:** `lacks_recent_seconds` (src/api/metrics/metrics.cpp) withholds the gauges only for shards that a peer was seen to lead. It does not ask whether this collector has itself run for the whole period. A lone collector that restarts has the same gap.
 
-**Test.** `tests/finds/lockman/lockman-4.py`.
+**Fix.** A collector that found blocks in etcd as it started gives no percentiles for two minutes. A new cluster gives them at once.
+
+**Cost.** The gauges are absent for two minutes after a restart.
+
+**Test.** `Overview.ARestartedCollectorKnowsThatItDidNotCommitTheLastMinutes`, and `tests/finds/lockman/lockman-4.py`.

@@ -15,6 +15,6 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Reading them from the rows: a scrape would wait for a query, and each watch would need two minutes of flows.
 
-**Cost.** The gauges are absent for two minutes after a failover. The script took absence for a fault of its own, so it now waits for them to return, and then compares them.
+**Cost.** The gauges are absent for two minutes after a failover. The script took absence for a fault of its own, so it now asks every two seconds until they have returned, and compares each figure that it gets.
 
 **Test.** `Metrics.OnlyACollectorThatHasTheWholePeriodGivesPercentiles`, and the script witness-5.

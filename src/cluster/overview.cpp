@@ -236,6 +236,9 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
     return peer->reachable && the_.loop.steady_now() - peer->heard_through < oldest_fresh_echo;
   };
   status.is_out_of_touch = 2 * std::ranges::count_if(the_.peers.all(), has_just_echoed) < std::ssize(the_.peers.all());
+  // An earlier process committed the blocks that this one found.
+  const bool is_successor = the_.agreement.as_found().blocks > 0 && the_.loop.steady_now() - started_ < 2min;
+  for (const Shard shard : each(is_successor ? all_shards : 0)) status.shards_lately_led_elsewhere.insert(shard);
   for (const auto& [shard, time] : led_elsewhere_at_) {
     if (the_.loop.steady_now() - time < 2min) status.shards_lately_led_elsewhere.insert(shard);
   }

@@ -48,6 +48,7 @@ class Overview {
   [[nodiscard]] ProbeView view_of(const config::Probe& probe) const;
 
   Parts the_;
+  Nanos started_ = the_.loop.steady_now();
   std::map<std::string, Digest> digests_;
   /// By another replica's last word. It stands in for the chain of a shard that is not held here.
   std::map<Shard, Second> finished_before_;

@@ -28,5 +28,18 @@ TEST(Overview, ACollectorKnowsWhenItIsOutOfTouch) {
   EXPECT_FALSE(rig.status("c2").is_out_of_touch);
 }
 
+TEST(Overview, ARestartedCollectorKnowsThatItDidNotCommitTheLastMinutes) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(8s);
+  EXPECT_TRUE(rig.status("c1").shards_lately_led_elsewhere.empty());
+  rig.crash("c1", false);
+  rig.start("c1");
+  rig.world.run_for(8s);
+  EXPECT_EQ(rig.status("c1").shards_lately_led_elsewhere.size(), shard_count);
+  rig.world.run_for(2min);
+  EXPECT_TRUE(rig.status("c1").shards_lately_led_elsewhere.empty());
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -72,15 +72,23 @@ void add_collector(Exposition& out, const cluster::CollectorView& self) {
   }
 }
 
-/// Of the oldest overdue second that waits for no silent probe.
-double unexplained_lag_of(const cluster::Status& status) {
-  std::set<std::string_view> silent;
+/// Of the oldest overdue second that waits for no silent probe. With `excuses_backlogs`, nor may it wait for a probe
+/// that has a backlog, or lie on a path of that probe's site, where the backlog may be waiting to be matched.
+double unexplained_lag_of(const cluster::Status& status, bool excuses_backlogs) {
+  constexpr uint64_t least_backlog = 30 * slots_per_second;  // As in the rules.
+  std::set<std::string_view> probes;
+  std::set<std::string_view> sites;
   for (const cluster::ProbeView& probe : status.probes) {
-    if (!probe.retired && !is_reporting(probe)) silent.insert(probe.name);
+    if (probe.retired) continue;
+    const bool is_behind =
+        excuses_backlogs && is_reporting(probe) && probe.status.unacknowledged_batches > least_backlog;
+    if (is_behind) sites.insert(probe.site);
+    if (is_behind || !is_reporting(probe)) probes.insert(probe.name);
   }
   Second lag = 0;
   for (const cluster::Holdup& holdup : status.holdups) {
-    if (std::ranges::none_of(holdup.waiting_for, [&](const std::string& probe) { return silent.contains(probe); }))
+    if (sites.contains(holdup.site) || sites.contains(holdup.other_site)) continue;
+    if (std::ranges::none_of(holdup.waiting_for, [&](const std::string& probe) { return probes.contains(probe); }))
       lag = std::max<Second>(lag, status.now / 1s - holdup.since - 1);
   }
   return static_cast<double>(lag);
@@ -91,7 +99,9 @@ void add_cluster(Exposition& out, const cluster::Status& status) {
   out.add("cluster_finality_lag_seconds", "Age of the oldest second that is not final.", {},
           lag_seconds(status).value_or(0));
   out.add("cluster_unexplained_lag_seconds", "The same for overdue seconds that wait for no silent probe.", {},
-          unexplained_lag_of(status));
+          unexplained_lag_of(status, false));
+  out.add("cluster_lag_apart_from_backlogs_seconds", "The same for those that no probe's backlog holds up either.", {},
+          unexplained_lag_of(status, true));
   if (status.newest_final) {
     out.add("cluster_newest_final_timestamp_seconds", "The newest final second on any path.", {}, *status.newest_final);
   }
@@ -125,8 +135,8 @@ void add_margin(Exposition& out, const cluster::Status& status) {
   if (margin.collectors)
     out.add("cluster_spare_collectors", "How many more may fail. Below 0 too many have.", {}, *margin.collectors);
   out.add("cluster_shards_short_of_copies",
-          "Shards with a replica that is out of reach, cannot save or is catching up.", {},
-          margin.shards_short_of_copies.size());
+          "Shards with a replica that is out of reach, cannot save or is catching up, or with too few that reach etcd.",
+          {}, margin.shards_short_of_copies.size());
 }
 
 void add_probe(Exposition& out, const cluster::ProbeView& probe) {
@@ -220,7 +230,8 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   }
 }
 
-/// Whether another collector may have committed some of the seconds that its percentiles should cover.
+/// Whether another collector, or an earlier process, may have committed some of the seconds that its percentiles should
+/// cover.
 bool lacks_recent_seconds(const Series& path, const cluster::Status& status) {
   const auto lane = config::Lane::between(config::id_of(path.src_site), config::id_of(path.dst_site));
   return status.is_out_of_touch ||

@@ -27,5 +27,19 @@ TEST(Metrics, OnlyACollectorThatHasTheWholePeriodGivesPercentiles) {
   EXPECT_THAT(metrics_text(overview, {series}, 1s), testing::Not(testing::HasSubstr("delay_p50_seconds")));
 }
 
+TEST(Metrics, ABacklogExplainsOnlyTheLatenessOfItsOwnPaths) {
+  Overview overview{.network = test_network()};
+  cluster::Status& status = overview.status;
+  status.now = 1001s;
+  cluster::ProbeView& probe = status.probes.emplace_back(cluster::ProbeView{"isle-blue", "isle"});
+  probe.collector = "c1";
+  probe.silent_for = 0s;
+  probe.status.unacknowledged_batches = 600 * slots_per_second;
+  status.holdups = {{"isle", "ops", 100}, {"east", "ops", 200, {"isle-blue"}}, {"north", "ops", 900}};
+  EXPECT_THAT(metrics_text(overview, {}, 1s),
+              testing::AllOf(testing::HasSubstr("\nsojourn_cluster_unexplained_lag_seconds 900\n"),
+                             testing::HasSubstr("\nsojourn_cluster_lag_apart_from_backlogs_seconds 100\n")));
+}
+
 }  // namespace
 }  // namespace sojourn::api

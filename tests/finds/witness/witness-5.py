@@ -18,6 +18,18 @@ def gauges(case, name):
     return {c: round(float(m[1]) * 1000, 3) for c, m in found.items() if m}
 
 
+def compare(case):
+    """Whether the gauges are right, and what they say. None while there are none."""
+    medians, errors = gauges(case, "delay_p50_seconds"), gauges(case, "delay_percentile_error_seconds")
+    if not medians or not errors:
+        return None
+    newest = max(case.get(name, "status")["newest_final"] for name in case.collectors)
+    ask = dict(src_site="east", segment="wan", start=(newest // 60 - 1) * 60, end=newest + 1, step="all")
+    true, error = case.rows("paths", state="final", **ask)[0]["delay_us"]["p50"] / 1000, max(errors.values())
+    saw = f"the rows' median is {true} ms; the gauges say {medians} ms, within {error} ms"
+    return abs(max(medians.values()) - true) <= error + 1, saw
+
+
 def play(case):
     case.until(8)
     counts = gauges(case, "delivered_packets_total")
@@ -26,19 +38,13 @@ def play(case):
     CONTROL or case.pause(leader)
     case.until(18)
     case.resume(leader)
-    case.final_through(34)
-    end = 34
-    if not CONTROL and not gauges(case, "delay_p50_seconds"):
-        # No collector has the whole period, so none may give a figure. It must be back once one has.
-        case.final_through(end := 150)
-    medians, error = gauges(case, "delay_p50_seconds"), max(gauges(case, "delay_percentile_error_seconds").values())
-    delay = case.rows("paths", src_site="east", segment="wan", start=case.t0, end=case.t0 + end, step="all")[0][
-        "delay_us"
-    ]
-    return (
-        abs(max(medians.values()) - delay["p50"] / 1000) <= error + 1,
-        f'the rows\' median is {delay["p50"] / 1000} ms; the gauges say {medians} ms, within {error} ms',
-    )
+    # While no collector has the whole period, none may give a figure. Every one that is given must be right.
+    for second in range(34, 160, 2):
+        case.final_through(second)
+        result = compare(case)
+        if result and (not result[0] or CONTROL or second >= 150):
+            return result
+    return False, "the gauges did not return"
 
 
 world = World(sites=["ops", "east"], rate=300)
