@@ -488,8 +488,9 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
   const config::Lane lane = agenda_->lanes()[lane_index].lane;
   const RangeSet unshown = acting_ ? agenda_->overdue_to_show(lane_index, seconds) : RangeSet();
   // A path's row says that it waits for its sender. Its flows have no row until the late records have been matched.
-  const RangeSet outdated =
-      acting_ && query.kind == results::RowKind::flow ? agenda_->outdated_and_overdue(lane_index, seconds) : RangeSet();
+  // Nor have the probes further on, and a reader who asks for one of them is not given the sender's row.
+  const bool lacks_that_row = query.kind == results::RowKind::flow || query.from;
+  const RangeSet outdated = acting_ && lacks_that_row ? agenda_->outdated_and_overdue(lane_index, seconds) : RangeSet();
   for (int direction = 0; direction < 2; ++direction) {
     const results::SitePair path = direction == 0 ? std::pair(lane.low, lane.high) : std::pair(lane.high, lane.low);
     if (!results::wants_path(query, path)) continue;
