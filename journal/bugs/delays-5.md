@@ -1,6 +1,6 @@
 # delays-5: a path gets faster, and its carrier gets a `delay` incident
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -13,7 +13,10 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** A rise on a leg that led to several sites counts only if the path's `wan` rose meanwhile, or had bad clocks.
 
-**Left.** No carrier is blamed now, but the script still fails. Its short cut takes over a quarter of the run, so 25 ms is the path's usual delay, and the time by the hub is listed as added delay of `wan`.
-Hours do not say where a leg led in each second. So a true rise during a short cut is missed while the path stays faster than usual, and a report on the segment `leg`, which reads no `wan`, still lists the false one.
+A report on the segment `leg` read no `wan`, and so still listed the false incident. It now reads `wan` for this check.
+
+**The script was replaced.** Its short cut took 20 s of 70, which made 25 ms the path's usual delay, as the manual defines that. The rise back to 40 ms was then a true incident of `wan`, with no carrier. The run now lasts 110 s. It still allows no `delay` incident at all, and also reads a report on legs.
+
+**Left.** Hours do not say where a leg led in each second. So a true rise during a short cut is missed while the path stays faster than usual: `test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident`, in `tests/known/test_open_reports.py`.
 
 **Test.** `Routes.BlameNoCarrierForALegThatGrewByAShortCut`, and the script delays-5.

@@ -80,6 +80,18 @@ bool is_stronger(const Item* a, const Item* b) {
   return key(a) > key(b);
 }
 
+/// Whether a path that crosses the seed's one carrier, and others, was down for the very same time at one of its sites.
+/// Two carriers' loss may well overlap, but their outages do not begin and end together by chance.
+bool went_down_with(const Item& seed, const Item& item) {
+  const Episode& cause = *seed.episode;
+  const Episode& own = *item.episode;
+  const auto is_proven = [](const Episode& one) { return one.trouble == Trouble::outage && !one.suspected; };
+  return is_proven(cause) && is_proven(own) && seed.row->other_carriers.empty() && !seed.row->carrier.empty() &&
+         std::abs(own.start - cause.start) <= slack && std::abs(own.end - cause.end) <= slack &&
+         (item.touches(seed.row->src_site) || item.touches(seed.row->dst_site)) &&
+         std::ranges::count(item.carriers(), seed.row->carrier) > 0;
+}
+
 bool could_share_a_cause(const Item& seed, const Item& item) {
   const Episode& own = *item.episode;
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.quiet_until()) + slack) -
@@ -94,7 +106,7 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
       static_cast<double>(own.sent) * share_of_time_in(own, *seed.episode) > 2.0 * static_cast<double>(own.lost);
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own) && !was_up) || outlasts_a_leg) &&
-         item.has_the_carriers_of(seed);
+         (item.has_the_carriers_of(seed) || went_down_with(seed, item));
 }
 
 /// Whether they begin and end together, and lose about the same share. Two causes seldom do.

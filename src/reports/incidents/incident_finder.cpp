@@ -283,12 +283,15 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
 
 void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, const Errand& errand,
                            std::function<void(Shared)> done) {
+  using enum results::Segment;
+  // Legs come with their `wan`, which tells a rise from a short cut.
+  const bool reads_wan = context.only_wan || context.only.segment == leg;
   const results::Query query{.start = context.start,
                              .end = context.end,
                              .step = 0,
                              .src_site = sole(context.only.src_site),
                              .dst_site = sole(context.only.dst_site),
-                             .segment = context.only_wan ? results::Segment::wan : context.only.segment,
+                             .segment = reads_wan ? wan : context.only.segment,
                              .state = results::State::final,
                              .limit = results::no_limit,
                              .by_carrier = true,
@@ -299,10 +302,10 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
       query, errand.part(0, rows_share),
       [this, overview, errand, only = context.only, segment = query.segment,
        done = std::move(done)](results::Answer answer) {
-        if (!segment || segment == results::Segment::wan) drop_rises_of_short_cuts(answer.rows, *overview->network);
+        if (!segment || segment == wan) drop_rises_of_short_cuts(answer.rows, *overview->network);
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
-                 only.from.value_or(row.from) != row.from;
+                 only.from.value_or(row.from) != row.from || (only.segment == leg && row.segment != leg);
         });
         cluster_.history([this, overview, errand, done,
                           rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {

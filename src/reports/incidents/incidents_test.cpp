@@ -363,7 +363,7 @@ TEST(Traces, KeepEachMinutesWayInAnHour) {
   }
 }
 
-TEST(Incidents, DISABLED_B143ACarriersOutageThatAlsoHitsASharedPathIsOne) {
+TEST(Incidents, ACarriersOutageThatAlsoHitsASharedPathIsOne) {
   std::vector<results::Row> rows(2, {.src_site = "north",
                                      .dst_site = "ops",
                                      .from = "north-blue",
@@ -371,7 +371,18 @@ TEST(Incidents, DISABLED_B143ACarriersOutageThatAlsoHitsASharedPathIsOne) {
                                      .episodes = {{Trouble::outage, 100, 110, 110, 500, 500}}});
   rows[1].dst_site = "south";
   rows[1].other_carriers = {"Red"};
-  EXPECT_EQ(group_incidents(rows, blank_history()).size(), 1);
+  const std::vector<Incident> one = group_incidents(rows, blank_history());
+  ASSERT_EQ(one.size(), 1);
+  EXPECT_EQ(std::tuple(one[0].carrier, one[0].site, one[0].paths.size()), std::tuple("Blue", "north", 2U));
+
+  const auto count_with = [&](const std::function<void(results::Row&)>& change) {
+    std::vector<results::Row> changed = rows;
+    change(changed[1]);
+    return group_incidents(changed, blank_history()).size();
+  };
+  EXPECT_EQ(count_with([](auto& row) { row.episodes[0].end = row.episodes[0].quiet_until = 105; }), 2);
+  EXPECT_EQ(count_with([](auto& row) { row.carrier = "Green"; }), 2);
+  EXPECT_EQ(count_with([](auto& row) { row.src_site = "west"; }), 2);
 }
 
 TEST(Incidents, OfDelayHaveNoCounts) {
