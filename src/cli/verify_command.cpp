@@ -86,7 +86,7 @@ void fetch_unfinished(const ApiOptions& api, Audit& audit) {
       const api::Page page = collectors.get_page(target_of("/api/v1/paths", parameters), query.limit, false);
       for (const results::Row& row : page.rows) audit.note_unfinished(row);
       for (const results::Omission& gap : page.unavailable) {
-        if (hides_provisional_rows(gap))
+        if (hides_provisional_rows(gap) && audit.may_touch_a_sum(gap, query))
           throw std::runtime_error(fmt::format("cannot tell whether the sums' periods are final, for lack of {}", gap));
       }
       parameters["cursor"] = page.next.value_or("");

@@ -189,6 +189,18 @@ void Audit::note_unfinished(const Row& row) {
   unfinished_.emplace(row.time, row.seconds, row.src_site, row.dst_site, row.segment);
 }
 
+bool Audit::may_touch_a_sum(const Omission& gap, const Query& query) const {
+  if (!gap.lanes) return true;
+  return std::ranges::any_of(paths_, [&](const auto& path) {
+    const Omission::Lane lane = std::minmax(std::get<1>(path.first), std::get<2>(path.first));
+    const auto is_asked_for = [&](const auto& claims) {
+      const auto [time, seconds] = claims.first;
+      return seconds > 1 && time < query.end && time + seconds > query.start;
+    };
+    return std::ranges::count(*gap.lanes, lane) > 0 && std::ranges::any_of(path.second.intervals, is_asked_for);
+  });
+}
+
 bool Audit::has_all(Source source, Table table, SlotRange period) const {
   if (source != Source::names_its_periods) return source == Source::gave_all;
   return periods_.empty() || (periods_.contains(table) && periods_.at(table).contains(period));

@@ -70,6 +70,8 @@ class Audit {
   /// rows.
   [[nodiscard]] std::vector<Query> unfinished_sums() const;
   void note_unfinished(const Row& row);
+  /// Whether what an answer to such a query left out may be about one of the sums.
+  [[nodiscard]] bool may_touch_a_sum(const Omission& gap, const Query& query) const;
 
   /// For each shard, the last block shown. Its hash commits to all that came before, except for blocks that turned up
   /// after they were written off. The last of those is listed too.

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import sojourn
+from harness import sojourn, wait_for
 from players import final_rows, replay
 from taps import MS, S, T0, World
 
@@ -32,6 +32,23 @@ def test_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
     assert said.returncode == 1, said.stdout
     rows.write_text(json.dumps(true))
     sojourn("verify", "--dir", cluster.dir, rows)
+
+
+def test_a_backlog_elsewhere_keeps_no_sum_from_being_proved(start_cluster, tmp_path):
+    world = World({site: "h1" for site in "abcd"})
+    for second in range(20_000):
+        for source, destination in ["cd"] if second >= 20 else ["ab", "ba"]:
+            world.send(T0 + second * S, source, destination)
+    world.chatter(T0 - S, T0 + 20_004 * S, 500 * MS)
+    cluster = start_cluster(world.network(), 1)
+    world.write(tmp_path)
+    for probe in [cluster.run(f"{site}-h1", "--read", tmp_path / f"{site}-h1.pcap") for site in "abc"]:
+        assert probe.wait(60) == 0
+    period = {"start": T0 // S, "end": T0 // S + 20_000, "step": "all", "segment": "wan"}
+    wait_for(lambda: len(cluster.rows(**period, state="final")) == 2)
+    assert "provisional rows of" in str(cluster.get("paths", **period, state="provisional")["unavailable"])
+    sums = "\n".join(map(json.dumps, cluster.rows(**period, state="final")))
+    sojourn("verify", "--dir", cluster.dir, "-", input=sums)
 
 
 def test_an_export_fails_if_some_of_its_period_waits_for_a_probe(start_cluster, tmp_path):
