@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/earlier_versions.h"
+#include "config/history.h"
+
 namespace sojourn::api {
 namespace {
 
@@ -69,14 +72,15 @@ void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Over
   });
 }
 
-void ClusterReader::history_at(std::optional<uint64_t> version,
+void ClusterReader::history_at(std::optional<uint64_t> version, Second start,
                                std::function<void(uint64_t, Result<config::History>)> done) {
   const auto choose =
-      back_here<cluster::NetworkFiles>([this, version, done = std::move(done)](cluster::NetworkFiles files) {
-        if (!version) return done(files.newest_version, std::move(files.history));
+      back_here<cluster::NetworkFiles>([this, version, start, done = std::move(done)](cluster::NetworkFiles files) {
+        const uint64_t asked = version.value_or(files.newest_version);
+        if (!version && config::is_remembered(files.history, start)) return done(asked, std::move(files.history));
         loop_.compute(
-            Pool::read, [files = std::move(files), asked = *version] { return files.history_at(asked); },
-            std::bind_front(done, *version));
+            Pool::read, [=, files = std::move(files)] { return cluster::history_reaching(files, asked, start); },
+            std::bind_front(done, asked));
       });
   service_loop_.post([this, choose] { choose(service_.network_files()); });
 }

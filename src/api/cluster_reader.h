@@ -55,8 +55,9 @@ class ClusterReader final : public reports::Source {
   void self(std::function<void(cluster::CollectorView)> done);
   void history(SharedAnswer<HistoryPtr>::Done done) override { history_.get(std::move(done)); }
   /// What history() gave while that version of the network file was the newest, or else what it gives now. `done` is
-  /// told the version too.
-  void history_at(std::optional<uint64_t> version, std::function<void(uint64_t, Result<config::History>)> done);
+  /// told the version too. Former files are added, if that lets it reach back to `start`.
+  void history_at(std::optional<uint64_t> version, Second start,
+                  std::function<void(uint64_t, Result<config::History>)> done);
   void overview(SharedAnswer<std::shared_ptr<const Overview>>::Done done) override { overview_.get(std::move(done)); }
   void fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done) override;
 

@@ -36,13 +36,14 @@ class FakeService final : public cluster::Service {
   [[nodiscard]] config::History history() const override {
     return versions.empty() ? config::History{{0, network_}} : versions;
   }
-  [[nodiscard]] cluster::NetworkFiles network_files() const override { return {1, history()}; }
+  [[nodiscard]] cluster::NetworkFiles network_files() const override { return {former.size() + 1, history(), former}; }
   void watch_commits(cluster::CommitEvents given) override { events = std::move(given); }
 
   Nanos latency = 2ms;
   results::Answer answer;                                           ///< For any query without `after`.
   std::function<results::Answer(const results::Query&)> answer_to;  ///< If set, in place of that.
   config::History versions;
+  cluster::FormerFiles former;
   std::array<std::vector<std::vector<results::Row>>, 4> chains;
   std::optional<results::Shard> unreachable;
   uint64_t expired_blocks = 0;  ///< Of the first shard.

@@ -247,7 +247,7 @@ void Routes::refuse_name(const Error& why, const config::NetworkPtr& network,
       {.state = results::State::final, .directions = std::vector<results::SitePair>()},
       [=, this](const results::Answer& answer) {
         const bool is_cut_off = has_any(answer.unavailable, {results::Omission::Kind::cut_off});
-        cluster_.history_at(std::nullopt, [=](uint64_t, const Result<config::History>& history) {
+        cluster_.history_at(std::nullopt, INT64_MAX, [=](uint64_t, const Result<config::History>& history) {
           if (!is_cut_off && history && history->back().network->text == network->text)
             return send(error_response(400, why.message));
           send(error_response(
@@ -489,8 +489,9 @@ Result<> Routes::report(const Call& call) {
                            {std::move(asked), carrier, std::move(*history), {}, loop_.wall_now() / 1s, {}, rules},
                            read_all, errand_of({reply}), write);
   };
-  with_window(window, query, [this, version, gather](results::Query asked, results::Omissions notes) {
-    cluster_.history_at(version, std::bind_front(gather, std::move(asked), std::move(notes)));
+  with_window(window, query, [this, version, rules, gather](results::Query asked, results::Omissions notes) {
+    const Second start = rules == reports::Rules::of_0_7 ? INT64_MAX : asked.start;
+    cluster_.history_at(version, start, std::bind_front(gather, std::move(asked), std::move(notes)));
   });
   return {};
 }

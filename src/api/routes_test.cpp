@@ -1016,6 +1016,23 @@ probe = [{name = "north-h1", site = "north", position = "handoff"}, {name = "hub
   }
 }
 
+TEST(Routes, ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference) {
+  const std::string kept = R"(
+site = [{name = "north", prefixes = "10.2.0.0/16"}, {name = "ops", prefixes = "10.1.0.0/16"}]
+probe = [{name = "north-h1", site = "north", position = "handoff"}, {name = "ops-h1", site = "ops", position = "handoff"}]
+watch = [{name = "w", dst_port = 1}]
+sla = [{watch = "w", max_loss_percent = 1}]
+)";
+  for (const bool has_former : {false, true}) {
+    Rig rig;
+    rig.service.use(or_throw(config::parse_network(kept, "test")));
+    rig.service.versions = {{500, rig.service.network()}};
+    const std::array first{config::Revision{1, 0, kept + "# Earlier"}};
+    if (has_former) cluster::keep_as_former(rig.service.former, first, {2, 500, kept});
+    EXPECT_NE(boost::contains(*rig.get("/api/v1/report?start=60&end=120").body, "no longer kept"), has_former);
+  }
+}
+
 TEST(Routes, GiveTheWorstStepInAMatrixOfLegs) {
   Rig rig;
   rig.service.answer.rows = {path_row(990, "north-h1"), path_row(990, "north-h2"), path_row(990, "hub-h1")};

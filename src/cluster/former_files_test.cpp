@@ -5,6 +5,7 @@
 #include <random>
 
 #include "cluster/charter/charter.h"
+#include "cluster/earlier_versions.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -56,6 +57,28 @@ TEST(FormerFiles, GiveEachVersionsHistoryAgainThoughSomeWereWithdrawnOrForgotten
   charter = or_throw(decode_charter(encode_charter(charter)));
   for (const auto& [version, texts] : truth) EXPECT_EQ(or_throw(texts_at(charter, version)), texts) << version;
   EXPECT_THAT(texts_at(charter, 103).error().message, testing::HasSubstr("its oldest is 1 and its newest 102"));
+}
+
+TEST(FormerFiles, LetAHistoryReachBackToAnEarlierPeriod) {
+  Charter charter{.revisions = {{1, 0, file_with("0")}}};
+  for (Second since = 10; since <= 200; since += 10) {
+    revise(charter, since + 5, file_with("withdrawn"));
+    revise(charter, since, file_with(std::to_string(since)));
+  }
+  NetworkFiles files{charter.revisions.back().version, {}, charter.former_files};
+  for (const config::Revision& one : charter.revisions)
+    files.history.push_back({one.in_force_from, or_throw(config::parse_network(one.text, "file"))});
+  for (const auto& [version, newest] : {std::pair(files.newest_version, 200), {files.newest_version - 2, 190}}) {
+    const config::History history = or_throw(history_reaching(files, version, 35));
+    EXPECT_LE(history.front().since, 30);
+    EXPECT_EQ(history.back().since, newest);
+    for (Second since = history.front().since; const config::Version& one : history) {
+      EXPECT_EQ(std::pair(one.since, one.network->text), std::pair(since, file_with(std::to_string(since))));
+      since += 10;
+    }
+  }
+  files.former.erase(files.former.begin(), files.former.begin() + 20);
+  EXPECT_EQ(or_throw(history_reaching(files, files.newest_version, 35)).size(), files.history.size());
 }
 
 TEST(FormerFiles, TakeLittleRoomForASmallEditAndGiveUpTheOldestForLargeOnes) {

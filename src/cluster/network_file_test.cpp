@@ -67,6 +67,19 @@ TEST(AWatchWithThresholds, ChangesItsFlowsOnAWholeMinute) {
   EXPECT_EQ(apply(3, std::string(sla) + "# More"), since) << "a later edit does not bring it forward";
 }
 
+TEST(AWatchWithThresholds, ComesBackWithOtherFlowsOnAWholeMinute) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  const auto watch = [](int port) {
+    return fmt::format("[[watch]]\nname = 'w'\ndst_port = {}\n[[sla]]\nwatch = 'w'\nmax_loss_percent = 1\n", port);
+  };
+  for (const std::string& tables : {watch(1), std::string(), watch(2)}) {
+    rig.world.run_for(4s);
+    ASSERT_TRUE(rig.order(order::Apply{"network.toml", network_text(2) + tables}));
+  }
+  EXPECT_EQ(rig.servers["c1"].collector->network_files().history.back().since % 60, 0);
+}
+
 class LargeFilesWhileAway : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(OneProbeOrAll, LargeFilesWhileAway, testing::Bool());
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "cluster/admin/fleet.h"
@@ -38,8 +39,8 @@ Result<> check_kept(const Charter& charter, Second kept_before, Slot first_neede
       "`sojourn status` names");
 }
 
-/// Whether a watch that has thresholds gets other flows.
-bool redefines_a_judged_watch(const config::Network& before, const config::Network& after) {
+/// Whether a watch that has thresholds gets other flows than it last had before `second`, even if it was removed since.
+bool redefines_a_judged_watch(const Atlas& atlas, Second second, const config::Network& after) {
   const auto definition = [](const config::Network& network, const std::string& name) {
     std::set<std::pair<config::FlowFilter, std::optional<uint8_t>>> filters;
     for (const config::Watch& watch : network.watches) {
@@ -50,8 +51,11 @@ bool redefines_a_judged_watch(const config::Network& before, const config::Netwo
   std::set<std::string> judged;
   for (const config::Sla& sla : after.slas) judged.insert(sla.watch);
   return std::ranges::any_of(judged, [&](const std::string& name) {
-    const auto former = definition(before, name);
-    return !former.empty() && former != definition(after, name);
+    for (const Era& era : std::views::reverse(atlas.eras())) {
+      const auto former = definition(*era.network, name);
+      if (era.seconds.begin < second && !former.empty()) return former != definition(after, name);
+    }
+    return false;
   });
 }
 
@@ -168,7 +172,7 @@ Second Steward::first_second_of_revision(const config::Network& network, Second 
   const bool only_replays = !seen.empty() && used_until < now - replay_age_seconds;
   const Second soonest = only_replays ? std::max(last, used_until + delay) : now + revision_lead_seconds + delay;
   // Reports read a watch by the minute, and one that had two definitions would be unknown.
-  return redefines_a_judged_watch(*atlas.era_at(soonest - 1).network, network) ? (soonest + 59) / 60 * 60 : soonest;
+  return redefines_a_judged_watch(atlas, soonest, network) ? (soonest + 59) / 60 * 60 : soonest;
 }
 
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
