@@ -316,7 +316,9 @@ TEST(EmptyDisks, NameTheLostTimeToItsEndAndNoneOfTheirOwn) {
 
 /// Every disk and etcd are lost, and the collectors start again on the file that the probes follow.
 struct FoundedAnew : Restoring {
-  explicit FoundedAnew(uint64_t followed = 0) {
+  explicit FoundedAnew(
+      uint64_t followed = 0, const std::function<void(Rig&)>& first = [](Rig&) {})
+      : Restoring(first) {
     for (auto& [name, probe] : probes) {
       probe.origin = probe.incarnation = (probe.started = world.now()) / 1ms;
       if (followed != 0) follow_file(name, followed, network_text(3));
@@ -324,6 +326,7 @@ struct FoundedAnew : Restoring {
     world.run_for(20s);
     rest.after = ask("c1", rest).heights;
     lost_at = now();
+    lost_rows = paths("c1", lost_at - 15, lost_at - 4).rows;
     lose_etcd_and_power();
     world.run_for(10s);
     for (const auto& [name, server] : servers) fit_new_disk(name);
@@ -344,6 +347,7 @@ struct FoundedAnew : Restoring {
 
   results::Query rest{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
   Second lost_at = 0;
+  std::vector<results::Row> lost_rows;
   const order::Recover recover{.network = network_text(3)};
 };
 
@@ -461,6 +465,26 @@ TEST(EmptyDisks, NameTheLostTimeOfALaneWhoseProbesAllHaveNewFolders) {
       rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"});
   EXPECT_EQ(hole.rows.size(), 0U);
   EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(TwoTruths, ALaneThatWasIdleLooksLikeABusyOneOnceItsFoldersAndAllDisksAreLost) {
+  std::vector<results::Omissions> named;
+  for (const bool was_busy : {true, false}) {
+    FoundedAnew rig(
+        0, [=](Rig& first) { first.sends = [=](int from, int to, Slot) { return was_busy || from + to != 3; }; });
+    const auto is_the_lanes = [](const results::Row& row) { return row.src_site == "s1" && row.dst_site == "s2"; };
+    EXPECT_EQ(std::ranges::any_of(rig.lost_rows, is_the_lanes), was_busy);
+    rig.sends = [](int, int, Slot) { return true; };
+    rig.give_new_folders_from(1);
+    rig.world.run_for(5s);
+    or_throw(rig.order(rig.recover));
+    rig.world.run_for(10s);
+    named.push_back(
+        rig.ask("c1", {.start = rig.lost_at - 15, .end = rig.lost_at - 4, .src_site = "s1", .dst_site = "s2"})
+            .unavailable);
+  }
+  EXPECT_THAT(named[0], Contains(HasSubstr("has lost the results")));
+  EXPECT_EQ(results::texts_of(named[0]), results::texts_of(named[1]));
 }
 
 TEST(EmptyDisks, NewFoldersThatAreHeardAfterRecoverGetTheFormerClustersHole) {

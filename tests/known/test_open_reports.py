@@ -1,0 +1,146 @@
+"""Open bugs in what reports, incidents, metrics and `verify` can tell. journal/bugs has an entry for each number."""
+
+import json
+import signal
+import time
+from dataclasses import replace
+
+from harness import sojourn, wait_for
+from known_traffic import START
+from players import final_rows, replay
+from taps import MS, S, Tap, World
+from test_legs import WAY, Hub
+from test_monitoring import total
+from test_report import CASES, Traffic, apply, network_of
+
+ONE_PATH = {"one": CASES["dead"]}
+
+
+def watch_of(port, limit):
+    return f'watch = [{{name = "w", dst_port = {port}}}]\n' + (f'sla = [{{watch = "w", {limit}}}]\n' if limit else "")
+
+
+def play(cluster, begin, end, **sent):
+    """Two flows, of which each has 50 packets a second. `sent` has a function of the tick for each of their fields."""
+    traffic = Traffic(ONE_PATH)
+    for tick in range(50 * begin, 50 * end):
+        for port in (7001, 7002):
+            traffic.send("one", tick / 50 + 0.005, port=port, **{name: of(tick) for name, of in sent.items()})
+    traffic.play(cluster, begin, end)
+
+
+def watchs_line(cluster, end):
+    return next(line for line in cluster.get("report", start=START, end=START + end)["lines"] if line["watch"])
+
+
+def test_b66_one_packet_by_another_carrier_hides_no_breach(start_cluster):
+    world = World({"north": "h1", "ops": "h1 h2"}, wait_ms=500)
+    for tap in world.taps.values():
+        tap.clock += '\ncarrier = "%s"' % ("Blue" if tap.name.endswith("1") else "Red")
+    world.extra_settings = "[[sla]]\nmax_loss_percent = 1\n"
+    world.chatter((START - 3) * S, (START + 63) * S)
+    for tick in range(1200):
+        world.send(START * S + tick * 50 * MS + MS, "north", "ops", reach=2 - (tick % 10 == 5), via=tick == 1100)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 60) * S)
+    assert cluster.get("report", carrier="Blue", start=START, end=START + 60)["total"]["outcome"] == "breached"
+
+
+def test_b66_a_changed_watch_is_breached_if_a_tenth_of_one_half_was_slow(start_cluster):
+    limit = "max_p99_delay_ms = 30"
+    cluster = start_cluster(network_of(ONE_PATH, watch_of(7001, limit)), 1)
+    play(cluster, 0, 10, delay=lambda tick: 0.05 if tick % 10 == 0 else 0.02)
+    apply(cluster, network_of(ONE_PATH, watch_of(7002, limit)))
+    play(cluster, 70, 80)
+    assert watchs_line(cluster, 120)["delay_outcome"] == "breached"
+
+
+def test_b142_a_watch_that_got_its_threshold_after_a_change_of_flows_has_no_unknown_minute(start_cluster):
+    cluster = start_cluster(network_of(ONE_PATH, watch_of(7001, "")), 1)
+    play(cluster, 0, 10, lost=lambda tick: tick % 25 == 0)
+    apply(cluster, network_of(ONE_PATH, watch_of(7002, "")))
+    traffic = Traffic(ONE_PATH)
+    for tick in range(2000, 2500):
+        traffic.send("one", tick / 50 + 0.005, port=7002)
+    traffic.play(cluster, 40, 50)
+    apply(cluster, network_of(ONE_PATH, watch_of(7002, "max_loss_percent = 1")))
+    wait_for(lambda: any(line["watch"] for line in cluster.get("report", start=START, end=START + 60)["lines"]))
+    assert watchs_line(cluster, 60)["unknown"] == 0
+
+
+def test_b65_an_incident_that_is_over_stays_as_it_was(start_cluster):
+    """Later loss raises the usual rate that is learnt for its hour."""
+    cluster = start_cluster(network_of(ONE_PATH, ""), 1)
+
+    def incidents():
+        found = cluster.get("incidents", kind="loss", start=START, end=START + 30)["incidents"]
+        return [(one["start"], one["end"], one["lost"]) for one in found if not one["ongoing"]]
+
+    play(cluster, 0, 40, lost=lambda tick: 500 <= tick < 1000 and tick % 20 == 0)
+    before = wait_for(incidents)
+    play(cluster, 60, 400, lost=lambda tick: tick % 30 == 0)
+    time.sleep(2)  # A collector keeps its list for a second.
+    assert incidents() == before
+
+
+def test_b101_verify_notices_a_row_that_was_left_out(start_cluster):
+    cluster = start_cluster(network_of(ONE_PATH, ""), 1)
+    play(cluster, 0, 10, lost=lambda tick: tick // 50 == 5)
+    rows = cluster.rows(start=START, end=START + 10, segment="wan", src_site="one-a", state="final")
+    kept = [row for row in rows if not row["lost"]]
+    if len(kept) != len(rows) - 1:
+        raise RuntimeError(rows)
+    said = sojourn("verify", "-", "--dir", cluster.dir, input="\n".join(map(json.dumps, kept)), check=False)
+    assert said.returncode == 1
+
+
+def test_b68_the_counters_have_what_a_collector_counted_before_it_crashed(start_cluster):
+    cluster, name = start_cluster(network_of(ONE_PATH, "")), "sojourn_path_lost_packets_total"
+    play(cluster, 0, 10, lost=lambda tick: tick % 10 == 0)
+    counter = max(cluster.collectors, key=lambda collector: total([collector], name))
+    cluster.signal(counter["name"], signal.SIGKILL)
+    time.sleep(3)
+    assert total([collector for collector in cluster.collectors if collector is not counter], name) == 100
+
+
+def test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident(start_cluster):
+    """The way by the hub takes 60 ms. The short cut takes 10 ms, and for 10 s Red adds 30 ms to that."""
+    world = Hub()
+    world.taps["ops-h2"] = Tap("ops-h2", "ops", "handoff")
+    world.taps["ops-h2"].clock += '\ncarrier = "Red"'
+    for tick in range(6000):
+        second, now = tick // 50, START * S + tick * 20 * MS
+        packet = world.packet("north", "ops", src_port=7000)
+        way = list(zip(WAY, (0, 10, 1, 49)))
+        if 60 <= second < 85:
+            way = [(WAY[0], 0), ("ops-h2", 40 if 70 <= second < 80 else 10)]
+        for hop, (name, delay_ms) in enumerate(way):
+            now += delay_ms * MS
+            world.taps[name].hear(now, world.taps[name].wire(replace(packet, ttl=63 - hop // 2)))
+    world.chatter((START - 1) * S, (START + 125) * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 120) * S)
+    assert cluster.get("incidents", kind="delay", start=START + 70, end=START + 80)["incidents"]
+
+
+def test_b69_a_stream_with_no_window_has_the_backlog_that_was_waiting(start_cluster, tmp_path):
+    world = World({site: "h1" for site in "abc"})
+    for tick in range(600):
+        for destination in "bc":
+            world.send(START * S + tick * 100 * MS, "a", destination)
+    world.chatter((START - 1) * S, (START + 64) * S)
+    world.write(tmp_path)
+    cluster = start_cluster(world.network(), 1)
+
+    def play_until_final(sites, destination):
+        for probe in [cluster.run(f"{site}-h1", "--read", tmp_path / f"{site}-h1.pcap") for site in sites]:
+            probe.wait(60)
+        wait_for(lambda: cluster.rows(start=START + 59, end=START + 60, dst_site=destination, state="final"))
+
+    play_until_final("ab", "b")
+    cursor = cluster.get("stream", segment="wan", wait=0)["next"]
+    play_until_final("c", "c")
+    rows = cluster.get("stream", segment="wan", cursor=cursor, wait=1)["rows"]
+    assert len([row for row in rows if row["dst_site"] == "c"]) == 60
