@@ -14,7 +14,7 @@ constexpr size_t most_added_bytes = size_t{64} << 20;
 }  // namespace
 
 Result<config::History> history_reaching(const NetworkFiles& files, uint64_t version, Second start) {
-  const Result<config::History> kept = files.history_at(version);
+  Result<config::History> kept = files.history_at(version);
   SOJOURN_TRY(kept);
   config::History history = *kept;
   for (size_t added_bytes = 0; !config::is_remembered(history, start);) {
