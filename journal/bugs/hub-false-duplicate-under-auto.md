@@ -2,7 +2,7 @@
 
 State: open.
 
-Found by mix 440401 of `scenarios/nat_mix.py`, the only one of 1,000 with a wrong row. It has `auto`, a surge, identical packets and an outage in the hub. In one second the first leg and the transit have `duplicates` 1, where there was none. Their other counts are right.
+Found by mix 440401 of `scenarios/nat_mix.py`, and again by 450084. It has `auto`, a surge, identical packets and an outage in the hub. In one second the first leg and the transit have `duplicates` 1, where there was none. Their other counts are right.
 
 **Cause.** Not traced.
 

@@ -180,11 +180,24 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
   const auto left = packet.group->within(route_.departure_stage(), window_.slots);
   const bool was_thinned = !missing.ruling && route_.through->groups().find(packet.group->key) != packet.group &&
                            left.size() == 1 && left[0].slot < window_.own_slots.begin;
+  // Nothing from its probe gets across in this second, and `wan` has lost all the others that it ruled on.
+  const auto is_in_an_outage = [&] {
+    const Node node = missing.from.node();
+    const auto was_ruled = [&](Fate fate) {
+      return std::ranges::any_of(missing_, [&](const Missing& one) {
+        return one.from.node() == node && one.ruling && one.ruling->fate == fate;
+      });
+    };
+    const auto got_across = [&](const Packet& one) { return one.sent->node == node && one.arrival != nullptr; };
+    const auto plain = steps_.by_role[static_cast<size_t>(missing.from.role)].plain.entries();
+    return std::ranges::count(plain, node, &PlainEntry::node) == 0 && was_ruled(Fate::lost) &&
+           !was_ruled(Fate::unknown) && std::ranges::none_of(packets_of(missing.from), got_across);
+  };
   // A hub may drop a spare copy on purpose.
   const bool is_beyond_wan = missing.is_spare ? missing.from.role == Role::goes : end_blind != nullptr || was_thinned;
   if (is_beyond_wan && !missing.from.is_guess && (next & noticed()) == 0 &&
       (itinerary_.customs().goes_on(packet.group->flow, missing.from) ||
-       (!missing.ruling && nothing_hides(packet, missing.from, next)))) {
+       (!missing.ruling && nothing_hides(packet, missing.from, next)) || (was_thinned && is_in_an_outage()))) {
     const bool ends_there = (next & route_.arrivals()) != 0;
     if (ends_there) window_.require(route_.stages[destination_edges], window_.slots);
     packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
