@@ -16,6 +16,8 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** Such a verdict waits for the hub's probes. At a hub, `transit` traces fill their 32nd of the budget sooner.
 
+**Failed attempts.** The first version took a sender's own copy for another site for a moved packet (mason-2), so the source's probes now list such flows. It also took an outage on a thinly sampled path for flows that vanish whole (mix 450000).
+
 **Rejected.** Reading the hub's traces for every loss would hold up `wan` in just the outage that takes the hub's probes down. Doubting every dead flow that ends at a hub needs no traces, but hides what its firewall drops.
 
 **Left.** With `--local` only the hub's edge sees the new address, and a lane holds no batches of a hub's edges. A path whose every flow is moved looks like an outage, so the hub is not asked. Both are `test_assayer_6_*` in `tests/known/test_nat.py`. A server with one sample in a window is not asked about either.

@@ -19,7 +19,12 @@ namespace sojourn::batch {
 
 [[nodiscard]] bool is_a_hub(const config::Network& network, config::SiteId site);
 
-/// If `home` is a hub, appends one for each unicast sample that came from another site.
+/// A host may send the same bytes to two sites, which a hub's tap would take for one packet that was moved. Its own
+/// site's probes list each such flow under this digest. It is stored, so it must never change.
+[[nodiscard]] uint64_t fanned_out_digest(const FlowKey& flow);
+
+/// In a network with hubs, appends those of some flows that fan out from `home`. If it is a hub, appends one for each
+/// unicast sample that came from another site.
 void add_destination_traces(const config::Network& network, config::SiteId home,
                             std::span<const packet::Sample> samples, std::vector<packet::Trace>& traces);
 

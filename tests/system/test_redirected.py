@@ -79,3 +79,15 @@ def test_one_carriers_outage_is_loss_though_a_busy_hub_sheds_its_traces(tmp_path
             world.carry(T0 + n * 20 * MS, *[(tap, packet) for tap in way[: taps_passed if is_cut else 4]])
     world.chatter(T0 - S, T0 + 16 * S)
     assert fates(analyze(world, tmp_path)) == {"delivered": 800, "lost": 400}
+
+
+@pytest.mark.parametrize("one_in", [1, 4, "auto"])
+@pytest.mark.parametrize("taps_passed", [1, 2])
+def test_a_dead_flow_is_lost_though_its_sender_sends_the_same_bytes_to_the_hub(tmp_path, taps_passed, one_in):
+    world = through_hub_c(one_in)
+    for n in range(400):
+        packet = world.packet("a", "b", v6=True, src_port=20000, dst_port=514)
+        world.carry(T0 + n * 20 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1"][:taps_passed]])
+        like = replace(packet, dst=world.host("c", v6=True))
+        world.carry(T0 + n * 20 * MS + MS, *[(tap, like) for tap in ["a-h1", "c-h1", "c-e1"]])
+    assert set(fates(analyze(world, tmp_path), dst_port=514)) == {"lost"}

@@ -31,25 +31,28 @@ class Entrance {
       if (account.trail.nodes.contains(node)) std::ranges::copy(account.trail.matched, std::back_inserter(matches_));
     }
     std::ranges::sort(matches_);
-    for (const Loose& one : ledger.unarrived()) {
-      if (one.node == node) unarrived_ = {std::min(unarrived_.least, one.at), std::max(unarrived_.most, one.at)};
-    }
+    std::ranges::copy_if(ledger.unarrived(), std::back_inserter(unarrived_),
+                         [&](const Loose& one) { return one.node == node; });
     const Time usual_gap = (window.end() - window.begin()) / (std::ssize(matches_) + 1);
     longest_gap_ = std::max(std::min(static_cast<Time>(long_run) * usual_gap, window.loss_wait), slot_time);
   }
 
-  /// Whether it was in no outage then. Its traffic may have been about to begin or end.
-  [[nodiscard]] bool is_open_at(Time sent) const {
+  /// Whether it was in no outage when a packet to that server left. Its traffic may have been about to begin or end.
+  [[nodiscard]] bool is_open_at(Time sent, uint32_t server) const {
     if (matches_.empty()) return false;
-    if (sent <= matches_.front()) return matches_.front() - unarrived_.least <= longest_gap_;
-    if (sent >= matches_.back()) return unarrived_.most - matches_.back() <= longest_gap_;
     const auto next = std::ranges::upper_bound(matches_, sent);
-    return *next - next[-1] <= longest_gap_;
+    const Time from = next != matches_.begin() ? next[-1] : (unarrived_.empty() ? sent : unarrived_.front().at);
+    const Time to = next != matches_.end() ? *next : (unarrived_.empty() ? sent : unarrived_.back().at);
+    if (to - from <= slot_time) return true;
+    const auto is_anothers = [&](const Loose& one) {
+      return one.account->server != server || !one.account->trail.matched.empty();
+    };
+    return to - from <= longest_gap_ && std::ranges::count_if(between(unarrived_, from, to), is_anothers) < 2;
   }
 
  private:
   std::vector<Time> matches_;
-  DelayRange unarrived_{INT64_MAX / 2, INT64_MIN / 2};  // When the first and the last left.
+  std::vector<Loose> unarrived_;
   Time longest_gap_;
 };
 
@@ -71,7 +74,7 @@ Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> pack
     const Account& account = ledger.account_of(packet.group->flow);
     const Node node = packet.sent->node;
     if (account.trail.matched.empty() &&
-        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(packet.sent->at()))
+        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(packet.sent->at(), account.server))
       servers[account.server].suspects.push_back(&packet);
   }
   if (servers.empty()) return servers;
@@ -88,10 +91,15 @@ Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> pack
   return servers;
 }
 
+NodeSet source_taps_of(const Window& window) {
+  return at_source(window.from) ? window.route.stages[window.from] : window.route.departures();
+}
+
 class HubTraces {
  public:
   HubTraces(const Window& window, NodeSet taps)
       : window_(window),
+        at_source_(window.route, source_taps_of(window), window.slots),
         source_(site_at(window, window.route.departure_stage())),
         own_tag_(packet::port_tag(batch::destination_number(*window.route.network, site_at(window, window.to)))) {
     for_each_node(taps, [&](Node node) {
@@ -123,11 +131,22 @@ class HubTraces {
     // Any host may have sent what has a plain trace.
     const NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
     // Its sender may have sent the same bytes to another site too, but those pass the tap at which it came.
-    return elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0));
+    const bool seems_so = elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0));
+    return seems_so && !fans_out(track.flow(group.flow));
   }
 
  private:
+  [[nodiscard]] bool fans_out(const FlowKey& flow) const {
+    bool is_listed = false;
+    for_each_node(source_taps_of(window_), [&](Node node) {
+      for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots))
+        is_listed |= held.traces && !held.traces->tags_with(batch::fanned_out_digest(flow)).empty();
+    });
+    return is_listed;
+  }
+
   const Window& window_;
+  StageTraces at_source_;  // Making it decodes them.
   config::SiteId source_;
   uint16_t own_tag_;
   int shed_bits_ = 0;
@@ -159,7 +178,7 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   if (taps == 0 || std::ranges::none_of(packets, [&](const Packet& one) { return may_be_disguised(window, one); }))
     return;
   Servers servers = singled_out(window, ledger(), packets);
-  if (servers.empty() || !window.require(taps, window.slots)) return;
+  if (servers.empty() || !window.require(taps | source_taps_of(window), window.slots)) return;
   const HubTraces traces(window, taps);
   const bool has_drops = note_signs(window, ledger(), traces, servers);
   std::optional<HubSightings> sightings;
