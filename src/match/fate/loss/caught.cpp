@@ -92,6 +92,8 @@ std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::spa
   for (const Account& account : ledger.accounts()) {
     if ((account.trail.nodes & leaky) == 0) continue;
     meanwhile += account.trail.matched_within(misses.front().end, misses.back().end);
+    // A packet that is missed before a public NAT leaves no stranger.
+    if (account.is_rewritten) continue;
     // While a probe says that it is blind, the stage's misses are put down to that.
     std::ranges::copy_if(account.trail.matched, std::back_inserter(since),
                          [&](Time at) { return at > misses.back().end && !ledger.was_blind(at - copy_spacing, at); });

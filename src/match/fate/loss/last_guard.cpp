@@ -19,6 +19,8 @@ Time absence_around(const Trail& trail, Time sent) {
   return after.value_or(sent + unbounded) - before.value_or(sent - unbounded);
 }
 
+bool is_away(const Trail& trail, Time sent) { return absence_around(trail, sent) >= one_second; }
+
 /// A gateway chooses what to tunnel by hosts and service, and not by a client's port.
 uint64_t by_conversation(const Account& account) {
   const FlowKey& flow = account.flow;
@@ -103,6 +105,20 @@ class Carriage {
     }
   }
 
+  /// For the lane's steady tunnel. The flows that never cross are in it, but in some second it may bring far more than
+  /// those. That excuses the flows that are away just then, if their packets are about as many.
+  void excuse_surplus(const Series& frames, std::span<Packet> packets) const {
+    for (Slot slot = window_.own_slots.begin - slots_per_second + 1; slot < window_.own_slots.end; ++slot) {
+      const SlotRange second{slot, slot + slots_per_second};
+      if (!has_surplus_for_those_away(frames, second)) continue;
+      for (Packet& packet : packets) {
+        if (may_be_disguised(window_, packet) && second.contains(packet.sent->slot) &&
+            is_away(ledger_.account_of(packet.group->flow).trail, packet.sent->at()))
+          packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      }
+    }
+  }
+
   /// For frames that may be keepalives. Excuses as many packets as their busiest stretch could hold, of those that
   /// were due when one came. Those whose conversation was away from the lane the longest go first.
   void excuse_some(const Series& frames, std::span<Packet> packets) const {
@@ -131,6 +147,20 @@ class Carriage {
   }
 
  private:
+  [[nodiscard]] bool has_surplus_for_those_away(const Series& frames, SlotRange sent_in) const {
+    const Slot later = slot_holding(ledger_.median_delay() + slot_time / 2);
+    const double brought = packets_in(frames, {sent_in.begin + later, sent_in.end + later});
+    double surplus = brought;
+    double away = 0;
+    for (const Loose& one : between(ledger_.missing(), time_of(sent_in.begin), time_of(sent_in.end) - 1)) {
+      const Trail& flow = one.account->trail;
+      surplus -= flow.matched.empty() ? ledger_.weight_of(one) : 0;
+      away += !flow.matched.empty() && is_away(flow, one.at) ? ledger_.weight_of(one) : 0;
+    }
+    return surplus >= std::max(brought / 2, long_run * ledger_.weight_of({})) && away <= 2 * surplus &&
+           surplus <= 2 * away;
+  }
+
   /// How many packets the frames hold that came when one which left at `sent` could have.
   [[nodiscard]] double packets_due(const Series& frames, Time sent) const {
     const Time reach = std::min(window_.loss_wait, ledger_.median_delay() + longest_detour) + window_.slack;
@@ -223,8 +253,9 @@ void excuse_beside_new_tunnels(const Window& window, Time lead, const std::funct
 void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
   const Carriage carriage(window, forth, lead);
   const Series frames = carriage.frames_of_own_tunnels();
-  if (frames.peak() == 0 || !carriage.comes_or_goes(frames) || carriage.is_anothers(frames)) return;
-  carriage.excuse_all(frames, true, packets);
+  if (frames.peak() == 0) return;
+  if (carriage.comes_or_goes(frames) && !carriage.is_anothers(frames)) carriage.excuse_all(frames, true, packets);
+  carriage.excuse_surplus(frames, packets);
 }
 
 }  // namespace sojourn::match
