@@ -1,6 +1,6 @@
 # B16: A last tap leaks, and too few strangers show it
 
-State: fixed for one of its two known mixes.
+State: fixed for its two known mixes.
 
 The project's random mixes found it. Seven to ten strangers on the way back were too few, or were put down to declared drops, so the leak read as loss.
 
@@ -10,4 +10,4 @@ The project's random mixes found it. Seven to ten strangers on the way back were
 
 **Tried.** Strangers from before a tap's capture began counted too, and hid the first seconds' loss in the live fault tests.
 
-**Left.** `tests/known/mixes/nat-false-loss-214003549.toml` still has 5 rows with false loss.
+**The second mix.** In `nat-false-loss-214003549` the way back went behind a public NAT just as the leak began. Its matches seemed to show that the leak had ended, though a miss there leaves no stranger. Rewritten flows no longer count for that (`shown_sound_at`).

@@ -1,6 +1,6 @@
 # B73: A VPN user who has just connected hides an outage
 
-State: fixed for an outage's first 13 s, and open for the rest.
+State: fixed for a user who has just connected. [background](background.md) has the other cases.
 
 A model found it while tracing false loss. A user connected 5 s before an outage of 30 s, and 4 s of it were found.
 
@@ -15,4 +15,9 @@ Until the lane had to go on crossing after the second that cleared a tunnel, mix
 A thin lane that failed over into a far busier tunnel was lost (miller-1). So a tunnel stays cover if half of the lane could lie in its rise or its noise.
 With no check for flows that stay away, one that had shared the tunnel was lost in the outage.
 
-**Left.** A verdict reads no further back, so the finding would have to be saved, as a notice. `tests/known/test_long_doubts.py` shows that. [background](background.md) has B73's other cases.
+**Longer outages.** A verdict reads no further back, so a scout saves the finding as a notice that lasts as long as the tunnel is new (`batch/tunnel_user.h`). It holds only while the tunnel grows no busier.
+All 6,000 losses of a 30 s outage are found, where 2,800 were. The notice has the form of one that 0.7.0 ignores, so it needs no level. Probes write such notices last and drop them first.
+
+**Not chosen.** Letting a tunnel count as old after 15 s needs no notice. But a flow that had failed over into it would be lost in an outage 45 s sooner.
+
+**Cost.** During an outage beside a new tunnel, a scout reads 14 s of the lane every 4 s.

@@ -12,4 +12,6 @@ A model tester found it. One port was read by XDP and another by AF_PACKET, and 
 
 **Not chosen.** Taking 0 for any check would have needed the same excuse in the folding, the copy habit and the matcher.
 
-**Cost.** A table look-up for each long sample with no finished checksum. A packet whose checksum is finished but wrong still gets two checks.
+**Cost.** A table look-up for each long sample with no finished checksum.
+
+**Left.** A packet whose checksum is finished but wrong still gets two checks, if one tap holds it once whole and once cut. Mending that would put every cut sample in the table (`test_capture_1_a_wrong_checksum_*` in `tests/known`).

@@ -14,5 +14,12 @@ A model tester found it. Dark spells of 0.27 to 1.7 s on one fibre gave 1,550 fa
 
 **Cost.** A steady tap that turns bursty is `tap_silent` in its gaps for a minute.
 
-**Left.** A mirror that flaps regularly from the start, or for over a minute, still passes for bursty. The matcher now sees that a busy tap had no frame for a whole batch while the lane kept sending, and calls those packets `inconclusive` (`tests/system/test_resting_taps.py`: 1,947 and 1,400 false losses before, and none now).
-Briefer pauses, and those of one fibre, stay open (`tests/known/test_long_doubts.py`). To mend those, batches would have to list the tolerated pauses.
+**The rest.** A mirror that flaps regularly from the start, or for over a minute, passes for bursty, and the probe cannot know better. A lane can: it goes on sending into the pauses.
+So from level 2 on, batches list the pauses that lack 25 frames, of the tap or of one fibre, and packets that kept leaving for them are `inconclusive`. At level 1 only a batch with no frame counts.
+In `tests/system/test_resting_taps.py`, 1,000 and 600 false losses became none. `SeveralInterfaces.OneThatFlapsFromTheStartHasItsPausesListed` has the fibre.
+
+**Tried.** Every listed pause counted if the lane crossed on one side of it. That hid 59 of an outage's 204 losses between slow hellos (miller-4). A pause that borders on another no longer counts.
+Pauses were first passed on under the reason `inconclusive`, which a mirror's real impairments also have. An older test caught that those had stopped blinding the tap.
+
+**Limits.** A lane with under three samples in the later halves of a window's pauses shows nothing. Where a tap's traffic runs one way, pauses under 100 ms are not listed ([B24](B24.md)).
+A real cut of 100 to 300 ms, at a tap that hears nothing else meanwhile, is now unknown, as longer ones were.

@@ -6,9 +6,12 @@ A model tester found it, on real processes. The row lacked the new subnet's pack
 
 **Cause and fix.** See [ledger-4](ledger-4.md), which has the test. The row now says that the outdated probe was blind.
 
-**Left.** A fingerprint covers all sites' prefixes. So while one end lacks any such change, its losses are unknown with `settings_differ` on its other lanes too, and
-those rows name the far probe. Taking two known versions' fingerprints as alike would also excuse a wrong hash secret, and give false loss. It would take a second fingerprint without the prefixes, which was not built
-(`test_ledger_5_a_probe_that_lacks_a_third_sites_prefix_hides_no_loss`).
+**Other lanes (B79).** A fingerprint covers all sites' prefixes, so a probe that lacked any such change hid the loss of all its lanes. From level 2 on, a batch also has a fingerprint without the sites.
+Two sites' batches are alike if those agree, both follow kept versions, and neither version is wrong about the lane's own sites. `tests/system/test_missed_applies.py` has both sides of that.
+The first draft lacked the last condition. A near probe's blindness excuses nothing, so packets that it alone took for the lane's would have been lost.
+
+**Left.** A probe that has never reached a collector runs at level 1 on its own file, and its losses are still `settings_differ` (`test_ledger_5_a_probe_that_lacks_a_third_sites_prefix_hides_no_loss`).
+So are those of a lane while one site's probes differ among themselves.
 
 **Tried, and undone.** The packets that match in spite of the fingerprints were taken as evidence that the far end would have listed a missing one: its hosts had to be in flows that match, at equal rates, with no stranger.
 In 300 mixes on a build patched to give each site its own fingerprint, the owed losses found rose from 4.7% to 93.8%, and 1,174 mixes had no new false loss. But a model tester found false loss in four ways:

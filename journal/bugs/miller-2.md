@@ -13,4 +13,6 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** The fix that caused it was narrowed; see [the last guard](../last-guard.md).
 
-**Left.** At 1 in 1 (`--all`), 25 of 80 losses are still hidden, which is worse than 0.7.0. The guard stays, since it ends false loss.
+At 1 in 1 (`--all`), 25 of 80 losses stayed hidden. A gateway picks what it tunnels by hosts and service, so the guard now asks whether that conversation was away, and not the one-packet flow. All 80 are found.
+
+**Cost.** A balancer that sends a lone packet of a busy conversation into a new tunnel of under six frames gives one false loss, as in 0.7.0.

@@ -1,6 +1,6 @@
 # surveyor-3: packets that outlast the loss wait are unknown while another circuit's tap is blind (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `came_in_part` in `Suspects::excuse` (src/match/fate/loss/loss.cpp) holds for any missing packet that the far stage saw in the window. That includes a whole one that came late.
 
 **Test.** `tests/finds/surveyor/surveyor-3.py`.
+
+**Fix.** A datagram came in part only if some of it came within the loss wait.

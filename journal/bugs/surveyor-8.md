@@ -1,6 +1,6 @@
 # surveyor-8: beside bursts and slow hellos, most of a flow's outage is `inconclusive` (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `dark_slots` (src/match/fate/loss/pauses.cpp) takes an empty batch between two with traffic for a dark mirror, though no hello is missing, and the same packets go missing while the tap is busy.
 
 **Test.** `tests/finds/surveyor/surveyor-8.py`.
+
+**Fix.** A pause explains nothing of a flow that also stays away while the tap is busy, both before and after (`Darkness` in `pauses.cpp`). Such a flow's packets neither show that the lane went on sending, nor are excused.
+
+**Left.** The flow must miss six samples outside the pauses. An outage of flows that are thinner than that can still be partly unknown on such a tap.

@@ -30,6 +30,17 @@ TEST(CutCopies, HaveTheCheckOfWholeOnesInEitherOrder) {
   }
 }
 
+TEST(CutCopies, DISABLED_AWrongChecksumDoesNotTellThemFromWholeOnes) {
+  constexpr size_t checksum_at = 40;
+  Bytes bytes = ending_in(1, 17);
+  bytes[checksum_at] = 0x12;
+  std::array frames{frame_of(bytes), frame_of(bytes, 1, head)};
+  Sampled out;
+  Sampler(settings_at("a")).sample(frames, out);
+  ASSERT_EQ(out.samples.size(), 2);
+  EXPECT_EQ(out.samples[1].check, out.samples[0].check);
+}
+
 TEST(EqualHeads, AskForWholeFramesWhateverElseTheTapCarries) {
   for (const uint8_t proto : {17, 253}) {
     HeadCheck check;

@@ -3,11 +3,28 @@
 from dataclasses import replace
 
 from frames import Packet, plain
-from players import analyze
+from harness import wait_for
+from players import analyze, replay
 from taps import MS, S, T0, World
 from test_cover_limits import answer_to, of_four_flows
+from test_disabled_units import passes
+from test_leaky_taps import SECONDS, leaking_or_losing
 from test_odd_captures import totals
 from test_two_truths import by_a_relay
+
+
+def test_capture_1_a_wrong_checksum_does_not_count_a_cut_copy_twice():
+    assert passes("packet_test", "AWrongChecksum")
+
+
+def test_b19_a_leak_that_only_an_absent_third_site_would_show_is_not_loss(start_cluster):
+    world = leaking_or_losing(True)
+    cluster = start_cluster(world.network(), 1)
+    del world.taps["c-h1"]
+    replay(cluster, world)
+    path = {"src_site": "a", "dst_site": "b", "state": "final"}
+    wait_for(lambda: totals(cluster.rows(**path))["sent"] == 200 * SECONDS, 30)
+    assert totals(cluster.rows(**path))["lost"] == 0
 
 
 def test_b22_rare_edits_that_the_far_tap_does_not_sample_are_not_loss(tmp_path):

@@ -124,6 +124,38 @@ TEST(SeveralInterfaces, TwoTruthsAFibreThatMissesAFewFramesReadsAsABurstOfLoss) 
   EXPECT_TRUE(blinking.tap.vouches(start, start + 4s));
 }
 
+TEST(SeveralInterfaces, TwoTruthsAnOutageOfAllThatAFibreCarriesReadsAsADarkFibre) {
+  Fibres dark;
+  Fibres cut_off;
+  for (Fibres* fibres : {&dark, &cut_off}) {
+    fibres->run(3s, 1ms);
+    fibres->is_dark = fibres == &dark;
+    fibres->run(1s, fibres == &dark ? 1ms : 0ms);
+    fibres->is_dark = false;
+    fibres->run(2s, 1ms);
+  }
+  EXPECT_EQ(dark.arrived - cut_off.arrived, 1000);
+  EXPECT_EQ(dark.tap.reports, cut_off.tap.reports);
+  EXPECT_EQ(cut_off.tap.health_at(start + 3500ms), "tap_silent");
+}
+
+TEST(SeveralInterfaces, OneThatFlapsFromTheStartHasItsPausesListed) {
+  Fibres fibres;
+  for (int flap = 0; flap < 16; ++flap) {
+    fibres.is_dark = flap % 2 == 1;
+    fibres.run(fibres.is_dark ? 100ms : 900ms, 1ms);
+  }
+  Nanos paused{};
+  for (const batch::Report& report : fibres.tap.reports) {
+    if (!std::holds_alternative<batch::Batch>(report)) continue;
+    const batch::Header& header = std::get<batch::Batch>(report).header;
+    if (header.clock.start < start + 4500ms || header.clock.start >= start + 6500ms) continue;
+    for (const batch::Pause& pause : header.additions.value.pauses) paused += 1us * (pause.end_us - pause.begin_us);
+  }
+  EXPECT_TRUE(fibres.tap.vouches(start + 4500ms, start + 6500ms));
+  EXPECT_NEAR(paused / 1ms, 200, 4);
+}
+
 TEST(SeveralInterfaces, RegularBurstsOnOneAreHealthyBesideASteadyOne) {
   Fibres fibres;
   for (int burst = 0; burst < 12; ++burst) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "batch/tunnel_user.h"
+
 namespace sojourn::probe {
 namespace {
 
@@ -31,6 +33,15 @@ TEST(NoticePad, DoubtsItsSourceUntilItIsInTouchAndTheNoticeHasEnded) {
   pad.observe({start_of(200), start_of(200), start_of(200)});
   sealed(pad, 200);
   EXPECT_FALSE(pad.doubts_source());
+}
+
+TEST(NoticePad, TunnelsThatAreClearedCrowdOutNoDoubt) {
+  NoticePad pad;
+  const batch::Notice doubt{{92, 200}, batch::Notice::Kind::lacks_flows, 7};
+  pad.add(doubt, 100);
+  for (uint32_t ends = 1; ends <= 1000; ++ends)
+    pad.add(batch::TunnelUser{batch::TunnelUser::name_of(ends, 1), 40}.notice({100, 340}), 101);
+  for (Slot slot = 101; slot < 200; slot += slots_per_second) EXPECT_EQ(sealed(pad, slot, 0).notices.at(0), doubt);
 }
 
 TEST(NoticePad, WritesANoticeAtOnceAndThenOnceASecondUntilItEnds) {

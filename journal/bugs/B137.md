@@ -1,0 +1,11 @@
+# B137: A thin relayed flow reads as lost beside local logging
+
+State: open.
+
+The project's own runs found it. Half of the flow is truly lost, and the far site logs to the same port at other times. In the test, all 10 packets that arrived read as lost.
+
+**Cause.** `keeps_time` in `relayed.cpp` wants half of the port's local frames to come when a packet was due.
+
+**Failed attempt.** With a quarter, `test_local_logging_at_other_times_hides_no_thin_flows_loss` lost one of its ten losses to chance. It was undone.
+
+**Test.** `test_b137_*` in `tests/known/test_overruled_signs.py`.
