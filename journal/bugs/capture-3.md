@@ -22,4 +22,4 @@ In `tests/system/test_resting_taps.py`, 1,000 and 600 false losses became none. 
 Pauses were first passed on under the reason `inconclusive`, which a mirror's real impairments also have. An older test caught that those had stopped blinding the tap.
 
 **Limits.** A lane with under three samples in the later halves of a window's pauses shows nothing. Where a tap's traffic runs one way, pauses under 100 ms are not listed ([B24](B24.md)).
-A real cut of 100 to 300 ms, at a tap that hears nothing else meanwhile, is now unknown, as longer ones were.
+A model tester found that a carrier's protection switches were hidden too (mason-3). So a pause under a second counts only if another is within 2 s, and the lane's answers do not rule it out.

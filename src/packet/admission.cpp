@@ -238,9 +238,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
     if (flow.dst_port != 0) unanswered_locals_->note(between_hosts(flow), stamp, {stamp, one_way_end(flow), true});
     return;
   }
-  // A tunnel's frames are set against a lane's packets, so one that was cut up counts once.
-  if (packet.fragment != Fragment::later &&
-      (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet)))) {
+  if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) {
     const bool leaves = route.src == home_ || (route.dst != home_ && route.dst != SiteTable::no_site);
     const TunnelFrame seen{stamp, ends_of(flow), leaves || route.src == route.dst, !leaves};
     // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.

@@ -59,3 +59,17 @@ def test_traffic_that_rests_after_long_runs_hides_no_loss(tmp_path, is_near_tap_
             is_lost = n % 20 == 10 and 500 < n < 2500
             world.send(T0 + n * 10 * MS, "a", "b", world.packet("a", "b", src_port=7000), 280 * MS, reach=2 - is_lost)
     assert totals(analyze(world, tmp_path))["lost"] == 80
+
+
+@pytest.mark.parametrize("down_ms, period_ms, is_answered", [(150, 3100, False), (30, 700, True)])
+def test_brief_outages_are_loss_if_they_are_rare_or_the_answers_stop_too(tmp_path, down_ms, period_ms, is_answered):
+    world, lost = World({"a": "h1", "b": "h1"}), 0
+    for n in range(9000):
+        is_lost = n % period_ms >= period_ms - down_ms
+        lost += is_lost and n >= 4000
+        world.send(T0 + n * MS, "a", "b", world.packet("a", "b", src_port=7000), reach=2 - is_lost)
+        if is_answered and not is_lost:
+            world.send(T0 + n * MS + 20_500_000, "b", "a", world.packet("b", "a", src_port=9000))
+    world.chatter(T0 - S, T0 + 13 * S, gap=S)
+    # At first the tap has no habit, and doubts its own pauses.
+    assert totals([row for row in analyze(world, tmp_path) if row["time"] >= T0 // S + 4])["lost"] == lost

@@ -22,3 +22,14 @@ def test_flows_that_leave_it_as_other_traffic_joins_it_were_not_lost(tmp_path, i
                 world.send(time, "a", "b", world.packet("a", "b", src_port=6000), reach=1)
     world.chatter(T0 - S, T0 + 14 * S)
     assert totals(analyze(world, tmp_path))["lost"] == (0 if is_tunnelled else 75)
+
+
+@pytest.mark.parametrize("flows_down", [5, 1], ids=["an-outage", "a-dead-flow"])
+def test_its_odd_keepalive_hides_no_more_than_a_few_packets(tmp_path, flows_down):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(3000):
+        is_lost = 1400 <= n < 2000 and n % 5 < flows_down
+        world.send(T0 + n * 4 * MS, "a", "b", world.packet("a", "b", src_port=7000 + n % 5), reach=2 - is_lost)
+    world.taps["b-h1"].hear(T0 + 6500 * MS, plain(encrypted(0, ("10.1.0.1", "10.2.0.1"))))
+    world.chatter(T0 - S, T0 + 16 * S)
+    assert totals(analyze(world, tmp_path))["lost"] >= (599 if flows_down == 5 else 111)

@@ -31,6 +31,13 @@ uint64_t by_conversation(const Account& account) {
 /// Weighs the frames at the far stage that may hold the lane's packets.
 class Carriage {
  public:
+  /// Which packets a few frames may hold.
+  struct Claim {
+    Time least_absence = 0;  ///< Hosts and a service whose matches lie closer together stayed on the lane.
+    size_t packets_for_each_frame = 1;
+    bool spares_outages = false;  ///< Otherwise only those beside which the frames are mere keepalives.
+  };
+
   Carriage(const Window& window, Ledger& ledger, Time lead) : window_(window), ledger_(ledger), lead_(lead) {}
 
   [[nodiscard]] double packets_in(const Series& frames, SlotRange slots) const {
@@ -67,6 +74,19 @@ class Carriage {
     return false;
   }
 
+  /// Leaves out the odd frames beside which many times as many packets are missing.
+  [[nodiscard]] Series without_keepalives(const Series& frames) const {
+    Series kept(window_.slots);
+    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
+      if (frames[slot] == 0) continue;
+      const double beside = packets_in(frames, {slot - 1, slot + 2}) / ledger_.weight_of({});
+      const Time first = time_of(slot) - ledger_.median_delay() - longest_detour;
+      const auto missing = static_cast<double>(between(ledger_.unarrived(), first, time_of(slot + 1)).size());
+      if (beside >= more_than_strays || like_numbers * like_numbers * beside >= missing) kept.add(slot, frames[slot]);
+    }
+    return kept;
+  }
+
   /// Whether the lane began to lack more just as the tunnel appeared. It may carry more than this lane.
   [[nodiscard]] bool begins_with_loss(const Series& frames) const {
     Slot first = window_.slots.begin;
@@ -74,8 +94,10 @@ class Carriage {
     const Time onset = time_of(first) - ledger_.median_delay();
     const Trail lane{ledger_.all_matches()};
     const auto missing = [&](Time from, Time to) { return between(ledger_.unarrived(), from, to).size(); };
-    // Later ones may be on their way.
-    const Time last = window_.end() - ledger_.median_delay() - usual_longest_delay;
+    // Packets that are not yet overdue may be slow ones. They count only if they are many beside the frames.
+    const Time likely_due = window_.end() - ledger_.median_delay() - usual_longest_delay;
+    const bool are_many = like_numbers * lacked(ledger_, onset, likely_due) >= packets_in(frames, window_.slots);
+    const Time last = are_many ? likely_due : ledger_.missing_until();
     const auto sent = [&](Time from, Time to) {
       return static_cast<double>(missing(from, to) + lane.matched_within(from, to) + 1);
     };
@@ -121,7 +143,7 @@ class Carriage {
 
   /// For frames that may be keepalives. Excuses as many packets as their busiest stretch could hold, of those that
   /// were due when one came. Those whose conversation was away from the lane the longest go first.
-  void excuse_some(const Series& frames, std::span<Packet> packets) const {
+  void excuse_some(const Series& frames, Claim claim, std::span<Packet> packets) const {
     const Trails conversations(ledger_, by_conversation);
     std::vector<std::pair<Time, Packet*>> due;
     for (Packet& packet : packets) {
@@ -130,11 +152,11 @@ class Carriage {
       const double brought = packets_due(frames, sent);
       if (brought == 0) continue;
       // Among many missing packets, a frame is unlikely to hold one of the few that were sampled.
-      if (window_.route.network->one_in > 1 &&
+      if (window_.route.network->one_in > 1 && !claim.spares_outages &&
           lacked(ledger_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && ledger_.lists_all())
         continue;
       const Time absence = absence_around(conversations.of(ledger_.account_of(packet.group->flow)), sent);
-      if ((absence >= one_second || packet.stands_in) && !is_in_outage(sent, frames))
+      if ((absence >= claim.least_absence || packet.stands_in) && !is_in_outage(sent, frames, claim))
         due.emplace_back(absence, &packet);
     }
     std::ranges::stable_sort(due, std::greater(), &std::pair<Time, Packet*>::first);
@@ -142,7 +164,7 @@ class Carriage {
     // Sampling may keep more than its share of them.
     const double mean = most / window_.route.network->one_in;
     const auto room = static_cast<size_t>(std::ceil(std::min(most, mean + 4 * std::sqrt(mean) + 2)));
-    due.resize(std::min(due.size(), room));
+    due.resize(std::min(due.size(), room * claim.packets_for_each_frame));
     for (const auto& [absence, packet] : due) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
   }
 
@@ -167,14 +189,11 @@ class Carriage {
     return packets_in(frames, {slot_holding(sent - lead_), slot_holding(sent + reach) + 1});
   }
 
-  /// In an outage any few frames pass for the lane's. They count if they could hold a fair share of what went missing
-  /// in as long a time, or since it began.
+  /// Any few frames may come beside real loss. They count if they could hold a fair share of what went missing in as
+  /// long a time before.
   [[nodiscard]] bool is_ample(double brought, Time sent) const {
-    const std::vector<Time>& matches = ledger_.all_matches();
-    const auto next = std::ranges::upper_bound(matches, sent);
-    const Time from = std::max(next != matches.begin() ? next[-1] : window_.begin(), sent - one_second - slot_time);
-    return like_numbers * like_numbers * brought >=
-           static_cast<double>(between(ledger_.unarrived(), from, sent).size()) * ledger_.weight_of({});
+    const size_t missing = between(ledger_.unarrived(), sent - longest_detour - slot_time, sent).size();
+    return like_numbers * like_numbers * brought >= static_cast<double>(missing) * ledger_.weight_of({});
   }
 
   /// Whether its flow crossed just before and after it, or while the tunnel was about as busy as when it was due.
@@ -196,12 +215,13 @@ class Carriage {
   }
 
   /// Whether nothing crossed for a long run of packets.
-  [[nodiscard]] bool is_in_outage(Time sent, const Series& frames) const {
+  [[nodiscard]] bool is_in_outage(Time sent, const Series& frames, Claim claim) const {
     const std::vector<Time>& matches = ledger_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
     const Time from = next != matches.begin() ? next[-1] : window_.begin();
     const Time to = next != matches.end() ? *next : window_.end();
     const size_t run = between(ledger_.unarrived(), from, to).size();
+    if (claim.spares_outages) return run >= more_than_strays && to - from >= slot_time;
     const double carried = packets_in(frames, {slot_holding(from), slot_holding(to + longest_detour) + 1});
     return run >= long_run && static_cast<double>(run) * ledger_.weight_of({}) > like_numbers * like_numbers * carried;
   }
@@ -247,15 +267,18 @@ void excuse_beside_new_tunnels(const Window& window, Time lead, const std::funct
     if (std::cmp_less(tunnel.frames.sum(window.slots), more_than_strays)) continue;
     if (carriage.begins_with_loss(tunnel.frames)) carriage.excuse_all(tunnel.frames, false, packets);
   }
-  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse_some(frames, packets);
+  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse_some(frames, {.least_absence = one_second}, packets);
 }
 
 void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
   const Carriage carriage(window, forth, lead);
   const Series frames = carriage.frames_of_own_tunnels();
   if (frames.peak() == 0) return;
-  if (carriage.comes_or_goes(frames) && !carriage.is_anothers(frames)) carriage.excuse_all(frames, true, packets);
   carriage.excuse_surplus(frames, packets);
+  if (!carriage.comes_or_goes(frames) || carriage.is_anothers(frames)) return;
+  carriage.excuse_all(carriage.without_keepalives(frames), true, packets);
+  carriage.excuse_some(
+      frames, {.least_absence = slot_time, .packets_for_each_frame = like_numbers, .spares_outages = true}, packets);
 }
 
 }  // namespace sojourn::match

@@ -263,7 +263,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   }
   if (suspects.any()) excuse_beside_new_tunnels(window, lead, forward, packets);
   if (suspects.any() && may_have_strangers) excuse_beside_own_tunnels(window, lead, forward(), packets);
-  if (suspects.any()) excuse_due_in_the_dark(window, forward, packets);
+  if (suspects.any()) excuse_due_in_the_dark(window, forward, backward, packets);
 }
 
 }  // namespace

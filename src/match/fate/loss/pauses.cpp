@@ -85,6 +85,27 @@ std::vector<Blindness> isolated(const std::vector<Blindness>& pauses) {
   return alone;
 }
 
+/// A brief pause that does not soon come again is a brief outage.
+std::vector<Blindness> long_or_recurring(const std::vector<Blindness>& pauses) {
+  std::vector<Blindness> kept;
+  std::ranges::copy_if(pauses, std::back_inserter(kept), [&](const Blindness& pause) {
+    const auto is_near = [&](const Blindness& other) {
+      const Time apart = std::max(other.begin - pause.end, pause.begin - other.end);
+      return apart > 0 && apart < 2 * one_second;
+    };
+    return pause.end - pause.begin >= one_second || std::ranges::any_of(pauses, is_near);
+  });
+  return kept;
+}
+
+/// Had the tap been dark for so long, it would have missed some of the lane's answers, which would be strangers.
+bool answers_rule_out(const Ledger& back, std::span<const Blindness> pauses) {
+  Time dark = 0;
+  for (const Blindness& pause : pauses) dark += pause.end - pause.begin;
+  return back.strangers().empty() &&
+         std::ssize(back.all_matches()) * dark >= Time{long_run} * time_of(back.slots().end - back.slots().begin);
+}
+
 /// Asks of one tap's pauses whether the lane went on sending through them.
 class Darkness {
  public:
@@ -217,11 +238,14 @@ std::vector<Blindness> take_rests(Window& window, const ClockAgreement& agreemen
   return rests;
 }
 
-void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth,
+                            const std::function<Ledger&()>& back, std::span<Packet> packets) {
   for_each_node(window.route.stages[window.to], [&](Node node) {
     const std::vector<SlotRange> empty_runs = dark_slots(window, node);
     const std::vector<Blindness> listed = listed_pauses(window, node);
-    const std::vector<Blindness> pauses = isolated(listed);
+    std::vector<Blindness> pauses = long_or_recurring(isolated(listed));
+    if (!pauses.empty() && is_single(window.route.stages[window.to]) && answers_rule_out(back(), pauses))
+      pauses.clear();
     if (empty_runs.empty() && pauses.empty()) return;
     const auto around = [](SlotRange run) { return Blindness{time_of(run.begin - 1), time_of(run.end + 1)}; };
     std::vector<Blindness> spells = window.blindness(window.to, window.slots);

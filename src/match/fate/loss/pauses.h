@@ -19,6 +19,7 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind);
 
 /// The reverse: a tap takes a mirror that flaps regularly for bursty traffic, and vouches for its pauses. This makes
 /// `inconclusive` the packets that were due in one, if the lane went on sending all through it.
-void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
+void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth,
+                            const std::function<Ledger&()>& back, std::span<Packet> packets);
 
 }  // namespace sojourn::match
