@@ -1,0 +1,12 @@
+# mason-2: a dead flow is not lost if its sender sends the hub the same datagrams (REGRESSION)
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium to high. All of a flow's loss is hidden, with an untrue reason.
+- **Promise:** P42, P47. One ordinary fault.
+- **Shows:** a host sends each datagram, with no IP ID, to a server at the hub and to one beyond it. The second flow is dropped before the hub or in it, and is wholly `packets_rewritten`. Before c699c8dd it was lost. At a hub with one hand-off, a copy for any third site does the same, even to drops after the hub.
+- **Cause:** `HubTraces::find` (src/match/fate/loss/redirected.cpp) takes the other copy's trace for a redirection if one tap has all the traces, even if the packet never came. The source's tap saw both copies leave.
+
+**Test.** `tests/finds/mason/mason-2.py`.

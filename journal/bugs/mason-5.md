@@ -1,0 +1,12 @@
+# mason-5: under `auto`, a busy hub's drops of a quiet flow are `inconclusive`, with no NAT (REGRESSION)
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** low to medium. Hidden loss. The same change ended false loss where the hub does have a NAT.
+- **Promise:** P42. One ordinary fault.
+- **Shows:** a hub with a link of 50 Mb/s sends 3,000 packets a second of its own, and drops all of a flow of 4 a second. None of those, or at most half, are lost. Before c699c8dd all were.
+- **Cause:** `excuse_redirected` (src/match/fate/loss/redirected.cpp) doubts a vanished flow whose traces were shed. It used to take a sign of a NAT on the lane.
+
+**Test.** `tests/finds/mason/mason-5.py`.
