@@ -26,6 +26,7 @@ struct Finding {
   std::vector<config::ProbeId> unreviewed;  ///< It waits for their reviews,
   SlotRange review_seconds;                 ///< of these seconds.
   bool is_in_touch = false;                 ///< Its probes could all hear notices, so it waits only for late scouts.
+  bool is_deferred = false;                 ///< It has not been judged, and will be once they close.
   bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
 };
 

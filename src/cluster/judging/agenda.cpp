@@ -370,6 +370,7 @@ void Agenda::press_what_others_wait_for() {
     lane.pressing |= unread;
     any_pressing_ |= unread;
     any_awaited_ |= unread;
+    any_passed_over_ |= unread;
   }
 }
 
@@ -390,7 +391,7 @@ void Agenda::shed_lag() {
     lane.due -= late;
   }
   passed_over_.add({overdue_before_ - lag(), overdue_before_});
-  to_scout_first_ = any_awaited_ = {};
+  to_scout_first_ = any_awaited_ = any_passed_over_ = {};
   any_backlog_ |= any_due_ & late;
   any_due_ -= late;
   skim_owed_from_ = latest_slot;
@@ -457,6 +458,21 @@ std::optional<Docket> Agenda::take_pressing(const store::FinalRanges& final) {
   const SlotRange second = just(any_awaited_.empty() ? any_pressing_.hull().end - 1 : any_awaited_.hull().begin);
   any_awaited_ -= second;
   return take(&LaneState::pressing, any_pressing_, second, final);
+}
+
+std::optional<Docket> Agenda::take_passed_over(const store::FinalRanges& final) {
+  const SlotRange second = just(any_passed_over_.hull().begin);
+  any_passed_over_ -= second;
+  SecondsByLane asked;
+  for (const uint32_t index : awake_) {
+    LaneState& lane = *states_[index];
+    if (!lane.pressing.contains(second) || !lane.unread.contains(second)) continue;
+    lane.unread -= second;
+    asked.emplace_hint(asked.end(), index, second);
+  }
+  std::optional<Docket> taken = docket(asked, final);
+  if (taken) taken->unread = second;
+  return taken;
 }
 
 std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {

@@ -74,6 +74,10 @@ class Agenda {
   [[nodiscard]] bool has_awaited() const { return !(any_awaited_ & any_pressing_).empty(); }
   /// The newest of them, which is the likeliest to be on time.
   [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
+  /// Some of those were passed over unread, so losses in every shard wait for them.
+  [[nodiscard]] bool has_passed_over() const { return !any_passed_over_.empty(); }
+  /// The oldest of them, to be scouted. It stays among the pressing ones.
+  [[nodiscard]] std::optional<Docket> take_passed_over(const store::FinalRanges& final);
   [[nodiscard]] bool has_backlog() const { return next_backlog().has_value(); }
   [[nodiscard]] std::optional<Second> next_backlog() const;
   [[nodiscard]] bool is_gathering() const { return is_gathering_ || quiet_.unread().overlaps(old_slots()); }
@@ -247,6 +251,7 @@ class Agenda {
   RangeSet any_pressing_;
   RangeSet any_backlog_;
   RangeSet any_awaited_;
+  RangeSet any_passed_over_;
   RangeSet passed_over_;     // They left the live seconds unread, or were never among them here.
   RangeSet to_scout_first_;  // The recent ones of those, unless they were shed for want of time.
   bool opened_older_ = false;

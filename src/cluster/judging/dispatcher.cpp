@@ -105,6 +105,7 @@ void Dispatcher::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
   plan_round();
   hand_out_turns();
+  hand_out_scouts();
   hand_out_overdue();
   while (context_.scheduler.has_thread_for(Work::live)) {
     Worker& next = *std::ranges::min_element(
@@ -122,6 +123,21 @@ void Dispatcher::hand_out_work() {
     if (context_.scheduler.has_spare_thread() && worker.can_scout()) worker.scout();
   }
   if (can_judge_older()) hand_out_backlog();
+}
+
+/// Scouting takes about a tenth of the time of judging. While it is late, every lossy second of every collector waits
+/// for a review, and many are judged twice. So a collector that let it wait for spare time would never have any again.
+void Dispatcher::hand_out_scouts() {
+  const auto has_thread = [this] { return context_.scheduler.has_thread_for(Work::live); };
+  std::vector<Worker*> scouts;
+  for (Worker& worker : workers_) {
+    while (has_thread() && worker.can_scout_passed_over()) worker.scout_passed_over();
+    if (worker.must_scout()) scouts.push_back(&worker);
+  }
+  std::ranges::stable_sort(scouts, {}, [](const Worker* worker) { return worker->next_live().value_or(latest_slot); });
+  for (Worker* worker : scouts) {
+    if (has_thread()) worker->scout();
+  }
 }
 
 /// Early tries fill whatever time there is, so a busy collector can be a little late for ever. Older seconds must not

@@ -35,6 +35,7 @@ class Dispatcher {
   [[nodiscard]] Scheduler::Others others() const;
   void hand_out_work();
   void hand_out_turns();
+  void hand_out_scouts();
   void hand_out_overdue();
   void hand_out_backlog();
   [[nodiscard]] size_t drop_joins(size_t bytes);

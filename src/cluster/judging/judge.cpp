@@ -158,7 +158,7 @@ void Judge::add(const store::Part& part) {
   const std::shared_ptr<const batch::Header> header =
       atlas_ ? with_followed_file(part.header, *atlas_, version_) : part.header;
   note_version(*header);
-  if (header->out_of_touch) out_of_touch_[header->site].add(header->slot);
+  if (header->out_of_touch) out_of_touch_[header->probe].add(header->slot);
   matcher_->add(header, part.slices);
   loaded_[header->probe].add(header->slot);
 }
@@ -218,7 +218,7 @@ void Judge::forget_before(Slot slot) {
   if (std::exchange(forgotten_before_, slot) == slot || !matcher_) return;
   matcher_->forget({earliest_slot, slot});
   for (auto& [probe, slots] : loaded_) slots -= SlotRange{earliest_slot, slot};
-  for (auto& [site, slots] : out_of_touch_) slots -= SlotRange{earliest_slot, slot};
+  for (auto& [probe, slots] : out_of_touch_) slots -= SlotRange{earliest_slot, slot};
 }
 
 void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
@@ -282,6 +282,28 @@ auto Judge::with_input(const Docket& docket, const Question& question, auto ask,
   return outcome;
 }
 
+std::vector<config::ProbeId> Judge::out_of_touch(config::Lane lane, SlotRange slots) const {
+  std::vector<config::ProbeId> probes;
+  for (const config::SiteId id : match::sites_of(*network_, lane)) {
+    const config::Site* site = network_->site(id);
+    if (site == nullptr) continue;
+    std::ranges::copy_if(site->probes, std::back_inserter(probes), [&](config::ProbeId probe) {
+      return out_of_touch_.contains(probe) && out_of_touch_.at(probe).overlaps(slots);
+    });
+  }
+  return probes;
+}
+
+std::vector<config::ProbeId> Judge::deferred_to(const Docket& docket, const Question& question) const {
+  if (!docket.defers_to_reviews || question.wanted == 0 || !matcher_->has_traffic(question.lane)) return {};
+  std::vector<config::ProbeId> probes =
+      out_of_touch(question.lane, {first_slot_of(question.second), first_slot_of(question.second + 1)});
+  std::erase_if(probes, [&](config::ProbeId probe) {
+    return docket.reviews->contains(probe) && docket.reviews->at(probe).closed.contains(question.second);
+  });
+  return probes;
+}
+
 Finding Judge::answer(const Docket& docket, const Question& question, Findings& findings) {
   if (question.wanted == 0 && !(docket.scouts && matcher_->has_traffic(question.lane))) return {question};
   feed(
@@ -300,7 +322,10 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
   if (bool scouts_wide = false; docket.scouts) with_input(docket, question, scout, scouts_wide, findings);
   bool reads_wide = false;
   match::Judgement judgement;
-  if (question.wanted != 0) judgement = with_input(docket, question, judge, reads_wide, findings);
+  judgement.unreviewed = deferred_to(docket, question);
+  const bool is_deferred = !judgement.unreviewed.empty();
+  if (is_deferred) judgement.review_seconds = {question.second, question.second + 1};
+  if (question.wanted != 0 && !is_deferred) judgement = with_input(docket, question, judge, reads_wide, findings);
   reread_.clear();
   if (std::exchange(misled_, false)) {
     // A matcher that keeps its slices cannot be misled again, and feeding it finds what is missing.
@@ -328,15 +353,12 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
         });
   }
   finding.bytes = bytes_of(finding);
+  finding.is_deferred = is_deferred;
   finding.reads_gaps = finding.settled != 0 && has_gaps_in_reach(docket, question);
   finding.unreviewed = std::move(judgement.unreviewed);
   const SlotRange reviewed = finding.review_seconds = judgement.review_seconds;
-  const auto was_out_of_touch = [&](config::SiteId site) {
-    return out_of_touch_[site].overlaps(
-        {first_slot_of(reviewed.begin), docket.era.reach(reviewed.end - 1, Reach::widest).end});
-  };
-  finding.is_in_touch =
-      !finding.unreviewed.empty() && std::ranges::none_of(match::sites_of(*network_, question.lane), was_out_of_touch);
+  const SlotRange read{first_slot_of(reviewed.begin), docket.era.reach(reviewed.end - 1, Reach::widest).end};
+  finding.is_in_touch = !finding.unreviewed.empty() && out_of_touch(question.lane, read).empty();
   std::ranges::copy(notices, std::back_inserter(findings.notices));
   return finding;
 }

@@ -18,6 +18,8 @@ struct Docket {
   match::ReviewsPtr reviews;
   match::OpenReview open_review = match::OpenReview::await;
   bool scouts = false;  ///< Its findings are to have notices and contents.
+  /// A second that is sure enough to wait for the review of a probe that was out of touch is only scouted until then.
+  bool defers_to_reviews = false;
   std::vector<Skim> skims;
   RangeSet unread;                    ///< Its seconds that have input which no job has scouted.
   size_t most_read_bytes = SIZE_MAX;  ///< hear() answers no question that needs more, not even the first.
@@ -80,6 +82,10 @@ class Judge {
   void note_version(const batch::Header& header);
   /// Calls `ask` until the matcher has all that its answer awaits, or all that there is.
   auto with_input(const Docket& docket, const Question& question, auto ask, bool& reads_wide, Findings& findings);
+  /// Of the lane's probes, in any of these slots.
+  [[nodiscard]] std::vector<config::ProbeId> out_of_touch(config::Lane lane, SlotRange slots) const;
+  /// Those whose reviews the question is to wait for, without being judged.
+  [[nodiscard]] std::vector<config::ProbeId> deferred_to(const Docket& docket, const Question& question) const;
   [[nodiscard]] Finding answer(const Docket& docket, const Question& question, Findings& findings);
 
   store::InputStore& store_;
@@ -94,7 +100,7 @@ class Judge {
   std::map<store::BatchId, store::Part> reread_;  // For the question in hand, which asks for both directions.
   bool misled_ = false;                           // The matcher has asked again for a slice that is damaged or gone.
   boost::unordered_flat_map<config::ProbeId, RangeSet> loaded_;
-  boost::unordered_flat_map<config::SiteId, RangeSet> out_of_touch_;  // The slots in which some probe was.
+  boost::unordered_flat_map<config::ProbeId, RangeSet> out_of_touch_;  // The slots in which each was.
   boost::unordered_flat_map<config::ProbeId, std::vector<batch::Gap>> gaps_;
   size_t most_read_bytes_ = SIZE_MAX;
   Slot forgotten_before_ = earliest_slot;

@@ -19,6 +19,9 @@ constexpr Nanos thrifty_job_spacing = 400ms;
 constexpr Nanos usual_input_lag = 500ms;
 /// Word that scouting is late must itself reach probes within the loss wait.
 constexpr Nanos longest_scouting_pause = 1s;
+/// Scouting ahead of the seconds that are due holds the joins of all that lies between.
+constexpr Second most_lag_for_scouting_ahead = 4;
+constexpr Second most_seconds_scouted_at_once = 2;
 /// A shard's last collector may have been silent for this long before another stepped in.
 constexpr Nanos time_to_step_in = 700ms;
 /// A turn reads about 5 s of input besides the seconds that it judges. Rarer ones would be cheaper, but their notices
@@ -34,6 +37,12 @@ constexpr size_t most_overdraft = 2;
 constexpr size_t most_listed = 256;
 
 Second whole_second(Nanos time) { return std::chrono::floor<std::chrono::seconds>(time).count(); }
+
+Docket only_to_scout(Docket docket) {
+  for (Question& question : docket.questions)
+    question = {question.second, question.lane_index, question.lane, 0, false};
+  return docket;
+}
 
 /// Rolled-up rows are whole, so they reach past the query's ends.
 SlotRange seconds_read_by(const results::Query& query) {
@@ -230,6 +239,12 @@ bool Worker::can_scout() const {
   return !context_.scheduler.is_thrifty() || (pause >= 2 * slot_length && live_.took < slot_length);
 }
 
+bool Worker::must_scout() const {
+  return can_judge_live() && context_.loop.steady_now() - scouted_at_ >= slot_length &&
+         context_.wall_now() - usual_input_lag - scouted_until_ >= longest_scouting_pause / 2 &&
+         agenda_->lag() <= most_lag_for_scouting_ahead;
+}
+
 std::optional<Slot> Worker::overdue_to_scout() const {
   const Nanos due =
       context_.wall_now() - usual_input_lag - longest_scouting_pause - (takes_turns() ? slot_length : 0ns);
@@ -241,20 +256,43 @@ std::optional<Slot> Worker::overdue_to_scout() const {
   return std::max(first_slot_of(first), slot_at(scouted_until_));
 }
 
-void Worker::scout() {
+std::optional<Docket> Worker::begin_scouting(Second from) {
   scouted_at_ = context_.loop.steady_now();
-  const Second second = whole_second(context_.wall_now() - usual_input_lag);
+  const Second newest = whole_second(context_.wall_now() - usual_input_lag);
+  const Second first = std::min(std::max(from, whole_second(scouted_until_)), newest);
+  const SlotRange owed{first, std::min(first + most_seconds_scouted_at_once, newest + 1)};
   Agenda::SecondsByLane seconds;
   for (const uint32_t index : agenda_->awake()) {
-    if (agenda_->open(index).contains(second))
-      seconds.emplace_hint(seconds.end(), index, SlotRange{second, second + 1});
+    if (RangeSet open = agenda_->open(index) & owed; !open.empty())
+      seconds.emplace_hint(seconds.end(), index, std::move(open));
   }
   std::optional<Docket> docket = agenda_->docket(seconds, final());
-  if (!docket) scouted_until_ = context_.wall_now() - usual_input_lag;
+  if (!docket) scouted_until_ = std::min<Nanos>(context_.wall_now() - usual_input_lag, std::chrono::seconds(owed.end));
   // The live judge holds one era's input, and must not be pulled back and forth between two.
-  if (!docket || docket->era.seconds.begin > agenda_->live_from()) return;
-  for (Question& question : docket->questions) question = {second, question.lane_index, question.lane, 0, false};
-  run_live(std::move(docket), agenda_->oldest_live_slot());
+  if (!docket || docket->era.seconds.begin > agenda_->live_from()) return std::nullopt;
+  return only_to_scout(std::move(*docket));
+}
+
+void Worker::scout() {
+  const Slot oldest = agenda_->oldest_live_slot();
+  const std::optional<Second> due = agenda_->next_live();
+  if (!due || !agenda_->is_urgent(*due)) {
+    if (auto docket = begin_scouting(agenda_->live_from())) run_live(std::move(docket), oldest);
+    return;
+  }
+  // An urgent second would need the next job anyway.
+  std::optional<Docket> docket = agenda_->take_live(final());
+  note_if_free();
+  if (const auto ahead = begin_scouting(*due + 1); docket && ahead && ahead->era.version == docket->era.version) {
+    std::ranges::copy(ahead->questions, std::back_inserter(docket->questions));
+    docket->input.insert(ahead->input.begin(), ahead->input.end());
+  }
+  run_live(std::move(docket), oldest);
+}
+
+void Worker::scout_passed_over() {
+  if (auto docket = agenda_->take_passed_over(final()))
+    run(live_, only_to_scout(std::move(*docket)), &Judge::hear_live);
 }
 
 bool Worker::can_judge_pressing() const { return can_judge_live() && agenda_->has_pressing(); }
@@ -318,6 +356,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   if (committing() && unreviewed_.has_room(&bench == &backlog_) &&
       (&bench == &backlog_ || context_.scheduler.is_thrifty()))
     taken.open_review = match::OpenReview::presume;
+  taken.defers_to_reviews = committing() && &bench == &backlog_ && !unreviewed_.has_room(true);
   taken.scouts = true;
   bench.busy = true;
   bench.unread = taken.unread;
@@ -376,12 +415,14 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job, bool is
       for (Second second = finding.review_seconds.begin; second < finding.review_seconds.end; ++second)
         context_.notices->reviewer().want(probe, second, finding.is_in_touch);
     }
-    if (finding.unreviewed.empty() || docket.open_review == match::OpenReview::await) {
+    if (finding.is_deferred) {
+      leave_rows_to_readers(question);
+    } else if (finding.unreviewed.empty() || docket.open_review == match::OpenReview::await) {
       take_in(std::move(finding), job);
-      continue;
+    } else {
+      leave_rows_to_readers(question);
+      unreviewed_.keep({std::move(finding), job, docket.reviews, is_backlog});
     }
-    leave_rows_to_readers(question);
-    unreviewed_.keep({std::move(finding), job, docket.reviews, is_backlog});
   }
   if (docket.questions.empty() ||
       (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()))

@@ -94,7 +94,11 @@ class Worker {
   void judge_live();
   /// A notice must reach its probe within the loss wait, so the newest slots are scouted before their second is over.
   [[nodiscard]] bool can_scout() const;
+  /// Its scouts would soon be late.
+  [[nodiscard]] bool must_scout() const;
   void scout();
+  [[nodiscard]] bool can_scout_passed_over() const { return can_judge_live() && agenda_->has_passed_over(); }
+  void scout_passed_over();
   /// The first live slot that it has yet to scout, if that has waited so long that its notices may come too late.
   [[nodiscard]] std::optional<Slot> overdue_to_scout() const;
   [[nodiscard]] bool can_judge_pressing() const;
@@ -154,6 +158,8 @@ class Worker {
   void take_in(Finding finding, uint64_t job);
   /// Of those that the query concerns.
   [[nodiscard]] std::vector<uint32_t> lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const;
+  /// The next seconds that are to be scouted, none of which is before `from` unless it is the newest.
+  [[nodiscard]] std::optional<Docket> begin_scouting(Second from);
   void run_live(std::optional<Docket> docket, Slot oldest);
   void resume_reviewed();
   /// Those that the review of any of the lane's probes is known to have closed.

@@ -60,6 +60,19 @@ class LateScouts : public testing::TestWithParam<const char*> {
     rig.world.schedule(1700ms, [this, name] { strain(name); });
   }
 
+  /// Returns a second from just before it.
+  Second fail_over_under_strain(Nanos longest_job) {
+    for (const auto& [name, server] : rig.servers) {
+      if (name != GetParam()) strain(name);
+    }
+    rig.world.run_for(3s);
+    notices.clear();
+    rig.worst_time_to_final = 0s;
+    for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::compute, longest_job);
+    rig.servers[GetParam()].host->pause(30s);
+    return rig.now() - 2;
+  }
+
   /// Each of the slow collector's jobs takes up to `longest`, for `lasting`, from `onset` after the leak begins.
   uint64_t lost_in_a_leak(
       Nanos longest, Nanos lasting, Nanos onset = 0s, const Task& at_onset = [] {}) {
@@ -147,16 +160,15 @@ TEST_P(LateScouts, GiveNoLossWhenReviewsStopWaiting) {
   EXPECT_EQ(lost_in_a_leak(9s, 330s), 0);
 }
 
+TEST_P(LateScouts, AreNotMadeByStrainAndAFailover) {
+  const Second begin = fail_over_under_strain(300ms);
+  EXPECT_FALSE(rig.world.run_until([&] { return !notices.empty(); }, 20s));
+  EXPECT_EQ(rig.fault_in(quick, begin, begin + 12), "");
+  EXPECT_LT(rig.worst_time_to_final / 1ms, 10'000);
+}
+
 TEST_P(LateScouts, KeepLossesOnTimeThroughAFailover) {
-  for (const auto& [name, server] : rig.servers) {
-    if (name != GetParam()) strain(name);
-  }
-  rig.world.run_for(3s);
-  notices.clear();
-  rig.worst_time_to_final = 0s;
-  const Second begin = rig.now() - 2;
-  for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::compute, 300ms);
-  rig.servers[GetParam()].host->pause(30s);
+  const Second begin = fail_over_under_strain(700ms);
   ASSERT_TRUE(rig.world.run_until([&] { return !notices.empty(); }, 5s));
   EXPECT_EQ(notices[0].kind, batch::Notice::Kind::late_scouts);
   rig.world.run_for(20s);

@@ -62,6 +62,8 @@ constexpr size_t most_after_taking_back = 800;
 constexpr Nanos calm_before_taking_back = 10s;
 /// After live seconds were late, no time goes to saving memory for this long, since that may have been the cause.
 constexpr Nanos calm_before_saving = 30s;
+/// Meanwhile freed pages are still returned this often. That costs little, and they would else add up to 300 MiB.
+constexpr Nanos hurried_giving_back_spacing = 500ms;
 /// Turns can double the work of matching.
 constexpr double most_use_for_turns = 0.45;
 /// A peer that comes or goes moves shards, and the time in use takes this long to settle.
@@ -154,8 +156,7 @@ void Scheduler::watch_memory() {
   if (resources_.gauge == nullptr) return;
   resources_.gauge->saving = saving();
   resident_bytes_ = resources_.gauge->resident_bytes();
-  // Whether probes must thin for a large shard shows only once freed pages are gone.
-  if (saving() == Saving::none && !(is_large(largest_join_bytes_) && now() - gave_back_at_ >= 500ms)) return;
+  if (saving() == Saving::none && now() - gave_back_at_ < hurried_giving_back_spacing) return;
   // Turns free pages all the time, and those must not hide the room that would end them.
   const bool seeks_room = shards_without_memory_ > 0 && now() - gave_back_at_ >= 1s;
   if (resident_bytes_ <= bytes_at(most_with_spare_pages, budget()) && !seeks_room) return;

@@ -219,8 +219,12 @@ TEST_F(SchedulerTest, ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWo
   scheduler.note_matching(1, 1);
   scheduler.begin_job(Work::live);
   scheduler.begin_query(QueryWeight::path_stream, Work::stream);
-  run_for(200ms);
-  EXPECT_EQ(freed_mib, 50);
+  run_for(100ms);
+  EXPECT_EQ(std::exchange(freed_mib, 50), 0);
+  run_for(300ms);
+  EXPECT_EQ(freed_mib, 50) << "it has time for that only twice a second";
+  run_for(300ms);
+  EXPECT_EQ(freed_mib, 0);
   EXPECT_EQ(saving, Saving::none);
   EXPECT_TRUE(scheduler.has_thread_for(Work::live));
   EXPECT_TRUE(scheduler.has_place_for(Work::stream, QueryWeight::path_stream, 0s));
