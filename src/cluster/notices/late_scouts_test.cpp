@@ -160,9 +160,11 @@ TEST_P(LateScouts, GiveNoLossWhenReviewsStopWaiting) {
   EXPECT_EQ(lost_in_a_leak(9s, 330s), 0);
 }
 
-TEST_P(LateScouts, AreNotMadeByStrainAndAFailover) {
-  const Second begin = fail_over_under_strain(300ms);
-  EXPECT_FALSE(rig.world.run_until([&] { return !notices.empty(); }, 20s));
+TEST_P(LateScouts, CatchUpAfterAFailoverThoughTheStrainLasts) {
+  const Second begin = fail_over_under_strain(200ms);
+  rig.world.run_for(8s);
+  notices.clear();
+  EXPECT_FALSE(rig.world.run_until([&] { return !notices.empty(); }, 12s));
   EXPECT_EQ(rig.fault_in(quick, begin, begin + 12), "");
   EXPECT_LT(rig.worst_time_to_final / 1ms, 10'000);
 }

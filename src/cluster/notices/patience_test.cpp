@@ -110,8 +110,9 @@ TEST_F(ReviewPatience, ALossThatRestsOnAReviewIsPendingUntilItIsFinal) {
   rig.world.run_for(8s);
   uint64_t pending = 0;
   for (const results::Row& row : rig.paths("c1", seconds.begin, seconds.end).rows) {
-    if (row.state == results::State::final) continue;
-    EXPECT_EQ(row.lost, 0);
+    // The last seconds of the other path may not be final yet, and their losses rest on no review.
+    if (row.state == results::State::final || (row.src_site != "s1" && row.dst_site != "s1")) continue;
+    EXPECT_EQ(row.lost, 0) << row.src_site << " to " << row.dst_site << " at " << row.time - seconds.begin;
     pending += row.pending;
   }
   EXPECT_GT(pending, 0);
