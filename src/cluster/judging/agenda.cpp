@@ -360,12 +360,7 @@ void Agenda::press_recent(size_t index, const RangeSet& changed) {
 /// those would come last.
 void Agenda::press_what_others_wait_for() {
   to_scout_first_ = (to_scout_first_ & passed_over_) - seconds_before(overdue_before_ - pressing_seconds);
-  const SlotRange long_ago = seconds_before(overdue_before_ - pressing_seconds);
-  for (const uint32_t index : awake_) {
-    // A lane whose two sites both still send their backlogs is as dear as a backlog, and none of it came on time.
-    if (survey_.outline(index, 0).holed.overlaps(long_ago) && survey_.outline(index, 1).holed.overlaps(long_ago))
-      continue;
-    LaneState& lane = *states_[index];
+  for (LaneState& lane : states()) {
     const RangeSet unread = (lane.unread & to_scout_first_) - lane.due;
     lane.pressing |= unread;
     any_pressing_ |= unread;

@@ -147,6 +147,7 @@ void Dispatcher::hand_out_overdue() {
     if (context_.scheduler.can_delay_live_work() && worker.can_judge_awaited()) worker.judge_pressing();
   }
   if (context_.scheduler.owes_the_backlog_a_job()) hand_out_backlog();
+  if (context_.scheduler.keeps_a_thread_for_the_backlog()) hand_out_backlog(1);
 }
 
 /// One shard can always have its turn, or a collector with no room would judge nothing.
@@ -221,7 +222,7 @@ void Dispatcher::begin_round() {
 }
 
 /// The shard that is furthest behind starts first, since it keeps the most input on the disks.
-void Dispatcher::hand_out_backlog() {
+void Dispatcher::hand_out_backlog(size_t most_jobs) {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
   const size_t most_runs = context_.scheduler.backlog_runs();
   std::vector<std::pair<Second, Shard>> waiting;
@@ -237,6 +238,7 @@ void Dispatcher::hand_out_backlog() {
     if (!worker.is_in_backlog() && runs > 1 && !context_.scheduler.has_bytes_for(Work::backlog, worker.live_bytes()))
       continue;
     worker.judge_backlog();
+    if (--most_jobs == 0) return;
   }
 }
 

@@ -37,7 +37,7 @@ class Dispatcher {
   void hand_out_turns();
   void hand_out_scouts();
   void hand_out_overdue();
-  void hand_out_backlog();
+  void hand_out_backlog(size_t most_jobs = SIZE_MAX);
   [[nodiscard]] size_t drop_joins(size_t bytes);
   void keep_joins_again();
   void plan_round();

@@ -177,6 +177,7 @@ void Judge::skim(const Docket& docket, Slot kept_from, Findings& findings) {
 }
 
 Findings Judge::skim(const Docket& docket) {
+  most_read_bytes_ = docket.most_read_bytes;
   Findings findings;
   skim(docket, latest_slot, findings);
   return findings;

@@ -188,7 +188,10 @@ void Worker::end_turn() {
   next_turn_ = now + turn_period - (now + turn_period * shard_ / shard_count) % turn_period;
 }
 
-size_t Worker::drop_backlog_joins() { return std::exchange(backlog_.judge, nullptr) ? backlog_.bytes : 0; }
+size_t Worker::drop_backlog_joins() {
+  has_read_in_vain_ = true;
+  return std::exchange(backlog_.judge, nullptr) ? backlog_.bytes : 0;
+}
 
 void Worker::resume_reviewed() {
   WaitingRoom::Released released = unreviewed_.release(context_.notices->reviewer().reviews());
@@ -310,6 +313,10 @@ void Worker::judge_backlog() {
   auto docket = agenda_->take_backlog(final());
   if (!docket) return;
   if (!backlog_.judge) backlog_.judge = new_judge();
+  // The first second of a run reads many, which were sampled in full. Live seconds that waited for all of that would
+  // pass for more overload.
+  if (!std::exchange(has_read_in_vain_, false) && context_.scheduler.expects_long_jobs())
+    docket->most_read_bytes = backlog_reading_.next();
   run(backlog_, std::move(*docket), [seconds = backlog_seconds_.next()](Judge& judge, const Docket& docket) {
     return docket.questions.empty() ? judge.skim(docket) : judge.hear(docket, backlog_budget_bytes, seconds);
   });
@@ -389,6 +396,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         bench.took = took;
         scouted_until_ = std::max(std::min(scouted_until_, context_.wall_now()), scouts_until);
         bench.bytes = findings.bytes_held;
+        if (docket->most_read_bytes != SIZE_MAX) backlog_reading_.note(took);
         if (&bench == &backlog_ && !docket->questions.empty()) {
           backlog_seconds_.note(context_.loop.steady_now() - bench.started_at);
           // Another shard gets its turn when a run is over.

@@ -183,8 +183,11 @@ class Worker {
   Bench live_;
   Bench backlog_;
   PieceSize backlog_seconds_{1, 16};  // For one job.
-  Nanos free_at_{};                   // When no urgent second was last due.
-  Nanos fresh_job_at_{};              // When seconds that were not urgent were last judged.
+  // The bytes that one job reads, while jobs may be long. The next goes on from there.
+  PieceSize backlog_reading_{4 << 10, 64 << 20};
+  bool has_read_in_vain_ = false;  // The backlog's joins were dropped.
+  Nanos free_at_{};                // When no urgent second was last due.
+  Nanos fresh_job_at_{};           // When seconds that were not urgent were last judged.
   Nanos scouted_at_{};
   Nanos scouted_until_{};  // The Unix time up to which live input has been scouted.
   std::optional<Nanos> next_turn_;

@@ -175,8 +175,6 @@ void Overload::thin(Shortage shortage) {
 void Overload::relax() {
   relaxed_from_ = use_;
   since_step_ = calm_seconds_ = 0;
-  // With twice the room that one step needs, two are as safe.
-  if (thinning_.steps > 2 && !setback_ && 2 * use_ < roomy_use) --thinning_.steps;
   if (--thinning_.steps == 0) shortage_ = Shortage::none;
   recent_.clear();
 }

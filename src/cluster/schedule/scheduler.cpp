@@ -261,6 +261,20 @@ bool Scheduler::owes_the_backlog_a_job() const {
          costs_no_samples;
 }
 
+bool Scheduler::keeps_a_thread_for_the_backlog() const {
+  return resources_.matching_threads > 2 && jobs_ == live_jobs_ && has_thread_for(Work::backlog);
+}
+
+bool Scheduler::expects_long_jobs() const {
+  return now() < jobs_long_until_ || std::max(overload_.thinning(), others_.thinning).steps > 0;
+}
+
+/// Readers who had the backlog's seconds judged again and again would leave it no time to make them final.
+bool Scheduler::matches_for_queries() const {
+  return !is_thrifty() && !gives_way(Work::queries) &&
+         (now() - backlog_job_began_ >= strain_lasts || now() >= busy_until_);
+}
+
 size_t Scheduler::backlog_runs() const {
   // Its seconds were sampled in full, and one long job of them can put live work behind again.
   if (overload_.is_acute(is_backlog_harmless())) return is_backlog_harmless() ? 1 : 0;

@@ -73,6 +73,10 @@ class Scheduler {
   [[nodiscard]] bool can_delay_live_work() const;
   /// Whether one job of the backlog is to go ahead of late live seconds.
   [[nodiscard]] bool owes_the_backlog_a_job() const;
+  /// Whether one is to go ahead of live work while that is not late.
+  [[nodiscard]] bool keeps_a_thread_for_the_backlog() const;
+  /// Whether one could take so long that it should be cut into pieces.
+  [[nodiscard]] bool expects_long_jobs() const;
   /// How many shards may be part of the way through a run of old seconds.
   [[nodiscard]] size_t backlog_runs() const;
   void begin_job(Work work);
@@ -105,7 +109,7 @@ class Scheduler {
   /// The most rows that there is room for in one page.
   [[nodiscard]] uint32_t rows_for_a_page() const;
   /// Whether a query may have provisional rows made from the disk.
-  [[nodiscard]] bool matches_for_queries() const { return !is_thrifty() && !gives_way(Work::queries); }
+  [[nodiscard]] bool matches_for_queries() const;
 
   // Memory.
 

@@ -232,6 +232,28 @@ TEST_F(SchedulerTest, ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWo
   EXPECT_THAT(scheduler.problems(), ElementsAre(HasSubstr("over its memory budget")));
 }
 
+TEST_F(SchedulerTest, ABacklogKeepsOneThreadUntilLiveSecondsAreLate) {
+  Scheduler three{world.boot({Role::collector, "c2"}), {.matching_threads = 3}};
+  EXPECT_TRUE(three.keeps_a_thread_for_the_backlog());
+  three.begin_job(Work::backlog);
+  EXPECT_FALSE(three.keeps_a_thread_for_the_backlog());
+  three.end_job(Work::backlog, 0, 200ms);
+  three.note_matching(1, 1);
+  EXPECT_FALSE(three.keeps_a_thread_for_the_backlog());
+}
+
+TEST_F(SchedulerTest, ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads) {
+  run_for(10s);
+  for (size_t line = 0; line < 8; ++line) {
+    scheduler.begin_job(Work::live);
+    scheduler.end_job(Work::live, line, 300ms);
+  }
+  run_for(1s);
+  EXPECT_TRUE(scheduler.matches_for_queries());
+  scheduler.begin_job(Work::backlog);
+  EXPECT_FALSE(scheduler.matches_for_queries());
+}
+
 TEST_F(SchedulerTest, LiveJoinsStayWhileThreadsAreBusyOrShardsChangeHands) {
   EXPECT_EQ(scheduler.saving(), Saving::joins);
   scheduler.note_others({.count = 1});
