@@ -17,7 +17,7 @@ def traffic(seconds, gap):
 
 
 def test_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
-    first, backlog = traffic(range(20), 100 * MS), traffic(range(60, 20_000), S)
+    first, backlog = traffic(range(20), 100 * MS), traffic(range(32, 20_000), S)
     cluster = start_cluster(first.network(), 1)
     replay(cluster, first)
     final_rows(cluster, T0, T0 + 20 * S)
@@ -52,7 +52,7 @@ def test_a_backlog_elsewhere_keeps_no_sum_from_being_proved(start_cluster, tmp_p
 
 
 def test_an_export_fails_if_some_of_its_period_waits_for_a_probe(start_cluster, tmp_path):
-    first, backlog = traffic(range(20), 100 * MS), traffic(range(60, 80), 100 * MS)
+    first, backlog = traffic(range(20), 100 * MS), traffic(range(32, 50), 100 * MS)
     cluster = start_cluster(first.network(), 1)
     replay(cluster, first)
     final_rows(cluster, T0, T0 + 20 * S)
@@ -66,7 +66,7 @@ def test_an_export_fails_if_some_of_its_period_waits_for_a_probe(start_cluster, 
         "--start",
         T0 // S,
         "--end",
-        T0 // S + 80,
+        T0 // S + 50,
     )
     assert cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap").wait(60) == 0
     said = sojourn(*command, check=False)
@@ -74,6 +74,6 @@ def test_an_export_fails_if_some_of_its_period_waits_for_a_probe(start_cluster, 
     early = (tmp_path / "rows.ipfix").stat().st_size
 
     assert cluster.run("b-h1", "--read", tmp_path / "b-h1.pcap").wait(60) == 0
-    final_rows(cluster, T0, T0 + 80 * S)
+    final_rows(cluster, T0, T0 + 50 * S)
     assert sojourn(*command).stderr == ""
     assert (tmp_path / "rows.ipfix").stat().st_size > early
