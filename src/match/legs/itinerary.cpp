@@ -69,15 +69,30 @@ bool is_seen_abreast_once(const Route& route, const Journey& on_the_way) {
          });
 }
 
-/// A firewall may raise the hop limit. Where the circuits and the clocks both give a hub's two sightings the other
-/// order, they swap hop limits.
+/// Whether a packet can have come to each hub and left it in that order, by the names of their circuits or carriers.
+bool fits_the_file(const Route& route, Node sent, const Journey& on_the_way) {
+  Node last = sent;
+  bool comes = true;
+  for (const Visit& visit : on_the_way) {
+    if (comes ? affinity(route, last, visit.node()) < 0 : !route.taps[last].site.contains(visit.node())) return false;
+    last = visit.node();
+    comes = !comes;
+  }
+  return true;
+}
+
+/// A firewall may raise the hop limit. Where the network file and the clocks both give the hubs' sightings another
+/// order, they get their hop limits in that one.
 void undo_a_raised_hop_limit(const Route& route, Burst& burst) {
-  if (burst.sent.size() != 1 || burst.on_the_way.size() != 2) return;
-  Visit& earlier = burst.on_the_way[0];
-  Visit& later = burst.on_the_way[1];
-  const NodeSet entries = route.taps[burst.sent[0].node()].partners;
-  if (earlier.hop_limit < later.hop_limit && entries.contains(earlier.node()) && !entries.contains(later.node()))
-    std::swap(earlier.hop_limit, later.hop_limit);
+  if (burst.sent.size() != 1 || burst.on_the_way.size() < 2 || is_seen_twice(burst) ||
+      !fits_the_file(route, burst.sent[0].node(), burst.on_the_way))
+    return;
+  Journey by_hops = burst.on_the_way;
+  sort_by_hops(by_hops);
+  if (fits_the_file(route, burst.sent[0].node(), by_hops)) return;
+  const uint8_t highest = by_hops.front().hop_limit;
+  for (uint8_t fall = 0; Visit & visit : burst.on_the_way)
+    visit.hop_limit = highest - std::min<uint8_t>(fall++, highest - 1);
 }
 
 }  // namespace

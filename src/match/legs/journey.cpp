@@ -134,9 +134,11 @@ class Tracer {
         (customs_.leaky() & site) == 0)
       return visit;
     std::optional<Role> role = customs_.role_of(flow_, visit);
-    // Its flow leaves by this tap at other times. But this packet came to it on its own circuit.
-    if (role == Role::goes && next == nullptr && fit_after_last(visit) > 1 && journey_.back().role == Role::goes &&
-        customs_.mates_of(visit.node()) != 0 && !customs_.mates_of(visit.node()).contains(visit.node()))
+    // Its flow leaves by this tap at other times. But this packet was sent to it, and not to the site's other side.
+    const NodeSet mates = customs_.mates_of(visit.node());
+    if (role == Role::goes && next == nullptr && fit_after_last(visit) > 0 && journey_.back().role == Role::goes &&
+        mates != 0 && !mates.contains(visit.node()) &&
+        (fit_after_last(visit) > 1 || best_affinity(route_, journey_.back().nodes, mates) < 0))
       role = Role::comes;
     // Two carriers may meet between the sites, so other names alone do not show that a packet came some other way.
     if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
