@@ -1,9 +1,69 @@
 """Multicast and hubs."""
 
+import time
+from dataclasses import replace
+
 import pytest
 import test_ways as ways
+from players import final_rows
+from taps import MS, S, T0
+from test_hub_order import shift_ttl
 
 
 @pytest.mark.parametrize("source", ["10.2.9.9", "10.3.9.9"], ids=["the-receivers", "a-third-sites"])
 def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
     ways.check_a_group_that_arrives_as((source, ways.GROUP))
+
+
+def test_assayer_17_a_copy_that_waits_at_the_source_hides_no_loss_with_no_circuits():
+    ways.check_a_copy_that_waits("a-red b-red a-blue b-blue", "", 50)
+
+
+def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers():
+    graph = ways.graph_of("a-red:1 b-red:1 a-blue:2 b-blue:2")
+    for tap in graph.taps.values():
+        tap.clock = ""
+    for tick in range(2000):
+        packet = graph.packet("a", "b", src_port=5000)
+        for tap, delay_ms in {"a-red": 0, "a-blue": 0, "b-red": 10, "b-blue": 30}.items():
+            graph.taps[tap].hear(T0 + (10 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
+    sent, repeats = (ways.counts(graph.analyze()[0], name) for name in ("sent", "repeats"))
+    assert all(sent.get(key, 0) + repeats.get(key, 0) > 1900 for key in (("wan", "a-red"), ("wan", "a-blue")))
+
+
+def test_sifter_2_a_small_raise_of_the_ttl_on_one_carrier_degrades_no_clock():
+    graph = ways.graph_of("a-red h-red1 h-red2 b-red", b="h")
+    shift_ttl(graph, "h-red2 b-red", 5)
+    graph.flow("a", graph.host("b"), 50, lambda _: ["a-red h-red1 h-red2 b-red".split()], first_ttl=55)
+    delays = [row["delay_us"] for row in graph.analyze()[0] if row["delay_us"]]
+    assert len(delays) > 50 and not any(delay["degraded"] for delay in delays)
+
+
+def test_sifter_9_a_sender_that_begins_after_the_hosts_chose_another_is_not_lost():
+    graph = ways.graph_of("a-red c-red b-red b-edge")
+    graph.hosts_report(1, "b", ways.TO_IN, "c")
+    graph.flow("c", ways.GROUP, 30, lambda _: [["c-red", "b-red", "b-edge"]])
+    ways.send(graph, "", "a-red", until=99)
+    assert ways.counts(graph.analyze()[0], "lost") == {}
+
+
+def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outage():
+    graph = ways.graph_of("a-red b-red")
+    for tick in range(1000):
+        declared = replace(graph.packet("a", "b", src_port=5000), dst=ways.GROUP)
+        for packet in declared, replace(declared, dst="239.2.1.1"):
+            is_dropped = packet is declared and 300 <= tick < 900
+            for tap, delay_ms in list({"a-red": 0, "b-red": 10}.items())[: 2 - is_dropped]:
+                graph.taps[tap].hear(T0 + (20 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
+    assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == 600
+
+
+def test_b26_a_late_hand_off_that_the_file_misplaces_causes_no_loss(start_cluster):
+    graph = ways.graph_of("a-red:1 b-red:1 b-blue:2 c-blue:2")
+    ways.send(graph, "a-red b-blue", "", graph.host("b"), until=0)
+    cluster = start_cluster(graph.network(), 1)
+    graph.write(cluster.dir.parent)
+    for name in "a-red", "b-red", "c-blue", "b-blue":
+        cluster.run(name, "--read", cluster.dir.parent / f"{name}.pcap").wait(120)
+        time.sleep(1)
+    assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}

@@ -8,7 +8,7 @@ from random import Random
 import pytest
 from frames import TUNNELS, carried, ethernet, ip
 from random_ways import FAILS, GROUP, MENDS, TWISTS, Graph, counts_of, outcome_of, places_enough
-from taps import S, T0
+from taps import MS, S, T0
 
 # The later ones each showed a fault that the first twelve do not.
 CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
@@ -94,7 +94,7 @@ def test_a_carrier_does_not_lose_what_a_hub_may_have_dropped(last_leg, transit):
     assert not transit or lost["transit", "h-red"] == dropped
 
 
-@pytest.mark.parametrize("is_multicast, receivers", [(False, "b"), (True, "b"), (False, "bg")])
+@pytest.mark.parametrize("is_multicast, receivers", list(product([False, True], ["b", "bg"])))
 def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast, receivers):
     graph = graph_of("a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4", receivers, b="gh")
     blue = "a-blue h-blue1 h-blue2 b-blue"
@@ -106,6 +106,21 @@ def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast, receiver
     rows, _ = graph.analyze()
     assert counts(rows, "lost") == {("wan", "a-red"): dropped, ("leg", "a-red"): dropped}
     assert counts(rows, "tap_missed_packets") == {}
+
+
+def check_a_copy_that_waits(taps, hubs, wait_ms):
+    graph = graph_of(taps, b=hubs)
+    red, blue = ([tap for tap in graph.taps if carrier in tap] for carrier in ("red", "blue"))
+    for tap in blue:
+        graph.taps[tap].stamp = lambda time: time + wait_ms * MS
+    drops = []
+
+    def branches_at(_):
+        drops.append(graph.random.random() < 0.1)
+        return [red[:1] if drops[-1] else red, blue]
+
+    graph.flow("a", graph.host("b"), 100, branches_at)
+    assert counts(graph.analyze()[0], "lost").get(("leg" if hubs else "wan", "a-red")) == sum(drops)
 
 
 def test_a_packet_that_a_hub_sends_back_is_lost_on_the_circuit_that_it_then_takes():

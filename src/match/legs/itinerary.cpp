@@ -69,12 +69,16 @@ bool is_seen_abreast_once(const Route& route, const Journey& on_the_way) {
          });
 }
 
-/// Whether a packet can have come to each hub and left it in that order, by the names of their circuits or carriers.
-bool fits_the_file(const Route& route, Node sent, const Journey& on_the_way) {
+/// Whether a packet can have come to each hub and left it in that order, by the names of their circuits and, if
+/// it `heeds_carriers`, of those too.
+bool fits_the_file(const Route& route, Node sent, const Journey& on_the_way, bool heeds_carriers) {
   Node last = sent;
   bool comes = true;
   for (const Visit& visit : on_the_way) {
-    if (comes ? affinity(route, last, visit.node()) < 0 : !route.taps[last].site.contains(visit.node())) return false;
+    const Tap& tap = route.taps[last];
+    if (!(comes ? tap.partners : tap.site).contains(visit.node()) ||
+        (comes && heeds_carriers && affinity(route, last, visit.node()) < 0))
+      return false;
     last = visit.node();
     comes = !comes;
   }
@@ -83,13 +87,16 @@ bool fits_the_file(const Route& route, Node sent, const Journey& on_the_way) {
 
 /// A firewall may raise the hop limit. Where the network file and the clocks both give the hubs' sightings another
 /// order, they get their hop limits in that one.
-void undo_a_raised_hop_limit(const Route& route, Burst& burst) {
+void undo_a_raised_hop_limit(const Route& route, Time slack, Burst& burst) {
   if (burst.sent.size() != 1 || burst.on_the_way.size() < 2 || is_seen_twice(burst) ||
-      !fits_the_file(route, burst.sent[0].node(), burst.on_the_way))
+      !fits_the_file(route, burst.sent[0].node(), burst.on_the_way, true))
     return;
   Journey by_hops = burst.on_the_way;
   sort_by_hops(by_hops);
-  if (fits_the_file(route, burst.sent[0].node(), by_hops)) return;
+  // Two carriers may meet, so their names count only beside clocks that are sure.
+  const auto are_close = [&](const Visit& one, const Visit& next) { return next.at() - one.at() <= slack; };
+  const bool is_sure = std::ranges::adjacent_find(burst.on_the_way, are_close) == burst.on_the_way.end();
+  if (fits_the_file(route, burst.sent[0].node(), by_hops, is_sure)) return;
   const uint8_t highest = by_hops.front().hop_limit;
   for (uint8_t fall = 0; Visit & visit : burst.on_the_way)
     visit.hop_limit = highest - std::min<uint8_t>(fall++, highest - 1);
@@ -173,7 +180,11 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
     }
   }
   if (!is_multicast(route_, burst.group->flow)) {
-    undo_a_raised_hop_limit(route_, burst);
+    // A hub that it passed unseen may have changed its circuit.
+    if (!burst.sent.empty() && !burst.on_the_way.empty() &&
+        (blindness().nodes(burst.sent[0].at() - slack_, burst.on_the_way.back().at() + slack_) &
+         route_.taps[burst.sent[0].node()].partners) == 0)
+      undo_a_raised_hop_limit(route_, slack_, burst);
     routed_mirrors_.drop_copies(route_, burst.on_the_way);
   } else if (!burst.sent.empty()) {
     keep_own_copies(burst);
@@ -292,7 +303,7 @@ bool Itinerary::survey_plain(GroupPair groups) {
   Stops stops;
   if (has_disputed_flows() || !find_plain(groups, stops) || stops.size() % 2 != 0 ||
       std::ranges::any_of(stops, [](const Sighting* stop) { return stop->copies > 0; }) ||
-      (groups.passing != nullptr && stops.size() == 2))
+      (stops.size() == 2 && groups.passing != nullptr && !groups.passing->within(passing_stage, slots_).empty()))
     return false;
   if (!shedding_.keeps(*groups.at_ends, *stops[0])) return true;
   learn(*groups.at_ends, stops);
@@ -351,7 +362,8 @@ void Itinerary::survey() {
   for_each_sample(route_.through->blocks(passing_stage, sampled), most_surveyed, [&](const Group& group, const Block&) {
     const Group* at_ends = route_.track->groups().find(group.key);
     if (renamed_ && renamed_->has(group)) return;
-    if (at_ends != nullptr && at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
+    // Whether the ends have a group for it may depend on batches beyond the window.
+    if (at_ends == nullptr || at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
   });
   std::vector<PlainPacket> sound;
   std::ranges::copy_if(witnesses_, std::back_inserter(sound), [&](const PlainPacket& one) {

@@ -99,11 +99,14 @@ class Tracer {
 
   [[nodiscard]] NodeSet unsighted_at(const Visit& visit) const { return customs_.unsighted_at(route_, visit, slack_); }
 
-  /// Whether it left its source by a carrier that does not lead to the only hub's other side.
+  /// Whether it last left by a carrier that does not lead to the hub's other side, and passed no other hub unseen.
   [[nodiscard]] bool likely_ends_at(const Visit& visit) const {
-    const NodeSet mates = customs_.mates_of(visit.node());
-    return mates != 0 && fit_after_last(visit) > 0 && (route_.on_the_way & ~route_.taps[visit.node()].site) == 0 &&
-           best_affinity(route_, journey_.back().nodes, mates) < 0;
+    if (fit_after_last(visit) <= 0 || journey_.back().role != Role::goes) return false;
+    const Visit& last = journey_.back();
+    const NodeSet other_side = customs_.mates_of(visit.node()) | (unsighted_at(visit) & ~visit.nodes);
+    const NodeSet between = route_.on_the_way & ~route_.taps[visit.node()].site & ~route_.taps[last.node()].site;
+    return other_side != 0 && best_affinity(route_, last.nodes, other_side) < 0 && (customs_.leaky() & between) == 0 &&
+           customs_.blind().find(last.at() - slack_, visit.at() + slack_, between) == nullptr;
   }
 
   /// Whether the carrier by which it last left leads to a blind tap of this site, and not to the one that saw it.
@@ -125,6 +128,14 @@ class Tracer {
     return !all_differ;
   }
 
+  /// The last probes that saw it before that visit, and the blind ones of other hubs by which it may have left since.
+  [[nodiscard]] NodeSet may_have_sent(const Visit& visit) const {
+    const Visit& last = journey_.back();
+    const NodeSet passed =
+        route_.taps[visit.node()].site | (last.role == Role::goes ? route_.taps[last.node()].site : 0);
+    return last.nodes | (customs_.blind().nodes(last.at() - slack_, visit.at() + slack_) & ~passed);
+  }
+
   /// The site saw it only once: it ended there, or a tap missed it.
   [[nodiscard]] Visit with_role(Visit visit, const Visit* next) const {
     visit.role = Role::comes;
@@ -141,14 +152,14 @@ class Tracer {
         (fit_after_last(visit) > 1 || best_affinity(route_, journey_.back().nodes, mates) < 0))
       role = Role::comes;
     // Two carriers may meet between the sites, so other names alone do not show that a packet came some other way.
-    if (!role && !journey_.empty() && !route_.taps[journey_.back().node()].partners.contains(visit.node()))
+    if (!role && !journey_.empty() && (may_have_sent(visit) & route_.taps[visit.node()].partners) == 0)
       role = Role::goes;
     if (!role && next != nullptr) {
       int onward = best_affinity(route_, visit.nodes, next->nodes);
       // The next hub may have missed its coming, and shows it leaving by another carrier.
       if (customs_.blind().find(visit.at() - slack_, next->at() + slack_, route_.taps[next->node()].site) != nullptr)
         onward = std::max(onward, 0);
-      const int lean = (journey_.empty() ? 0 : best_affinity(route_, journey_.back().nodes, visit.nodes)) - onward;
+      const int lean = (journey_.empty() ? 0 : best_affinity(route_, may_have_sent(visit), visit.nodes)) - onward;
       if (lean != 0) role = lean > 0 ? Role::comes : Role::goes;
     }
     // For this to be its going, it must have come unseen since it was last seen.
