@@ -15,8 +15,9 @@ def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
     ways.check_a_group_that_arrives_as((source, ways.GROUP))
 
 
-def test_assayer_17_a_copy_that_waits_at_the_source_hides_no_loss_with_no_circuits():
-    ways.check_a_copy_that_waits("a-red b-red a-blue b-blue", "", 50)
+@pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
+def test_assayer_17_a_copy_that_waits_50_ms_at_the_source_hides_no_loss(taps, hubs):
+    ways.check_a_copy_that_waits(taps, hubs, 50)
 
 
 def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers():
@@ -37,14 +38,6 @@ def test_sifter_2_a_small_raise_of_the_ttl_on_one_carrier_degrades_no_clock():
     graph.flow("a", graph.host("b"), 50, lambda _: ["a-red h-red1 h-red2 b-red".split()], first_ttl=55)
     delays = [row["delay_us"] for row in graph.analyze()[0] if row["delay_us"]]
     assert len(delays) > 50 and not any(delay["degraded"] for delay in delays)
-
-
-def test_sifter_9_a_sender_that_begins_after_the_hosts_chose_another_is_not_lost():
-    graph = ways.graph_of("a-red c-red b-red b-edge")
-    graph.hosts_report(1, "b", ways.TO_IN, "c")
-    graph.flow("c", ways.GROUP, 30, lambda _: [["c-red", "b-red", "b-edge"]])
-    ways.send(graph, "", "a-red", until=99)
-    assert ways.counts(graph.analyze()[0], "lost") == {}
 
 
 def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outage():

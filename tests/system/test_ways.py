@@ -13,6 +13,7 @@ from taps import MS, S, T0
 # The later ones each showed a fault that the first twelve do not.
 CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
 CHECKED_SEEDS += [50330, 50357, 50483, 50498, 50539, 50688, 60017, 70044, 70079, 70104, 70236, 70420, 70471, 70494]
+TWO_HUBS = "a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4"
 
 
 def graph_of(taps, receivers="", **via):
@@ -96,7 +97,7 @@ def test_a_carrier_does_not_lose_what_a_hub_may_have_dropped(last_leg, transit):
 
 @pytest.mark.parametrize("is_multicast, receivers", list(product([False, True], ["b", "bg"])))
 def test_copies_through_two_hubs_each_have_their_own_loss(is_multicast, receivers):
-    graph = graph_of("a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4", receivers, b="gh")
+    graph = graph_of(TWO_HUBS, receivers, b="gh")
     blue = "a-blue h-blue1 h-blue2 b-blue"
     to = GROUP if is_multicast else graph.host("b")
     dropped = send(graph, f"a-red g-red1 g-red2 b-red, {blue}", f"a-red, {blue}", to)
@@ -308,6 +309,20 @@ def test_one_of_a_groups_senders_is_lost_only_if_it_is_wanted(reports, is_wanted
     for second, kind, sources in reports:
         graph.hosts_report(second, "b", kind, sources)
     assert counts(graph.analyze()[0], "lost" if is_wanted else "left_group")["wan", "a-red"] == stopped
+
+
+@pytest.mark.parametrize(
+    "reports, is_wanted",
+    [([], False), ([(2, ALLOW, "a")], True), ([(2, IS_EX, "")], True), ([(5, IS_IN, "a")], True)],
+    ids=["unnamed", "allowed", "another-host-wants-any", "another-host-names-it"],
+)
+def test_a_sender_that_begins_after_the_hosts_chose_another_is_lost_only_if_it_is_wanted(reports, is_wanted):
+    graph = graph_of("a-red c-red b-red b-edge")
+    for second, kind, sources in [(1, TO_IN, "c"), *reports]:
+        graph.hosts_report(second, "b", kind, sources)
+    graph.flow("c", GROUP, 30, lambda _: [["c-red", "b-red", "b-edge"]])
+    missing = send(graph, "", "a-red", until=99)
+    assert counts(graph.analyze()[0], "lost" if is_wanted else "left_group")["wan", "a-red"] == missing
 
 
 def test_an_unlisted_group_hides_no_outage():

@@ -31,6 +31,17 @@ bool may_be_a_missed_twins(const Stretch& stretch, const Group& group, const Spe
   return apart > side_by_side && blind.find(near[0].at() - apart - copy_spacing, near[0].at()) != nullptr;
 }
 
+/// The edge may have had another carrier's faster copy, which a blind hand-off missed.
+bool may_be_the_slower_copy(Window& window, const Stretch& stretch, const Group& group, const Sighting& arrival,
+                            const Spells& blind) {
+  if (stretch.from != destination_handoffs ||
+      blind.find(arrival.at() - copy_spacing - stretch.slack, arrival.at() + stretch.slack) == nullptr)
+    return false;
+  window.require(window.stage_of(stretch.track, source_handoffs));
+  const auto left = group.within(source_handoffs, stretch.slots);
+  return std::ranges::any_of(left, [&](const Sighting& seen) { return seen.node != left[0].node; });
+}
+
 }  // namespace
 
 bool copies_enter_apart(const Window& window, const Stretch& stretch) {
@@ -75,17 +86,19 @@ std::span<const clock::Crossing> WitnessMemo::witnesses(Window& window, const St
           has_loose_axis(window, window.stage_of(stretch.track, stretch.from)) && copies_enter_apart(window, stretch);
     return *is_order_lost;
   };
-  for_each_lone_group(stretch, {std::max(first - 1, slots.begin), slots.end}, most,
-                      [&](const Group& group, const Sighting& sent, const Sighting& arrival) {
-                        const Time delay = arrival.at() - sent.at();
-                        if (arrival.slot < slots.begin || delay > window.loss_wait ||
-                            may_lack_its_head(window, stretch, sent, arrival) || may_be_the_later_copy(group) ||
-                            (!blind.empty() && may_be_a_missed_twins(stretch, group, blind)))
-                          return;
-                        answer.reads_deep |= delay < -stretch.slack;
-                        if (delay >= -stretch.slack || !has_an_earlier_twin(window, stretch, group))
-                          append(answer.found, sent.node, arrival.node, sent, arrival);
-                      });
+  for_each_lone_group(
+      stretch, {std::max(first - 1, slots.begin), slots.end}, most,
+      [&](const Group& group, const Sighting& sent, const Sighting& arrival) {
+        const Time delay = arrival.at() - sent.at();
+        if (arrival.slot < slots.begin || delay > window.loss_wait ||
+            may_lack_its_head(window, stretch, sent, arrival) || may_be_the_later_copy(group) ||
+            (!blind.empty() && may_be_a_missed_twins(stretch, group, blind)))
+          return;
+        answer.reads_deep |= delay < -stretch.slack;
+        if (delay >= -stretch.slack || !(has_an_earlier_twin(window, stretch, group) ||
+                                         may_be_the_slower_copy(window, stretch, group, arrival, blind)))
+          append(answer.found, sent.node, arrival.node, sent, arrival);
+      });
   return answer.found;
 }
 

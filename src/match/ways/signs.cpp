@@ -45,6 +45,13 @@ void add_signs(const Window& window, Node tap, const auto& is_wanted, Signs& sig
   }
 }
 
+Signs signs_under(const Window& window, uint32_t own, Node tap) {
+  Signs signs;
+  add_signs(
+      window, tap, [&](uint32_t tag, Slot) { return tag == own; }, signs);
+  return signs;
+}
+
 }  // namespace
 
 Time Signs::last_arrival() const { return latest(arrivals); }
@@ -114,22 +121,19 @@ Signs signs_of_channel(const Window& window, const Address& group, config::SiteI
 }
 
 Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap) {
-  Signs signs;
-  add_signs(
-      window, tap, [own = batch::sender_tag(flow.dst, flow.src)](uint32_t tag, Slot) { return tag == own; }, signs);
-  return signs;
+  Signs own = signs_under(window, batch::sender_tag(flow.dst, flow.src), tap);
+  if (!own.leaves.empty()) return own;
+  Signs unnamed = signs_under(window, batch::sender_tag(flow.dst, {}), tap);
+  if (unnamed.leaves.empty()) return own;
+  const std::optional<Signs> channel = signs_of_senders_channel(window, flow, tap);
+  return channel && channel->last_wanted() == 0 ? unnamed : own;
 }
 
 std::optional<Signs> signs_of_senders_channel(const Window& window, const FlowKey& flow, Node tap) {
-  const auto under = [&](uint32_t own) {
-    Signs signs;
-    add_signs(
-        window, tap, [&](uint32_t tag, Slot) { return tag == own; }, signs);
-    return signs;
-  };
-  if (under(batch::senders_channel_tag()).last_wanted() == 0 || !lists_every_channel(window, tap, window.slots))
+  if (signs_under(window, batch::senders_channel_tag(), tap).last_wanted() == 0 ||
+      !lists_every_channel(window, tap, window.slots))
     return std::nullopt;
-  return under(batch::senders_channel_tag(flow.dst, flow.src));
+  return signs_under(window, batch::senders_channel_tag(flow.dst, flow.src), tap);
 }
 
 NodeSet standbys_to_hear(Window& window, const Address& group) {

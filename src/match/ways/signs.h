@@ -41,7 +41,8 @@ struct Signs {
 /// A channel is what one site sends to a group. Messages about all sources count for each.
 [[nodiscard]] Signs signs_of_channel(const Window& window, const Address& group, config::SiteId source, Node tap);
 
-/// Those of one host's packets to a group. A tap lists them only if it has seen that sender refused.
+/// Those of one host's packets to a group. A tap lists them only if it has seen that sender refused. For one that
+/// it has never seen joined or arriving, they are those of all that the hosts did not name.
 [[nodiscard]] Signs signs_of_sender(const Window& window, const FlowKey& flow, Node tap);
 
 /// The same from among its channels, where it has those of every sender. Unset if the tap may have left some out.

@@ -139,6 +139,8 @@ void GroupMemory::note_all_senders(const GroupSign& sign) {
   if (open_joins_.size() > most_groups) open_joins_.clear();
   open_joins_.erase(sign.group);
   if (joins) open_joins_[sign.group] = sign.stamp;
+  // Hosts that change to a list of senders also refuse those that have yet to begin. No host stands for these.
+  if (sign.sender && !joins && senders_.size() <= most_groups) senders_.try_emplace({sign.group, Address()});
   for (auto next = senders_.lower_bound({sign.group, {}}); next != senders_.end() && next->first.first == sign.group;
        ++next) {
     Sender& sender = next->second;
@@ -146,7 +148,7 @@ void GroupMemory::note_all_senders(const GroupSign& sign) {
     if (sender.is_left() != joins || is_named || (!joins && sign.is_from_router && sender.is_joined_by_name)) continue;
     sender.note(sign);
     sender.is_joined_by_name = false;
-    if (!joins) sender.is_refused_by_hosts = !sign.is_from_router;
+    if (!joins) sender.is_refused_by_hosts = !sign.is_from_router && next->first.second != Address();
   }
 }
 
