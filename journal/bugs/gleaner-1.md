@@ -1,6 +1,6 @@
 # gleaner-1: loss is hidden when a hub sends the same data as its spoke (P42, P47)
 
-State: fixed.
+State: fixed, but for a lone flow with no IP IDs.
 
 A model tester found it, and read the cause in the code.
 
@@ -19,8 +19,10 @@ controls in an outage, and `doubt_steps_off_the_lane` (dacda0c9) has no such che
 
 **Failed attempt.** The first version took a healthy tap's word that a packet never came. A model tester gave that tap a leak, and a hub's NAT read as loss (miller-11). Its word now needs a second sign: another IP ID, or an outage of all that left in that slot. It never counts in a flow that is seen to be moved.
 
-**Second failed attempt.** That narrowing lost the outage of a lone flow with no IP IDs: 0 of 500 losses were found. The test was given a second flow, which hid that, and a model tester rejected the change. It has its first form again.
-A trace now says whether its datagram has an IP ID. If neither has, their agreement is no sign of a NAT, so it is enough that the hub saw nothing of the path in that slot.
+**Limit.** An outage inside the hub that outlasts the window, while the hub sends the same data, gives the captures of a NAT. It stays unknown.
 
-**Limit.** An outage inside the hub that outlasts the window, while the hub sends the same data, gives the captures of a NAT, and stays unknown.
-And a hub's NAT reads as loss if it carries all of a path, no datagram has an IP ID, and the hub's first tap misses all of it for over a window without saying so. Those are the test's own captures in its outage.
+**Left.** A lone flow with no IP IDs, cut off before such a hub, has 0 of 500 losses found, where 0.7.0 finds them. The test was once given a second flow, which hid that. It has its first form again, and those two cases are in `tests/known/test_open_ways.py`.
+
+**Second failed attempt.** A trace said whether its datagram had an IP ID, and with none it was enough that the hub saw nothing of the path in that slot. That found all 500.
+But a hub's NAT after an untapped circuit gives the same captures in every window, and a model tester got 1,200 false losses from it (mason-4). It was undone.
+Only the seconds before the outage differ. A fix needs the hub's probe to remember which paths it has seen pass.

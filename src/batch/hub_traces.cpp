@@ -35,9 +35,8 @@ void add_hub_traces(const config::Network& network, config::SiteId home, std::sp
   for (const packet::Sample& sample : samples) {
     const auto trace = [&](config::SiteId hub, const Address& at_hub, uint16_t port_at_other_end) {
       if (!hubs.contains(hub)) return;
-      const bool lacks_an_id = !sample.has_id && sample.flow.proto == packet::protocol::udp;
-      traces.push_back({sample.stamp, marked_for_hub(sample.digest, hub, sample.direction, lacks_an_id),
-                        port_at_other_end, packet::OffLane::transit});
+      traces.push_back({sample.stamp, marked_for_hub(sample.digest, hub, sample.direction), port_at_other_end,
+                        packet::OffLane::transit});
       const Service service{at_hub, std::min(sample.flow.src_port, sample.flow.dst_port)};
       packet::Trace& least = smallest.try_emplace(service, traces.back()).first->second;
       if (traces.back().digest < least.digest) least = traces.back();

@@ -9,12 +9,9 @@ namespace sojourn::batch {
 
 /// The digest under which such a trace is listed. Only a lane that passes the hub looks for it, and only in its own
 /// direction. It keeps the leading bits, by which traces are shed. It is stored, so it must never change.
-/// A UDP datagram that `lacks_an_id` has a mark of its own, since two hosts that send the same data then agree in all
-/// of the digest's portable part.
-[[nodiscard]] constexpr uint64_t marked_for_hub(uint64_t digest, config::SiteId hub, Direction direction,
-                                                bool lacks_an_id) {
+[[nodiscard]] constexpr uint64_t marked_for_hub(uint64_t digest, config::SiteId hub, Direction direction) {
   constexpr uint64_t odd = 0x9e3779b97f4a7c15;
-  const uint64_t hash = (4 * uint64_t{hub} + (lacks_an_id ? 2 : 0) + (direction == Direction::inbound ? 1 : 0)) * odd;
+  const uint64_t hash = (2 * uint64_t{hub} + (direction == Direction::inbound ? 1 : 0)) * odd;
   return digest ^ (hash >> (packet::core_bits + most_shed_bits) | 1) << packet::core_bits;
 }
 

@@ -336,7 +336,6 @@ struct Sampler::State {
       } else {
         Sample& sample = out.samples[next_sample++];
         sample.digest = digests[i] ^= flow_mark(sample.flow);
-        sample.has_id = one.trimmings.id != 0;
         cut_copies->reconcile(sample, one.check_basis);
       }
     }

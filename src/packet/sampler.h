@@ -53,8 +53,7 @@ struct Sample {
   uint8_t one_in_log2 = 0;  ///< This flow's rate: a watch's, or the base rate.
   bool watch_only = false;  ///< The base rate alone would not have kept it.
   uint8_t hop_limit = 64;
-  uint8_t size = 0;    ///< A TCP segment's data, in steps of 6 bytes up to the most that fit. 0 for any other packet.
-  bool has_id = true;  ///< False if its IP ID is 0, or it has none.
+  uint8_t size = 0;  ///< A TCP segment's data, in steps of 6 bytes up to the most that fit. 0 for any other packet.
 };
 
 /// Frames since the sampler was made, by fate.

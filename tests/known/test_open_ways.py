@@ -4,6 +4,7 @@ import time
 from dataclasses import replace
 
 import pytest
+import test_nat_loss as nat
 import test_ways as ways
 from players import final_rows
 from taps import MS, S, T0
@@ -18,6 +19,11 @@ def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
 @pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
 def test_assayer_17_a_copy_that_waits_50_ms_at_the_source_hides_no_loss(taps, hubs):
     ways.check_a_copy_that_waits(taps, hubs, 50)
+
+
+@pytest.mark.parametrize("taps_passed, segment", nat.BEFORE_THE_HUB)
+def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_outage_of_a_lone_flow(tmp_path, taps_passed, segment):
+    nat.test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segment, has_ids=False)
 
 
 def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers():

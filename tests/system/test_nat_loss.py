@@ -148,8 +148,15 @@ def test_a_quiet_flow_through_the_nat_of_a_busy_hub_is_not_lost(tmp_path):
     assert fates(rows)["unknown"] == 16 and not any(row["lost"] for row in rows)
 
 
-@pytest.mark.parametrize("has_ids", [True, False])
-@pytest.mark.parametrize("taps_passed, segment", [(1, "wan"), (1, "leg"), (3, "wan"), (3, "leg"), (4, "ingress")])
+BEFORE_THE_HUB = [(1, "wan"), (1, "leg")]
+AFTER_THE_HUB = [(3, "wan"), (3, "leg"), (4, "ingress")]
+
+
+# tests/known/test_open_ways.py has the outages before the hub with no IP IDs.
+@pytest.mark.parametrize(
+    "taps_passed, segment, has_ids",
+    [(*case, True) for case in BEFORE_THE_HUB + AFTER_THE_HUB] + [(*case, False) for case in AFTER_THE_HUB],
+)
 def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segment, has_ids):
     world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
@@ -160,6 +167,20 @@ def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, seg
         world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
     world.chatter(T0 - S, T0 + 18 * S)
     assert fates(analyze(world, tmp_path), segment)["lost"] == 500
+
+
+@pytest.mark.parametrize("truth", ["outage-beside-another-flow", "nat-after-an-untapped-circuit"])
+def test_datagrams_with_no_ids_that_a_hub_sends_and_never_saw_come_need_a_second_sign(tmp_path, truth):
+    """Without the other flow, a second of either truth has the same captures."""
+    world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way, is_an_outage = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"], truth.startswith("outage")
+    for n in range(700):
+        time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=0, src_port=5000)
+        for one in [packet] + [world.packet("a", "b", dst_port=6000)] * is_an_outage:
+            world.carry(time, *[(tap, one) for tap in way[: 5 if is_an_outage and not 100 <= n < 600 else 1]])
+        world.carry(time + 23 * MS, *[(tap, replace(packet, src=world.host("c"))) for tap in way[2:]])
+    world.chatter(T0 - S, T0 + 18 * S)
+    assert fates(analyze(world, tmp_path))["lost"] == 1000 * is_an_outage
 
 
 def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):

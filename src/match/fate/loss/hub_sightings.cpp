@@ -19,7 +19,9 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
   blind_ = Spells(at_hubs.blindness(passing_stage, window.slots));
   rates_ = Shedding(*route.track, {}, window.slots);
   rates_.include(through_, passing_stage);
-  for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot) note_if_cut_off(slot);
+  for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot) {
+    if (is_cut_off_in(slot)) cut_off_.push_back(slot);
+  }
   for (const Block& block : through_.blocks(passing_stage, window.slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const Sighting& seen = group.within(passing_stage, window.slots).front();
@@ -35,7 +37,7 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
   }
 }
 
-bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, IpIds ids) const {
+bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const {
   if (!traces_) return true;
   const auto is_sent_twice = [&](const FlowKey& flow) {
     const auto found = sent_twice_.find(flow);
@@ -47,10 +49,8 @@ bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, IpId
   // A device before the hub may have changed it already.
   if (const Group* stranger = stranger_like(group, sent)) return !is_sent_twice(through_.flow(stranger->flow));
   // A tap may miss packets unawares, so its word needs a second sign.
-  const auto outage = cut_off_.find(sent.slot);
-  const bool has_a_second_sign =
-      ids == IpIds::different || (outage != cut_off_.end() && (outage->second || ids == IpIds::absent));
-  return moved_.contains(flow) || !would_have_seen_it_come(group, sent) || !has_a_second_sign;
+  return moved_.contains(flow) || !would_have_seen_it_come(group, sent) ||
+         !(has_another_id || std::ranges::binary_search(cut_off_, Slot{sent.slot}));
 }
 
 bool HubSightings::may_have_moved_untraced(const Group& group, const Sighting& sent) const {
@@ -72,19 +72,19 @@ const Group* HubSightings::stranger_like(const Group& group, const Sighting& sen
   return last->within(passing_stage, window_.slots).back().at() >= sent.at() - window_.slack ? last : nullptr;
 }
 
-void HubSightings::note_if_cut_off(Slot slot) {
+bool HubSightings::is_cut_off_in(Slot slot) const {
   const Track& track = *window_.route.track;
   bool lacks_a_trace = false;
   for (const Block& block : track.blocks(window_.from, {slot, slot + 1})) {
     for (const Group* group : block.groups) {
-      if (passing_of(*group) != nullptr) return;
+      if (passing_of(*group) != nullptr) return false;
       const Sighting& sent = group->within(window_.from, {slot, slot + 1}).front();
       lacks_a_trace = lacks_a_trace || (group->within(window_.to, window_.slots).empty() &&
                                         traces_->would_list_from_a_hub(*group, sent) &&
                                         traces_->find(track, *group, sent, window_.slots).node == 0);
     }
   }
-  cut_off_[slot] = lacks_a_trace;
+  return lacks_a_trace;
 }
 
 /// Two taps on one side of the hub's router see the same hop limit.

@@ -3,7 +3,6 @@
 // (journal/bugs/gleaner-1.md).
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "match/fate/loss/partners.h"
@@ -16,11 +15,9 @@ class HubSightings {
   /// Requires the probes on the way, so only a verdict that has found such a trace should make one.
   explicit HubSightings(Window& window);
 
-  /// Those of a datagram and of the trace that is like it. Few NATs change one, and two senders seldom share one.
-  enum class IpIds : uint8_t { same, different, absent };
-
   /// For a packet of the route's track. False if it reached no hub, or the hub is seen to send its data separately.
-  [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent, IpIds ids) const;
+  /// `has_another_id` says that the trace is of a datagram with another IP ID, which few NATs give.
+  [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const;
   /// The same for one whose trace would have been shed. False if it reached no hub, or left under its own name.
   [[nodiscard]] bool may_have_moved_untraced(const Group& group, const Sighting& sent) const;
 
@@ -29,7 +26,8 @@ class HubSightings {
   /// Whether it left a hub under its own name, and the hub sent its like as well.
   [[nodiscard]] bool went_beside_its_like(const Group& passing) const;
   [[nodiscard]] bool would_have_seen_it_come(const Group& group, const Sighting& sent) const;
-  void note_if_cut_off(Slot slot);
+  /// Whether the hubs saw nothing that left in that slot, and some of it left no trace either.
+  [[nodiscard]] bool is_cut_off_in(Slot slot) const;
   /// Null if no hub saw it under its own name.
   [[nodiscard]] const Group* passing_of(const Group& group) const;
   /// The last of the hubs' strangers with its core, if that came after it left.
@@ -41,8 +39,7 @@ class HubSightings {
   std::vector<std::pair<Node, StageTraces>> traces_by_tap_;
   Spells blind_;
   Shedding rates_;
-  // The slots in which the hubs saw nothing that left, and whether some of it left no trace either.
-  boost::unordered_flat_map<Slot, bool> cut_off_;
+  std::vector<Slot> cut_off_;
   bool sees_both_sides_ = false;
   boost::unordered_flat_map<uint32_t, boost::container::small_vector<const Group*, 1>> by_core_;
   boost::unordered_flat_map<FlowKey, size_t> sent_twice_;  // How many of each flow's packets went beside their like.

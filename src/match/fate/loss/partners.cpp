@@ -85,11 +85,10 @@ StageTraces::StageTraces(Window& window, NodeSet nodes, SlotRange slots) : Stage
 }
 
 bool StageTraces::a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent,
-                                       batch::Likeness likeness, bool lacks_an_id) const {
+                                       batch::Likeness likeness) const {
   if (window_ == nullptr || &track != route_.track) return true;
-  using enum HubSightings::IpIds;
-  const bool differ = likeness == batch::Likeness::core && track.flow(group.flow).proto == udp;
-  return at_hubs().may_have_moved(group, sent, differ ? different : lacks_an_id ? absent : same);
+  return at_hubs().may_have_moved(group, sent,
+                                  likeness == batch::Likeness::core && track.flow(group.flow).proto == udp);
 }
 
 const HubSightings& StageTraces::at_hubs() const {
@@ -107,12 +106,9 @@ StageTraces::Found StageTraces::find(const Track& track, const Group& group, con
     if (!slots.contains(held->slot)) continue;
     batch::Likeness likeness = held->traces->likeness_of(digest, flow);
     for (const config::SiteId hub : hubs_) {
-      for (const bool lacks_an_id : {false, true}) {
-        if (lacks_an_id && flow.proto != udp) continue;
-        const uint64_t marked = batch::marked_for_hub(digest, hub, direction_at(route_, track, node), lacks_an_id);
-        const batch::Likeness at_hub = held->traces->likeness_of(marked, flow);
-        if (at_hub > likeness && a_hub_may_have_moved(track, group, sighting, at_hub, lacks_an_id)) likeness = at_hub;
-      }
+      const uint64_t marked = batch::marked_for_hub(digest, hub, direction_at(route_, track, node));
+      const batch::Likeness at_hub = held->traces->likeness_of(marked, flow);
+      if (at_hub > likeness && a_hub_may_have_moved(track, group, sighting, at_hub)) likeness = at_hub;
     }
     if (likeness == batch::Likeness::whole) return {only(node), true, true};
     if (likeness == batch::Likeness::core) found = {only(node), flow.proto != tcp};

@@ -82,7 +82,7 @@ class StageTraces {
 
  private:
   [[nodiscard]] bool a_hub_may_have_moved(const Track& track, const Group& group, const Sighting& sent,
-                                          batch::Likeness likeness, bool lacks_an_id) const;
+                                          batch::Likeness likeness) const;
 
   const Route& route_;
   Window* window_ = nullptr;
