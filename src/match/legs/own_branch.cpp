@@ -46,6 +46,7 @@ struct DeadEnd {
   bool fits_the_signs = true;
   bool passes_others_on = false;
   bool is_before_a_taker = false;  ///< It would next have come to a hub that takes the group, and never saw it.
+  bool is_far_fetched = false;     ///< It would next have come to a hub that has no sign of the group.
   NodeSet idle_exits = 0;          ///< For one in a hub that did send it towards the receiver: those that lack it.
 };
 
@@ -263,6 +264,7 @@ class BranchFinder {
     NodeSet takers = 0;
     for (NodeSet unreached = 0; entries != 0;) {
       const size_t known = ends.size();
+      const bool is_before_a_hub = unreached != 0;
       const NodeSet exits = ways_.feeders(entries);
       for (const Visit& sent : packet_.sent) {
         if (exits.contains(sent.node())) ends.push_back({{&sent}, only(sent.node()), sent.node()});
@@ -282,7 +284,10 @@ class BranchFinder {
           takers |= ways_.has_signs(packet_.flow, site) ? earlier & site : 0;
         }
       }
-      for (DeadEnd& end : std::span(ends).subspan(known)) end.is_before_a_taker = before_takers.contains(end.node);
+      for (DeadEnd& end : std::span(ends).subspan(known)) {
+        end.is_before_a_taker = before_takers.contains(end.node);
+        end.is_far_fetched = is_before_a_hub && !end.is_before_a_taker;
+      }
       entries = earlier;
     }
     return ends;
@@ -330,8 +335,9 @@ class BranchFinder {
       narrow(ends, [](const DeadEnd& end) { return end.fits_the_signs; });
       narrow(ends, [](const DeadEnd& end) { return end.passes_others_on; });
     }
-    const DeadEnd& best = *std::ranges::max_element(
-        ends, {}, [](const DeadEnd& end) { return std::pair(!end.is_in_a_hub, end.branch.on_the_way.size()); });
+    const DeadEnd& best = *std::ranges::max_element(ends, {}, [](const DeadEnd& end) {
+      return std::tuple(!end.is_in_a_hub, !end.is_far_fetched, end.branch.on_the_way.size());
+    });
     const Tap& tap = route_.taps[best.node];
     const auto has_the_same_culprit = [&](const DeadEnd& other) {
       if (other.is_in_a_hub) return best.is_in_a_hub && tap.site.contains(other.node);

@@ -76,6 +76,18 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
   }
 }
 
+/// Such an arrival would accuse good clocks. It may be of a faster copy, which passed a tap just before it could see.
+void forget_missed_twins_arrivals(const Window& window, std::span<Packet> packets) {
+  std::optional<Spells> blind;
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::delivered || packet.arrival == nullptr ||
+        packet.arrival->at() >= packet.sent->at() - window.slack)
+      continue;
+    if (!blind) blind.emplace(window.blindness(window.from, window.slots));
+    if (follows_a_missed_twin(*blind, packet.sent->at(), packet.arrival->at(), window.slack)) packet.arrival = nullptr;
+  }
+}
+
 void forget_arrival(Packet& packet) {
   if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);
   packet.arrival = nullptr;
@@ -107,6 +119,7 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
     if (!is_anchored_ && packet.fate == Fate::delivered && packet.arrival != nullptr && has_no_first_departure(packet))
       packet.arrival = nullptr;
   }
+  forget_missed_twins_arrivals(window, followed.packets);
   if (is_anchored_) {
     add_witnesses(window.to, window.from, most_checks);
     for (const PlainPacket& packet : followed.plain.extremes()) add_crossing(packet.sent, packet.arrival);

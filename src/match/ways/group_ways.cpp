@@ -78,6 +78,7 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   const auto wanted_since = [&](Time since) {
     return taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_wanted() > since; });
   };
+  takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
   NodeSet took = wanted_since(takers.is_sure ? 0 : now - life_of_a_join);
   if (took == 0) {
     takers.is_sure = false;
@@ -94,7 +95,6 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   takers.is_hub = (taps & route_->on_the_way) != 0 || may_pass_on(*route_, flow);
   if (const Choice last = choose(takers, now); last == choose(takers, time_of(window_->own_slots.begin)))
     takers.steady = last;
-  takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
   return takers;
 }
 
