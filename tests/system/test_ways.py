@@ -59,7 +59,13 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
 
 @pytest.mark.parametrize(
     "seed, twist",
-    [*product([60000, 60050], TWISTS), (60018, "low-ttl"), (60026, "blind-tap"), (60034, "blind-tap")],
+    [
+        *product([60000, 60050], TWISTS),
+        (60018, "low-ttl"),
+        (60026, "blind-tap"),
+        (60034, "blind-tap"),
+        (910354, "1-in-16"),
+    ],
 )
 def test_nor_has_one_with_a_twist(seed, twist):
     outcome = outcome_of(seed, twist)

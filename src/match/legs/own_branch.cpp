@@ -47,7 +47,8 @@ struct DeadEnd {
   bool passes_others_on = false;
   bool is_before_a_taker = false;  ///< It would next have come to a hub that takes the group, and never saw it.
   bool is_far_fetched = false;     ///< It would next have come to a hub that has no sign of the group.
-  NodeSet idle_exits = 0;          ///< For one in a hub that did send it towards the receiver: those that lack it.
+  NodeSet idle_exits = 0;          ///< For one in a hub: those towards the receiver that lack it.
+  bool has_other_exits = false;    ///< By which that hub did send it there.
 };
 
 /// Keeps those for which it holds, unless there are none.
@@ -250,7 +251,8 @@ class BranchFinder {
     const NodeSet idle = exits & ~used & ~nodes_of(stop.came) & ways_.exits_of_hub(packet_.flow, stop.site, left_at_);
     if (used != 0 && idle == 0) return;
     DeadEnd& end = ends.emplace_back(dead_end_at({&stop, stop.came}));
-    end.idle_exits = used != 0 ? idle : 0;
+    end.idle_exits = used != 0 ? idle : exits;
+    end.has_other_exits = used != 0;
     const bool may_turn_round = (exits & nodes_of(stop.came)) != 0;
     end.fits_the_signs = (idle != 0 || may_turn_round || !ways_.has_signs(packet_.flow, stop.site)) &&
                          has_hops(exits, idle != 0 ? 0 : 1);
@@ -295,11 +297,13 @@ class BranchFinder {
 
   /// Whether a packet that arrived that way would have come to the dead end, for all that the taps saw of this one.
   [[nodiscard]] bool leads_to(const ShownWay& way, const DeadEnd& end) const {
+    // Which of two sites fed that packet may be a guess. A hub that sent it this way, and not this one, may be the one.
+    if (end.fits_the_signs && (way.seen & end.idle_exits) != 0) return true;
     NodeSet passed = way.taken & left_;
     for (const Stop& stop : stops_) passed |= (way.taken & stop.site) != 0 ? stop.site : 0;
     // A blind source shows no hand-off.
     const NodeSet compared = left_ != 0 && (way.taken & route_.departures()) != 0 ? ~NodeSet{0} : ~route_.departures();
-    return (end.passed & compared) == (passed & compared) && (end.idle_exits == 0 || (way.seen & end.idle_exits) != 0);
+    return (end.passed & compared) == (passed & compared) && !end.has_other_exits;
   }
 
   /// False if no packet that arrived shows the way.
