@@ -13,4 +13,4 @@ A model tester found it.
 
 **Test.** `tests/finds/assayer/assayer-12.py`.
 
-**Left.** Hand-offs with no `circuit` still go by the flow's other packets.
+With no `circuit`, it is enough that its carrier leads to that tap and not to the hub's other side (`tests/system/test_hub_order.py`).

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** Where the circuits and the clocks both put a hub's two sightings in the other order, that order holds. Nor does such a packet accuse the hub's clocks.
 
-**Left.** With no circuits named, or a raise on a path with two hubs, the hop limit still decides. The script does not cover those.
+That now holds for several hubs too, and for carriers' names where the clocks are sure (`tests/system/test_hub_order.py`). On one unnamed carrier nothing contradicts the hop limit: see [sifter-2](sifter-2.md).

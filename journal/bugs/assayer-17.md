@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/assayer/assayer-17.py`.
 
-**Left.** Unnamed circuits, and copies through two hubs.
+**Left.** Unnamed circuits, and a long wait before two hubs: `tests/known/test_open_ways.py`.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/assayer/assayer-18.py`.
 
-**Left.** Copies that go one way only.
+**Left.** Copies that go one way only: `tests/known/test_open_ways.py`.

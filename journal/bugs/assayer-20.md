@@ -1,8 +1,8 @@
 # assayer-20: a tap that goes blind beside another carrier's copies gets good clocks accused
 
-State: open.
+State: fixed.
 
-A model tester found it. No fix has been tried.
+A model tester found it.
 
 - **Severity:** low. An untrue warning. Rows are right.
 - **Promise:** P74.
@@ -10,3 +10,7 @@ A model tester found it. No fix has been tried.
 - **Cause:** not traced in full. Blue's copy at the hand-off seems to be paired with Red's earlier one at the edge, as a witness of the clocks. `drop_early_witnesses` (src/match/rows/timing.cpp) allows for a blind tap only if at most a fifth of a hop's witnesses are early.
 
 **Test.** `tests/finds/assayer/assayer-20.py`.
+
+**Fix.** The cause was as read. An early witness is left out if a hand-off was blind as it arrived, and the source sent it by two. The second's own packets lose their delay in that case too, where the tap's return fell between the two copies.
+
+**Rejected.** Leaving out every early witness beside a blind tap would hide a wrong clock wherever a standby is silent.

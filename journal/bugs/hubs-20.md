@@ -1,6 +1,6 @@
 # hubs-20: A group sent over both carriers through hubs shows none of one carrier's loss
 
-State: fixed, except where an end of the path [shares a group with a third site](proofer-3.md).
+State: fixed.
 
 Found by a model tester. Red dropped 2,424 packets, and was `met`.
 

@@ -1,6 +1,6 @@
 # mason-7: under sampling, a hub's drops of a group are loss on a sound carrier's leg (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it in random networks. The cause is a guess from the code.
 
@@ -10,3 +10,5 @@ A model tester found it in random networks. The cause is a guess from the code.
 - **Cause:** not traced. `branch_of_a_missing_packet` (src/match/legs/own_branch.cpp) seems to be sure of the second hub's copy, where few samples show the way.
 
 **Test.** `tests/finds/mason/mason-7.py`.
+
+**Fix.** With few samples, the choice between the two hubs was a tie, and the next missing packet took that guess for its way. A hub that sent the neighbouring packet towards the receiver, and not this one, now stays a dead end.

@@ -6,6 +6,6 @@ Found by a model tester. No `wan` row turned final while the standby's probe was
 
 **Cause.** The fix of [hubs-21](hubs-21.md) took the hub's copy for traffic towards the standby.
 
-**Fix.** That rule now applies only where neither end receives a group that a third site receives too. Elsewhere it applies to unicast only, so the fault of hubs-20 may remain after 3 s of outage.
+**Fix.** That rule now applies only where neither end receives a group that a third site receives too. Elsewhere it applies to unicast only. A group that stops is followed through the standby's own signs.
 
 **Test.** Only the find's own script.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/sifter/sifter-12.py`.
 
-**Left.** Two such feeds on one carrier.
+**Left.** Two such feeds on one carrier: `tests/known/test_open_ways.py`.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** Hop limits give the order only if they all fit one usual first value, and two probes that each seem ahead of the other accuse nobody.
 
-**Left.** On one-way traffic over one unnamed carrier, a raise that stays within 64 still looks like a wrong clock, and degrades the hub.
+**Left.** On one-way traffic over one unnamed carrier, a raise that stays within 64 still looks like a wrong clock, and degrades the hub: `tests/known/test_open_ways.py`.
