@@ -14,9 +14,8 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
 }
 
 void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
-  if (ruling == nullptr || ruling->fate != Fate::lost || journey.empty()) return list_steps(burst, journey, ruling);
-  Journey placed = journey;
-  if (itinerary_.places_the_loss(burst, placed)) return list_steps(burst, placed, ruling);
+  if (ruling == nullptr || ruling->fate != Fate::lost || journey.empty() || itinerary_.places_the_loss(burst, journey))
+    return list_steps(burst, journey, ruling);
   Packet unsure = *ruling;
   unsure.give_up(Reason::inconclusive, only(journey.front().node()));
   list_steps(burst, {journey.front()}, &unsure);
