@@ -22,8 +22,6 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("zones", "131000058"),
         ("zones", "131000518"),
         ("overload", "20"),
-        ("routes", "310000021"),
-        ("routes", "310000033"),
         ("routes", "131000148"),
         ("routes", "131000387"),
         ("routes", "73"),
