@@ -39,4 +39,36 @@ At 1 in 1, idle VPN peers' odd frames hide some loss of short flows: 25 of 80 be
 | A packet with a trace is never lost | Local datagrams with the same data hid real loss in three tests. It would mend 214000288 and 214001210. |
 | The lane's own tunnel is new if it was idle for 2 s with any match | A capture that began just before an outage made a steady one seem new, and mix 308 fell short. The matches must now span half a second. |
 
-So B13 to B17 are narrower, but stay open, with ten mixes in `tests/known`. In 214001706 and 214003869 the frames come at the end of an outage, which the guard spares. The wider rules do end most of that false loss, and what they need is a decision on how much hidden loss the checks accept.
+So B13 to B17 were narrower, with ten mixes left.
+
+## A second pass
+
+We printed each false verdict's matches, missing packets and frames, slot by slot. Seven of the ten have no false loss now.
+
+| Mixes | The sign | Rule |
+|---|---|---|
+| 214001706, 214003869 | The lane's own tunnel brought frames in an outage | They excuse all that was due, unless they are mere keepalives (mason-1) |
+| 221000981, 221002574, 214003412 | More packets went missing just as a tunnel appeared. In the first two it also carried far more than the lane, so it passed for another's. | It excuses the flows that do not cross beside it, while its start is in the window |
+| 221002952 | A steady tunnel had just as many spare frames as some flows lacked | Those flows are excused |
+| 214003549 | Strangers, until the way back went behind a public NAT | [B16](bugs/B16.md) |
+
+| Tried, and not kept | Why |
+|---|---|
+| Any new tunnel for which the lane lacks a packet for each frame excuses all | In 600 mixes with a detour it mended one and gave four an untrue reason. On a lossy lane any thin tunnel fits. |
+| A tunnel is slight up to 12 frames | It gave mix 213003774 an untrue reason |
+| A tunnel's later fragments are not counted | It mended three fresh mixes. But 120000003 then had a lone frame and false loss, and in 201000115 a third site's tunnel fitted. |
+| Packets that are not yet overdue always count towards a rise | Slow packets passed for one, in 213002678 |
+| The new tunnel must bring a quarter of what is missing, not a sixteenth | 552001003 had false loss again |
+
+**What is left** is in `tests/known/mixes`. Most still hold a sign, so false loss is rare but not gone.
+
+| Mixes | Trace | Sign of doubt |
+|---|---|---|
+| 214001137, 551000443 | One frame of a tunnel that is not new, or came as the capture began | That frame. Heeding such frames would let every keepalive hide a loss. |
+| 553001237 | One frame and two missing packets. The guard excused the other. | That frame |
+| 551001982 | Fragments and two carriers make a tunnel's frames outnumber the missing packets | The frames |
+| 552000279 | A thin, steady tunnel takes one-packet flows on a lane that loses a tenth | The frames |
+| 552001406 | The whole lane is in a steady tunnel, whose first slot is thin | The frames |
+| 553000998 | Sampling passed over a thin tunnel's frames just then | The far tap's count of ESP |
+| 221001961, 553001088, 553001321 | One or two packets of flows with identical ones, beside copies. No tunnel's frames are near. | Not traced further |
+| 214003472 | A free clock steps inside an outage | Not traced further |

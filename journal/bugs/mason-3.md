@@ -1,6 +1,6 @@
 # mason-3: repeated outages of 50 ms are `inconclusive` where the traffic is answered (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the probe lists each silence of 25 ms (`SilenceWatch::may_be_a_flap`), and `excuse_due_in_the_dark` (src/match/fate/loss/pauses.cpp) excuses what was due in it. It does not ask whether the near tap received anything that left the far site meanwhile.
 
 **Test.** `tests/finds/mason/mason-3.py`.
+
+**Fix.** A pause under a second counts only if another is within 2 s. None counts if the tap would have missed 20 of the lane's answers in them, and missed none. `test_brief_outages_are_loss_if_they_are_rare_or_the_answers_stop_too` has both.
+
+**Left.** One-way bursts with one hello a second have pauses of their own, and a cut beside one is still taken for a flap: 152 of 202 losses are found, where all were. A mirror that flaps gives the same frames.

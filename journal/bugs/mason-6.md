@@ -1,6 +1,6 @@
 # mason-6: drops of packets with a TTL of 20 to 30 are `ttl_expired` on a path of four hops (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Reach::is_enough` (src/match/fate/loss/expired.cpp) trusts such a limit only if one as low arrived in the same window, or if one flow has ten packets in it. The two hosts' many packets with one limit are no traceroute.
 
 **Test.** `tests/finds/mason/mason-6.py`.
+
+**Fix.** A stream is counted between two hosts, and not in one flow. They must still use one limit only, which no traceroute does.

@@ -38,7 +38,7 @@ class Reach {
     // Each flow of a traceroute may take another route, and it tries every limit on them.
     const auto [lowest, highest] = tried_.at(hosts_of(flow));
     // Nobody keeps sending a stream whose packets all expire.
-    const bool is_a_stream = hop_limit >= ample_ && packets_.contains(flow) && packets_.at(flow) >= packets_of_a_stream;
+    const bool is_a_stream = hop_limit >= ample_ && packets_.at(hosts_of(flow)) >= packets_of_a_stream;
     return lowest == highest &&
            (is_a_stream || lowest_of_all_ <= hop_limit || last_had_hops_to_spare(flow, hop_limit, standbys));
   }
@@ -75,7 +75,7 @@ class Reach {
       const Remark* remark = block.holds(sighting) ? block.remarks.on(group, sighting) : nullptr;
       if (remark == nullptr || remark->hop_limit == 0) continue;
       const uint8_t limit = remark->hop_limit;
-      ++packets_[group.flow];
+      ++packets_[hosts_of(group.flow)];
       auto& [lowest, highest] = tried_.try_emplace(hosts_of(group.flow), limit, limit).first->second;
       lowest = std::min(lowest, limit);
       highest = std::max(highest, limit);
@@ -91,7 +91,7 @@ class Reach {
   const Track& track_;
   int ample_ = 0;
   std::map<Hosts, std::pair<uint8_t, uint8_t>> tried_;  // The lowest and highest of the low limits.
-  std::map<FlowId, size_t> packets_;                    // Those with a low limit.
+  std::map<Hosts, size_t> packets_;                     // Those with a low limit.
   std::map<FlowId, uint8_t> lowest_arrived_;
   uint8_t lowest_of_all_ = UINT8_MAX;
   mutable std::map<std::tuple<FlowId, uint8_t, NodeSet>, bool> had_spare_hops_;
