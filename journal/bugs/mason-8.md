@@ -1,0 +1,12 @@
+# mason-8: one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION)
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium. No wrong row, but a path whose ends both report has no final result while a hub's probe is away.
+- **Promise:** P8, P35. One ordinary fault.
+- **Shows:** a hub's firewall drops a flow of two packets a second, beside 100 that cross. One of the hub's probes is frozen. No later `wan` row of the path turns final. Before c699c8dd all did.
+- **Cause:** `excuse_redirected` (src/match/fate/loss/redirected.cpp) requires all the hub's hand-offs whenever a server's flows vanish whole, as any blocked port's do. docs/nat.md states the wait.
+
+**Test.** `tests/finds/mason/mason-8.py`.
