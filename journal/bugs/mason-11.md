@@ -1,0 +1,12 @@
+# mason-11: under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION)
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium to low. Hidden loss, where the source site has an untapped way out.
+- **Promise:** P42, P51.
+- **Shows:** at 1 in 4, all of one host's 200 datagrams a second to a server are dropped. Another host reaches that server twice a second, unseen at the source. Of 1,553 samples 53 are lost. Before 4247ab17, 1,540 were.
+- **Cause:** `RedrawnNames` (src/match/fate/loss/proxied.cpp) now goes by server too, and one stranger in 14 s excuses any number of missing packets. A device that redraws packets would give about as many strangers as missing ones.
+
+**Test.** `tests/finds/mason/mason-11.py`.
