@@ -6,7 +6,7 @@ Readers compared `egress` with `wan` to find packets that passed no hand-off, an
 The matcher knows each packet's sightings and each tap's health, so rows of `egress` now have `unseen`, and `missed` for a hand-off that could not report.
 
 Counting every packet that no hand-off has would be wrong: behind a NAT or a tunnel between the sites' own addresses, `wan` has them under other bytes. So the hand-offs' unpaired samples are set against the edges'.
-Where those are too few to differ beyond chance, the counts of all packets decide. The price is that a watch's flow inside such a tunnel is no longer unseen on the watch's own line.
+Where those are too few to differ beyond chance, the counts of all packets decide. A watch's flow inside such a tunnel is then not counted, so [its line infers it](bugs/B142.md).
 Rows of earlier releases lack the counts, so `WanSight` keeps the inference for them alone.
 
 ## Fragments

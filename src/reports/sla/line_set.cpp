@@ -16,6 +16,21 @@ using config::id_of;
 /// A path that was seen to be idle for all but this share of the period has no line.
 constexpr double negligible_blindness = 0.05;
 
+/// `egress` does not call a packet unseen if `wan` has it under other bytes, as in a tunnel between the sites' own
+/// addresses. That serves the path, but not a watch, whose flows those bytes are not. So any of a watch's packets that
+/// `egress` did not time may be what its `wan` falls short by.
+std::map<results::Direction, results::Missed> unseen_of_a_watch(std::vector<results::Row> rows) {
+  for (results::Row& row : rows) {
+    if (row.segment != results::Segment::egress) continue;
+    results::Estimates packets = row.estimates();
+    const uint64_t timed = row.delay && !row.delay->error_bound ? row.delay->count * row.one_in : packets.timed;
+    const uint64_t left = packets.delivered + packets.unknown;
+    packets.extras.unexplained = left - std::min(left, timed + packets.extras.unseen + packets.extras.missed);
+    row.estimated = packets;
+  }
+  return results::unseen_by_wan(rows);
+}
+
 }  // namespace
 
 LineSet::LineSet(const ReportRequest& request, const ReportInput& input)
@@ -74,7 +89,8 @@ config::SiteId LineSet::hub_of(const results::Row& row) const {
 }
 
 void LineSet::add_rows(const results::Answer& answer, const std::string& watch) {
-  unseen_[watch] = results::unseen_by_wan(answer.rows);
+  unseen_[watch] = watch.empty() || request_.rules == Rules::of_0_7 ? results::unseen_by_wan(answer.rows)
+                                                                    : unseen_of_a_watch(answer.rows);
   std::map<std::array<std::string, 4>, const results::Row*> counted;
   if (std::ranges::any_of(answer.rows, &results::Row::is_in_doubt)) {
     for (const results::Row& row : answer.rows) {
