@@ -19,15 +19,15 @@ class ProbeFormat : public ProbeRig {
 class ReleasedSpool : public ProbeFormat, public testing::WithParamInterface<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ReleasedSpool,
                          testing::Values("spool-v1", "spool-v2", "spool-v3", "spool-v4", "spool-v5", "spool-v5b",
-                                         "spool-v6"));
+                                         "spool-v6", "spool-v7"));
 
 /// A first run is cut off after 2 s, so it owes 3 s of batches. A second never hears a collector, so it cannot place
 /// its own.
 TEST_F(ProbeFormat, DISABLED_WriteFixture) {
   for (auto& [name, collector] : collectors) {
     collector->reached = batch::Milestone{1, 2, 3};
-    collector->published = std::make_shared<batch::Directory>(
-        batch::Directory{{{7, 0, sourceless()}}, {{"c4", {"192.0.2.4", 7441}}, {"c1", {"h", 1}}}, 9});
+    collector->published = std::make_shared<batch::Directory>(batch::Directory{
+        {{7, 0, sourceless()}}, {{"c4", {"192.0.2.4", 7441}}, {"c1", {"h", 1}}}, 9, {}, 2, {{config::id_of("p1")}}});
   }
   TestProbe& probe = add_probe(sourceless());
   probe.boot();
@@ -38,7 +38,7 @@ TEST_F(ProbeFormat, DISABLED_WriteFixture) {
   probe.boot();
   world.run_for(5s);
   probe.host->crash(false);
-  fakes::save_fixture("spool-v6", *probe.disk);
+  fakes::save_fixture("spool-v7", *probe.disk);
 }
 
 TEST_P(ReleasedSpool, GivesEveryBatchThatItOwes) {
@@ -67,6 +67,7 @@ TEST_P(ReleasedSpool, RemembersTheClustersDirectory) {
   EXPECT_EQ(orders.current().version, 7);
   EXPECT_EQ(orders.current().network->one_in, 1);
   EXPECT_EQ(format_endpoint(orders.collectors().at(0).address), "192.0.2.4:7441");
+  EXPECT_EQ(orders.recollection().retirements.probes.size(), GetParam() >= "spool-v7" ? 1U : 0U);
 }
 
 }  // namespace

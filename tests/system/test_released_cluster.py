@@ -7,6 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import pytest
 from harness import ROOT, Cluster, sojourn
 from players import final_rows
 from test_multicast import Feed, way
@@ -16,8 +17,9 @@ CLAIMS = ("rows.jsonl", "report.json")
 TERMS = '\n[[watch]]\nname = "feed"\ndst = "239.0.0.0/8"\n[[sla]]\nmax_p99_delay_ms = 5\n'
 
 
-def test_rows_and_a_report_verify_against_their_evidence_and_the_restored_backup(start_cluster, tmp_path):
-    saved = shutil.copytree(ROOT / "tests/fixtures/cluster-v6", tmp_path / "saved")
+@pytest.mark.parametrize("fixture", ["cluster-v6", "cluster-v7"])
+def test_rows_and_a_report_verify_against_their_evidence_and_the_restored_backup(fixture, start_cluster, tmp_path):
+    saved = shutil.copytree(ROOT / "tests/fixtures" / fixture, tmp_path / "saved")
     cluster = start_cluster((saved / "network.toml").read_text(), collectors=1)
     cluster.stop()
     shutil.rmtree(cluster.dir)

@@ -75,7 +75,7 @@ class ArchiveFormat : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
                          testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2",
                                          "tests/fixtures/archive-v3", "tests/fixtures/archive-v4",
-                                         "tests/fixtures/archive-v6"));
+                                         "tests/fixtures/archive-v6", "tests/fixtures/archive-v7"));
 
 const config::FlowFilter watched{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
 
@@ -117,16 +117,21 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
                      .circumstances = {{.one_in = 16}},
                      .vanished = 1 + static_cast<uint32_t>(block % 4)};
     samples::add_carriers(verdicts.front());
-    const std::array blocks{maker.next(verdicts)};
+    for (match::Entry& entry : verdicts.front().segments.at(1).entries) {
+      for (match::Circumstances& some : entry.circumstances)
+        some.suspects = static_cast<ClockSuspects>(some.delay_error.value_or(1s) > 200us ? 1 + block % 4 : 0);
+    }
+    const std::array both{&std::as_const(verdicts).front(), &std::as_const(verdicts).back()};
+    const std::array blocks{maker.next(verdicts, results::encode_body(both, 2))};
     block < 30 ? replica.commit(blocks) : or_throw(replica.archive->stage(blocks));
     replica.maintain(1h);
   }
   Files files;
   for (const FileInfo& file : or_throw(replica.disk->list("")))
     files[file.name] = or_throw(or_throw(replica.disk->open(file.name))->read(0, file.size));
-  std::ofstream("tests/fixtures/archive-v6.files", std::ios::binary) << text_of(pack(fixture_format, files));
-  std::ofstream("tests/fixtures/archive-v6.rows") << sampled_rows(replica);
-  std::ofstream("tests/fixtures/archive-v6.sums") << long_sums(replica);
+  std::ofstream("tests/fixtures/archive-v7.files", std::ios::binary) << text_of(pack(fixture_format, files));
+  std::ofstream("tests/fixtures/archive-v7.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v7.sums") << long_sums(replica);
 }
 
 void load(samples::Replica& replica, const std::string& fixture) {
@@ -137,12 +142,14 @@ void load(samples::Replica& replica, const std::string& fixture) {
 }
 
 TEST(ArchiveFixture, GivesTheSameLongSums) {
-  samples::Replica replica;
-  load(replica, "tests/fixtures/archive-v6");
-  EXPECT_EQ(long_sums(replica), text_of(content_of("tests/fixtures/archive-v6.sums")));
-  EXPECT_FALSE(replica.archive->suspects_damage(0));
-  for (const std::string tier : {"pathdays", "pathweeks", "poolweeks", "episodeweeks"})
-    EXPECT_FALSE(or_throw(replica.disk->list("results/0/" + tier)).empty()) << tier;
+  for (const std::string fixture : {"tests/fixtures/archive-v6", "tests/fixtures/archive-v7"}) {
+    samples::Replica replica;
+    load(replica, fixture);
+    EXPECT_EQ(long_sums(replica), text_of(content_of(fixture + ".sums")));
+    EXPECT_FALSE(replica.archive->suspects_damage(0));
+    for (const std::string tier : {"pathdays", "pathweeks", "poolweeks", "episodeweeks"})
+      EXPECT_FALSE(or_throw(replica.disk->list("results/0/" + tier)).empty()) << tier;
+  }
 }
 
 /// Gives the rows of that step, as the API asks for them when the file has always said 1 in `one_in`.
