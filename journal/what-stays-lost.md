@@ -1,6 +1,6 @@
 # Which known ways to lose data or time have no fix
 
-A model read each entry of [0.7.0's list](bugs/known-in-0.7.md) against its test or the fault model. "Open" means that neither rules a fix out, and that none was built.
+A model read each entry of [0.7.0's list](bugs/known-in-0.7.md) against its test or the fault model.
 
 | Entry | Verdict | Why |
 |---|---|---|

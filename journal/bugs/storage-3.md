@@ -1,6 +1,6 @@
 # storage-3: one backlog took the room that the other needed
 
-State: fixed, but for the pauses below.
+State: fixed.
 
 Found by a model tester. Two sites returned 30 s apart to nearly full disks, and nothing turned final again.
 
@@ -15,7 +15,4 @@ Taking the oldest of each *lane* would be wrong: a lane that does not need the a
 
 **Test.** `Keeping.ABacklogThatWaitsForAnotherLeavesRoomForThat`.
 
-**Left.** Catching up often stands still for 20 to 40 s, at 949eaedc and at 987c8e6a alike. The cause is not traced, and `tests/known` has no test of it.
-At 987c8e6a the script failed in one run of nine, on a busy machine: the oldest second had not moved for 60 s when the script ended.
-Four of the nine were watched for longer. They finished 71 to 101 s after the return, with right rows.
-A later try to trace it met no pause. In one run of the script the oldest second moved in every 10 s, and all was final after 72 s. The simulated cluster moved in every 5 s.
+Catching up still stood still now and then, which was [B90](B90.md).

@@ -80,7 +80,11 @@ WaitingRoom::Released WaitingRoom::release(const match::ReviewsPtr& reviews) {
         const bool stands = kept && std::ranges::all_of(kept->finding.unreviewed, [&](config::ProbeId probe) {
                               return say_the_same(*kept->reviews, *reviews, probe, kept->finding.review_seconds);
                             });
-        stands ? released.standing.push_back(std::move(*kept)) : released.to_judge[lane_index].add(second);
+        // A backlog's job is slow. A later try, with the input that it lacked, may have come back first and waited too.
+        const bool may_hide_a_later_try =
+            kept && kept->is_backlog && (kept->finding.question.wanted & ~kept->finding.settled) != 0;
+        if (!stands || may_hide_a_later_try) released.to_judge[lane_index].add(second);
+        if (stands) released.standing.push_back(std::move(*kept));
       }
     }
   }

@@ -42,6 +42,24 @@ TEST_F(AFindingOnLegs, IsJudgedAgainIfAnyOfThemHasANewDoubt) {
   EXPECT_TRUE(released.to_judge.at(0) == RangeSet(SlotRange{10, 11}));
 }
 
+TEST(WaitingRoom, ASlowFindingThatLackedInputDoesNotTakeThePlaceOfALaterTry) {
+  for (const match::SegmentSet settled : {match::segments_in_direction(0), match::all_segments}) {
+    const Finding later{
+        .question = {.second = 10, .wanted = match::all_segments}, .unreviewed = {7}, .review_seconds = {10, 11}};
+    Finding slow = later;
+    slow.settled = settled;
+    WaitingRoom room;
+    room.note(later);
+    room.note(slow);
+    room.keep({slow, 1, std::make_shared<const match::Reviews>(), true});
+    match::Reviews reviews;
+    reviews[7].closed.add(10);
+    const WaitingRoom::Released released = room.release(std::make_shared<const match::Reviews>(reviews));
+    EXPECT_EQ(released.standing.size(), 1);
+    EXPECT_EQ(released.to_judge.empty(), settled == match::all_segments);
+  }
+}
+
 TEST(WaitingRoom, ABacklogLeavesRoomForLiveFindings) {
   WaitingRoom room;
   for (Second second = 0; room.has_room(true); ++second)
