@@ -76,6 +76,8 @@ class Node final : public Collector {
                   std::bind_front(&Node::hear, this), std::bind_front(&Node::note_live_save, this)}) {
     roles_.dispatcher().connect({registry, roll_, std::bind_front(&Node::tell_notice, this)});
     intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
+    intake_.is_closed = std::bind_front(&Node::is_closed, this);
+    intake_.on_too_late = std::bind_front(&Node::note_too_late, this);
     intake_.probes_offering_before = std::bind_front(&Roll::probes_offering_before, &roll_);
     if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
     peers_.on<ProbeNotice>([this](Peer&, const ProbeNotice& passed) { tell_here(passed); });
@@ -248,27 +250,29 @@ class Node final : public Collector {
     if (intake_.is_out_of_turn(
             id.slot, heard != nullptr ? heard->status.oldest_unacknowledged.value_or(latest_slot) : latest_slot))
       return refuse({"the disks are nearly full, so older input goes first"}, std::move(done));
-    if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
-      overview_.note_batch_too_late();
-      gateway_.tell_too_late(probe->name, id.slot);
-    }
     intake_.save(arrival, std::move(done));
   }
 
   /// Only a gap lets a second turn final without a probe's batch, and a gap closes all its lanes, so one lane tells.
-  [[nodiscard]] bool is_too_late(const Arrival& arrival) const {
-    const store::BatchId& id = arrival.parcel.id;
+  [[nodiscard]] std::optional<bool> is_closed(const store::Parcel& parcel) const {
+    const Second second = second_of(parcel.id.slot);
     // Time before the oldest version that is kept is never judged.
-    if (second_of(id.slot) < agreement_->atlas()->eras().front().seconds.begin) return true;
-    for (const auto& [shard, record] : arrival.parcel.records) {
+    if (second < agreement_->atlas()->eras().front().seconds.begin) return true;
+    const config::Probe* probe = agreement_->atlas()->probe(parcel.id.probe);
+    if (probe == nullptr || parcel.records.empty()) return false;
+    for (const auto& [shard, record] : parcel.records) {
       if (!has(agreement_->held(), shard)) continue;
       std::vector<batch::EncodedSlice> slices;
       store::unpack_slices(record.share(record.view().subspan(record_header_bytes)), slices);
-      const auto lane = batch::lane_of(arrival.site, slices.front());
-      return chains_.tip(shard).final->at(lane, second_of(id.slot)) == match::all_segments &&
-             !intake_.known_slots(id.probe).contains(id.slot);
+      return !slices.empty() &&
+             chains_.tip(shard).final->at(batch::lane_of(probe->site, slices.front()), second) == match::all_segments;
     }
-    return false;
+    return std::nullopt;
+  }
+
+  void note_too_late(config::ProbeId id, Slot slot) {
+    overview_.note_batch_too_late();
+    if (const config::Probe* probe = agreement_->atlas()->probe(id)) gateway_.tell_too_late(probe->name, slot);
   }
 
   void follow_charter() {

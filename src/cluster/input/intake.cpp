@@ -78,8 +78,12 @@ Intake::Intake(Loop& loop, const Scheduler& scheduler, const Agreement& agreemen
       acknowledge_(loop, acknowledgement_spacing, [this] { acknowledge(); }) {
   for (const store::Holding& held : inventory_.list()) newest_slot_ = std::max(newest_slot_, held.slots.hull().end - 1);
   peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}, unsure_[nullptr].list()}); });
-  peers.on<Delivery>([this](Peer&, Delivery delivery) { write(std::move(delivery.parts), {}); });
+  peers.on<Delivery>([this](Peer& peer, Delivery delivery) {
+    tell_of_closed(peer, delivery.parts);
+    write(std::move(delivery.parts), {});
+  });
   peers.on<Notice>([this](Peer& peer, const Notice& notice) {
+    for (const store::BatchId& id : notice.closed.value) hear_of_closed(id);
     for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
     for (const store::Holding& holding : notice.removed) peer.inventory.remove(holding);
     store::Inventory& unsure = unsure_[&peer];
@@ -197,9 +201,30 @@ void Intake::save(const Arrival& arrival, Done done) {
   if (admitted && !deliver(arrival.parcel))
     admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
   if (!admitted) return refuse(admitted.error(), std::move(done));
-  awaited_.push_back(
-      {std::nullopt, id.probe, id.slot, arrival.records, loop_.steady_now(), std::move(done), disks_are_failing()});
+  const std::optional<bool> closed = is_closed(arrival.parcel);
+  const bool may_be_too_late = closed.value_or(true) && !known_slots(id.probe).contains(id.slot);
+  if (may_be_too_late && closed) on_too_late(id.probe, id.slot);
+  awaited_.push_back({std::nullopt, id.probe, id.slot, arrival.records, loop_.steady_now(), std::move(done),
+                      may_be_too_late && !closed, disks_are_failing()});
   if (unwritten_.shards_at(id.probe, id.slot) == 0) acknowledge_.request();
+}
+
+void Intake::tell_of_closed(Peer& sender, std::span<const store::Parcel> parts) {
+  const Slot live_from = slot_at(peers_.wall_now() - oldest_live);
+  const auto sender_can_tell = [&](const auto& record) { return has(sender.shards, record.first); };
+  Notice notice;
+  for (const store::Parcel& part : parts) {
+    if (part.id.slot < live_from && std::ranges::none_of(part.records, sender_can_tell) && is_closed(part) == true)
+      notice.closed.value.push_back(part.id);
+  }
+  if (!notice.closed.value.empty()) peers_.send(sender, std::move(notice));
+}
+
+void Intake::hear_of_closed(const store::BatchId& id) {
+  for (Awaited& awaited : awaited_) {
+    if (awaited.probe == id.probe && awaited.slot == id.slot && std::exchange(awaited.may_be_too_late, false))
+      on_too_late(id.probe, id.slot);
+  }
 }
 
 void Intake::save(const batch::Gap& gap, Done done) {

@@ -10,9 +10,8 @@ namespace sojourn::cluster {
 /// A probe's batch, made ready for the replicas' disks. Any thread may make one.
 struct Arrival {
   explicit Arrival(const batch::Batch& batch)
-      : site(batch.header.site), records(batch.header.records), parcel(store::pack_parcel(batch, all_shards)) {}
+      : records(batch.header.records), parcel(store::pack_parcel(batch, all_shards)) {}
 
-  config::SiteId site;
   uint32_t records;
   store::Parcel parcel;
 };
@@ -83,6 +82,10 @@ class Intake {
   Signal on_damage;
   std::function<Slot()> oldest_offered;  ///< By any probe.
   std::function<size_t(Slot)> probes_offering_before;
+  /// Whether the batch's second is final. Unset if no shard that is held here can tell.
+  std::function<std::optional<bool>(const store::Parcel&)> is_closed;
+  /// A batch that is new here adds nothing to any row. It is called before that batch is acknowledged.
+  std::function<void(config::ProbeId, Slot)> on_too_late;
   std::function<void(const store::Holding&)> on_holding;  ///< For each change, ahead of on_input.
 
  private:
@@ -93,7 +96,8 @@ class Intake {
     uint32_t records = 0;
     Nanos since{};
     Done done;
-    bool met_failure = false;  // Its parts may have been dropped, even if the disks are well again.
+    bool may_be_too_late = false;  // Only other replicas can tell.
+    bool met_failure = false;      // Its parts may have been dropped, even if the disks are well again.
   };
 
   struct Outgoing {
@@ -118,6 +122,8 @@ class Intake {
   void retry_unread();
   void note_any_failure();
   void follow_placement();
+  void tell_of_closed(Peer& sender, std::span<const store::Parcel> parts);
+  void hear_of_closed(const store::BatchId& id);
   /// This disk has dropped some parts, or is about to.
   void announce_failure();
   void acknowledge();

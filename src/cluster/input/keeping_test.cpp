@@ -367,6 +367,27 @@ TEST(Keeping, AVersionThatIsTakenBackInTimeGivesUpNoProbe) {
   EXPECT_EQ(rig.await_final("c1", begin, begin + 30, 20s), "");
 }
 
+TEST(Keeping, ABatchForAFinalSecondIsNamedOnceWhicheverCollectorTakesIt) {
+  Rig rig(1, 6, 2);
+  constexpr Second minute = 1'400'000'040;
+  const auto named = [&] {
+    uint64_t batches = 0;
+    for (const auto& [name, server] : rig.servers) batches += server.collector->self().batches_too_late;
+    return batches;
+  };
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, minute + 2, minute + 6);
+  rig.world.run_for(5s);
+  std::ignore = rig.ask("c1", {.start = minute, .end = minute + 60, .step = 60});
+  rig.world.run_for(5s);
+  for (size_t target = 0; target < rig.servers.size(); ++target) {
+    EXPECT_EQ(named(), target);
+    rig.probes["s0-h"].target = target;
+    rig.offer("s0-h", rig.batch_of("s0-h", first_slot_of(minute + 40) + static_cast<Slot>(target)));
+    rig.world.run_for(1s);
+  }
+  EXPECT_EQ(named(), rig.servers.size());
+}
+
 TEST(Keeping, AReplayFromBeforeTheOldestVersionIsNamedAsTooLate) {
   Rig rig(1, 1, 2);
   rig.all_go_live();

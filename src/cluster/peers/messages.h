@@ -74,6 +74,8 @@ struct Notice {
   std::vector<store::Holding> added;
   std::vector<store::Holding> removed;
   std::vector<store::Holding> unsure;  ///< Of those added, the ones that a killed process may have failed to sync.
+  /// Of a delivery, the batches whose seconds are final, where its sender has no shard of theirs to tell by.
+  Since<2, std::vector<store::BatchId>> closed;
 };
 
 struct LedgerNews {
