@@ -15,4 +15,4 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Making the report by 0.7.0's rules until the raise: those give the wrong `breached`.
 
-**Cost.** With over three collectors, such a report is incomplete until each shard has an upgraded replica. The script now accepts a report that says so, and then demands the whole one after the upgrade.
+**Cost.** With over three collectors, such a report is incomplete until each shard has an upgraded replica. The script now accepts a report that says so, has no final line and exits 1, and then demands the whole one after the upgrade.

@@ -61,6 +61,10 @@ def test(folder):
     # An answer that says what it lacks is no wrong one. It must come whole once the upgrade is over.
     if lacking := rig.get("report", "c1", format="json", **request)["unavailable"]:
         upkeep.say("meanwhile the report lacks:", lacking)
+        options = [word for name, value in request.items() for word in (f"--{name}", value)]
+        done = rig.run("report", *options, "--format", "json", "--api", rig.apis["c1"], quiet=True)
+        if done.returncode != 1 or '"state":"final"' in done.stdout.replace(" ", ""):
+            return False, f"a report that lacks shards exits {done.returncode}: {done.stdout[:400]!r}"
         upgrade(rig, *rig.members[1:])
     (report := folder / "red.json").write_text(make())
     upgrade(rig, *rig.members[1:])
