@@ -58,28 +58,27 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
 | [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
 | [assayer-6](assayer-6.md) | one-way flows that a hub's load balancer sends elsewhere are all lost |
-| [assayer-20](assayer-20.md) | a tap that goes blind beside another carrier's copies gets good clocks accused |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
+| [chaos-17](chaos-17.md) | `inconclusive` names a restarted probe's healthy partner |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
 | [courier-6](courier-6.md) | a site that returns on a slower link begins its catch-up at the old link's rate |
-| [courier-11](courier-11.md) | one lane's expiry withholds the sums of a late lane in the same shard |
-| [delays-4](delays-4.md) | a `bad_clock` incident names only the good clock |
-| [delays-5](delays-5.md) | a path gets faster, and its carrier gets a `delay` incident |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
-| [glazier-3](glazier-3.md) | IPFIX counts a multicast flow by a receiver that had only part of it |
 | [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
-| [miller-9](miller-9.md) | a heartbeat with 0.3 ms of jitter still gets its neighbours' delay |
-| [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
-| [miller-15](miller-15.md) | a WAN's copy is still timed as the packet on a path with 8 ms of jitter |
-| [miller-16](miller-16.md) | an `apply` still turns copies into lost packets at a tap that has each frame three times |
+| [lockman-10](lockman-10.md) | with identical packets, recent seconds of a leg are missing, and nothing is named |
+| [mason-5](mason-5.md) | under `auto`, a busy hub's drops of a quiet flow are `inconclusive`, with no NAT (REGRESSION) |
+| [mason-8](mason-8.md) | one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION) |
+| [mason-9](mason-9.md) | a hub that renews a tunnel's outer header has its drops charged to a leg (REGRESSION) |
+| [mason-10](mason-10.md) | a late failover into a tunnel that was busier before the outage is loss (REGRESSION) |
+| [mason-11](mason-11.md) | under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION) |
+| [mason-12](mason-12.md) | after a receiver prunes one sender, another receiver's copies of it are lost on its other carrier |
+| [mason-13](mason-13.md) | a packet sent over two circuits is lost in `end_to_end` while the delivering one's far tap is blind |
+| [mason-14](mason-14.md) | bursts on one of a probe's interfaces hide the loss of a lane on another (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
 | [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
-| [sifter-7](sifter-7.md) | a contradiction across a NAT, on a thin lane or of a minimum delay starts no dispute |
-| [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
-| [tanner-7](tanner-7.md) | A probe that was cut off before the retirements counts as their witness, and final rows change |
+| [wheeler-2](wheeler-2.md) | an edge's wrong clock gives a `bad_clock` incident that names only the good hand-off |
 
 ## Finds fixed since 0.7.0
 
@@ -101,6 +100,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [assayer-17](assayer-17.md) | copies that leave over 20 ms apart count as one packet, and hide a carrier's loss |
 | [assayer-18](assayer-18.md) | with no clock source, copies over two steady carriers count as one packet |
 | [assayer-19](assayer-19.md) | one flow that changes carriers on its way merges another flow's copies |
+| [assayer-20](assayer-20.md) | a tap that goes blind beside another carrier's copies gets good clocks accused |
 | [assayer-21](assayer-21.md) | a dead leg counts as available, and is `met`, while other traffic of its path takes another hub |
 | [assayer-22](assayer-22.md) | a dead second leg delivers every copy of a one-way feed |
 | [capture-1](capture-1.md) | A packet that is held once whole and once cut counts twice |
@@ -140,6 +140,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [chaos-13](chaos-13.md) | Under `auto`, a hub that receives a group and sends it on counts it twice in `packets` |
 | [chaos-14](chaos-14.md) | A hub with a NAT that receives a group and sends it on has an endless false outage |
 | [chaos-15](chaos-15.md) | What a hub drops of a group is loss on the carrier that delivered it |
+| [chaos-16](chaos-16.md) | an answer about a hub's probe lacked seconds, and did not name them |
 | [cooper-1](cooper-1.md) | A probe that restarts with an expired certificate exits, and spools nothing |
 | [cooper-2](cooper-2.md) | If one probe was late at the backup, a restore hides final sums that the backup holds |
 | [cooper-3](cooper-3.md) | `recover` throws away all that was spooled while a surviving collector refused it |
@@ -160,10 +161,13 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [courier-8](courier-8.md) | a hub's transit reads as no traffic while the source is late and the hub's other tap was blind |
 | [courier-9](courier-9.md) | with one link between collectors cut, a failure is said to be spare, and no alert can fire |
 | [courier-10](courier-10.md) | once seconds expire, an incident names another incident's flows as its worst |
+| [courier-11](courier-11.md) | one lane's expiry withholds the sums of a late lane in the same shard |
 | [courier-12](courier-12.md) | a watch's alert holds one carrier to another carrier's threshold |
 | [delays-1](delays-1.md) | behind a NAT, a source that its site contradicts was trusted |
 | [delays-2](delays-2.md) | a source that a hub's other hand-off contradicts is trusted on its other paths |
 | [delays-3](delays-3.md) | a true clock file for a drifting clock was said to jump |
+| [delays-4](delays-4.md) | a `bad_clock` incident names only the good clock |
+| [delays-5](delays-5.md) | a path gets faster, and its carrier gets a `delay` incident |
 | [delays-6](delays-6.md) | legs cannot borrow a source from an edge |
 | [delays-7](delays-7.md) | `wan` could not borrow a source across a NAT |
 | [delays-8](delays-8.md) | a hub's captures were 1.5 s wrong, and a leg showed 1.51 s within 12 µs |
@@ -183,12 +187,19 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [disks-4](disks-4.md) | A collector did not notice that its folder was emptied |
 | [disks-5](disks-5.md) | One damaged inode keeps a collector from ever starting |
 | [disks-6](disks-6.md) | No shard moved while one collector's disk was full or dead |
+| [drayman-1](drayman-1.md) | `raise-level` makes delivered ICMP errors in a tunnel lost (REGRESSION since 0.7.0) |
+| [drayman-2](drayman-2.md) | tunnelled ICMP errors to a probe at level 1 hide real loss, on other sites' paths too (REGRESSION since 0.7.0) |
+| [drayman-3](drayman-3.md) | after a restore, `verify` refuses a carrier's true report for a period that was not lost (REGRESSION since 0.7.0) |
+| [drayman-4](drayman-4.md) | during an upgrade, a report mixes both releases' rules, and can never be proved |
+| [drayman-5](drayman-5.md) | a carrier's outage of a group is lost in the hub, if the hub sends the receiver other traffic by a second carrier |
+| [drayman-6](drayman-6.md) | if etcd has survived and a probe is cut off, a restore writes off 20 s that no probe had sent |
 | [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
 | [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
 | [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
 | [flows-6](flows-6.md) | one-way traffic through a hub's NAT was all lost |
 | [glazier-1](glazier-1.md) | a leg's true rise in delay is no incident while the far tap is blind (REGRESSION, 2392dbfa) |
 | [glazier-2](glazier-2.md) | while a hub is blind, a path's alert holds one carrier to another's threshold (REGRESSION) |
+| [glazier-3](glazier-3.md) | IPFIX counts a multicast flow by a receiver that had only part of it |
 | [glazier-5](glazier-5.md) | a standby's lax threshold silences the loss alert of a route by a blind hub (REGRESSION) |
 | [gleaner-1](gleaner-1.md) | loss is hidden when a hub sends the same data as its spoke (P42, P47) |
 | [gleaner-2](gleaner-2.md) | a busy hub and one translated flow hide the loss of unrelated short flows (P42) |
@@ -223,6 +234,22 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [hubs-22](hubs-22.md) | A group over both carriers hides an outage, if its receiver is another site's hub |
 | [hubs-23](hubs-23.md) | With two hubs, an outage is billed to the other hub's carrier |
 | [hubs-24](hubs-24.md) | Scattered loss of copies through two hubs blames a healthy tap |
+| [lockman-1](lockman-1.md) | one cut-off collector raises critical alerts for paths that are within their thresholds |
+| [lockman-2](lockman-2.md) | beside a dead probe, a collector that misses a scrape raises false loss alerts |
+| [lockman-3](lockman-3.md) | a young collector that was frozen raises the loss alert again, for an outage long past |
+| [lockman-4](lockman-4.md) | after all collectors restart, the metrics' p99 is 50 ms off, "within 45 µs" |
+| [lockman-5](lockman-5.md) | after a failover to another hub, the old leg's loss alert stays on |
+| [lockman-6](lockman-6.md) | one probe's backlog silences the alert for a cluster that makes nothing final |
+| [lockman-7](lockman-7.md) | with two collectors cut off from etcd, the third is said to be spare |
+| [lockman-8](lockman-8.md) | under overload a healthy tap is called leaky, and a carrier's loss turns unknown |
+| [lockman-9](lockman-9.md) | under thinning, a hub's way in gets a leg of its own, and a sound carrier is never `met` |
+| [margin-1](margin-1.md) | an etcd member with a stalled disk counts as spare |
+| [mason-1](mason-1.md) | one frame of a tunnel hides a whole second of an outage (REGRESSION) |
+| [mason-2](mason-2.md) | a dead flow is not lost if its sender sends the hub the same datagrams (REGRESSION) |
+| [mason-3](mason-3.md) | repeated outages of 50 ms are `inconclusive` where the traffic is answered (REGRESSION) |
+| [mason-4](mason-4.md) | datagrams with no IP ID are lost through a hub's NAT, if the hub does not see them come (REGRESSION) |
+| [mason-6](mason-6.md) | drops of packets with a TTL of 20 to 30 are `ttl_expired` on a path of four hops (REGRESSION) |
+| [mason-7](mason-7.md) | under sampling, a hub's drops of a group are loss on a sound carrier's leg (REGRESSION) |
 | [miller-1](miller-1.md) | a lane that fails over into a young, busier tunnel is lost |
 | [miller-2](miller-2.md) | stray ESP frames from outside hide the loss of short flows |
 | [miller-3](miller-3.md) | a short first fragment that comes alone is a stranger |
@@ -231,10 +258,14 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [miller-6](miller-6.md) | a moved subnet is lost once the near tap blinks over one of its answers |
 | [miller-7](miller-7.md) | datagrams with a short first fragment no longer match beside a remote mirror |
 | [miller-8](miller-8.md) | quiet flows through a busy hub's NAT are lost if the hub uses the same service |
+| [miller-9](miller-9.md) | a heartbeat with 0.3 ms of jitter still gets its neighbours' delay |
+| [miller-10](miller-10.md) | a traceroute over more than 19 routers still reads as loss before a firewall that raises TTLs |
 | [miller-11](miller-11.md) | what a hub's tap misses before its NAT is lost, though the far tap saw it arrive |
 | [miller-12](miller-12.md) | a tunnel round the hand-off is no longer `unseen` if an edited flow has the same server |
 | [miller-13](miller-13.md) | a live probe reports `capture_drops` for a short fragment that it held back |
 | [miller-14](miller-14.md) | a stray frame still lets a dead tap vouch for 30 s, if its file goes on |
+| [miller-15](miller-15.md) | a WAN's copy is still timed as the packet on a path with 8 ms of jitter |
+| [miller-16](miller-16.md) | an `apply` still turns copies into lost packets at a tap that has each frame three times |
 | [outlets-1](outlets-1.md) | A hub's blind tap clears the loss alert of the leg that begins there |
 | [outlets-2](outlets-2.md) | With over 50 sites, a burst within the threshold raises the critical alert |
 | [outlets-3](outlets-3.md) | With over 50 sites, a carrier's loss raises a second critical alert, "to other sites" |
@@ -292,6 +323,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [rates-8](rates-8.md) | under `auto`, a path's only translated flow was lost |
 | [rates-9](rates-9.md) | under `auto`, what a NAT's helper edits was lost |
 | [rates-10](rates-10.md) | a whole datagram took another's torn fragments |
+| [rates-11](rates-11.md) | under `auto`, a translated flow beside a scan was lost as the traffic ended |
 | [roles-1](roles-1.md) | A valid file with several hubs stalled the cluster |
 | [roles-2](roles-2.md) | a one-way outage is listed as "both ways", with counts from outside its time |
 | [roles-3](roles-3.md) | A backup into an existing empty folder was not private |
@@ -319,6 +351,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [sifter-4](sifter-4.md) | a fault that cannot explain a contradiction acquits the wrong site |
 | [sifter-5](sifter-5.md) | a hub's discarded spare copy is lost in its transit when the next carrier drops the other |
 | [sifter-6](sifter-6.md) | a disputed source is trusted again while its accuser's uplink is cut |
+| [sifter-7](sifter-7.md) | a contradiction across a NAT, on a thin lane or of a minimum delay starts no dispute |
 | [sifter-8](sifter-8.md) | one host's refusal of a sender hides an outage from another host that wants it |
 | [sifter-9](sifter-9.md) | a receiver that narrows a group from all senders to one shows the others as lost |
 | [sifter-10](sifter-10.md) | a refused sender's packets are lost once the probe restarts |
@@ -339,11 +372,24 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [sums-12](sums-12.md) | a shared path's outage minutes fall to 0 when its minutes expire |
 | [sums-13](sums-13.md) | Results stayed over the disk cap, though minutes were overdue |
 | [sums-14](sums-14.md) | a hub's second carrier was `met`, though it carried a tunnel that nobody saw into |
+| [surveyor-1](surveyor-1.md) | in a tunnel through a hub with one hand-off, a leg's outage is loss inside the hub |
+| [surveyor-2](surveyor-2.md) | while the faster carrier's far tap is blind, `end_to_end` gives the slower copy's delay |
+| [surveyor-3](surveyor-3.md) | packets that outlast the loss wait are unknown while another circuit's tap is blind (REGRESSION) |
+| [surveyor-4](surveyor-4.md) | a NAT inside the source hides a busy hub's drops of short flows (REGRESSION) |
+| [surveyor-5](surveyor-5.md) | a hub moves a group onto a dead circuit, and that leg has no row (REGRESSION) |
+| [surveyor-6](surveyor-6.md) | a hub that never sees a group hides the loss on its direct leg (REGRESSION) |
+| [surveyor-7](surveyor-7.md) | senders of one group that take different carriers give false loss |
+| [surveyor-8](surveyor-8.md) | beside bursts and slow hellos, most of a flow's outage is `inconclusive` (REGRESSION) |
+| [surveyor-9](surveyor-9.md) | a group's outage after a hub leaves its leg after 3 s, if other traffic takes another circuit |
+| [surveyor-10](surveyor-10.md) | while a source's tap is blind, that carrier's drops of a group are loss on another carrier |
+| [surveyor-11](surveyor-11.md) | behind an undeclared NAT, a subnet's outage is wholly `inconclusive` (REGRESSION) |
 | [tanner-1](tanner-1.md) | After a restore, seconds that a retirement and a lost folder's reports made final are judged again |
 | [tanner-2](tanner-2.md) | An upgrade from 0.7.0 makes part of an earlier restore's hole read as no traffic |
 | [tanner-3](tanner-3.md) | `recover` puts an outdated network file in force, though the backup knows it as outdated |
 | [tanner-4](tanner-4.md) | With one collector cut from two others, the status blames those two, and says that the cluster has stopped |
 | [tanner-5](tanner-5.md) | A second restore names the first outage's measured seconds as lost |
+| [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
+| [tanner-7](tanner-7.md) | A probe that was cut off before the retirements counts as their witness, and final rows change |
 | [upkeep-1](upkeep-1.md) | While shards spread over new zones, one crash stopped all saving |
 | [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
 | [upkeep-3](upkeep-3.md) | A restore threw away all that 0.6.0's probes had spooled |
@@ -364,6 +410,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [warden-9](warden-9.md) | `recover` writes results off, and says only "etcd has everything that the collectors know" |
 | [warden-10](warden-10.md) | Rows that come back from a newer backup are never rolled up, and are still called lost |
 | [warden-11](warden-11.md) | `recover` ignores today's file if an earlier version had the same text |
+| [wheeler-1](wheeler-1.md) | with six collectors, a replay into closed time neither warns nor fails |
 | [witness-1](witness-1.md) | A collector that wakes answers `last=` and the matrix with an old window, and names nothing |
 | [witness-2](witness-2.md) | after an edit of a watch, its earlier rows read as no traffic |
 | [witness-3](witness-3.md) | A cut-off collector refuses a new name with 400, which ends a follower |
