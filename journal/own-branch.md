@@ -16,6 +16,16 @@ It replaces `keep_own_sites`, `branches_off`, `keep_own_branch`, `may_end_there`
 
 `scenarios/group_mix.py` is new. `mix.py` never had a hub and a group together.
 
+| | Before | After |
+|---|---|---|
+| `random_ways.py 70000 500`, tuned to: wrong networks | 5 | Those five pass |
+| The same: drops on their own step, with named two-ended circuits | 98.9% | 100% |
+| `random_ways.py 900000 2000`, fresh, with a stricter check of counts: wrong networks | Not run | 5, and 3 with false loss |
+| The same: drops on their own step, with named two-ended circuits, and in all | Not run | 100% and 96.0% |
+| `group_mix.py` 0 to 199, tuned to: mixes with a wrong row | 49 | 36 |
+
+The three with false loss were then mended (900612, 900873 and 901659).
+
 ## What failed
 
 - **A dead end for each entry by itself.** A hub that left by one carrier was then a dead end for the other. That hid 218 of 339 losses in `multicast-through-a-hub`, and 72 of 200 group mixes were wrong.
@@ -23,3 +33,10 @@ It replaces `keep_own_sites`, `branches_off`, `keep_own_branch`, `may_end_there`
 - **Ruling out a hub's idle exit because arrivals left by another.** On one unnamed carrier that choice is a tie, so seed 3143 had false loss again.
 - **Ruling out a leg that was seen to deliver.** It may have reached one of two hubs, and not the other (seed 70420).
 - **Booking the copy that `wan` had chosen,** while the gate judged another: 10 of 500 networks had false loss.
+- **Trusting a neighbour whose own way was a tie** ([mason-7](bugs/mason-7.md)).
+
+## What is left
+
+- **Seeds 900742, 901647 and 920147** count packets off their way. They are in `tests/known/test_open_ways.py`, and were not traced.
+- **Where a hub and the source share a carrier,** most of the 36 mixes show the wrong one's steps, or leave a packet unknown that the checker wants placed (B35). A few have false loss on the first leg, when a group moves to a hub that drops it at once.
+- **`PlainJourneys::keep_own_branch`** repeats the choice for the quick path, and `twins/onward.cpp` still reads the window's arrivals where the receiver is a hub. `follow_copies` goes round the gate.

@@ -14,13 +14,13 @@ The project's checks missed them because the emulator shares that model. Its gro
 |---|---|
 | Each tap at a receiver or a hub remembers, for each group and source site, the last leave, join and arrival, with its hop limit | `probe/seal/group_memory`, `match/ways/signs` |
 | A path counts only the sightings on a chain of circuits or carriers from the source to a hand-off that takes the group | `match/ways/group_ways` |
-| A step loses a packet only if every dead end is one carrier's or one hub's. A dead end is a last sighting from which the packet could still have arrived. | `match/legs/branches`, called by `StepBook::add_steps` |
+| A step loses a packet only if every dead end is one carrier's or one hub's. A dead end is a last sighting from which the packet could still have arrived. | [`match/legs/own_branch`](own-branch.md), called by `StepBook::add_steps` |
 | Unsampled packets follow the same ways and leaves, since [a batch names their groups](bugs/hubs-8.md) | `match/rows/unowed` |
 | Copies that leave together by circuits that cannot meet are packets of their own | `strands_of` in `match/circuits` |
 
 The new signs are further entries in `Header::memberships`, under tags of their own, and use only the room that the groups leave, or one entry.
-New fields were the other choice. They would have had no effect until the level was raised, and would have changed the files in which a probe keeps its leaves.
-The price is a hash of 24 bits. Batches with no such entries, as from 0.7.0, are read by group.
+New fields were the other choice. They would have changed the files in which a probe keeps its leaves. The price is a hash of 24 bits.
+Probes list them from level 2 on, so that until then a probe's release changes no count (`tests/system/test_ways_in_a_cluster.py`). Batches with no such entries are read by group.
 
 These are from `tests/system/random_ways.py 3000 400`, on seeds that the code was not tuned to, before the fixes of proofer-2 to proofer-4:
 
@@ -44,14 +44,11 @@ Both that are still wrong have no `circuit`. In seed 3143, a hub has two hand-of
 
 ## What is left
 
-- **A group's copies through two hubs may still hide an outage after 3 s,** where an end of the path [shares a group with a third site](bugs/proofer-3.md).
 - **The signs that choose the way are not kept across a restart,** nor are the senders that a router has pruned.
-- **An outage soon after a move between circuits can be `left_group`** (seeds 50498 and 50539). The new circuit probably counts as idle, so that its join is not read. To wait for it would bring back [proofer-4](bugs/proofer-4.md).
-- **Fresh seeds still fail.** Of 700 from 50000 on, 7 had a wrong row and 4 had false loss. With named two-ended circuits, 98.5% of drops were on their own step. Seed 50015 is since mended, and the others are in `tests/known/test_open_ways.py`.
-- **The old guesses remain** in `legs/journey.cpp`, `legs/feeders.cpp`, `follow_past_a_receiver` and `twins/onward.cpp`. They now see only the sightings on the way, and the gate checks their losses. `follow_copies` goes round the gate.
+- **Fresh seeds still fail,** and some guesses remain: see [the next step](own-branch.md#what-is-left).
 - **A hub's way in is the hand-off with the highest hop limit.** Two hosts of one site that send to one group with different TTLs, over different carriers, can mislead that in an outage.
 - **A probe that restarts in an outage forgets that it took the group.** If another hand-off has an old sign and no leave, that one is then taken for the way.
-- **The generator** lacks copies on two carriers, loops, NAT, `auto`, thin or many groups, faults over 210 s, and late or restarted probes. `--twist` adds [four other variations](bugs/twisted-ways.md). It checks rows and warnings, but not reports, incidents or the order of batches, and it compares no two networks.
+- **The generator** lacks copies on two carriers, loops, NAT, `auto`, thin or many groups, faults over 210 s, and late or restarted probes. `--twist` adds [four other variations](bugs/twisted-ways.md). Only two seeds go through a cluster, for reports, incidents and the order of probes. Nothing compares the probe's quick and slow paths on them.
 
 ## What a tester then broke
 

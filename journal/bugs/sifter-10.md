@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/sifter/sifter-10.py`.
 
-**Left.** Routers' prunes are not saved, since they prune every sender that falls silent. After a restart, only a join by name or an arrival ends a saved refusal.
+**Left.** Routers' prunes are not saved, since they prune every sender that falls silent (`tests/known/test_open_ways.py`). After a restart, only a join by name or an arrival ends a saved refusal.

@@ -7,6 +7,7 @@ import pytest
 import test_nat_loss as nat
 import test_ways as ways
 from players import final_rows
+from random_ways import FAILS
 from taps import MS, S, T0
 from test_hub_order import shift_ttl
 
@@ -66,3 +67,35 @@ def test_b26_a_late_hand_off_that_the_file_misplaces_causes_no_loss(start_cluste
         cluster.run(name, "--read", cluster.dir.parent / f"{name}.pcap").wait(120)
         time.sleep(1)
     assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
+
+
+def test_sifter_10_a_routers_prune_of_one_sender_outlasts_a_restart(start_cluster):
+    graph = ways.graph_of("a-red c-red b-red")
+    ways.send(graph, "a-red b-red", "a-red", until=99)
+    graph.flow("c", ways.GROUP, 30, lambda _: [["c-red", "b-red"]])
+    graph.router_says(FAILS - 0.5, ["b-red"], "a", joins=False)
+    cluster = start_cluster(graph.network(), 1)
+    folder, tap = cluster.dir.parent, graph.taps["b-red"]
+    graph.write(folder)
+    for name in "a-red", "c-red":
+        cluster.run(name, "--read", folder / f"{name}.pcap").wait(120)
+    for is_later in False, True:
+        frames = [frame for frame in tap.frames if (frame[0] > T0 + 16 * S) == is_later]
+        (folder / "part.pcap").write_bytes(replace(tap, frames=frames).pcap())
+        cluster.run("b-red", "--read", folder / "part.pcap").wait(120)
+    assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
+
+
+def test_b37_a_hub_whose_clock_is_off_has_the_steps_of_an_idle_paths_first_packets():
+    graph = ways.graph_of("a-red h-red h-blue b-blue", b="h")
+    for tap in "h-red", "h-blue":
+        graph.taps[tap].stamp = lambda time: time - 600 * MS
+    way = "a-red h-red h-blue b-blue".split()
+    graph.flow("a", graph.host("b"), 30, lambda second: [way] if second > 10.4 else [])
+    sent = ways.counts(graph.analyze()[0], "sent")
+    assert sent["leg", "h-blue"] == sent["wan", "a-red"]
+
+
+@pytest.mark.parametrize("seed", [900742, 901647, 920147])
+def test_a_random_network_has_no_wrong_row(seed):
+    assert ways.outcome_of(seed).faults == {}

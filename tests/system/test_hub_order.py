@@ -1,10 +1,15 @@
 """A hub's sightings are put in the order in which the packet passed them, where hop limits mislead."""
 
+import subprocess
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
+from harness import SOJOURN
 from random_ways import FAILS
 from test_ways import counts, graph_of, send
+
+SIMULATE = Path(SOJOURN).with_name("simulate")
 
 
 def shift_ttl(graph, taps, change):
@@ -41,3 +46,8 @@ def test_a_failover_that_reverses_two_hubs_moves_no_loss_to_the_wire_between_the
     graph.flow("a", graph.host("b"), 100, branches_at)
     lost = counts(graph.analyze()[0], "lost")
     assert lost["transit", "g-green"] > 250 and ("leg", "g-green") not in lost
+
+
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+def test_a_legs_row_owes_nothing_to_batches_beyond_its_window():
+    subprocess.run([SIMULATE, "--mode", "routes", "--seeds", "310000021"], check=True, timeout=300)

@@ -65,6 +65,7 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
         (60026, "blind-tap"),
         (60034, "blind-tap"),
         (910354, "1-in-16"),
+        (920030, "1-in-16"),
     ],
 )
 def test_nor_has_one_with_a_twist(seed, twist):

@@ -47,8 +47,8 @@ struct DeadEnd {
   bool passes_others_on = false;
   bool is_before_a_taker = false;  ///< It would next have come to a hub that takes the group, and never saw it.
   bool is_far_fetched = false;     ///< It would next have come to a hub that has no sign of the group.
-  NodeSet idle_exits = 0;          ///< For one in a hub: those towards the receiver that lack it.
-  bool has_other_exits = false;    ///< By which that hub did send it there.
+  NodeSet idle_exits = 0;  ///< Those towards the receiver that lack it, of its hub or of those that it did not reach.
+  bool has_other_exits = false;  ///< By which that hub did send it there.
 };
 
 /// Keeps those for which it holds, unless there are none.
@@ -264,6 +264,7 @@ class BranchFinder {
   std::vector<DeadEnd> dead_ends_before(NodeSet entries) {
     std::vector<DeadEnd> ends;
     NodeSet takers = 0;
+    NodeSet unreached_exits = 0;
     for (NodeSet unreached = 0; entries != 0;) {
       const size_t known = ends.size();
       const bool is_before_a_hub = unreached != 0;
@@ -275,6 +276,7 @@ class BranchFinder {
         ends.push_back({.node = first_of(exits & route_.departures())});
       NodeSet earlier = 0;
       const NodeSet before_takers = ways_.feeders(takers);
+      const NodeSet idle_further_on = unreached_exits;
       for (NodeSet hubs = exits & route_.on_the_way & ~unreached; hubs != 0;) {
         const NodeSet site = route_.taps[first_of(hubs)].site;
         hubs &= ~site;
@@ -282,12 +284,14 @@ class BranchFinder {
           add_dead_ends(*stop, exits & site, entries, ends);
         } else {
           unreached |= site;
+          unreached_exits |= exits & site;
           earlier |= ways_.entries_of_hub(packet_.flow, site & route_.on_the_way, left_at_);
           takers |= ways_.has_signs(packet_.flow, site) ? earlier & site : 0;
         }
       }
       for (DeadEnd& end : std::span(ends).subspan(known)) {
         end.is_before_a_taker = before_takers.contains(end.node);
+        end.idle_exits |= end.is_before_a_taker ? idle_further_on : 0;
         end.is_far_fetched = is_before_a_hub && !end.is_before_a_taker;
       }
       entries = earlier;

@@ -137,18 +137,21 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
   if (is_single(takers.took) || !takers.is_sure) return choice;
   const FlowKey& key = route_->track->flow(flow);
   NodeSet own = 0;
+  NodeSet former = 0;
   NodeSet others = 0;
   for_each_node(takers.took, [&](Node tap) {
     const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
     if (is_new) known->second = signs_of_senders_channel(*window_, key, tap);
     const std::optional<Signs>& signs = known->second;
     if (!signs) return;
+    former |= signs->last_wanted() > 0 ? only(tap) : 0;
     if (signs->was_wanted(passed.sent, window_->slack) || signs->last_arrival() > passed.sent) {
       own |= only(tap);
     } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
       others |= only(tap);
     }
   });
+  if (own == 0) own = former;
   if (own == 0 || others == 0) return choice;
   const NodeSet likeliest = choice.likeliest & ~others;
   return {choice.due & ~others, choice.doubtful & ~others, likeliest != 0 ? likeliest : own};

@@ -127,7 +127,13 @@ class Refusal {
  public:
   Refusal(const Window& window, const FlowKey& flow, NodeSet taps) : slack_(window.slack) {
     for_each_node(taps, [&](Node tap) {
-      signs_.emplace_back(signs_of_sender(window, flow, tap), signs_of_group(window, flow.dst, only(tap)));
+      Signs sender = signs_of_sender(window, flow, tap);
+      // A hand-off that takes only the group's other senders has no reason to refuse this one.
+      const bool is_a_handoff = window.route.stages[destination_handoffs].contains(tap);
+      const auto own =
+          is_a_handoff && sender.leaves.empty() ? signs_of_senders_channel(window, flow, tap) : std::nullopt;
+      if (own && own->last_wanted() == 0 && signs_of_channel(window, flow.dst, 0, tap).joins.empty()) return;
+      signs_.emplace_back(std::move(sender), signs_of_group(window, flow.dst, only(tap)));
     });
   }
 
