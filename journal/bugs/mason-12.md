@@ -1,6 +1,6 @@
 # mason-12: after a receiver prunes one sender, another receiver's copies of it are lost on its other carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** not traced. Once no hand-off wants the sender, the one that still takes the group seems to be owed it (src/match/ways/group_ways.cpp), though it saw no prune and never had that sender.
 
 **Test.** `tests/finds/mason/mason-12.py`.
+
+**Fix.** The hand-off that last had a sender stays its way after a prune. And one that never took that sender need not have seen it refused.

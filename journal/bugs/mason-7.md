@@ -12,3 +12,4 @@ A model tester found it in random networks. The cause is a guess from the code.
 **Test.** `tests/finds/mason/mason-7.py`.
 
 **Fix.** With few samples, the choice between the two hubs was a tie, and the next missing packet took that guess for its way. A hub that sent the neighbouring packet towards the receiver, and not this one, now stays a dead end.
+So does the leg before such a hub, if the packet never reached it (seed 920030).

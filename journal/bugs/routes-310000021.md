@@ -8,6 +8,6 @@ Found by a model tester's run of `simulate --mode routes`, seed 310000021. The t
 
 **Fix.** `Itinerary::survey` looks at such a packet either way. `survey_plain` had the same mistake.
 
-**Test.** That seed.
+**Test.** That seed, in `tests/system/test_hub_order.py`.
 
 **Wrong guess.** That the window's end differed. Printing both verdicts' witnesses showed one window, with 321 and 325.
