@@ -994,6 +994,10 @@ TEST(Retention, ANewcomerDoesNotWaitForTheCollectorThatItReplaces) {
   rig.world.run_for(290s);
   rig.expire_seconds();
   rig.crash("c3", true);
+  // The dead one keeps its shards until the replicas that stay have caught up.
+  rig.crash("c2", true);
+  rig.fit_new_disk("c2");
+  rig.start("c2");
   rig.start("c4");
   rig.world.run_for(2s);
   const Nanos ordered = rig.world.now();
