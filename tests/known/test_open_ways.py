@@ -99,3 +99,33 @@ def test_b37_a_hub_whose_clock_is_off_has_the_steps_of_an_idle_paths_first_packe
 @pytest.mark.parametrize("seed", [900742, 901647, 920147])
 def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}
+
+
+def test_b39_a_hub_whose_way_out_is_untapped_is_not_blamed_for_the_next_leg():
+    graph = ways.graph_of("a-red h-red b-blue", b="h")
+    ways.send(graph, "a-red h-red b-blue", "a-red h-red", graph.host("b"))
+    assert ("transit", "h-red") not in ways.counts(graph.analyze()[0], "lost")
+
+
+def test_b40_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():
+    graph = ways.graph_of("a-red a-blue h-red h-blue b-red b-blue", b="h")
+    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
+    graph.network = lambda: text
+    for tap in graph.taps.values():
+        tap.rewrite = lambda packet: replace(packet, ttl=64)
+    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-red b-red", 2):
+        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
+    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
+    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
+
+
+def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_carriers():
+    graph = ways.graph_of("a-red a-blue h-red h-blue b-red b-blue", b="h")
+    drops = []
+
+    def branches_at(_):
+        drops.append(graph.random.random() < 0.1)
+        return [["a-red", "b-red"][: 2 - drops[-1]], ["a-blue", "b-blue"]]
+
+    graph.flow("a", graph.host("b"), 100, branches_at)
+    assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == sum(drops)
