@@ -30,6 +30,8 @@ class Reach {
   }
 
   [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit, NodeSet standbys = 0) const {
+    // A hub's records of a group tell every limit, and not just the low ones.
+    if (hop_limit > packet::low_hop_limit) return true;
     // A firewall may raise limits, and a tunnel may inherit a packet's limit and spend only its own copy. So the limits
     // on arrival can show that a path is long, but only a low limit that got through shows that it is short.
     if (hop_limit >= std::max({ample_, usual_most_hops + spare_hops + 1, lowest_of_all_ + spare_hops})) return true;
