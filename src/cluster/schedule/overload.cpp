@@ -175,6 +175,8 @@ void Overload::thin(Shortage shortage) {
 void Overload::relax() {
   relaxed_from_ = use_;
   since_step_ = calm_seconds_ = 0;
+  // It takes as many steps as it would have room for one by one.
+  for (double use = 2 * use_; thinning_.steps > 1 && !setback_ && use < roomy_use; use *= 2) --thinning_.steps;
   if (--thinning_.steps == 0) shortage_ = Shortage::none;
   recent_.clear();
 }
