@@ -34,7 +34,7 @@ def test_a_renamed_watch_keeps_its_outages_and_a_new_one_claims_no_earlier_time(
     assert proven_line(cluster, START + 30) == ("breached", 10, 1, 67)
     apply(cluster, network_with("new"))
     assert proven_line(cluster, START + 30) == ("breached", 10, 1, 67)
-    play(cluster, 36)
+    play(cluster, 38)  # The seconds before it were closed with the first capture.
     assert proven_line(cluster, MINUTE["end"])[:3] == ("breached", 20, 2)
     apply(cluster, network_with("wider", '"7002-7003"'))
     assert proven_line(cluster, START + 30) == ("inconclusive", 0, 0, 0)

@@ -78,6 +78,16 @@ TEST(Overload, TakesNoStepBackUntilItHasCaughtUpOrTwoMinutesHavePassed) {
   }
 }
 
+TEST(Overload, TakesBackAtOnceAllTheStepsThatItHasRoomFor) {
+  for (const auto& [use, steps_left] : {std::pair(0.3, 3), {0.15, 2}, {0.02, 0}}) {
+    Overload overload;
+    while (overload.thinning().steps < 4) overload.note({.lag = 3, .use = 1});
+    for (int second = 0; second < 30; ++second) overload.note({.use = use, .has_backlog = true});
+    while (overload.thinning().steps == 4) overload.note({.use = use});
+    EXPECT_EQ(overload.thinning().steps, steps_left) << use;
+  }
+}
+
 TEST(Overload, ThinsWatchesLast) {
   Overload overload;
   for (int second = 0; second < 600; ++second) {
