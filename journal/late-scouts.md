@@ -60,3 +60,24 @@ All four already let no returning lane put a healthy tap under the backlog's rul
 We expected the first change to be enough, and alone it did nothing in this rig. A trace showed every shard 4 or 5 s behind within 2 s of the return, which led to the second.
 
 The owed seconds travel in the beat's one set, shifted beyond the end of time. A field of their own would be plainer, but would need a new level, and would do nothing until that was raised.
+
+## Scouts go first
+
+**Problem.** Once scouts were late they stayed late ([calm-lateness](bugs/calm-lateness.md)). After `kill` at the reference load, each survivor's were late for all of the last 30 s, and it kept about 360 verdicts a second for reviews.
+
+We counted the CPU time of each kind of job. In calm, a collector's scouts take 8% of a core with their joins, and its verdicts 90%. So scouting was the wrong thing to give up.
+
+Each row is one run, with those counters built in.
+
+| Option | `kill`: worst time to final; largest collector | `ten-sites`: worst of the healthy paths |
+|---|---|---|
+| Scouts take spare threads, as before | 5 s; 1,334 MiB | 8.4 to 9.1 s, in earlier runs |
+| They go first, while the shard is at most 2 s behind | 5 s; 1,149 MiB | 6 s |
+| At most 4 s behind, and freed pages are returned twice a second when late | 3 s; 1,001 MiB | 6 s, and 7 s under a heap profiler |
+| They always share the job of an urgent second | | 19 s |
+| **They share it only where the last job took over 500 ms** | [See the figures](../docs/performance.md) | |
+
+Sharing was for `ReturningSites`, in which a job takes up to 1.25 s whatever it does, so that scouts of their own made rows take 11 s. On real processes, a round of shared jobs probably took over the second that scouts have.
+The row with 19 s had other changes too.
+
+Scouting ahead holds more joins, about 3.5 MiB for each shard and second. That is why it stops at 4 s, beyond which the 10 s are lost anyway.

@@ -57,3 +57,24 @@ We counted one collector's jobs in three runs of `ten-sites` at the reference lo
 - Live work nearly doubles during the outage itself, though 44% of lanes have input from one end at most. Scouts are late then, so lossy seconds are judged more than once. We did not find what first makes them late.
 
 **Tests.** `ReturningSites.HoldUpNoLossWhenShardsChangeHands`: without the fix for 4, one second of 12 was not final in a minute, and with it the worst took 5 s. Two tests of `WaitingRoom` cover its rules for 5 and 6, but not the worker's use of them. 7 has no test.
+
+## A third look
+
+**Causes.**
+
+8. Scouts were late from the return on, since they ran only on spare threads ([calm-lateness](calm-lateness.md)).
+9. The backlog got 5 to 10% of a core on a collector that was not late. Early tries filled its threads, and readers had the backlog's own seconds judged for them, which took up to 58% of a core.
+10. Nearly all of the backlog was judged twice.
+11. A collector near its memory budget took the backlog's reports at a trickle, though the seconds that waited for them held more memory than they would.
+
+**Fix.** Scouts go first. The backlog keeps one thread of three while no shard is late, and readers have nothing judged while it runs on a busy collector.
+Once its room for waiting verdicts is full, it only scouts the seconds of probes that were out of touch, and judges them when their reviews close. Memory no longer slows its reports.
+
+**Cost.** A reader of a busy collector is told that old provisional rows are unavailable, where it had them made. A large backlog's rows that need no review wait for it too.
+
+**Tried.** One old report for each live one, whatever the lag. Healthy paths then took 46 s.
+
+**Left.** A collector's four cores are nearly full from the return on. Disks of 8 GiB near their reserve 10 to 20 s later, with 4 GB of input, and the returning sites' new seconds are then late.
+A collector passes its memory budget. In a heap of 1,073 MiB, live joins took 559, their blocks 129, verdicts 115 and the metrics' sketches 47.
+
+**Tests.** `SchedulerTest.ABacklogKeepsOneThreadUntilLiveSecondsAreLate`, `.ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads` and `.ABacklogsReportsDoNotTrickleForMemory`. The fix for 10 has no test of its own.

@@ -19,3 +19,11 @@ Found by the project's own runs, and repeated by a model tester: 24 to 35 s to f
 
 **Tests.** `Turns.EndOnceAShardIsLateAndBeginAgainAfterACalm`, which is short of both, `SchedulerTest.ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWork`,
 `SchedulerTest.LiveJoinsStayWhileThreadsAreBusyOrShardsChangeHands` and `ProcessMemoryTest.KeepsFreedPagesWithNoRoomWhileTimeIsShort`. The API's reading of the gauge has no test of its own.
+
+## The survivors' memory
+
+**Causes.** Their scouts stayed late, so verdicts were kept and judged twice ([calm-lateness](calm-lateness.md)). And for 30 s after any lateness no freed page was returned, which held 140 to 300 MiB.
+
+**Fix.** Scouts go first, and freed pages are returned twice a second even then. In one run the worst time fell from 5 s to 3, and the peak from 1,334 MiB to 1,001. That run also cut the archive's caches, which a profile then showed to hold next to nothing.
+
+**Test.** `SchedulerTest.ALateCollectorPassesItsBudgetAndSaysSoRatherThanSlowLiveWork`, which had demanded that no page be returned.

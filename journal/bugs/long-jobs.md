@@ -1,6 +1,6 @@
 # long-jobs: an overload is felt for a minute after its end
 
-State: open.
+State: open, and rarer. The two changes that were tuned to seeds are gone.
 
 CI found it, when a change shifted seed 1 of `Squeeze.TwiceTheCapacityThinsTheSamplingAndBreaksNoPromise`. Later changes shifted it back, which is no fix.
 
@@ -19,3 +19,17 @@ That lag passes for more overload, and sampling falls to 1 in 32 under twice the
 - At a handover, a lane whose two sites both send backlogs is not read first. Without any such reading, seed 2 passed and seed 1 failed.
 
 The second was the seventh variant tried against those two seeds, and was not measured on fresh ones. So they may pass by chance. Neither change has a test of its own.
+
+**The cause, by a trace.** The first job of a run of the backlog reads the whole window of its first second, which was sampled in full. Such jobs took up to 25 s, and shards that changed hands began them again.
+
+**Fix.** While probes sample less, or jobs have lately been long, a job of the backlog stops when it has read about 200 ms' worth, and the next goes on from there. Both changes of the second try were deleted.
+
+| Build | Seeds 1 to 44 | Seeds 101 to 160, which nothing was tuned to |
+|---|---|---|
+| When this was found | 3 fail | |
+| With the two tuned changes | | 1 fails, with a second that took 30 s after the overload |
+| With the fix, and without them | 1 fails: probes still sample less in 38 | FRESH |
+
+Those counts are too small to show a gain, but they show no use for the tuned changes. Seed 1, which CI runs, failed without the fix once scouts went first.
+
+**Left.** The first live job after a handover still reads a whole window at once, and sampling still falls to 1 in 16 in seed 1.

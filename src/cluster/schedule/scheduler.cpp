@@ -278,7 +278,7 @@ bool Scheduler::matches_for_queries() const {
 size_t Scheduler::backlog_runs() const {
   // Its seconds were sampled in full, and one long job of them can put live work behind again.
   if (overload_.is_acute(is_backlog_harmless())) return is_backlog_harmless() ? 1 : 0;
-  return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, resources_.matching_threads / 2) : 1;
+  return has_bytes_for(Work::backlog) ? std::min(most_backlog_runs, (resources_.matching_threads + 1) / 2) : 1;
 }
 
 void Scheduler::begin_job(Work work) {
@@ -316,7 +316,8 @@ batch::Allowance Scheduler::allowance() const {
 }
 
 bool Scheduler::gives_way(Work work) const {
-  if (work >= Work::backlog && !has_bytes_for(work)) return true;
+  // A backlog's reports have a fixed share, and the seconds that wait for them hold far more.
+  if (work > Work::backlog && !has_bytes_for(work)) return true;
   const bool trio_is_strained = now() < strained_until_ || others_.strained;
   if (work == Work::backlog) return trio_is_strained || now() < saves_slow_until_;
   if (work == Work::repair) return trio_is_strained || stream_needs_the_threads();

@@ -264,6 +264,13 @@ TEST_F(SchedulerTest, ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads) {
   EXPECT_FALSE(scheduler.matches_for_queries());
 }
 
+TEST_F(SchedulerTest, ABacklogsReportsDoNotTrickleForMemory) {
+  used_mib = 1000;
+  run_for(1s);
+  EXPECT_EQ(scheduler.backlog_runs(), 1);
+  EXPECT_FALSE(scheduler.allowance().trickles);
+}
+
 TEST_F(SchedulerTest, LiveJoinsStayWhileThreadsAreBusyOrShardsChangeHands) {
   EXPECT_EQ(scheduler.saving(), Saving::joins);
   scheduler.note_others({.count = 1});
