@@ -75,7 +75,8 @@ Each row is one run, with those counters built in.
 | They go first, while the shard is at most 2 s behind | 5 s; 1,149 MiB | 6 s |
 | At most 4 s behind, and freed pages are returned twice a second when late | 3 s; 1,001 MiB | 6 s, and 7 s under a heap profiler |
 | They always share the job of an urgent second | | 19 s |
-| **They share it only where the last job took over 500 ms** | [See the figures](../docs/performance.md) | |
+| They share it where the shard's last job took over 500 ms | | Not timed, since `ReturningSites` failed |
+| **They share it for 5 s after any live job of over 1 s** | [See the figures](../docs/performance.md) | |
 
 Sharing was for `ReturningSites`, in which a job takes up to 1.25 s whatever it does, so that scouts of their own made rows take 11 s. On real processes, a round of shared jobs probably took over the second that scouts have.
 The row with 19 s had other changes too.

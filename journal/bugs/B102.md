@@ -77,4 +77,4 @@ Once its room for waiting verdicts is full, it only scouts the seconds of probes
 **Left.** A collector's four cores are nearly full from the return on. Disks of 8 GiB near their reserve 10 to 20 s later, with 4 GB of input, and the returning sites' new seconds are then late.
 A collector passes its memory budget. In a heap of 1,073 MiB, live joins took 559, their blocks 129, verdicts 115 and the metrics' sketches 47.
 
-**Tests.** `SchedulerTest.ABacklogKeepsOneThreadUntilLiveSecondsAreLate`, `.ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads` and `.ABacklogsReportsDoNotTrickleForMemory`. The fix for 10 has no test of its own.
+**Tests.** `SchedulerTest.ABacklogKeepsOneThreadUntilLiveSecondsAreLate`, `.ReadersHaveNothingJudgedWhileABacklogRunsOnBusyThreads` and `.ABacklogsReportsDoNotTrickleForMemory`. `JudgeTest.OnlyScoutsWhatWasOutOfTouchUntilItsReviewsClose` covers the judge's part of 10, but not the worker's.

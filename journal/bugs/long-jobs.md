@@ -28,7 +28,7 @@ The second was the seventh variant tried against those two seeds, and was not me
 |---|---|---|
 | When this was found | 3 fail | |
 | With the two tuned changes | | 1 fails, with a second that took 30 s after the overload |
-| With the fix, and without them | 1 fails: probes still sample less in 38 | FRESH |
+| With the fix, and without them | 1 fails: probes still sample less in 38 | None fails |
 
 Those counts are too small to show a gain, but they show no use for the tuned changes. Seed 1, which CI runs, failed without the fix once scouts went first.
 

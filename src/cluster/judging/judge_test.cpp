@@ -71,6 +71,39 @@ TEST_F(JudgeTest, AnswersNothingThatNeedsMoreInputThanItMayRead) {
   EXPECT_LT(hear_afresh().bytes_read, needed / 2);
 }
 
+TEST_F(JudgeTest, ReadsAWindowInPiecesToTheSameVerdict) {
+  docket.questions = {first.question};
+  docket.most_read_bytes = 1;
+  Judge slow(*store, store::shard_of(lane));
+  Findings findings;
+  int jobs = 0;
+  for (; findings.findings.empty() && jobs < 1000; ++jobs) findings = slow.hear(docket, 1);
+  EXPECT_GT(jobs, 10);
+  const int direction = first.verdicts[0] ? 0 : 1;
+  EXPECT_TRUE(*findings.findings.at(0).verdicts[direction] == *first.verdicts[direction]);
+}
+
+TEST_F(JudgeTest, OnlyScoutsWhatWasOutOfTouchUntilItsReviewsClose) {
+  fakes::FakeDisk other_disk;
+  const auto backlog = or_throw(store::InputStore::open(other_disk)).store;
+  for (batch::Batch batch : lab.batches()) {
+    batch.header.out_of_touch = true;
+    or_throw(backlog->append(std::array{store::pack_parcel(batch, all_shards)}));
+  }
+  const auto hear_afresh = [&] { return Judge(*backlog, store::shard_of(lane)).hear(docket, 1).findings.at(0); };
+  docket.questions = {first.question};
+  docket.defers_to_reviews = true;
+  docket.reviews = std::make_shared<match::Reviews>();
+  const Finding deferred = hear_afresh();
+  EXPECT_TRUE(deferred.is_deferred);
+  EXPECT_EQ(deferred.settled, 0);
+
+  match::Reviews closed;
+  for (const config::ProbeId probe : deferred.unreviewed) closed[probe].close(deferred.review_seconds, {});
+  docket.reviews = std::make_shared<match::Reviews>(closed);
+  EXPECT_EQ(hear_afresh().settled, match::all_segments);
+}
+
 TEST_F(JudgeTest, SettlesNothingOnSlicesThatItCannotReadAgain) {
   disk.fail_read_after(0, 1'000'000);
   const Findings findings = hear(0);

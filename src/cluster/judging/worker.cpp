@@ -279,11 +279,11 @@ std::optional<Docket> Worker::begin_scouting(Second from) {
 void Worker::scout() {
   const Slot oldest = agenda_->oldest_live_slot();
   const std::optional<Second> due = agenda_->next_live();
-  if (!due || !agenda_->is_urgent(*due) || live_.took < longest_scouting_pause / 2) {
+  if (!due || !agenda_->is_urgent(*due) || !context_.scheduler.has_slow_live_jobs()) {
     if (auto docket = begin_scouting(agenda_->live_from())) run_live(std::move(docket), oldest);
     return;
   }
-  // Where jobs take so long, scouts are late in any case, and must not cost an urgent second a job of its own.
+  // Where jobs are slow, scouts are late in any case, and must not cost an urgent second a job of its own.
   std::optional<Docket> docket = agenda_->take_live(final());
   note_if_free();
   if (const auto ahead = begin_scouting(*due + 1); docket && ahead && ahead->era.version == docket->era.version) {

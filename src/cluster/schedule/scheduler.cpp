@@ -45,6 +45,8 @@ constexpr Nanos longest_wait_for_streams = 1s;
 constexpr size_t most_backlog_runs = 2;
 /// With the loss wait and a commit, a second that is this far behind is final after about 8 s.
 constexpr Second most_safe_lag = 4;
+constexpr Nanos slow_live_job = 1s;
+constexpr Nanos slow_live_jobs_last = 5s;
 constexpr Nanos long_job = 2s;
 constexpr Nanos long_jobs_last = 30s;
 
@@ -291,6 +293,7 @@ void Scheduler::end_job(Work work, size_t line, Nanos took) {
   --jobs_;
   if (took > long_job) jobs_long_until_ = now() + long_jobs_last;
   if (work != Work::live) return void(backlog_rested_at_ = now() + took);
+  if (took > slow_live_job) live_jobs_slow_until_ = now() + slow_live_jobs_last;
   --live_jobs_;
   if (unbroken_live_jobs_ > (took >= now() - weighed_at_ ? 0 : live_jobs_)) --unbroken_live_jobs_;
   all_threads_live_.set(false, now());

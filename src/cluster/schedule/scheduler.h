@@ -77,6 +77,8 @@ class Scheduler {
   [[nodiscard]] bool keeps_a_thread_for_the_backlog() const;
   /// Whether one could take so long that it should be cut into pieces.
   [[nodiscard]] bool expects_long_jobs() const;
+  /// One has lately taken all the time that scouts have.
+  [[nodiscard]] bool has_slow_live_jobs() const { return now() < live_jobs_slow_until_; }
   /// How many shards may be part of the way through a run of old seconds.
   [[nodiscard]] size_t backlog_runs() const;
   void begin_job(Work work);
@@ -164,6 +166,7 @@ class Scheduler {
   Second lag_ = 0;
   bool has_backlog_ = false;
   Nanos jobs_long_until_{};
+  Nanos live_jobs_slow_until_{};
   std::optional<Nanos> saves_slow_since_;  // Every live report since has been slow to save.
   Nanos saves_slow_until_{};
   size_t jobs_ = 0;
