@@ -45,7 +45,8 @@ constexpr Nanos longest_wait_for_streams = 1s;
 constexpr size_t most_backlog_runs = 2;
 /// With the loss wait and a commit, a second that is this far behind is final after about 8 s.
 constexpr Second most_safe_lag = 4;
-constexpr Nanos slow_live_job = 1s;
+/// A scout that waits for two of these comes too late (journal/late-scouts.md).
+constexpr Nanos slow_live_job = 400ms;
 constexpr Nanos slow_live_jobs_last = 5s;
 constexpr Nanos long_job = 2s;
 constexpr Nanos long_jobs_last = 30s;

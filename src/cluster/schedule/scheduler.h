@@ -77,7 +77,7 @@ class Scheduler {
   [[nodiscard]] bool keeps_a_thread_for_the_backlog() const;
   /// Whether one could take so long that it should be cut into pieces.
   [[nodiscard]] bool expects_long_jobs() const;
-  /// One has lately taken all the time that scouts have.
+  /// One has lately been too slow for scouts to keep time.
   [[nodiscard]] bool has_slow_live_jobs() const { return now() < live_jobs_slow_until_; }
   /// How many shards may be part of the way through a run of old seconds.
   [[nodiscard]] size_t backlog_runs() const;
