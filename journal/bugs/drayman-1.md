@@ -19,3 +19,5 @@ A model tester found it, and read the cause in the code.
 **Rejected.** Hashing an error in a tunnel as at level 1 would part it from its own trace, where a NAT moves the tunnel off the lane.
 
 **Tests.** `MixedLevels.*`. `Quotes.*` holds level 1's digest of an error to that of 0.7.0.
+
+**A regression, which CI found.** A new probe's first batches are at level 1. The fix looked at the whole window, so lost pings were `settings_differ` for 2 s longer than before, and two tests on real interfaces failed. A missing packet now goes by the levels from its own second on.

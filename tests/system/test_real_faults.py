@@ -288,5 +288,5 @@ def test_a_subnet_that_moves_before_the_network_file_is_named_and_is_not_loss(tr
     moved, others = split(trial.rows()[1], "dst", mover)
     assert total(moved, "lost") == 0 < total(moved, "delivered")
     assert {reason for reason, _ in reasons(moved)} == {"address_moved"}
-    assert (total(others, "lost"), total(others, "unknown")) == (firewall.count("dropped"), 0)
+    assert (total(others, "lost"), total(others, "unknown")) == (firewall.count("dropped"), 0), reasons(others)
     wait_for(lambda: "10.2.9." in json.dumps(trial.cluster.get("status")), 20)

@@ -53,7 +53,9 @@ def test_reported_loss_equals_the_firewalls_counter(net, start_cluster):
     pinger.terminate()
     for destination in SIDES:
         rows = final_rows(start=start, end=end, dst_site=destination)
-        assert sum(row["lost"] for row in rows) == firewalls[destination].count("dropped") > 0
+        assert sum(row["lost"] for row in rows) == firewalls[destination].count("dropped") > 0, [
+            row["unknown_because"] for row in rows
+        ]
         assert sum(row["unknown"] for row in rows) == 0
         assert all(row["delay_us"]["min"] > -row["delay_us"]["error_bound"] for row in rows)
     assert {row["flow"]["proto"] for row in cluster.rows("flows", start=start, end=end)} >= {1, 6}

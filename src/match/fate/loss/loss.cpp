@@ -293,14 +293,17 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   if (std::ranges::any_of(packets, is_tcp)) merging |= probes_that_lengthen_segments(window);
   const NodeSet opening = probes_that_open_a_mirror(window);
   const DisputedOwnTraffic own_traffic(window);
+  // A new probe begins at level 1, which is nothing to the packets that left once it had the cluster's.
+  const SlotRange since{std::max(slot_holding(time_of(window.own_slots.begin) - window.slack) - 1, window.slots.begin),
+                        window.slots.end};
+  const DisputedOwnTraffic meanwhile(window, *window.route.track, window.from, since, window.to, since);
   suspects.for_each([&](Packet& packet) {
-    if (own_traffic.has(window.route.track->flow(packet.group->flow)))
+    const FlowKey& flow = window.route.track->flow(packet.group->flow);
+    if ((own_traffic.may_be_hashed_unlike(flow) ? meanwhile : own_traffic).has(flow))
       packet.give_up(Reason::settings_differ, window.route.stages[window.to]);
     if (opening != 0) packet.give_up(Reason::settings_differ, opening);
-    if (merging != 0 && window.route.track->flow(packet.group->flow).proto == tcp)
-      packet.give_up(Reason::offload, merging);
-    if (merging_datagrams != 0 && window.route.track->flow(packet.group->flow).proto == udp)
-      packet.give_up(Reason::offload, merging_datagrams);
+    if (merging != 0 && flow.proto == tcp) packet.give_up(Reason::offload, merging);
+    if (merging_datagrams != 0 && flow.proto == udp) packet.give_up(Reason::offload, merging_datagrams);
   });
   if (!suspects.any()) return;
 
