@@ -57,7 +57,6 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 |---|---|
 | [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
 | [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
-| [assayer-6](assayer-6.md) | one-way flows that a hub's load balancer sends elsewhere are all lost |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
 | [chaos-17](chaos-17.md) | `inconclusive` names a restarted probe's healthy partner |
@@ -70,14 +69,9 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-5](mason-5.md) | under `auto`, a busy hub's drops of a quiet flow are `inconclusive`, with no NAT (REGRESSION) |
 | [mason-8](mason-8.md) | one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION) |
 | [mason-9](mason-9.md) | a hub that renews a tunnel's outer header has its drops charged to a leg (REGRESSION) |
-| [mason-10](mason-10.md) | a late failover into a tunnel that was busier before the outage is loss (REGRESSION) |
 | [mason-11](mason-11.md) | under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION) |
-| [mason-12](mason-12.md) | after a receiver prunes one sender, another receiver's copies of it are lost on its other carrier |
-| [mason-13](mason-13.md) | a packet sent over two circuits is lost in `end_to_end` while the delivering one's far tap is blind |
-| [mason-14](mason-14.md) | bursts on one of a probe's interfaces hide the loss of a lane on another (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
-| [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
 | [wheeler-2](wheeler-2.md) | an edge's wrong clock gives a `bad_clock` incident that names only the good hand-off |
 
 ## Finds fixed since 0.7.0
@@ -87,6 +81,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [assayer-1](assayer-1.md) | a dead carrier is 100% available, and `met`, if another carries copies of its packets |
 | [assayer-3](assayer-3.md) | copies through two hubs give a leg the whole path's delay, unless the circuits are named |
 | [assayer-4](assayer-4.md) | scattered loss of copies through two hubs still blames healthy taps, unless the circuits are named |
+| [assayer-6](assayer-6.md) | one-way flows that a hub's load balancer sends elsewhere are all lost |
 | [assayer-7](assayer-7.md) | an outage of a hub's second leg is listed until the traffic fails back |
 | [assayer-8](assayer-8.md) | a thinned group gives each carrier rows for the other's receiver, and an `inconclusive` report |
 | [assayer-9](assayer-9.md) | copies that reach a hub with different hop limits have their loss on the wrong leg |
@@ -250,6 +245,10 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-4](mason-4.md) | datagrams with no IP ID are lost through a hub's NAT, if the hub does not see them come (REGRESSION) |
 | [mason-6](mason-6.md) | drops of packets with a TTL of 20 to 30 are `ttl_expired` on a path of four hops (REGRESSION) |
 | [mason-7](mason-7.md) | under sampling, a hub's drops of a group are loss on a sound carrier's leg (REGRESSION) |
+| [mason-10](mason-10.md) | a late failover into a tunnel that was busier before the outage is loss (REGRESSION) |
+| [mason-12](mason-12.md) | after a receiver prunes one sender, another receiver's copies of it are lost on its other carrier |
+| [mason-13](mason-13.md) | a packet sent over two circuits is lost in `end_to_end` while the delivering one's far tap is blind |
+| [mason-14](mason-14.md) | bursts on one of a probe's interfaces hide the loss of a lane on another (REGRESSION) |
 | [miller-1](miller-1.md) | a lane that fails over into a young, busier tunnel is lost |
 | [miller-2](miller-2.md) | stray ESP frames from outside hide the loss of short flows |
 | [miller-3](miller-3.md) | a short first fragment that comes alone is a stranger |
@@ -312,6 +311,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [public-3](public-3.md) | a group copied into one tunnel for each receiver has delays outside their bound |
 | [public-4](public-4.md) | An outage of a feed with a TTL under 20 is hidden as `ttl_expired` |
 | [public-5](public-5.md) | nothing is delivered when NATs change both ports |
+| [public-6](public-6.md) | `reordered` is not exact at 1 in 1 |
 | [public-7](public-7.md) | pings that were dropped on their way to a NAT were never lost |
 | [rates-1](rates-1.md) | ICMP errors that crossed a declared NAT were lost |
 | [rates-2](rates-2.md) | shedding under a fixed rate hid a whole UDP stream |

@@ -1,6 +1,6 @@
 # mason-10: a late failover into a tunnel that was busier before the outage is loss (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the saved notice keeps the tunnel's busiest second, and `other_users` (src/match/fate/loss/whose_tunnel.cpp) clears it while it stays under that. `could_hold_the_lane` should catch the rise, but compares with one second at the start of what it reads, and a rise from 5 to 205 frames does not count.
 
 **Test.** `tests/finds/mason/mason-10.py`.
+
+**Fix.** The notice counts only while the tunnel is still about as busy as it says. A VPN user whose traffic falls off in a long outage therefore makes the rest of it unknown.
+
+**Left.** A lane that takes the place of just as many frames, over 14 s earlier, still reads as lost. No test shows that.

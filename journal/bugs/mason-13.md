@@ -1,6 +1,6 @@
 # mason-13: a packet sent over two circuits is lost in `end_to_end` while the delivering one's far tap is blind
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Suspects::excuse` (src/match/fate/loss/loss.cpp) heeds only blindness within `reach_of` the first sighting's probe, though another copy left by another hand-off. It is the mistake of porter-1, for copies.
 
 **Test.** `tests/finds/mason/mason-13.py`.
+
+**Fix.** In `end_to_end`, blindness counts within reach of any probe that saw the packet leave.

@@ -1,6 +1,6 @@
 # mason-14: bursts on one of a probe's interfaces hide the loss of a lane on another (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the probe lists one interface's pauses as the tap's. `Darkness::sent_into` (src/match/fate/loss/pauses.cpp) then asks only for six missing packets in a pause, though the lane, and the very same flows, go on arriving throughout it.
 
 **Test.** `tests/finds/mason/mason-14.py`.
+
+**Fix.** A pause excuses no packet of a flow that arrives in the middle of it.
+
+**Left.** Flows too short or thin to show that are still excused, since a pause does not name its interface. No test shows that.

@@ -1,3 +1,4 @@
+#!/usr/bin/python3 -B
 """Random networks with hubs, NAT, multicast, borrowed sources and one wrong source, whose true delays are known.
 
     tests/system/random_sources.py FIRST_SEED COUNT [analyze|replay|live]

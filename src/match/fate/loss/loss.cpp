@@ -160,7 +160,12 @@ class Suspects {
     const auto is_timely = [&](const Sighting& seen) { return seen.at() <= last + window_.loss_wait; };
     const bool came_in_part = packet.fate == Fate::missing && packet.left_once &&
                               std::ranges::any_of(packet.group->within(window_.to, window_.slots), is_timely);
-    const NodeSet reach = came_in_part ? ~NodeSet{0} : reach_of(window_.route, packet.sent->node);
+    NodeSet reach = came_in_part ? ~NodeSet{0} : reach_of(window_.route, packet.sent->node);
+    // In `wan` each carrier's copy has its own fate. Elsewhere any of them delivers the packet.
+    if (window_.segment == Segment::end_to_end) {
+      for (const Sighting& copy : packet.group->within(window_.from, window_.slots))
+        reach |= reach_of(window_.route, copy.node);
+    }
     if (const Blindness* span = spells.find(first + delays.least, last + delays.most, reach))
       packet.give_up(span->reason, span->nodes);
   }

@@ -139,10 +139,19 @@ class Darkness {
   }
 
   [[nodiscard]] bool may_hide(const Loose& one, const Blindness& spell) const {
-    return one.at + due_.most >= spell.begin && one.at + due_.least < spell.end && !is_lost_anyway(one);
+    return one.at + due_.most >= spell.begin && one.at + due_.least < spell.end && !is_lost_anyway(one) &&
+           !arrives_throughout(one, spell);
   }
 
  private:
+  /// A pause may be of one interface, and the flow on another. Empty slots come with a busy one at each end.
+  [[nodiscard]] bool arrives_throughout(const Loose& one, const Blindness& spell) const {
+    const Time middle = std::midpoint(spell.begin, spell.end) - ledger_.median_delay();
+    const Time reach = (spell.end - spell.begin) / 8;
+    const Trail& trail = one.account->trail;
+    return trail.matched_within(middle - reach, middle) > 0 && trail.matched_within(middle, middle + reach) > 0;
+  }
+
   /// A flow's missing packets between two of its matches.
   using Run = std::pair<const Account*, Time>;
 

@@ -185,8 +185,11 @@ std::map<uint32_t, batch::TunnelUser> other_users(const Window& window, const Le
     batch::TunnelUser user{batch::TunnelUser::name_of(ends, source),
                            static_cast<uint32_t>(others_frames_a_second(*deep, past.frames, window.slack))};
     const auto is_as_busy = [&] { return static_cast<double>(busiest) <= user.frames + 2 * std::sqrt(user.frames); };
-    for (const batch::TunnelUser& earlier : is_as_busy() ? std::vector<batch::TunnelUser>() : known())
-      user.frames = std::max(user.frames, earlier.name == user.name ? earlier.frames : 0);
+    for (const batch::TunnelUser& earlier : is_as_busy() ? std::vector<batch::TunnelUser>() : known()) {
+      // Once its users have fallen off, the lane may have taken their place.
+      const bool is_unchanged = static_cast<double>(busiest) >= earlier.frames - 3 * std::sqrt(earlier.frames);
+      if (earlier.name == user.name && is_unchanged) user.frames = std::max(user.frames, earlier.frames);
+    }
     if (is_as_busy() && !may_have_had_a_flow(*deep, past.frames)) users.emplace(ends, user);
   }
   return users;
