@@ -78,6 +78,7 @@ Single bugs have [their own index](bugs/index.md).
 ## Hubs, NAT and multicast
 
 - [Each receiver's way](receivers-ways.md)
+- [One search for a multicast packet's branch](own-branch.md)
 - [Legs: `wan` says whether, and the journey says where](legs.md)
 - [Legs at the cost of plain packets](legs-cost.md)
 - [A path through a third site is no one carrier's](third-sites.md)
@@ -103,6 +104,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Taking over from a collector](failover.md)
 - [Going on after results are lost](recovery.md)
 - [Reigns, sent marks and floors](reigns.md)
+- [What a restore may judge again](floors-by-segment.md)
 - [Closing the time around a replay](replays.md)
 - [An etcd member with an empty disk](etcd-empty-disk.md)
 - [Zones](zones.md)
@@ -171,6 +173,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The seeded simulation](simulation.md)
 - [Judging from outside, with a second generator](second-generator.md)
 - [How much of the gain is the checker's](checker-changes.md)
+- [Were the checkers eased too far?](eased-checkers.md)
 - [Faults on separate machines](separate-machines.md)
 - [The promises under faults](promises-under-faults.md)
 - [Faults that other tools' operators reported](operators-faults.md)

@@ -8,14 +8,15 @@ The tests are in `tests/known`.
 
 | Bug | What | Test |
 |---|---|---|
-| [B1 to B158](known-in-0.7.md) | The faults and limits that were known at 0.7.0 | As each says |
+| [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md), [B103](B103.md) | Time and memory when sites return or a collector dies | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [B16](B16.md), [B73](B73.md) | False loss beside a slight leak, and an outage hidden by a new VPN user | `mixes`, `test_long_doubts.py` |
 | [B135](B135.md), [B136](B136.md), [thinned-outage](thinned-outage.md) | False or hidden loss beside devices that rewrite packets | `test_nat.py` |
-| [B64](B64.md), [B143](B143.md) | Incidents are missed, repeated or split | `test_incident_grouping.py` |
-| [B10](B10.md), [B12](B12.md), [B68](B68.md) | What is left of closed seconds, of a probe's crash, and of the gaps in alerts | None |
 | [twisted-ways](twisted-ways.md) | Some random networks have a wrong row | `test_open_ways.py` |
-| [calm-lateness](calm-lateness.md) | With no fault, the reference load can miss the 10 s | None |
+| [calm-lateness](calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
+| [auto-untrue-reason-behind-a-nat](auto-untrue-reason-behind-a-nat.md) | `ingress` is `inconclusive` with no cause | `mixes` |
+| [hub-false-duplicate-under-auto](hub-false-duplicate-under-auto.md) | a leg counts a twin as a duplicate | `mixes` |
+| [hidden-copies](hidden-copies.md) | Copies through a hub hide some loss | `test_hidden_copies.py` |
+| [assayer-6](assayer-6.md), [public-6](public-6.md) | What is left of them | `test_nat.py` |
 | [auto-untrue-reason-at-a-hub](auto-untrue-reason-at-a-hub.md) | A leg's packet is `inconclusive` with no cause | `auto-*.toml` |
 | [long-jobs](long-jobs.md) | An overload is felt for a minute after its end | `test_surges.py` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
@@ -41,12 +42,9 @@ The tests are in `tests/known`.
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
 | [legs](../legs.md) | Some seeds and mixes with a hub fall short, meet a limit, or put a packet in the wrong step | `test_seeds.py`, `hub-*.toml` |
 | [active-lanes](../active-lanes.md) | A cut-off hub whose clock drifts can lack an idle path's first steps | None: by argument |
-| [cheaper-clocks](../cheaper-clocks.md) | A step that is taken back, or a slight slew, can escape a bound | None |
 | [fresh-mixes](../fresh-mixes.md), [tunnel-edges](../tunnel-edges.md) | Some fresh mixes have a wrong row | `tunnel-*.toml`, `nat-*.toml`, `detour-*.toml`, `leak-*.toml`, `outage-*.toml` |
 | [auto](../promises-under-faults.md#finds) | Some thin paths fall short of their goals under automatic rates | `auto-*.toml` |
 | [held-reviews](../promises-under-faults.md#finds) | A hub's backlog delays paths between other sites | `test_held_reviews_…`, only with `REHEARSE=1` |
-| [early-legs](../promises-under-faults.md#finds) | Legs once turned final 46 ms before their `wan` | None |
-| [storage-3](storage-3.md) | Catching up on nearly full disks pauses | None |
 | [idle-figures](../idle-figures.md#faults) | Faults at the reference load, and 1,000 probes, delay results more than in 0.6.0 | `bench/machines/rehearse OUT kill`, on an idle machine |
 
 ## Open finds
@@ -427,6 +425,14 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 
 | Bug | What |
 |---|---|
+| [a-hubs-group-seems-to-expire](a-hubs-group-seems-to-expire.md) | A group's loss inside a hub reads as an expired TTL |
+| [another-sites-group-hides-a-standby](another-sites-group-hides-a-standby.md) | Another receiver's copy is lost, where a second site sends to the group |
+| [first-leg-of-another-copy](first-leg-of-another-copy.md) | A group's first leg is credited to another receiver's carrier |
+| [health-read](health-read.md) | The check of an etcd member's health made a plain read |
+| [late-accounts](late-accounts.md) | After a restore with etcd surviving, some rows stayed provisional with a clean status |
+| [prune-beside-an-idle-circuit](prune-beside-an-idle-circuit.md) | An outage before a hub reads as a leave, after the receiver has changed circuits |
+| [routes-310000021](routes-310000021.md) | A served leg differs from the one that the saved batches give |
+| [routes-310000033](routes-310000033.md) | Beside a blind hub, the next hub's steps are turned round |
 | [added-collector](added-collector.md) | a probe that was cut off while a collector was added in a site had its loss unknown |
 | [clock-contradicted](../wrong-sources.md) | At 16 sites a lying clock broke bounds, and gave untrue reasons |
 | [opening-gap](opening-gap.md) | blind rows before a probe's first frame |
