@@ -5,16 +5,19 @@ import argparse
 from pathlib import Path
 from random import Random
 
-from mix import table
+from mix import Keys, table
 
 
 def group_mix(number: int) -> str:
     chance = Random(number)
     pick = chance.choice
 
-    def spell() -> dict:
+    def spell() -> Keys:
         begin = round(chance.uniform(1, 4), 2)
         return {"from_s": begin, "until_s": round(begin + pick([0.5, 2, 5]), 2)}
+
+    def one_of(*choices: Keys) -> Keys:
+        return pick(choices)
 
     text = f"seed = {number}\nseconds = 10\none_in = {pick([1, 1, 16])}\nleast_decided_share = 0\n"
     text += table("[sites]", count=4, edges=pick([0, 1]), handoffs=pick([1, 2, 2, 3]))
@@ -26,13 +29,13 @@ def group_mix(number: int) -> str:
         hubs=pick([["north"], ["north"], ["north", "south"]]),
         turn_round=pick([False, False, True]),
         flow_share=pick([1, 1, 0.5]),
-        **pick([{}, {}, {"from_s": 3.5}, spell()]),
+        **one_of({}, {}, {"from_s": 3.5}, spell()),
     )
     receivers = pick(["*", "ops", "@(ops|south)", "@(north|ops)"])
     text += table("[[stream]]", src="east", dst=receivers, group=1, per_second=pick([10, 100]), flows=pick([1, 4]))
     hop, leg = pick([("wan", 1), ("wan", 2), ("transit", 1)])
     text += table(
-        "[[path]]", src="east", hop=hop, leg=leg, **pick([{"loss_share": 0.05}, {"loss_share": 1, **spell()}])
+        "[[path]]", src="east", hop=hop, leg=leg, **one_of({"loss_share": 0.05}, {"loss_share": 1, **spell()})
     )
     if chance.random() < 0.6:
         probe = pick(["north-h1", "north-h*", "south-h1", "east-h*", "ops-h*"])
