@@ -49,6 +49,7 @@ struct DeadEnd {
   bool is_far_fetched = false;     ///< It would next have come to a hub that has no sign of the group.
   NodeSet idle_exits = 0;  ///< Those towards the receiver that lack it, of its hub or of those that it did not reach.
   bool has_other_exits = false;  ///< By which that hub did send it there.
+  NodeSet unreached_exits = 0;   ///< The second kind of idle ones.
 };
 
 /// Keeps those for which it holds, unless there are none.
@@ -291,10 +292,17 @@ class BranchFinder {
       }
       for (DeadEnd& end : std::span(ends).subspan(known)) {
         end.is_before_a_taker = before_takers.contains(end.node);
-        end.idle_exits |= end.is_before_a_taker ? idle_further_on : 0;
+        end.unreached_exits = end.is_before_a_taker ? idle_further_on : 0;
         end.is_far_fetched = is_before_a_hub && !end.is_before_a_taker;
       }
       entries = earlier;
+    }
+    // A guess at which site fed a further hub can blame the wrong carrier only if there are two.
+    const auto carrier_of = [&](const DeadEnd& end) -> const std::string& {
+      return route_.taps[end.node].probe->carrier;
+    };
+    if (std::ranges::adjacent_find(ends, std::not_equal_to(), carrier_of) != ends.end()) {
+      for (DeadEnd& end : ends) end.idle_exits |= end.unreached_exits;
     }
     return ends;
   }
