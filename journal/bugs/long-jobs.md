@@ -33,3 +33,10 @@ The second was the seventh variant tried against those two seeds, and was not me
 Those counts are too small to show a gain, but they show no use for the tuned changes. Seed 1, which CI runs, failed without the fix once scouts went first.
 
 **Left.** The first live job after a handover still reads a whole window at once, and sampling still falls to 1 in 16 in seed 1.
+
+**Two more changes, each after a seed of CI had failed.**
+
+- Seed 1 failed again by 4 s: once the backlog was done, four steps back took 21 s. A collector now takes at once all the steps that its use has room for. `--squeeze cores` then failed 0 of seeds 1 to 44, and 0 of 40 fresh ones. `Overload.TakesBackAtOnceAllTheStepsThatItHasRoomFor` tests it.
+- Seed 2 of `overload` failed after an unrelated change, with a second that took 11.9 s. A collector that was catching up an empty disk, at 85 to 98% of its loop, took three shards off a late one, since it was not late itself. One that is over 85% busy now takes none. `SchedulerTest.OneThatIsFullTakesNoShardOffAnotherThoughItIsNotLate` tests it.
+
+Only seed 2 of the first 30 had failed, so its passing may be chance. We did not trace the late second to one of those shards.

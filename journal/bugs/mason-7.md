@@ -13,3 +13,5 @@ A model tester found it in random networks. The cause is a guess from the code.
 
 **Fix.** With few samples, the choice between the two hubs was a tie, and the next missing packet took that guess for its way. A hub that sent the neighbouring packet towards the receiver, and not this one, now stays a dead end.
 So does the leg before such a hub, if the packet never reached it (seed 920030).
+
+That last doubt made a packet `inconclusive` with no cause in seed 7 of `routes`. It now applies only where the candidates are on two carriers.

@@ -12,6 +12,8 @@ constexpr Nanos late_tick = 100ms;
 constexpr Nanos delayed_tick = 5ms;
 constexpr Nanos strain_lasts = 2s;
 constexpr Nanos calm_before_taking_more = 4s;
+/// One that has no shards is never late, however busy it is with catching up.
+constexpr double most_use_for_taking_more = 0.85;
 constexpr Nanos least_time_between_logs = 5s;
 
 /// Even a trickle adds a quarter to the saving. It never quite stops, since a full disk is freed only by its backlog.
@@ -224,6 +226,7 @@ void Scheduler::weigh_overload() {
   const double memory_use = 2 * static_cast<double>(largest_join_bytes_) / static_cast<double>(budget().bytes);
   reading.use =
       std::min(1.0, std::max({memory_use, share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
+  if (std::max(share(matching_time, period), loop_use) > most_use_for_taking_more) full_until_ = now() + strain_lasts;
   reading.has_backlog = !std::exchange(was_without_backlog_, false);
   spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
                 share(matching_time, period), loop_use);
@@ -302,7 +305,9 @@ void Scheduler::end_job(Work work, size_t line, Nanos took) {
   line_times_[line] += took;
 }
 
-bool Scheduler::can_take_more() const { return now() >= strained_until_ + calm_before_taking_more; }
+bool Scheduler::can_take_more() const {
+  return now() >= strained_until_ + calm_before_taking_more && now() >= full_until_;
+}
 
 /// In overload a late actor is only slow, and a second would double the work.
 bool Scheduler::can_step_in(bool actor_is_late) const {

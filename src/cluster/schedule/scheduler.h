@@ -160,6 +160,7 @@ class Scheduler {
   Others others_;
   Nanos ticked_at_;
   Nanos strained_until_{};
+  Nanos full_until_{};
   Nanos trio_late_until_{};
   Nanos quiet_until_{};
   bool is_late_ = false;

@@ -171,6 +171,17 @@ TEST_F(SchedulerTest, AStreamThatIsCatchingUpGoesBeforeTheBacklogAndRepairsButSt
   EXPECT_FALSE(scheduler.gives_way(Work::repair));
 }
 
+TEST_F(SchedulerTest, OneThatIsFullTakesNoShardOffAnotherThoughItIsNotLate) {
+  run_for(10s);
+  EXPECT_TRUE(scheduler.can_take_more());
+  scheduler.begin_job(Work::live);
+  run_for(3s);
+  EXPECT_FALSE(scheduler.can_take_more());
+  scheduler.end_job(Work::live, 0, 3s);
+  run_for(5s);
+  EXPECT_TRUE(scheduler.can_take_more());
+}
+
 TEST_F(SchedulerTest, ALongJobCountsAsUseBeforeItEnds) {
   for (int second = 0; second < 60 && scheduler.load().thinning.steps == 0; ++second) {
     scheduler.note_matching(1, 3);
