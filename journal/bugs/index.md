@@ -70,6 +70,9 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-11](mason-11.md) | under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
+| [rigger-1](rigger-1.md) | a watch with loss in a tunnel is still `met` if the edge taps name no clock |
+| [rigger-2](rigger-2.md) | `ingress` loses delivered packets if part of a flow takes a tunnel that the WAN drops from |
+| [rigger-3](rigger-3.md) | one carrier's incident takes a path that another carrier took down at the same time |
 | [wheeler-2](wheeler-2.md) | an edge's wrong clock gives a `bad_clock` incident that names only the good hand-off |
 
 ## Finds fixed since 0.7.0

@@ -1,6 +1,6 @@
 # mason-8: one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION)
 
-State: open.
+State: open. A change that spares TCP was written, and not tested in time.
 
 A model tester found it, and read the cause in the code.
 
