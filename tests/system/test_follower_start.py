@@ -47,10 +47,12 @@ def test_the_wait_for_a_first_answer_skips_no_rows(start_cluster, wait):
             self.end_headers()
             self.wfile.write(body)
 
+    on_time = min(row["time"] for row in cluster.get("stream", last=2)["rows"])
+    # Later seconds may have been committed first, so it reads as many rows as are due.
+    due = len(cluster.get("stream", start=on_time - wait)["rows"])
     with http.server.HTTPServer(("127.0.0.1", 0), SlowAtFirst) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        options = "--follow --last 2 --limit 1 --format jsonl --cursor-file".split() + [cluster.dir / "place"]
+        options = f"--follow --last 2 --limit {due} --format jsonl --cursor-file".split() + [cluster.dir / "place"]
         page = sojourn("paths", "--api", f"http://127.0.0.1:{server.server_port}", *options).stdout
         server.shutdown()
-    on_time = min(row["time"] for row in cluster.get("stream", last=2)["rows"])
     assert min(json.loads(line)["time"] for line in page.splitlines()) <= on_time - wait

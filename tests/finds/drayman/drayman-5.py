@@ -41,7 +41,10 @@ def test(folder):
     for row in rig.final("flows", start=start + 3, end=start + 13, dst_port=7001)[0]:
         seen[f"{row['segment']} from {row['from']}"].update({f: row[f] for f in ("sent", "lost", "unknown")})
     counts = {step: tuple(count.values()) for step, count in seen.items()}
-    return seen["leg from hub-r"]["lost"] == 200, f"Red dropped 200. Sent, lost and unknown are {counts}"
+    # A leg's seconds go by the hub's own place on the axis, so a packet at either end may lie outside them.
+    leg = seen["leg from hub-r"]
+    is_placed = leg["lost"] == leg["sent"] and abs(leg["sent"] - 200) <= 1 and seen["transit from hub-g"]["lost"] == 0
+    return is_placed, f"Red dropped 200. Sent, lost and unknown are {counts}"
 
 
 upkeep.main(test)
