@@ -72,3 +72,16 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | 553000998 | Sampling passed over a thin tunnel's frames just then | The far tap's count of ESP |
 | 221001961, 553001088, 553001321 | One or two packets of flows with identical ones, beside copies. No tunnel's frames are near. | Not traced further |
 | 214003472 | A free clock steps inside an outage | Not traced further |
+
+## 3,000 more mixes
+
+From 553000000, 39 had a wrong row and 8 false loss. Those 8 are as wrong at fc880012, which had 26 and 3 on another 3,000. All are in `tests/known/mixes`.
+
+| Mix | What the captures hold |
+|---|---|
+| 553000998, 553001964 | The far tap's count of ESP frames, which sampling passed over |
+| 553001237 | One frame of a tunnel |
+| 553002320 | A thin, steady tunnel |
+| 553002931 | A new tunnel beside a moved subnet |
+| 553002660 | No sign: a hand-off leaks while the WAN is down |
+| 553001088, 553001321 | Identical packets; not traced |
