@@ -42,8 +42,8 @@ def test(folder):
         seen[f"{row['segment']} from {row['from']}"].update({f: row[f] for f in ("sent", "lost", "unknown")})
     counts = {step: tuple(count.values()) for step, count in seen.items()}
     # A leg's seconds go by the hub's own place on the axis, so a packet at either end may lie outside them.
-    leg = seen["leg from hub-r"]
-    is_placed = leg["lost"] == leg["sent"] and abs(leg["sent"] - 200) <= 1 and seen["transit from hub-g"]["lost"] == 0
+    leg, transit = seen["leg from hub-r"], seen["transit from hub-g"]
+    is_placed = leg["lost"] == leg["sent"] and abs(leg["sent"] - 200) <= 1 and transit["lost"] == 0 < transit["sent"]
     return is_placed, f"Red dropped 200. Sent, lost and unknown are {counts}"
 
 
