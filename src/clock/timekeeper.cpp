@@ -76,6 +76,14 @@ Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t ve
   return offsets;
 }
 
+/// Whether packets disprove the two probes' sources together, with no other source believed.
+bool contradict_each_other(Node one, Node other, const config::Network& network, std::span<const Timeline> timelines,
+                           const Traffic& traffic) {
+  NodeSet bystanders;
+  for (Node node = 0; node < timelines.size(); ++node) bystanders[node] = node != one && node != other;
+  return Graph(network, timelines, traffic, {.anchors = bystanders}).contradiction() > 0;
+}
+
 }  // namespace
 
 Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
@@ -249,6 +257,10 @@ Timed Timekeeper::time(Node from, Node to) {
     const End far{to, absolute().arrival->error};
     timed.bound.blame = blame(network_, timelines_, solved_, near, far);
     timed.bound.suspects = suspects_of(timelines_, solved_, near, far);
+  } else if (solved_.contradiction > 0 && graph.doubts().anchors[from] && graph.doubts().anchors[to] &&
+             contradict_each_other(from, to, network_, timelines_, traffic_)) {
+    // Traffic times a short hop with no source, but its dispute degrades the longer paths of both ends.
+    timed.bound.suspects = ClockSuspects::either;
   }
   return timed;
 }

@@ -1,5 +1,7 @@
 """Incidents name the clocks that are at fault, and no delay escapes where any tap contradicts one (docs/clocks.md)."""
 
+import re
+
 import pytest
 import random_sources
 from players import final_rows, replay
@@ -21,6 +23,15 @@ def star(poor=(), late=()):
     return world
 
 
+def blamed(start_cluster, world):
+    """Whose clock each incident says degraded its delays."""
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 20 * S)
+    incidents = cluster.get("incidents", start=T0 // S, end=T0 // S + 20, kind="bad_clock")["incidents"]
+    return sorted(re.fullmatch("The clock of (.*) degraded its delays", one["summary"])[1] for one in incidents)
+
+
 @pytest.mark.parametrize(
     "faults, named",
     [
@@ -30,12 +41,17 @@ def star(poor=(), late=()):
     ],
 )
 def test_the_centre_of_a_star_is_named_alone_only_for_its_own_clock(start_cluster, faults, named):
-    world = star(**faults)
-    cluster = start_cluster(world.network(), 1)
-    replay(cluster, world)
-    final_rows(cluster, T0, T0 + 20 * S)
-    incidents = cluster.get("incidents", start=T0 // S, end=T0 // S + 20, kind="bad_clock")["incidents"]
-    assert sorted(one["summary"] for one in incidents) == [f"The clock of {name} degraded its delays" for name in named]
+    assert blamed(start_cluster, star(**faults)) == named
+
+
+def test_an_edge_that_contradicts_its_hand_off_is_named_though_their_hop_is_timed_well(start_cluster):
+    world = World({"north": "e1 h1", "ops": "h1"})
+    world.taps["north-e1"].stamp = lambda time: time + 5 * MS
+    for time in range(T0, T0 + 20 * S, 10 * MS):
+        world.send(time, "north", "ops")
+        world.send(time, "ops", "north")
+    world.chatter(T0 - 3 * S, T0 + 23 * S)
+    assert blamed(start_cluster, world) == ["north-e1 or north-h1"]
 
 
 @pytest.mark.parametrize("seed", [*range(8), 56])

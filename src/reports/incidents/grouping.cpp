@@ -590,6 +590,8 @@ std::map<Probes, Items> blame_clocks(const Items& items, const config::History& 
       return probe != nullptr && probe->clock.source == config::ClockSource::none;
     };
     if (has_no_source(item->row->from) || std::ranges::any_of(item->row->to, has_no_source)) continue;
+    // Such a dispute need not have degraded its own path.
+    if (item->episode->suspected) continue;
     const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
     const Item* dispute = is_a_dispute(*item) ? item : nullptr;
     std::map<ptrdiff_t, Probes, std::greater<>> by_count;

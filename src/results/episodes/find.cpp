@@ -233,6 +233,18 @@ void add_bad_clocks(const Trace& trace, const Volumes& volumes, std::vector<Epis
   }
 }
 
+/// The time in which the row's ends contradicted each other, degraded or not. It is `suspected`: no trouble by itself,
+/// but it says who is to blame for that of other rows.
+void add_disputes(const Trace& trace, std::vector<Episode>& episodes) {
+  const match::Cause dispute{Reason::clock_uncertain, ""};
+  for (bool is_first = true; const Trace::Fault& fault : trace.faults) {
+    if (fault.cause != dispute) continue;
+    if (std::exchange(is_first, false) || fault.begin - episodes.back().end > longest_lull)
+      episodes.push_back({.trouble = Trouble::bad_clock, .start = fault.begin, .cause = dispute, .suspected = true});
+    episodes.back().end = fault.end;
+  }
+}
+
 }  // namespace
 
 Volumes::Volumes(std::span<const Trace::Volume> minutes) : minutes_(minutes), sums_(1) {
@@ -284,6 +296,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);
+  add_disputes(trace, episodes);
   std::ranges::move(find_moves(timeline.states()), std::back_inserter(episodes));
   // These have no share lost: they were picked for having a high one.
   std::ranges::copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);

@@ -184,7 +184,8 @@ class Finder {
       std::vector<Episode>& earlier = all_[row];
       for (const Episode& one : episodes) {
         const auto is_its_start = [&](const Episode& other) {
-          return other.end == one.start && other.trouble == one.trouble && other.cause == one.cause;
+          return other.end == one.start && other.trouble == one.trouble && other.cause == one.cause &&
+                 other.suspected == one.suspected;
         };
         const bool may_be_cut = is_a_run(one) && one.start % day_length == 0;
         const auto start = may_be_cut ? std::find_if(earlier.rbegin(), earlier.rend(), is_its_start) : earlier.rend();
