@@ -148,14 +148,17 @@ class StepFollower {
 
   [[nodiscard]] Senders senders_of(const Burst& burst) {
     Senders senders;
-    bool is_heard = true;
     for (std::optional<Second> asked; const Visit& sent : burst.sent) {
       const Second second = second_of(sent.seen->slot);
       if (asked && second <= *asked) continue;
       asked = second;
       const WanOutcome* wan = steps_.consult(outcomes_, window_, second);
-      is_heard &= wan != nullptr;
-      if (wan == nullptr) continue;
+      if (wan == nullptr) {
+        // Twins may go on for seconds, and each of those needs a provisional row.
+        if (burst.sent.size() > 1 || burst.arrived.empty())
+          senders.push_back({sent, std::nullopt, {.fate = Fate::pending, .is_repeat = burst.sent.size() > 1}});
+        continue;
+      }
       for (const Ruling& ruling : wan->on(*burst.group)) {
         const Visit* left = find_at(burst.sent, ruling.sent);
         // `wan` reads no hub's records, so it may have ruled on another receiver's copy.
@@ -168,12 +171,8 @@ class StepFollower {
       }
       if (burst.sent.size() > 1) add_if_plain(burst, sent, *wan, senders);
     }
-    if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty()) {
+    if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty())
       senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
-    } else if (!is_heard) {
-      senders.assign(1,
-                     {burst.sent.front(), std::nullopt, {.fate = Fate::pending, .is_repeat = burst.sent.size() > 1}});
-    }
     if (senders.size() == 1) {
       take_swapped_arrival(burst, senders.front());
       add_copies(burst, senders.front());
