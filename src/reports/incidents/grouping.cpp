@@ -80,6 +80,10 @@ bool is_stronger(const Item* a, const Item* b) {
   return key(a) > key(b);
 }
 
+bool is_elsewhere(const Item& item, const Row& seed) {
+  return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
+}
+
 /// Whether a path that crosses the seed's one carrier, and others, was down for the very same time at one of its sites.
 /// Two carriers' loss may well overlap, but their outages do not begin and end together by chance.
 bool went_down_with(const Item& seed, const Item& item) {
@@ -88,11 +92,22 @@ bool went_down_with(const Item& seed, const Item& item) {
   const auto is_proven = [](const Episode& one) { return one.trouble == Trouble::outage && !one.suspected; };
   return is_proven(cause) && is_proven(own) && seed.row->other_carriers.empty() && !seed.row->carrier.empty() &&
          std::abs(own.start - cause.start) <= slack && std::abs(own.end - cause.end) <= slack &&
-         (item.touches(seed.row->src_site) || item.touches(seed.row->dst_site)) &&
-         std::ranges::count(item.carriers(), seed.row->carrier) > 0;
+         !is_elsewhere(item, *seed.row) && std::ranges::count(item.carriers(), seed.row->carrier) > 0;
 }
 
-bool could_share_a_cause(const Item& seed, const Item& item) {
+/// Whether one of `outages` shows that another carrier of the item's was down meanwhile, at one of its sites.
+bool may_be_anothers(const Item& seed, const Item& item, const Items& outages) {
+  return std::ranges::any_of(outages, [&](const Item* other) {
+    if (!overlap(*other->episode, *item.episode) || other->row->segment != item.row->segment ||
+        is_elsewhere(*other, *item.row))
+      return false;
+    const std::vector<std::string_view> theirs = other->carriers();
+    return std::ranges::count(theirs, seed.row->carrier) == 0 &&
+           std::ranges::find_first_of(theirs, item.carriers()) != theirs.end();
+  });
+}
+
+bool could_share_a_cause(const Item& seed, const Item& item, const Items& outages) {
   const Episode& own = *item.episode;
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.quiet_until()) + slack) -
                         std::max(own.start, seed.episode->start - slack);
@@ -106,7 +121,7 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
       static_cast<double>(own.sent) * share_of_time_in(own, *seed.episode) > 2.0 * static_cast<double>(own.lost);
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own) && !was_up) || outlasts_a_leg) &&
-         (item.has_the_carriers_of(seed) || went_down_with(seed, item));
+         (item.has_the_carriers_of(seed) || (went_down_with(seed, item) && !may_be_anothers(seed, item, outages)));
 }
 
 /// Whether they begin and end together, and lose about the same share. Two causes seldom do.
@@ -134,10 +149,6 @@ std::pair<size_t, size_t> count_lanes(const Items& items, const auto& wanted) {
 
 ptrdiff_t count_at(const std::string& site, const Items& items) {
   return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
-}
-
-bool is_elsewhere(const Item& item, const Row& seed) {
-  return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
 }
 
 /// Whether a burst may be all that stood out of a longer loss. On a path that is busy enough, all of that would have.
@@ -282,6 +293,9 @@ Incident incident_of(const Item& seed, Items items) {
 void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   Items seeds = items;
   std::ranges::stable_sort(seeds, is_stronger);
+  Items outages;
+  std::ranges::copy_if(items, std::back_inserter(outages),
+                       [](const Item* item) { return item->episode->trouble == Trouble::outage; });
   for (const Item* seed : seeds) {
     if (seed->taken || seed->is_faint()) continue;
     const Second end = std::max(seed->episode->end, seed->quiet_until()) + slack;
@@ -289,7 +303,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
     Items fellows;
     auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
     for (; next != items.end() && (*next)->episode->start < end; ++next) {
-      if (could_share_a_cause(*seed, **next)) fellows.push_back(*next);
+      if (could_share_a_cause(*seed, **next, outages)) fellows.push_back(*next);
     }
     std::erase_if(fellows, [&, paths = fellows.size()](const Item* item) {
       return item->episode->trouble == Trouble::outage && seed->episode->trouble == Trouble::loss &&

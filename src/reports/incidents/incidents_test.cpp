@@ -385,6 +385,21 @@ TEST(Incidents, ACarriersOutageThatAlsoHitsASharedPathIsOne) {
   EXPECT_EQ(count_with([](auto& row) { row.src_site = "west"; }), 2);
 }
 
+TEST(Incidents, ASharedPathIsNeitherCarriersIfBothWereDownAtItsSites) {
+  const auto paths_on_red = [](const results::Row& third) {
+    std::vector<results::Row> rows{{.src_site = "a", .dst_site = "b", .carrier = "Red"},
+                                   {.src_site = "b", .dst_site = "d", .carrier = "Red", .other_carriers = {"Blue"}},
+                                   third};
+    for (results::Row& row : rows) row.episodes = {{Trouble::outage, 100, 110, 110, 500, 500}};
+    const std::vector<Incident> all = group_incidents(rows, blank_history());
+    return std::ranges::find(all, "Red", &Incident::carrier)->paths.size();
+  };
+  EXPECT_EQ(paths_on_red({.src_site = "c", .dst_site = "d", .carrier = "Blue"}), 1);
+  EXPECT_EQ(paths_on_red({.src_site = "d", .dst_site = "e", .carrier = "Blue", .other_carriers = {"Green"}}), 1);
+  EXPECT_EQ(paths_on_red({.src_site = "c", .dst_site = "e", .carrier = "Blue"}), 2);
+  EXPECT_EQ(paths_on_red({.src_site = "c", .dst_site = "d", .carrier = "Green"}), 2);
+}
+
 TEST(Incidents, OfDelayHaveNoCounts) {
   const json::object delay =
       json_of({.kind = Trouble::delay, .segment = results::Segment::wan, .paths = {{"a", "b", "a-h"}}, .sent = 9});
