@@ -45,6 +45,11 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
   }
 }
 
+struct Excuse {
+  Reason reason = Reason::inconclusive;
+  bool is_for_blindness = false;  ///< Its only signs are answers that a blind far probe may have missed.
+};
+
 /// Asks for input only as each question needs it.
 class Inquiry {
  public:
@@ -53,7 +58,7 @@ class Inquiry {
       : window_(window), back_(back), heeded_(heeded) {}
 
   /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
-  [[nodiscard]] std::optional<Reason> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
+  [[nodiscard]] std::optional<Excuse> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
     const Silence silence = usual().silence_of(host, unmatched, to_the_end);
     // Packets that expire make a subnet look singled out.
     if (silence.asked_alone >= least_run && !signs().questions_to(host).may_expire)
@@ -61,7 +66,7 @@ class Inquiry {
     return silence.asked >= least_answers ? about_outage(host, silence) : std::nullopt;
   }
 
-  [[nodiscard]] std::optional<Reason> about_ping(const Address& host) {
+  [[nodiscard]] std::optional<Excuse> about_ping(const Address& host) {
     const packet::Place answerer = packet::place_of(host, packet::host_place);
     if (usual().left(answerer) > 0) return std::nullopt;
     // A router's answer that is lost on its way back has still passed its site's hand-offs.
@@ -71,61 +76,64 @@ class Inquiry {
     const Whereabouts* counts = deep();
     if (counts == nullptr || counts->left(answerer) > 0) return std::nullopt;
     if (counts->strangers(answerer, window_.deep_slots()) > 0 && counts->sees_the_way_back(host))
-      return Reason::address_moved;
+      return Excuse{Reason::address_moved};
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
     return inconclusive_if(!counts->is_behind(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
                                                         signs().askers_hearing_outside(host, window_.slots, 0) > 0));
   }
 
  private:
-  static std::optional<Reason> inconclusive_if(bool doubt) {
-    return doubt ? std::optional(Reason::inconclusive) : std::nullopt;
-  }
+  static std::optional<Excuse> inconclusive_if(bool doubt) { return doubt ? std::optional(Excuse()) : std::nullopt; }
 
   /// The path works, so the subnet is down or elsewhere. Any sign of an answer will do.
-  [[nodiscard]] std::optional<Reason> about_singled_out(const Address& host, const Silence& silence,
+  [[nodiscard]] std::optional<Excuse> about_singled_out(const Address& host, const Silence& silence,
                                                         SlotRange unmatched, bool to_the_end) {
-    const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<Reason> {
+    const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<Excuse> {
       const int64_t answers = counts.strangers(from_subnet(host), silent);
       if (answers < least_answers) return std::nullopt;
       const bool may_be_strays = trickle * trickle * answers < silence.asked;
-      return may_be_strays || counts.answers_another_way(host, silent) ? Reason::inconclusive : Reason::address_moved;
+      return Excuse{may_be_strays || counts.answers_another_way(host, silent) ? Reason::inconclusive
+                                                                              : Reason::address_moved};
     };
-    if (const auto reason = proof(usual(), silence.slots)) return reason;
+    if (const auto excuse = proof(usual(), silence.slots)) return excuse;
     const Whereabouts* counts = deep();
     if (counts == nullptr) return std::nullopt;
     const SlotRange silent = to_the_end ? counts->silence_of(host, unmatched, true).slots : silence.slots;
-    if (const auto reason = proof(*counts, silent)) return reason;
-    return inconclusive_if(
-        counts->strangers(from_subnet(host), silent, false) > 0 || counts->hears_a_gateway(host, silent) ||
-        counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence) ||
-        may_answer_in_disguise(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked));
+    if (const auto excuse = proof(*counts, silent)) return excuse;
+    const auto hears_strangers = [&](bool sure) {
+      return counts->strangers(from_subnet(host), silent, sure) > 0 || counts->hears_a_gateway(host, silent, sure);
+    };
+    if (hears_strangers(false)) return Excuse{.is_for_blindness = !hears_strangers(true)};
+    if (counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence)) return Excuse();
+    return about_disguises(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked);
   }
 
   /// Nothing gets through. Strays and slow packets come in an outage too, so it takes more to doubt one.
-  [[nodiscard]] std::optional<Reason> about_outage(const Address& host, const Silence& silence) {
+  [[nodiscard]] std::optional<Excuse> about_outage(const Address& host, const Silence& silence) {
     const SlotRange silent = silence.slots;
     if (usual().answers_another_way(host, silent)) return std::nullopt;
     const int64_t answers = usual().strangers(from_subnet(host), silent);
     if (answers >= least_answers + usual().left(from_subnet(host)) / (2 * trickle)) {
       const bool is_clear = usual().is_most_of_the_traffic(silence) && trickle * answers > 2 * silence.asked;
-      return is_clear ? Reason::address_moved : Reason::inconclusive;
+      return Excuse{is_clear ? Reason::address_moved : Reason::inconclusive};
     }
     // The subnet may have moved just before the outage, and then only the answers to this second's packets come.
     const bool is_fresh = silent.begin >= window_.own_slots.begin;
     const SlotRange answering{silent.begin + (is_fresh ? 0 : usual().trip()), silent.end};
     const Questions& questions = signs().questions_to(host);
     if (2 * signs().askers_hearing_outside(host, answering, is_fresh ? 0 : silence.asked) > questions.askers.size())
-      return Reason::inconclusive;
-    return inconclusive_if(
-        is_fresh && std::cmp_greater_equal(questions.overtaken, least_answers) && !questions.may_expire &&
-        may_answer_in_disguise(host, answering, silent,
-                               static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in));
+      return Excuse();
+    if (!is_fresh || std::cmp_less(questions.overtaken, least_answers) || questions.may_expire) return std::nullopt;
+    return about_disguises(host, answering, silent,
+                           static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in);
   }
 
-  [[nodiscard]] bool may_answer_in_disguise(const Address& host, SlotRange answering, SlotRange silent, int64_t asked) {
-    return signs().are_strangers_enough(silent, asked) || signs().askers_hearing_outside(host, answering, asked) > 0 ||
-           signs().hears_a_tunnel(host, answering, asked);
+  [[nodiscard]] std::optional<Excuse> about_disguises(const Address& host, SlotRange answering, SlotRange silent,
+                                                      int64_t asked) {
+    if (signs().are_strangers_enough(silent, asked, false))
+      return Excuse{.is_for_blindness = !signs().are_strangers_enough(silent, asked, true)};
+    return inconclusive_if(signs().askers_hearing_outside(host, answering, asked) > 0 ||
+                           signs().hears_a_tunnel(host, answering, asked));
   }
 
   /// Whether any answer went round the far stage, as far back as a verdict reads. One blink may then hide the next.
@@ -197,6 +205,14 @@ class Inquiry {
   std::optional<Whereabouts> deep_;
 };
 
+/// The far probes that were blind at some time in the window. All of them if none was, since answers reach further
+/// back.
+NodeSet blind_far_probes(const Window& window) {
+  NodeSet blind = 0;
+  for (const Blindness& span : window.blindness(window.to, window.slots)) blind |= span.nodes;
+  return blind != 0 ? blind : window.route.stages[window.to];
+}
+
 }  // namespace
 
 void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::span<Packet> packets) {
@@ -223,8 +239,9 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
     heeded |= window.to == destination_handoffs && sole_ends_of(window.route, exit) != 0 ? only(exit) : ~NodeSet{0};
   }
   Inquiry inquiry(window, back, heeded);
-  boost::unordered_flat_map<Address, std::optional<Reason>> routers;
-  std::array<boost::unordered_flat_map<packet::Place, std::optional<Reason>>, 2> silences;
+  const NodeSet blind = blind_far_probes(window);
+  boost::unordered_flat_map<Address, std::optional<Excuse>> routers;
+  std::array<boost::unordered_flat_map<packet::Place, std::optional<Excuse>>, 2> silences;
   for (Packet& packet : packets) {
     if (!is_suspect(packet)) continue;
     const FlowKey& flow = flow_of(packet);
@@ -233,17 +250,17 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
       if (is_new) known->second = inquiry.about_subnet(flow.dst, unmatched, to_the_end);
       return known->second;
     };
-    std::optional<Reason> reason;
+    std::optional<Excuse> excuse;
     if (packet::is_icmp(flow)) {
       const auto [router, is_new] = routers.try_emplace(flow.dst);
       if (is_new) router->second = inquiry.about_ping(flow.dst);
-      reason = router->second;
+      excuse = router->second;
     }
     const auto [first, last] = subnets.at(to_subnet(flow.dst));
     const Time sent = packet.sent->at();
-    if (!reason && last <= sent + copy_spacing) reason = ask({slot_holding(last), latest_slot}, true);
-    if (!reason && first >= sent) reason = ask({earliest_slot, slot_holding(first) + 1}, false);
-    if (reason) packet.give_up(*reason, window.route.stages[window.to]);
+    if (!excuse && last <= sent + copy_spacing) excuse = ask({slot_holding(last), latest_slot}, true);
+    if (!excuse && first >= sent) excuse = ask({earliest_slot, slot_holding(first) + 1}, false);
+    if (excuse) packet.give_up(excuse->reason, excuse->is_for_blindness ? blind : window.route.stages[window.to]);
   }
 }
 

@@ -75,11 +75,10 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
   }
 }
 
-bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {
+bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked, bool sure) const {
   // One that the far stage traced did not go round it.
-  return std::ranges::count(strangers_in(silent), false, &Loose::is_traced) * window_.route.network->one_in * 2 *
-             trickle >=
-         asked;
+  const auto counts = [&](const Loose& one) { return !one.is_traced && !(sure && one.hidden_by != nullptr); };
+  return std::ranges::count_if(strangers_in(silent), counts) * window_.route.network->one_in * 2 * trickle >= asked;
 }
 
 size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const {

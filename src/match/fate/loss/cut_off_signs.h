@@ -25,8 +25,9 @@ class AnswerSigns {
 
   [[nodiscard]] const Questions& questions_to(const Address& host) const { return questions_.at(to_subnet(host)); }
 
-  /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number.
-  [[nodiscard]] bool are_strangers_enough(SlotRange silent, int64_t asked) const;
+  /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number. Those
+  /// that a far probe may have missed while it was blind are not `sure`.
+  [[nodiscard]] bool are_strangers_enough(SlotRange silent, int64_t asked, bool sure) const;
 
   /// How many of the subnet's askers get packets from outside. None, unless those are enough to answer `asked`.
   [[nodiscard]] size_t askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const;

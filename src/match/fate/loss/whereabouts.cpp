@@ -109,10 +109,10 @@ bool Whereabouts::sees_the_way_back(const Address& host) const {
   return left_.all().peak() > 0 || heard_from_others(host).sum(slots_) < least_answers;
 }
 
-bool Whereabouts::hears_a_gateway(const Address& host, SlotRange silent) const {
+bool Whereabouts::hears_a_gateway(const Address& host, SlotRange silent, bool sure) const {
   const Series& sent = sent_[to_subnet(host)];
   for (const auto& [place, heard] : heard_.front().by_place()) {
-    if (!is_source(place) || strangers(place, silent, false) < least_answers) continue;
+    if (!is_source(place) || strangers(place, silent, sure) < least_answers) continue;
     for (Slot slot = silent.begin; slot < silent.end; ++slot) {
       if (sent[slot] > 0 && heard[slot] * trickle >= sent[slot]) return true;
     }

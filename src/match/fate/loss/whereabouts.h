@@ -55,7 +55,7 @@ class Whereabouts {
   [[nodiscard]] bool sees_the_way_back(const Address& host) const;
 
   /// Whether a NAT or a tunnel sends back about as much as the subnet is asked, at some time in its silence.
-  [[nodiscard]] bool hears_a_gateway(const Address& host, SlotRange silent) const;
+  [[nodiscard]] bool hears_a_gateway(const Address& host, SlotRange silent, bool sure) const;
   /// Whether the way back, which carries other subnets' packets at other times, fell silent in the subnet's silence.
   [[nodiscard]] bool hears_nobody(const Address& host, SlotRange silent) const;
 
