@@ -1,0 +1,12 @@
+# thatcher-6: `ingress` loses every packet while the probe of the faster of two carriers is off
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** high. 100% false loss with no reason, for as long as a probe is off or retired. 0.7.0 does the same, and so does a cluster.
+- **Promise:** P1, P49, P58. One ordinary fault.
+- **Shows:** every packet takes Red, in 10 ms, and Blue, in 40 ms, and both copies pass the far edge. From 2 s after Red's far capture ends, every packet is lost in `ingress`, though the edge sees it twice. So it is before that capture begins. If the tap is merely silent, they are unknown.
+- **Cause:** the edge's first sighting, of Red's copy, comes before Blue's hand-off sees the packet, and the second counts as its duplicate. `Follower::doubt_unseen_copies` (src/match/fate/follow.cpp) guards against that only if the other hand-off `drops_frames` or is `tap_silent`, and not if it is `not_capturing`.
+
+**Test.** `tests/finds/thatcher/thatcher-6.py`.

@@ -1,0 +1,12 @@
+# thatcher-9: while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay
+
+State: open.
+
+A model tester found it, and read the cause in the code.
+
+- **Severity:** medium to low. Good delays are null, and a true source is blamed. 0.7.0 does the same, and so does a cluster.
+- **Promise:** P42, P71, P74. One ordinary fault.
+- **Shows:** every packet takes Red, in 10 ms, and Blue, in 40 ms, and the far router passes on the first copy. While Red's far probe is off, every delay of the path is null, even `end_to_end` between two healthy edges. The warning names the clocks of Blue's hand-off and the edge. If the tap is merely silent, the rows are right.
+- **Cause:** Blue's copy at the hand-off is paired with Red's earlier one at the edge, and so seems to arrive 30 ms before it left. The fix for assayer-20 holds for a silent tap, and not for a probe that is off. Which check lets it through was not traced.
+
+**Test.** `tests/finds/thatcher/thatcher-9.py`.
