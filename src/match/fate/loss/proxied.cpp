@@ -86,7 +86,7 @@ std::array<uint64_t, 2> names_of(const Track& track, FlowId id) {
 }
 
 /// Sampling may pass over all that a quiet flow brings in one window. So this looks further back, for the names under
-/// which strangers came and nothing else did.
+/// which nothing crossed, and about as many strangers came as packets went missing.
 class RedrawnNames {
  public:
   RedrawnNames(Window& window, std::span<Packet* const> suspects) : window_(window), track_(*window.route.track) {
@@ -97,7 +97,7 @@ class RedrawnNames {
     }
     if (open_.empty()) return;
     keep_those_with_other_loose_packets();
-    read(window.slots, window.slots);
+    close_those_that_cross(window.slots, window.slots);
     const Time memory = window.longest_memory();
     if (open_.empty() || !window.require_deep(track_, window.from, memory) ||
         !window.require_deep(track_, window.to, memory)) {
@@ -105,21 +105,32 @@ class RedrawnNames {
       return;
     }
     const SlotRange deep = window.deep_slots(memory);
-    for (auto& [name, signs] : open_) signs.has_strangers = false;
-    read({deep.begin + window.loss_wait / slot_time, deep.end}, deep);
+    const SlotRange judged{deep.begin + window.loss_wait / slot_time, deep.end};
+    close_those_that_cross(judged, deep);
+    count_loose(judged, deep);
   }
 
   [[nodiscard]] bool has(FlowId flow) const {
     return std::ranges::any_of(names_of(track_, flow), [&](uint64_t name) {
       const auto found = open_.find(name);
-      return found != open_.end() && found->second.has_strangers;
+      return found != open_.end() && (found->second.all.are_alike() || found->second.latest.are_alike());
     });
   }
 
  private:
+  struct Tally {
+    size_t missing = 0;
+    size_t strangers = 0;
+
+    /// A packet that is drawn anew is as likely to show as the one as the other.
+    [[nodiscard]] bool are_alike() const {
+      return strangers > 0 && !is_beyond_chance(missing, static_cast<double>(like_numbers * (strangers + 1)), 1e-2);
+    }
+  };
   struct Signs {
-    size_t loose = 0;  // Missing packets and strangers.
-    bool has_strangers = false;
+    size_t loose = 0;  // The window's missing packets and strangers.
+    Tally all;
+    Tally latest;  // From the second on, since an outage before it leaves missing packets alone.
   };
 
   void keep_those_with_other_loose_packets() {
@@ -134,29 +145,43 @@ class RedrawnNames {
     erase_if(open_, [](const auto& name) { return name.second.loose < 2; });
   }
 
-  void read(SlotRange arrived_in, SlotRange sent_in) {
-    if (open_.empty()) return;
-    const Shedding near_rates(track_, {window_.from}, sent_in);
+  void close_those_that_cross(SlotRange arrived_in, SlotRange sent_in) {
     std::vector<uint8_t> is_settled(track_.groups().flows().size());
     for (const Block& block : track_.blocks(window_.to, arrived_in)) {
       if (open_.empty()) return;
       for_each_group(block.groups, [&](const Group& group) {
         if (is_settled[group.flow] != 0) return;
-        is_settled[group.flow] = 1;
-        for (const uint64_t name : names_of(track_, group.flow)) {
-          const auto found = open_.find(name);
-          if (found == open_.end()) continue;
-          is_settled[group.flow] = 0;
-          const Sighting& seen = group.within(window_.to, arrived_in).front();
-          if (!may_be_drawn_anew(track_, group, seen)) return;
-          if (!group.within(window_.from, sent_in).empty()) {
-            open_.erase(found);
-          } else if (near_rates.keeps(group, seen)) {
-            found->second.has_strangers = true;
-          }
+        const auto names = names_of(track_, group.flow);
+        if (open_.contains(names[0]) || open_.contains(names[1])) {
+          if (group.within(window_.from, sent_in).empty() ||
+              !may_be_drawn_anew(track_, group, group.within(window_.to, arrived_in).front()))
+            return;
+          for (const uint64_t name : names) open_.erase(name);
         }
+        is_settled[group.flow] = 1;
       });
     }
+  }
+
+  void count_loose(SlotRange counted, SlotRange known) {
+    if (open_.empty()) return;
+    const Shedding near_rates(track_, {window_.from}, known);
+    const Shedding far_rates(track_, {window_.to}, known);
+    track_.groups().for_each_irregular(counted, any_scatter, [&](const Group& group) {
+      const bool is_missing = group.within(window_.to, known).empty();
+      if (!is_missing && !group.within(window_.from, known).empty()) return;
+      const auto seen = group.within(is_missing ? window_.from : window_.to, counted);
+      if (seen.empty() || !may_be_drawn_anew(track_, group, seen[0]) ||
+          !(is_missing ? far_rates : near_rates).keeps(group, seen[0]))
+        return;
+      for (const uint64_t name : names_of(track_, group.flow)) {
+        const auto found = open_.find(name);
+        if (found == open_.end()) continue;
+        const auto count = is_missing ? &Tally::missing : &Tally::strangers;
+        ++(found->second.all.*count);
+        if (seen[0].slot >= window_.own_slots.begin) ++(found->second.latest.*count);
+      }
+    });
   }
 
   Window& window_;
