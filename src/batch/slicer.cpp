@@ -15,6 +15,7 @@
 #include "batch/multicast.h"
 #include "batch/reassembly.h"
 #include "batch/reminders.h"
+#include "batch/service_traces.h"
 #include "batch/shedding.h"
 #include "batch/slice_layout.h"
 #include "batch/traces.h"
@@ -453,9 +454,10 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (state.network)
     add_hub_traces(*state.network, header.site, samples, wire_budget_bytes / transit_share, state.traces);
   if (state.network) add_destination_traces(*state.network, header.site, samples, state.traces);
-  header.traces = encode_traces(
-      state.traces, is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes),
-      wire_budget_bytes / transit_share);
+  const size_t room = is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes);
+  seal_service_traces(state.traces, header.one_in_log2 > 0 ? samples.size() : 0,
+                      used_bytes <= wire_budget_bytes ? room : 0);
+  header.traces = encode_traces(state.traces, room, wire_budget_bytes / transit_share);
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
   if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);
   const size_t owed = state.overdrawn_bytes + header_bytes + slice_bytes;

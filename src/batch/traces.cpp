@@ -137,6 +137,13 @@ std::vector<uint16_t> Traces::tags_with(uint64_t digest) const {
   return tags;
 }
 
+std::vector<uint64_t> Traces::with_core(uint32_t core) const {
+  std::vector<uint64_t> found;
+  std::ranges::transform(std::ranges::equal_range(entries_, core, {}, core_in), std::back_inserter(found),
+                         portable_part);
+  return found;
+}
+
 std::vector<uint64_t> Traces::syns_like(uint64_t digest, const FlowKey& flow) const {
   const auto [of_flow, of_numbers] = packet::traces_of_syn(digest, flow);
   std::vector<uint64_t> found;

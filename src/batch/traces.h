@@ -28,6 +28,8 @@ class Traces {
   [[nodiscard]] Likeness likeness_of(uint64_t digest, const FlowKey& flow) const;
   /// The port tags of the traces that agree with `digest` in all its portable bits.
   [[nodiscard]] std::vector<uint16_t> tags_with(uint64_t digest) const;
+  /// The portable parts of the digests that have this core.
+  [[nodiscard]] std::vector<uint64_t> with_core(uint32_t core) const;
   /// The digests of the traces that this packet may have left, if it is a SYN that was edited (packet/extra_traces.h).
   [[nodiscard]] std::vector<uint64_t> syns_like(uint64_t digest, const FlowKey& flow) const;
   /// False if no extra trace could be like any of this flow's packets in its core.

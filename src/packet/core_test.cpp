@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "packet/quiet_services.h"
 #include "packet/renumbering.h"
 #include "packet/test_frames.h"
 
@@ -167,7 +168,7 @@ TEST(Trace, IsLeftByJustThePacketsThatALaneWouldKeep) {
       return sampled([&](uint32_t n) { return hosts(17, udp(be32(n) + counting(9), port)); }, settings);
     };
     const Sampled on_lane = between(ipv4);
-    EXPECT_TRUE(on_lane.traces.empty());
+    EXPECT_TRUE(std::ranges::all_of(on_lane.traces, is_service_trace));
     EXPECT_TRUE(between({"10.2.0.1", "224.0.0.251"}).traces.empty());
     for (const auto& [hosts, kind, spared_port] : {std::tuple<Ip, OffLane, int>{public_nat, OffLane::outside, port},
                                                    {{.dst = "203.0.113.2"}, OffLane::outside, 5000},

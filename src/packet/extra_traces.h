@@ -40,11 +40,13 @@ inline SynTraces traces_of_syn(uint64_t digest, const FlowKey& flow) {
 /// Stands in for a trace's port. A proxy may change both ports, but sends from the address that it listens on.
 inline uint16_t host_tag(const Address& host) { return end_of({.src = host}, Side::source) >> 16; }
 
-/// Picks the first datagrams to each port in each slot: all of a quiet service's, and of a busy one's enough that the
-/// last probe has sampled about two of them a second.
+/// So many packets in a slot give about two samples a second.
+inline uint16_t quota_of_a_service(uint32_t one_in) { return std::clamp<uint32_t>(one_in / 2, 8, 512); }
+
+/// Picks the first datagrams to each port in each slot: all of a quiet service's, and enough of a busy one's.
 class DatagramQuota {
  public:
-  explicit DatagramQuota(uint32_t one_in) : quota_(std::clamp<uint32_t>(one_in / 2, 8, 512)) {}
+  explicit DatagramQuota(uint32_t one_in) : quota_(quota_of_a_service(one_in)) {}
 
   [[nodiscard]] bool takes(uint16_t port, bool is_local, Nanos stamp) {
     if (const int64_t slot = stamp / slot_length; std::exchange(slot_, slot) != slot) taken_ = {};

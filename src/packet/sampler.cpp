@@ -3,6 +3,7 @@
 #include "packet/admission.h"
 #include "packet/fingerprint.h"
 #include "packet/mirrored_end.h"
+#include "packet/quiet_services.h"
 #include "packet/shortcut.h"
 
 namespace sojourn::packet {
@@ -40,7 +41,9 @@ struct Sampler::State {
   };
 
   explicit State(const SamplerSettings& settings)
-      : admission(settings),
+      : network(settings.network),
+        site(settings.site),
+        admission(settings),
         hashing{admission.hashed_limit(), settings.level >= level_that_spares_quotes},
         shortcut(hashing),
         takes_shortcut(settings.vectors >= Vectors::avx2),
@@ -76,6 +79,7 @@ struct Sampler::State {
     if (!admission.only_mirrored().empty()) name_only_mirrored(out);
     if (!admission.perhaps_proxied().empty()) trace_datagrams(out);
     if (!bare_syns.empty()) trace_syns(out);
+    if (!quiet_services.taken.empty() || !quiet_services.signs_of_busy.empty()) trace_quiet_services(out);
     admission.counts().seen += frames.size();
   }
 
@@ -132,6 +136,7 @@ struct Sampler::State {
         });
     if (fate == Fate::hashed) [[likely]] {
       admission.blind_spots().note_lane_packet(frame, {});
+      quiet_services.note_if_datagram(plain_packet<Ipv6>(start), frame);
     } else if (fate != Fate::traced) {
       return fate;
     }
@@ -143,12 +148,16 @@ struct Sampler::State {
   [[SOJOURN_AVX2, gnu::always_inline]] void set_quickly(const Frame& frame, Fate fate, size_t row, const IpStart& start,
                                                         const Recipe* recipe) {
     if (!shortcut.set<Ipv6, true>(selection, row, start, recipe) && fate == Fate::hashed) [[unlikely]]
-      note_if_bare_syn<Ipv6>(frame, start.header, start.held);
+      note_if_syn<Ipv6>(frame, start.header, start.held);
   }
 
   template <bool Ipv6>
-  [[gnu::noinline]] void note_if_bare_syn(const Frame& frame, const uint8_t* header, uint32_t held) {
-    if (is_bare_syn(plain_packet<Ipv6>({header, held}), admission.hashed_limit())) bare_syns.push_back(&frame);
+  [[gnu::noinline]] void note_if_syn(const Frame& frame, const uint8_t* header, uint32_t held) {
+    note_if_syn(frame, plain_packet<Ipv6>({header, held}));
+  }
+  void note_if_syn(const Frame& frame, const IpPacket& packet) {
+    if (is_bare_syn(packet, admission.hashed_limit())) bare_syns.push_back(&frame);
+    quiet_services.note_if_syn(packet, frame);
   }
 
   /// Reads the header again, so that the usual path can keep what it read in registers.
@@ -208,8 +217,10 @@ struct Sampler::State {
     const bool is_mirrored =
         (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
         is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel, packet, out);
-    if (fate == Fate::hashed)
+    if (fate == Fate::hashed) {
       blind_spots.note_lane_packet(frame, {is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
+      quiet_services.note_if_datagram(packet, frame);
+    }
     if (fate != Fate::skipped) [[likely]]
       set_quickly<Ipv6>(frame, fate, row, start, recipe);
     return fate;
@@ -225,7 +236,8 @@ struct Sampler::State {
     fates[row] = fate;
     if (sighting.one_in_log2 != admission.rates().base_log2()) watched.emplace_back(row, sighting.one_in_log2);
     if (fate == Fate::traced) return true;
-    if (is_bare_syn(packet, admission.hashed_limit())) bare_syns.push_back(&frame);
+    quiet_services.note_if_datagram(packet, frame);
+    note_if_syn(frame, packet);
     if (sighting.is_fragment) first_fragments.emplace_back(row, out.fragments.size() - 1);
     if (packet.length > longest_ordinary) admission.note_if_large(frame.stamp, sighting, out);
     return true;
@@ -286,6 +298,25 @@ struct Sampler::State {
       for (const uint64_t trace : {of_flow, of_numbers}) out.traces.push_back({frame->stamp, trace, 0, OffLane::extra});
     }
     bare_syns.clear();
+  }
+
+  [[gnu::noinline]] void trace_quiet_services(Sampled& out) {
+    const std::vector<config::Site>& sites = network->sites;
+    for (const Frame* frame : quiet_services.taken) {
+      const Sighting sighting = admission.recall(*frame);
+      const auto [from, to] = sighting.route;
+      // A tunnel's flow does not show its packets' service, and only a path's two ends compare these.
+      if (sighting.carrier != sighting.packet || std::max(from, to) >= sites.size() ||
+          (sites[from].id != site && sites[to].id != site))
+        continue;
+      const uint16_t id = sighting.packet->id;
+      const auto [flow, its_digest] = flow_and_digest_of(*frame);
+      const uint32_t core = lasting_core(its_digest, flow, sites[from].id, sites[to].id);
+      const uint32_t changing = flow.proto == protocol::udp ? id ^ id >> 14 : core_of(its_digest) >> 8;
+      out.traces.push_back(service_trace(frame->stamp, core, changing, service_tag(flow)));
+    }
+    quiet_services.taken.clear();
+    std::ranges::copy(std::exchange(quiet_services.signs_of_busy, {}), std::back_inserter(out.traces));
   }
 
   void keep_selected(std::span<const HashBlock> hashes, Sampled& out) {
@@ -391,7 +422,10 @@ struct Sampler::State {
     if (sighting.is_in_outside_tunnel) pending[row].as_tunnelled = with_hosts(trimmings, packet);
   }
 
+  config::NetworkPtr network;
+  config::SiteId site;
   Admission admission;
+  QuietServices quiet_services{network->one_in};
   Hashing hashing;
   Shortcut shortcut;
   bool takes_shortcut;

@@ -7,16 +7,20 @@ import pytest
 from players import analyze
 from taps import MS, T0
 from test_close_packets import BURSTS, reordered
+from test_nat_loss import beside_a_hubs_like
 from test_redirected import balance, through_hub_c
 from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
 
 
 @pytest.mark.parametrize("edit, per_second", [(with_new_ip_ids, 2), (syns_with_new_headers, 10)], ids=["b135", "b136"])
-def test_an_edited_packet_is_not_lost_though_no_other_sample_of_its_servers_shows_the_device(
-    tmp_path, edit, per_second
-):
-    assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
+def test_an_edited_packet_is_not_lost_among_more_quiet_services_than_a_batch_traces(tmp_path, edit, per_second):
+    world = beside_a_busy_flow(edit, per_second, other_services=60)
+    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
+
+
+def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_long_outage_of_a_lone_flow(tmp_path):
+    assert fates(analyze(beside_a_hubs_like(1, has_ids=False, outage=1500), tmp_path))["lost"] == 1500
 
 
 def test_assayer_6_flows_that_a_balancer_gives_to_a_server_at_the_hub_are_not_lost(tmp_path):

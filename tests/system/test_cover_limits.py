@@ -109,7 +109,7 @@ def test_a_rare_edit_and_a_loss_beside_an_unsampled_stray_give_the_same_captures
 
 
 def test_cleared_ids_in_a_quiet_flow_and_its_loss_beside_unsampled_strays_give_the_same_captures(tmp_path):
-    """The lane is too busy for witnesses, and sampling passes over what arrives."""
+    """The lane is too busy for witnesses, and sampling passes over what arrives. Only traces show it."""
     worlds = [World({"a": "h1", "b": "h1"}, one_in=16) for _ in range(2)]
     for world, is_lossy in zip(worlds, (False, True)):
         far = world.taps["b-h1"]
@@ -122,7 +122,8 @@ def test_cleared_ids_in_a_quiet_flow_and_its_loss_beside_unsampled_strays_give_t
             world.send(time, "a", "b", packet, reach=2 - (is_taken and is_lossy))
             far.hear(time + 20 * MS, plain(renumbered) * (is_taken and is_lossy))
         world.chatter(T0 - S, T0 + 8 * S)
-    assert result_of_both(*worlds, tmp_path)["lost"] > 0
+    result = result_of_both(*worlds, tmp_path)
+    assert result["unknown"] > 0 == result["lost"]
 
 
 @pytest.mark.parametrize("far", ["e1 h1", "e1"])

@@ -148,25 +148,39 @@ def test_a_quiet_flow_through_the_nat_of_a_busy_hub_is_not_lost(tmp_path):
     assert fates(rows)["unknown"] == 16 and not any(row["lost"] for row in rows)
 
 
-BEFORE_THE_HUB = [(1, "wan"), (1, "leg")]
-AFTER_THE_HUB = [(3, "wan"), (3, "leg"), (4, "ingress")]
+def beside_a_hubs_like(taps_passed, has_ids, has_a_companion=False, outage=500):
+    """Site c sends the same data as a. So many of a's packets, from 2 s on, pass only so many taps."""
+    world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
+    for n in range(outage + 200):
+        time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=(n + 1) * has_ids)
+        for one in (replace(packet, src_port=5000), world.packet("a", "b", dst_port=6000)) * has_a_companion or [
+            packet
+        ]:
+            world.carry(time, *[(tap, one) for tap in way[: taps_passed if 100 <= n < 100 + outage else 5]])
+        own = replace(packet, src=world.host("c"), ip_id=(n + 9000) * has_ids)
+        world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
+    world.chatter(T0 - S, T0 + outage * 20 * MS + 8 * S)
+    return world
 
 
-# tests/known/test_open_ways.py has the outages before the hub with no IP IDs.
-@pytest.mark.parametrize(
-    "taps_passed, segment, has_ids",
-    [(*case, True) for case in BEFORE_THE_HUB + AFTER_THE_HUB] + [(*case, False) for case in AFTER_THE_HUB],
-)
-def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segment, has_ids):
+@pytest.mark.parametrize("has_a_companion", [False, True])
+@pytest.mark.parametrize("has_ids", [True, False])
+@pytest.mark.parametrize("taps_passed, segments", [(1, "wan leg"), (3, "wan leg"), (4, "ingress")])
+def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segments, has_ids, has_a_companion):
+    rows = analyze(beside_a_hubs_like(taps_passed, has_ids, has_a_companion), tmp_path)
+    assert {fates(rows, segment)["lost"] for segment in segments.split()} == {1000 if has_a_companion else 500}
+
+
+def test_a_flow_that_fails_over_to_an_untapped_circuit_and_the_hubs_nat_is_not_lost(tmp_path):
     world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
     for n in range(700):
-        time, packet = T0 + n * 20 * MS, world.packet("a", "b", ip_id=(n + 1) * has_ids)
-        world.carry(time, *[(tap, packet) for tap in way[: taps_passed if 100 <= n < 600 else 5]])
-        own = replace(packet, src=world.host("c"), ip_id=(n + 9000) * has_ids)
-        world.carry(time + 23 * MS, *[(tap, own) for tap in way[2:]])
+        time, packet, has_moved = T0 + n * 20 * MS, world.packet("a", "b", ip_id=0), 100 <= n < 600
+        world.carry(time, *[(tap, packet) for tap in way[: 1 if has_moved else 5]])
+        world.carry(time + 23 * MS, *[(tap, replace(packet, src=world.host("c"))) for tap in way[2:] * has_moved])
     world.chatter(T0 - S, T0 + 18 * S)
-    assert fates(analyze(world, tmp_path), segment)["lost"] == 500
+    assert not any(row["lost"] for row in analyze(world, tmp_path))
 
 
 @pytest.mark.parametrize("truth", ["outage-beside-another-flow", "nat-after-an-untapped-circuit"])
@@ -197,9 +211,8 @@ def test_one_message_to_many_hosts_widens_the_paths_range(tmp_path):
 
 def test_mixes_of_a_nat_with_thinning_and_an_outage_give_no_wrong_row(tmp_path):
     subprocess.run([sys.executable, "-B", ROOT / "scenarios" / "nat_mix.py", tmp_path, "60"], check=True)
-    (tmp_path / "19.toml").unlink()  # It is tests/known/mixes/auto-untrue-reason-at-a-hub-19.toml.
     table = sojourn("scenarios", *tmp_path.glob("*.toml"), "--seeds", 1, "--one-in", 0, check=False, timeout=600).stdout
-    assert "59 runs: 0 with a wrong row" in table and " 0 refused" in table, table
+    assert "60 runs: 0 with a wrong row" in table and " 0 refused" in table, table
 
 
 def test_a_routers_pings_hide_no_loss_of_a_hosts_where_there_is_no_nat(tmp_path):

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 from players import analyze
-from taps import S, T0
+from taps import MS, S, T0
 from translated import Translated, fates
 
 
@@ -21,19 +21,78 @@ def syns_with_new_headers(world, n):
     return syn, replace(syn, src="fd00:1:9::1", seq=world.random.randrange(2**32), tcp_options=stamps[1])
 
 
-def beside_a_busy_flow(edit, per_second, is_dropped=lambda n: False, first=0):
+def syns_of_one_flow_with_new_headers(world, n):
+    return [replace(syn, src_port=30000) for syn in syns_with_new_headers(world, n)]
+
+
+def heartbeats_with_no_ids(world, n):
+    beat = world.packet("a", "b", src_port=30000, dst_port=5000, payload=b"alive", ip_id=n + 1)
+    return beat, replace(beat, ip_id=0)
+
+
+def busy_path(other_services=0):
     world = Translated(16)
     world.background(20, 5000)
+    for n in range(20 * 4 * other_services):
+        other = world.packet("a", "b", src_port=30000, dst_port=7000 + n % other_services)
+        world.send(T0 + n * S // (4 * other_services), "a", "b", other)
+    return world
+
+
+def beside_a_busy_flow(edit, per_second, is_dropped=lambda n: False, first=0, other_services=0):
+    world = busy_path(other_services)
     for n in range(20 * per_second):
         near, far = edit(world, first + n)
         world.carry(T0 + n * S // per_second, *[("a-h1", near), ("b-h1", far)][: 2 - is_dropped(n)])
     return world
 
 
+@pytest.mark.parametrize(
+    "edit, per_second",
+    [
+        (with_new_ip_ids, 2),
+        (heartbeats_with_no_ids, 5),
+        (syns_with_new_headers, 10),
+        (syns_of_one_flow_with_new_headers, 5),
+    ],
+)
+def test_an_edited_packet_is_not_lost_though_no_other_sample_of_its_servers_shows_the_device(
+    tmp_path, edit, per_second
+):
+    found = fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)
+    assert found["unknown"] > 0 and found["lost"] == 0
+
+
 @pytest.mark.parametrize("edit, per_second, first", [(with_new_ip_ids, 10, 0), (syns_with_new_headers, 6, 3000)])
 def test_what_arrives_edited_is_not_lost_once_its_server_has_had_a_stranger(tmp_path, edit, per_second, first):
-    found = fates(analyze(beside_a_busy_flow(edit, per_second, first=first), tmp_path), dst_port=5000)
+    """The path has too many quiet services for a batch to trace them."""
+    world = beside_a_busy_flow(edit, per_second, first=first, other_services=60)
+    found = fates(analyze(world, tmp_path), dst_port=5000)
     assert found["unknown"] > 0 and found["lost"] == 0
+
+
+@pytest.mark.parametrize("edit", [with_new_ip_ids, syns_with_new_headers])
+def test_a_lost_packet_is_lost_though_its_repeat_arrives_unsampled(tmp_path, edit):
+    """The service is at times too busy for traces."""
+    world = busy_path()
+    for n in range(300):
+        time, packet = T0 + n * 60 * MS, edit(world, n)[0]
+        again = replace(packet, ip_id=n + 9000) if packet.ip_id else packet
+        again = replace(again, tcp_options=edit(world, n + 9000)[0].tcp_options)
+        world.carry(time, ("a-h1", packet))
+        world.send(time + 200 * MS, "a", "b", replace(again, dscp=1))
+    found = fates(analyze(world, tmp_path), dst_port=5000, dscp=0)
+    assert set(found) == {"lost"}
+
+
+def test_a_few_strangers_hide_no_outage_of_their_servers_other_clients(tmp_path):
+    world = busy_path()
+    for n in range(10_000):
+        world.carry(T0 + n * 2 * MS, ("a-h1", with_new_ip_ids(world, n)[0]))
+        if n % 100 == 0:
+            world.carry(T0 + n * 2 * MS, ("b-h1", replace(with_new_ip_ids(world, n)[0], src="10.1.5.20")))
+    found = fates(analyze(world, tmp_path), dst_port=5000)
+    assert found["lost"] > 20 * found["unknown"]
 
 
 @pytest.mark.parametrize("edit", [with_new_ip_ids, syns_with_new_headers])

@@ -5,7 +5,7 @@
 
 namespace sojourn::match {
 
-HubSightings::HubSightings(Window& window) : window_(window), through_(*window.route.through) {
+HubSightings::HubSightings(Window& window) : window_(window), through_(*window.route.through), earlier_likes_(window) {
   const Route& route = window.route;
   if (!window.require(route.on_the_way, window.slots)) return;
   route.through->join(window.second, window.slots);
@@ -50,7 +50,7 @@ bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool
   if (const Group* stranger = stranger_like(group, sent)) return !is_sent_twice(through_.flow(stranger->flow));
   // A tap may miss packets unawares, so its word needs a second sign.
   return moved_.contains(flow) || !would_have_seen_it_come(group, sent) ||
-         !(has_another_id || std::ranges::binary_search(cut_off_, Slot{sent.slot}));
+         !(has_another_id || std::ranges::binary_search(cut_off_, Slot{sent.slot}) || earlier_likes_.came_beside(flow));
 }
 
 bool HubSightings::may_have_moved_untraced(const Group& group, const Sighting& sent) const {

@@ -5,7 +5,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "match/fate/loss/partners.h"
+#include "match/fate/loss/earlier_likes.h"
 #include "match/fate/spells.h"
 
 namespace sojourn::match {
@@ -37,6 +37,7 @@ class HubSightings {
   const Track& through_;
   std::optional<StageTraces> traces_;  // Unset while a hub's batches are awaited.
   std::vector<std::pair<Node, StageTraces>> traces_by_tap_;
+  mutable EarlierLikes earlier_likes_;
   Spells blind_;
   Shedding rates_;
   std::vector<Slot> cut_off_;

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/edited_in_place.h"
 #include "match/fate/loss/suspects.h"
 #include "packet/extra_traces.h"
 
@@ -198,6 +199,8 @@ void excuse_renumbered(Window& window, std::span<Packet> packets) {
         may_be_drawn_anew(*window.route.track, *packet.group, *packet.sent))
       suspects.push_back(&packet);
   }
+  excuse_edited_in_place(window, suspects);
+  std::erase_if(suspects, [](const Packet* one) { return one->fate == Fate::unknown; });
   const RedrawnNames redrawn(window, suspects);
   for (Packet* packet : suspects) {
     if (redrawn.has(packet->group->flow)) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);

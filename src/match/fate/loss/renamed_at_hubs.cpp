@@ -42,12 +42,17 @@ void doubt_steps_off_the_lane(Window& window, std::span<Packet> steps) {
   }
   if (traced_at.empty()) return;
   const StageTraces traces(window, route.on_the_way, slots);
+  const StageTraces far_traces(route, route.arrivals() & ~route.on_the_way, slots);
   for (Packet& step : steps) {
     const auto flow = traced_at.find(step.group->flow);
     if (flow == traced_at.end() || step.fate == Fate::delivered) continue;
     // A step of a flow that a hub renamed on the lane has a group with no sightings.
     const auto left = step.group->within(route.departure_stage(), slots);
     if (left.empty()) continue;
+    // `wan` has weighed such a trace, with more to go by, and still found the packet lost.
+    if (step.fate == Fate::lost && !route.on_the_way.contains(step.sent->node) &&
+        far_traces.find(*route.track, *step.group, left.front(), slots).is_sure)
+      continue;
     const StageTraces::Found found = traces.find(*route.track, *step.group, left.front(), slots);
     if (!found.is_sure) continue;
     flow->second |= found.node;
