@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import pytest
 from players import analyze
-from taps import MS, T0
+from taps import MS, S, T0
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
-from test_redirected import balance, through_hub_c
+from test_redirected import TAILS, balance, through_hub_c
 from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
 
@@ -29,8 +29,11 @@ def test_assayer_6_flows_that_a_balancer_gives_to_a_server_at_the_hub_are_not_lo
     assert fates(analyze(world, tmp_path))["lost"] == 0
 
 
-def test_assayer_6_a_path_whose_every_flow_a_balancer_sends_elsewhere_is_not_lost(tmp_path):
+def test_assayer_6_a_path_is_not_lost_just_after_a_balancer_begins_to_send_its_every_flow_elsewhere(tmp_path):
     world = through_hub_c(per_second=0)
+    for n in range(100):
+        packet = world.packet("a", "b", src_port=20000, dst_port=514)
+        world.carry(T0 - S + n * 10 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", *TAILS["b"]]])
     balance(world, "b", "d")
     assert fates(analyze(world, tmp_path))["lost"] == 0
 

@@ -41,6 +41,25 @@ def test_one_way_flows_that_a_balancer_sends_to_another_site_are_not_lost(tmp_pa
     assert not any(row["lost"] for row in rows)
 
 
+@pytest.mark.parametrize("service", "bc")
+def test_a_path_whose_every_flow_a_balancer_sends_elsewhere_is_not_lost(tmp_path, service):
+    world = through_hub_c(per_second=0)
+    balance(world, service, "d")
+    rows = analyze(world, tmp_path)
+    assert fates(rows, "end_to_end", ("a", service))["unknown"] == 1600 and not any(row["lost"] for row in rows)
+
+
+@pytest.mark.parametrize("taps_passed", [1, 2, 3])
+def test_a_path_whose_only_flow_is_dead_is_lost_though_a_busy_hub_sheds_its_traces(tmp_path, taps_passed):
+    world = through_hub_c("auto", per_second=0, c="link_mbps = 50")
+    for n in range(20_000):
+        world.carry(T0 + n * S // 2500, *zip(TAILS["d"], [world.packet("c", "d", src_port=30000)] * 2))
+    for n in range(400):
+        packet = world.packet("a", "b", src_port=20000, dst_port=514)
+        world.carry(T0 + n * 20 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", "c-h2"][:taps_passed]])
+    assert fates(analyze(world, tmp_path)) == {"lost": 400}
+
+
 @pytest.mark.parametrize("has_a_like", [False, True], ids=["alone", "beside the same bytes for another site"])
 @pytest.mark.parametrize("taps_passed", [1, 2, 3])
 def test_a_dead_flow_through_a_hub_is_lost(tmp_path, taps_passed, has_a_like):

@@ -65,15 +65,33 @@ struct Server {
 };
 using Servers = boost::unordered_flat_map<uint32_t, Server>;
 
+/// Whether the path has only one-way flows to one server, and none has crossed for as long as a verdict can tell. So
+/// the first seconds of an outage wait for no hub, and nor does one that shows on the way back or in other servers.
+bool has_one_server_that_gets_nothing(const Window& window, const Ledger& ledger) {
+  const std::span<const Loose> sent = ledger.unarrived();
+  const auto is_anothers = [&](const Loose& one) {
+    return one.account->is_tcp() || one.account->server != sent.front().account->server;
+  };
+  if (ledger.matched() > 0 || sent.empty() || std::ranges::any_of(sent, is_anothers)) return false;
+  const auto runs_back_at = [&](Stage stage) {
+    return records_in(window.route.reverse->blocks(opposite(stage), window.slots)) > 0;
+  };
+  if (runs_back_at(window.to) && !runs_back_at(window.from)) return false;
+  const std::unique_ptr<Ledger> deep = ledger.far_back(false);
+  return deep && deep->matched() == 0;
+}
+
 /// Those that lack more packets than chance loses.
 Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> packets) {
   Servers servers;
   std::map<Node, Entrance> entrances;
+  const bool is_the_only_one = has_one_server_that_gets_nothing(window, ledger);
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || is_multicast(window.route, packet.group->flow)) continue;
     const Account& account = ledger.account_of(packet.group->flow);
     const Node node = packet.sent->node;
-    if (account.trail.matched.empty() &&
+    if (!account.trail.matched.empty()) continue;
+    if (is_the_only_one ||
         entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(packet.sent->at(), account.server))
       servers[account.server].suspects.push_back(&packet);
   }
@@ -186,7 +204,7 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
     const bool is_whole =
         server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
-    if (has_drops || !is_whole || (taps & window.route.on_the_way) == 0) return false;
+    if (has_drops || !is_whole || ledger().matched() == 0 || (taps & window.route.on_the_way) == 0) return false;
     if (!sightings) sightings.emplace(window);
     if (window.lacking() != 0) return true;
     const Group* passing = window.route.through->groups().find(packet.group->key);
