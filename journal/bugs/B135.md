@@ -1,17 +1,17 @@
 # B135: a quiet flow whose IP IDs change on a busy path is lost
 
-State: partly fixed.
+State: fixed, but for probes with many quiet services.
 
 Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
 **Cause.** Selection hashes a datagram's IP ID, so the far probe keeps other packets of the flow. On a busy path there are no witnesses, and a quiet flow may leave no stranger for many seconds.
 
-**Why not in the probe.** Selecting without the ID was measured before, and skews the figures of every path with a constant flow. Tracing each flow's first datagram in a slot would give the sign, but takes a look-up for every frame.
+**First fix.** `excuse_renumbered` takes a missing packet for unknown if its server got strangers and no match in 14 s. A missing sample could still come before any stranger, and one stranger excused any number ([mason-11](mason-11.md)).
 
-**Partial fix.** `excuse_renumbered` went by single UDP flows. It now takes SYNs with no IP ID too, and goes by the server as well: a missing packet is unknown if its server got strangers and no match in 14 s.
+**Fix.** Both ends [trace every such packet of a quiet service](../tracing-quiet-services.md), so the far tap's word no longer depends on its draw.
 
 **Rejected.** Counts by subnet could prove that nothing is lacking, but reports round them to powers of two.
 
-**Left.** At 2 datagrams a second and 1 in 16, a missing sample may still come before any stranger, and is lost.
+**Left.** A batch with over 46 quiet services traces none of them, and only the first fix applies. Nor is a datagram recognised whose data is one repeated byte, since its core holds its ID.
 
-**Tests.** `test_redrawn.py`, and for what is left the `b135` case in `tests/known/test_nat.py`.
+**Tests.** `test_redrawn.py`, and for what is left the `b135` cases in `tests/known/test_nat.py`.

@@ -20,4 +20,9 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Reading the hub's traces for every loss would hold up `wan` in just the outage that takes the hub's probes down. Doubting every dead flow that ends at a hub needs no traces, but hides what its firewall drops.
 
-**Left.** With `--local` only the hub's edge sees the new address, and a lane holds no batches of a hub's edges. A path whose every flow is moved looks like an outage, so the hub is not asked. Both are `test_assayer_6_*` in `tests/known/test_nat.py`. A server with one sample in a window is not asked about either.
+**Second fix.** A path whose every flow is moved looks like an outage, so the hub was not asked. It now is if the path has only datagrams for one server, none has crossed for 14 s, and the way back is not cut off too. Only a trace excuses such a packet, so a busy hub hides no outage.
+The cost is that a long outage of such a path waits for the hub's probes, after its first 14 s.
+
+**Left.** Those first 14 s are still lost when a balancer begins to move a path that crossed. So is a server with one sample in a window.
+With `--local` only the hub's edge sees the new address. Its traces say so, but a lane seats no edge of a hub, and the hand-offs see just what they would if the hub's firewall dropped the flow. Seating edges changes which probes every lane through a hub awaits, and how many a route may have. That was read, and not tried.
+All three are `test_assayer_6_*` in `tests/known/test_nat.py`.

@@ -1,6 +1,6 @@
 # gleaner-1: loss is hidden when a hub sends the same data as its spoke (P42, P47)
 
-State: fixed, but for a lone flow with no IP IDs.
+State: fixed, but for long outages of a lone flow with no IP IDs.
 
 A model tester found it, and read the cause in the code.
 
@@ -21,8 +21,10 @@ controls in an outage, and `doubt_steps_off_the_lane` (dacda0c9) has no such che
 
 **Limit.** An outage inside the hub that outlasts the window, while the hub sends the same data, gives the captures of a NAT. It stays unknown.
 
-**Left.** A lone flow with no IP IDs, cut off before such a hub, has 0 of 500 losses found, where 0.7.0 finds them. The test was once given a second flow, which hid that. It has its first form again, and those two cases are in `tests/known/test_open_ways.py`.
-
-**Second failed attempt.** A trace said whether its datagram had an IP ID, and with none it was enough that the hub saw nothing of the path in that slot. That found all 500.
+**Second failed attempt.** A lone flow with no IP IDs, cut off before such a hub, had 0 of 500 losses found. So a trace said whether its datagram had an IP ID, and with none it was enough that the hub saw nothing of the path in that slot. That found all 500.
 But a hub's NAT after an untapped circuit gives the same captures in every window, and a model tester got 1,200 false losses from it (mason-4). It was undone.
-Only the seconds before the outage differ. A fix needs the hub's probe to remember which paths it has seen pass.
+
+**Second fix.** Only the seconds before the outage differ, so the verdict reads those (`earlier_likes.cpp`). It is a second sign if the last two packets that arrived from that host to that server came beside their like. A leg cannot read so far back, and follows `wan`.
+A first version went by flow, and found nothing where each datagram has a port of its own.
+
+**Left.** A verdict reads 14 s, so the rest of a longer outage is unknown: `test_gleaner_1_*` in `tests/known/test_nat.py`.

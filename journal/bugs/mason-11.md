@@ -1,6 +1,6 @@
 # mason-11: under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `RedrawnNames` (src/match/fate/loss/proxied.cpp) now goes by server too, and one stranger in 14 s excuses any number of missing packets. A device that redraws packets would give about as many strangers as missing ones.
 
 **Test.** `tests/finds/mason/mason-11.py`.
+
+**Fix.** A name excuses its missing packets only if chance could give so many beside its strangers, with room for real loss of three in four. The last 14 s are counted, and so is the time from the judged second on, since an outage just before would otherwise turn a device's packets into loss.
+
+`test_a_few_strangers_hide_no_outage_of_their_servers_other_clients` fails without it. The earlier tests had strangers or loss at a server, and never both.
+
+**Limit.** A dead flow with under about five times as many samples as its server has strangers stays unknown. Heavy loss behind such a device gives the same samples.

@@ -19,6 +19,22 @@ def test_an_edited_packet_is_not_lost_among_more_quiet_services_than_a_batch_tra
     assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
 
 
+def zeros_with_new_ip_ids(world, n):
+    return [replace(datagram, payload=bytes(32)) for datagram in with_new_ip_ids(world, n)]
+
+
+def syns_with_new_ports_too(world, n):
+    near, far = syns_with_new_headers(world, n)
+    return near, replace(far, src_port=50000 + n)
+
+
+@pytest.mark.parametrize(
+    "edit, per_second", [(zeros_with_new_ip_ids, 2), (syns_with_new_ports_too, 2)], ids=["b135", "b136"]
+)
+def test_an_edited_packet_is_not_lost_though_the_device_spares_nothing_of_it(tmp_path, edit, per_second):
+    assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
+
+
 def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_long_outage_of_a_lone_flow(tmp_path):
     assert fates(analyze(beside_a_hubs_like(1, has_ids=False, outage=1500), tmp_path))["lost"] == 1500
 
@@ -35,6 +51,12 @@ def test_assayer_6_a_path_is_not_lost_just_after_a_balancer_begins_to_send_its_e
         packet = world.packet("a", "b", src_port=20000, dst_port=514)
         world.carry(T0 - S + n * 10 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", *TAILS["b"]]])
     balance(world, "b", "d")
+    assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_assayer_6_a_lone_datagram_that_a_balancer_sends_to_another_site_is_not_lost(tmp_path):
+    world = through_hub_c()
+    balance(world, "b", "d", packets=2)
     assert fates(analyze(world, tmp_path))["lost"] == 0
 
 
