@@ -1,7 +1,6 @@
 #include "match/fate/follow.h"
 
 #include <ranges>
-#include <set>
 
 #include "match/fate/copies_across_changes.h"
 #include "match/fate/fragment_counts.h"
@@ -11,6 +10,7 @@
 #include "match/fate/thinned_by_id.h"
 #include "match/fate/twins/bystanders.h"
 #include "match/fate/twins/twins.h"
+#include "match/fate/unseen_departures.h"
 
 namespace sojourn::match {
 namespace {
@@ -33,14 +33,16 @@ class Follower {
     if (leaks) pick_out_plain_packets(blocks, {0, INT64_MIN});
     const Spells far_blind(window_.blindness(window_.to, window_.slots));
     const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_may_arrive_twice(far_blind);
+    const UnseenDepartures unseen(window_);
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     const std::vector<Blindness> changes = spans_of_orphaned_copies(window_);
     const bool has_odd_copies = !changes.empty() || followed_.onward.has_lone_ones(window_, others_) ||
                                 !copied.empty() || may_have_thinned_a_run(blocks);
-    if (has_odd_copies) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    const bool follows_all = has_odd_copies || !unseen.empty();
+    if (follows_all) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
-    if ((blind || leaks) && !has_odd_copies && !fragments.may_be_torn()) pick_out_bystanders(blocks);
+    if ((blind || leaks) && !follows_all && !fragments.may_be_torn()) pick_out_bystanders(blocks);
     followed_.packets.reserve(followed_.packets.size() + others_.size() + others_.size() / 2);
     for (const Group* group : others_) {
       if (const Group* own = own_copies(group)) follow(*own);
@@ -48,6 +50,7 @@ class Follower {
     if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
+    unseen.forget_delays(followed_.packets);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     doubt_orphaned_copies(window_, changes, followed_.packets);
     followed_.onward.discount_lone_ones(followed_.packets);
@@ -81,9 +84,7 @@ class Follower {
         others &= packet.left_once ? ~only(seen.node) : ~only(packet.sent->node);
       const Time reach = may_have_arrived ? window_.loss_wait : copy_spacing;
       const Blindness* span = survey_.segment().blind().find(
-          packet.sent->at() - reach, packet.sent->at() + (may_have_arrived ? reach : 0), [&](const Blindness& one) {
-            return (one.nodes & others) != 0 && (drops_frames(one) || one.reason == Reason::tap_silent);
-          });
+          packet.sent->at() - reach, packet.sent->at() + (may_have_arrived ? reach : 0), others);
       if (span == nullptr) continue;
       // Behind a rewrite, only the far stage's frames show that there was a copy.
       const bool was_doubled = is_timed && packet.arrival->copies > packet.sent->copies &&
@@ -122,10 +123,8 @@ class Follower {
   /// Whether it left by more carriers than it was seen to come by, where no edge shows which copy came first.
   [[nodiscard]] bool lacks_a_copy(const Group& group) const {
     if (!times_first_copies_) return false;
-    std::set<std::string_view> carriers;
-    for (const Sighting& seen : group.within(source_handoffs, window_.slots))
-      carriers.insert(window_.route.taps[seen.node].probe->carrier);
-    return carriers.size() > std::max<size_t>(group.within(window_.to, window_.slots).size(), 1);
+    return carriers_at(window_, group, source_handoffs) >
+           std::max<size_t>(group.within(window_.to, window_.slots).size(), 1);
   }
 
   [[nodiscard]] FlowSet flows_that_may_arrive_twice(const Spells& far_blind) {

@@ -467,7 +467,12 @@ bool Carriers::may_be_flooded(const Group& group, Set carrier) {
 /// One copy may wait in the source's router. On circuits that lead straight to the far site, it counts all the same.
 bool Carriers::are_queued_copies(Set left) {
   bool all = goes_by_circuits_ && window_.route.on_the_way == 0;
-  for_each_node(left, [&](Node first) { all = all && service_of(only(first)).brings_copies; });
+  if (!all) return false;
+  // A carrier whose far tap is blind cannot be seen to bring any.
+  Set unseen = 0;
+  for (const Blindness& span : window_.blindness(window_.to, window_.slots))
+    unseen |= carrier_of_[first_of(span.nodes)];
+  for_each_node(left & ~unseen, [&](Node first) { all = all && service_of(only(first)).brings_copies; });
   return all;
 }
 

@@ -1,0 +1,39 @@
+#include "match/fate/unseen_departures.h"
+
+#include <set>
+
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+
+UnseenDepartures::UnseenDepartures(Window& window) : window_(window) {
+  const auto has_several = [&](Stage stage) { return size_of(window.route.stages[stage]) > 1; };
+  const bool is_timed_there =
+      window.segment == Segment::egress || (window.segment == Segment::end_to_end && window.from == source_handoffs);
+  if (!is_timed_there || !has_several(source_handoffs) || !has_several(destination_handoffs)) return;
+  blind_ = Spells(window.blindness(source_handoffs, window.slots));
+  if (blind_.empty() || !window.require(destination_handoffs)) return;
+  const SlotRange so_far{window.slots.begin, window.own_slots.end};
+  window.route.track->groups().for_each_irregular(so_far, any_scatter, [&](const Group& group) {
+    const size_t left = carriers_at(window, group, source_handoffs);
+    if (left > 0 && carriers_at(window, group, destination_handoffs) > left) copied_.insert(group.flow);
+  });
+}
+
+void UnseenDepartures::forget_delays(std::span<Packet> packets) const {
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::delivered || packet.arrival == nullptr || !copied_.contains(packet.group->flow)) continue;
+    const Sighting& left = window_.from == source_handoffs ? *packet.sent : *packet.arrival;
+    if (blind_.find(left.at() - usual_longest_delay, left.at() + window_.slack, ~only(left.node)) != nullptr)
+      packet.arrival = nullptr;
+  }
+}
+
+size_t carriers_at(const Window& window, const Group& group, Stage stage) {
+  std::set<std::string_view> carriers;
+  for (const Sighting& seen : group.within(stage, window.slots))
+    carriers.insert(window.route.taps[seen.node].probe->carrier);
+  return carriers.size();
+}
+
+}  // namespace sojourn::match
