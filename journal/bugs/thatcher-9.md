@@ -9,4 +9,8 @@ A model tester found it, and read the cause in the code.
 - **Shows:** every packet takes Red, in 10 ms, and Blue, in 40 ms, and the far router passes on the first copy. While Red's far probe is off, every delay of the path is null, even `end_to_end` between two healthy edges. The warning names the clocks of Blue's hand-off and the edge. If the tap is merely silent, the rows are right.
 - **Cause:** Blue's copy at the hand-off is paired with Red's earlier one at the edge, and so seems to arrive 30 ms before it left. The fix for assayer-20 holds for a silent tap, and not for a probe that is off. Which check lets it through was not traced.
 
+**Traced.** `arrived_unseen` (src/clock/hops.cpp) leaves out a hop's samples beside a hand-off that says it is blind, and a probe that is off says nothing.
+
+**Not built.** Leaving them out beside an absent probe too would hide a hand-off whose clock is late, for as long as any standby probe is off or behind. With one-way traffic, a site's own samples are the same in both cases. Null delays are the safer error. Only the source's records tell the two apart, and the check within a site does not read them.
+
 **Test.** `tests/finds/thatcher/thatcher-9.py`.

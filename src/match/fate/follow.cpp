@@ -50,7 +50,7 @@ class Follower {
     if (followed_.shedding.lists_cores()) doubt_those_thinned_by_id(window_, followed_.shedding, followed_.packets);
     doubt_unseen_copies(blind || leaks);
     if (!far_blind.empty()) doubt_first_arrivals(copied, far_blind);
-    unseen.forget_delays(followed_.packets);
+    unseen.doubt(followed_.packets);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     doubt_orphaned_copies(window_, changes, followed_.packets);
     followed_.onward.discount_lone_ones(followed_.packets);
@@ -90,10 +90,17 @@ class Follower {
       const bool was_doubled = is_timed && packet.arrival->copies > packet.sent->copies &&
                                window_.require(window_.from - 1) &&
                                packet.group->within(window_.from - 1, window_.slots).empty();
-      if (!is_in_wan && !was_doubled && !origins_.took_several_carriers(*packet.group)) continue;
+      if (!is_in_wan && !was_doubled && !left_by_several_carriers(*packet.group)) continue;
       packet.arrival = nullptr;
       if (!is_timed) packet.give_up(span->reason, span->nodes);
     }
+  }
+
+  /// However far apart: one copy may wait in the source's router.
+  bool left_by_several_carriers(const Group& group) {
+    if (size_of(window_.route.stages[source_handoffs]) < 2) return false;
+    window_.require(source_handoffs);
+    return carriers_at(window_, group, source_handoffs) > 1;
   }
 
   /// A far tap that returns between a packet and its copy sees a lone arrival, which jitter can make look like any

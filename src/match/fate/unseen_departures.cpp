@@ -20,12 +20,19 @@ UnseenDepartures::UnseenDepartures(Window& window) : window_(window) {
   });
 }
 
-void UnseenDepartures::forget_delays(std::span<Packet> packets) const {
+void UnseenDepartures::doubt(std::span<Packet> packets) const {
+  const auto blind_beside = [&](const Sighting& left) {
+    return blind_.find(left.at() - usual_longest_delay, left.at() + window_.slack, ~only(left.node));
+  };
+  const bool starts_there = window_.from == source_handoffs;
   for (Packet& packet : packets) {
-    if (packet.fate != Fate::delivered || packet.arrival == nullptr || !copied_.contains(packet.group->flow)) continue;
-    const Sighting& left = window_.from == source_handoffs ? *packet.sent : *packet.arrival;
-    if (blind_.find(left.at() - usual_longest_delay, left.at() + window_.slack, ~only(left.node)) != nullptr)
-      packet.arrival = nullptr;
+    if (!copied_.contains(packet.group->flow)) continue;
+    if (packet.fate == Fate::delivered && packet.arrival != nullptr) {
+      if (blind_beside(starts_there ? *packet.sent : *packet.arrival) != nullptr) packet.arrival = nullptr;
+    } else if (starts_there && packet.fate == Fate::missing &&
+               !packet.group->within(window_.to, window_.slots).empty()) {
+      if (const Blindness* span = blind_beside(*packet.sent)) packet.give_up(span->reason, span->nodes);
+    }
   }
 }
 

@@ -14,8 +14,8 @@ class UnseenDepartures {
   explicit UnseenDepartures(Window& window);
 
   [[nodiscard]] bool empty() const { return copied_.empty(); }
-  /// They stay delivered.
-  void forget_delays(std::span<Packet> packets) const;
+  /// Delivered packets lose their delay. Missing ones are unknown if the far stage saw them, even before they left.
+  void doubt(std::span<Packet> packets) const;
 
  private:
   const Window& window_;
