@@ -123,8 +123,15 @@ class Asker:
         ask.update(chance.choice([{}, {}, {}, {"segment": "end_to_end"}, {"segment": "leg"}, {"segment": "ingress"}]))
         ask.update(chance.choice([{}, {"carrier": "Blue"}, {"carrier": "Red"}]))
         ask.update(chance.choice([{}, {}, {chance.choice(["src_site", "dst_site"]): chance.choice(self.rig.sites)}]))
+        if chance.random() < 0.3:
+            ask.update(zip(("src_site", "dst_site"), chance.sample(self.rig.sites, 2)))
         if answer := self.get("report", ask):
             self.keep("report", began, ask, answer=answer)
+
+    def matrix(self):
+        began, ask = time.time(), {**self.period(), "segment": self.chance.choice(SEGMENTS)}
+        if answer := self.get("matrix", ask):
+            self.keep("matrix", began, ask, answer=answer)
 
     def incidents(self):
         chance, began = self.chance, time.time()
@@ -184,7 +191,7 @@ class Asker:
 
     def questions(self):
         while not self.stop.is_set():
-            self.chance.choice([self.rows] * 8 + [self.report] * 3 + [self.incidents])()
+            self.chance.choice([self.rows] * 8 + [self.report] * 4 + [self.incidents, self.matrix])()
             time.sleep(0.05)
 
     def commands(self):

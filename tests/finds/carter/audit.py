@@ -192,6 +192,7 @@ class Audit(Checker):
         for line in answer["lines"] + total:
             key = tuple(str(line.get(k)) for k in ("src_site", "dst_site", "carrier", "from", "watch"))
             key += () if line.get("from") else (ask.get("src_site"), ask.get("dst_site"), ask.get("carrier"))
+            self.outcomes[period, key].append((line["state"], line["outcome"], entry))
             if line["state"] == "final":
                 self.seen["audited lines"] += 1
                 first, earlier = self.lines.setdefault((period, key), (line, entry))
@@ -199,8 +200,61 @@ class Audit(Checker):
                     detail = f"{difference(first, line)} first {earlier['ask']} at {earlier['began'] - self.t0:.1f}"
                     self.flag("P5 a report's final line changed", entry, key, None, detail)
 
+        self.find_missing_lines(entry)
+
+    def find_missing_lines(self, entry):
+        answer, ask = entry["answer"], entry["ask"]
+        start, end = answer["start"], answer["end"]
+        listed = {(line["src_site"], line["dst_site"], line["carrier"]) for line in answer["lines"]}
+        segments = [answer["segment"]] + ["leg"] * (answer["segment"] == "wan")
+        for key in self.keys["path"] if end + 3 < entry["began"] and not answer["maintenance"] else ():
+            if key[2] in segments and wanted({**ask, "segment": key[2]}, key) and not named(answer, key, start, end):
+                rows = [row for row in self.sum_of(key, start, end)[0] if row["sent"]]
+                for carrier in {row.get("carrier") for row in rows if not row.get("other_carriers")}:
+                    if ask.get("carrier", carrier) == carrier and (*key[:2], carrier) not in listed:
+                        self.flag("P279 a report lacks a line, unnamed", entry, key, None, carrier)
+
+    def judge_outcomes(self):
+        """What is `met` or `breached` once its period is over stays so."""
+        for (period, key), told in self.outcomes.items():
+            final = {outcome for state, outcome, _ in told if state == "final"}
+            for _, outcome, entry in told:
+                if final and outcome in ("met", "breached") and outcome not in final and period[1] < entry["began"]:
+                    self.flag("P126 an outcome was taken back", entry, key, None, f"{outcome} then {final}")
+
+    def judge_matrix(self, entry):
+        answer, ask = entry["answer"], entry["ask"]
+        head = {**entry, "reader": "matrix", "route": "matrix", "collector": answer["collector"]}
+        self.matrix(head, answer)
+        cells = {(answer["sites"][cell[0]], answer["sites"][cell[1]]) for cell in answer["cells"]}
+        for key, start, end, seconds in self.owed({"ask": {**ask, "step": "all"}, "route": "paths"}):
+            is_due = any(second["sent"] and second["time"] + 6 < entry["began"] for second in seconds)
+            if is_due and key[:2] not in cells and not named(answer, key, start, end):
+                self.flag("P279 the matrix lacks a cell, unnamed", entry, key)
+
+    def find_missing_outages(self, entry):
+        """Those that the last list has, and that were long over."""
+        ask, answer = entry["ask"], entry["answer"]
+        last = [a for h, a in self.answers if h["route"] == "incidents" and h["reader"] == "last"]
+        for outage in last[0]["incidents"] if last and not answer["omissions"] else ():
+            ends = [(path["src_site"], path["dst_site"]) for path in outage["paths"]]
+            if (
+                outage["kind"] == "outage"
+                and outage["end"] < min(ask["end"], entry["began"] - 14)
+                and all(ask.get(name, outage[name]) == outage[name] for name in ("carrier", "segment"))
+                and any(
+                    ask.get("src_site", a) == a and ask.get("dst_site", b) == b and ask.get("site", a) in (a, b)
+                    for a, b in ends
+                )
+                and not any(
+                    i["kind"] == "outage" and abs(i["start"] - outage["start"]) < 4 for i in answer["incidents"]
+                )
+            ):
+                self.flag("P129 a list lacks an outage, unnamed", entry, outage["summary"], outage["start"])
+
     def judge_incidents(self, entry):
-        """An outage that is over is the same in every list, and its counts are those of its paths' rows."""
+        """An outage that is over is the same in every list."""
+        self.find_missing_outages(entry)
         for incident in entry["answer"]["incidents"]:
             if incident["kind"] != "outage" or incident["ongoing"] or entry["answer"]["omissions"]:
                 continue
@@ -223,11 +277,12 @@ class Audit(Checker):
 
     def run(self):
         super().run()
-        self.lines, self.outages = {}, {}
+        self.lines, self.outages, self.outcomes = {}, {}, collections.defaultdict(list)
         entries = [json.loads(line) for path in self.out.glob("asked-*.gz") for line in gzip.open(path)]
         for entry in sorted(entries, key=lambda entry: entry["began"]):
             self.seen["asked " + entry["what"]] += 1
             getattr(self, "judge_" + entry["what"])(entry)
+        self.judge_outcomes()
         return self
 
 

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "porter"))
-from rig import CONTROL, PCAP, Net, ip, main, tcp, total, udp  # noqa: E402, F401
+from rig import CONTROL, PCAP, Net, addr, checksum, ip, main, total, udp  # noqa: E402, F401
 
 CARRIERS = {"a-h1": "Blue", "b-h1": "Blue", "a-h2": "Red", "b-h2": "Red"}
 
