@@ -1,4 +1,4 @@
-"""Every packet takes two carriers while one hand-off is silent or off. No segment may lose one, or time the wrong copy."""
+"""Every packet takes two carriers while a hand-off is silent or off. No row may lose one, or time the wrong copy."""
 
 import itertools
 
