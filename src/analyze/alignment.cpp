@@ -337,6 +337,12 @@ Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meeti
   return stretches;
 }
 
+/// True time does not run backwards. The others would follow it, and each would have some seconds twice.
+Alignment as_true_time(const Timeline& timeline) {
+  if (!timeline.setback) return {Stretch{}};
+  return {{0, timeline.setback->frame, 0ns}, {timeline.setback->frame, UINT64_MAX, timeline.setback->size}};
+}
+
 /// Packets that left just before a step forward look late, and are set aside if faster ones overtook them. At the
 /// capture's start that may be all of them, but then every one is late by just the size of the hole that follows.
 Alignment with_early_step(Alignment stretches, std::span<const Meeting> meetings, const Breaks& breaks) {
@@ -623,7 +629,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
       const Breaks& breaks = timelines[waiting.front()].breaks;
       chart_may_step |= !breaks || !breaks->empty();
-      settle(waiting.front(), {Stretch{}});
+      settle(waiting.front(), as_true_time(timelines[waiting.front()]));
       waiting.erase(waiting.begin());
     }
   }

@@ -5,6 +5,7 @@
 #include "base/blame.h"
 #include "cluster/admin/fleet.h"
 #include "cluster/charter/final_lanes.h"
+#include "cluster/recovery/floors.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -30,6 +31,25 @@ void add_digest(Status& status, const Digest& digest, const Member& member) {
   status.unlisted_holdups += digest.unlisted_holdups;
   status.unlisted_degraded += digest.unlisted_degraded;
   for (const std::string& problem : digest.problems) status.problems.push_back(member.name + " " + problem);
+}
+
+/// After a restore, answers name as lost some time that a probe which has yet to be heard may give back. Nothing of it
+/// is saved, so no digest has those seconds.
+void add_waits_for_floors(Status& status, const Atlas& atlas) {
+  std::map<config::SiteId, std::vector<std::string>> unheard;
+  for (const config::ProbeId id : atlas.floorless()) unheard[atlas.probe(id)->site].push_back(atlas.probe(id)->name);
+  for (const Shard shard : each(unheard.empty() ? 0 : all_shards)) {
+    for (const LaneLife& life : atlas.lanes(shard)) {
+      const config::Lane lane = life.lane;
+      const RangeSet open = awaiting_floors(atlas, life);
+      if (open.empty()) continue;
+      Holdup holdup{atlas.site_name(lane.low), atlas.site_name(lane.high), open.hull().begin, unheard[lane.low],
+                    "records are late"};
+      std::ranges::copy(unheard[lane.high], std::back_inserter(holdup.waiting_for));
+      status.oldest_unfinished = earlier(status.oldest_unfinished, holdup.since);
+      status.holdups.push_back(std::move(holdup));
+    }
+  }
 }
 
 }  // namespace
@@ -222,6 +242,7 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
     add_digest(status, digests_[the_.agreement.self()], {the_.agreement.self(), {}});
   status.oldest_unfinished = oldest_unfinished(the_.peers.condition().able | (all_shards & ~described),
                                                earlier(status.oldest_unfinished, oldest_elsewhere));
+  add_waits_for_floors(status, *the_.agreement.atlas());
   // Two replicas may act for one shard.
   const auto tidy = [](auto& list, auto key) {
     std::ranges::stable_sort(list, {}, key);

@@ -406,38 +406,35 @@ class NetworkReader {
   Network network_;
 };
 
-/// toml++ recurses once for each part of a dotted key, with no limit of its own. Commas part the dots of a long list
-/// of prefixes. A key can hold a comma only in quotes, so dots that follow a quote are counted apart. The keys of
-/// nested tables and lists add up, so the dots that lead to an opening bracket are counted for the whole file.
+/// Where the comment or string that starts at `at` has its last character, or `at` if none starts there.
+size_t end_of_text_at(std::string_view text, size_t at) {
+  const char mark = text[at];
+  if (mark == '#') return std::min(text.find('\n', at), text.size()) - 1;
+  if (mark != '"' && mark != '\'') return at;
+  const std::string triple(3, mark);
+  const std::string_view fence = text.substr(at, text.substr(at).starts_with(triple) ? 3 : 1);
+  for (at += fence.size(); at < text.size() && !text.substr(at).starts_with(fence); ++at) {
+    if (mark == '"' && text[at] == '\\') ++at;
+  }
+  // A string of several lines may end in quotes of its own.
+  return fence.size() == 1 ? at : std::min(text.find_first_not_of(mark, at), text.size()) - 1;
+}
+
+/// toml++ recurses once for each part of a dotted key, with no limit of its own. The keys of nested tables and lists
+/// add up.
 void refuse_endless_keys(std::string_view text) {
-  // Past the start of a string of several lines, it takes a parser to tell a comment.
-  const size_t plain_until = std::min(text.find(R"(""")"), text.find("'''"));
   constexpr size_t most_dots = 1000;
-  constexpr size_t most_quoted_parts = 8;
-  size_t line = 1;
+  std::vector<size_t> dots_outside{0};  // For each open bracket, those of the keys that lead to it.
   size_t dots = 0;
-  size_t dots_after_quotes = 0;
-  size_t unquoted_dots = 0;
-  size_t dots_before_brackets = 0;
-  bool after_quote = false;
-  char quote = 0;
-  for (size_t at = 0; at < text.size(); ++at) {
-    if (text[at] == '#' && quote == 0 && at < plain_until) at = text.find('\n', at);
-    if (at == std::string_view::npos) return;
+  for (size_t at = 0; at < text.size(); at = end_of_text_at(text, at) + 1) {
     const char c = text[at];
-    if (c == '\\' && quote == '"') ++at;
-    if (c == '"' || c == '\'') quote = quote == 0 ? c : quote == c ? '\0' : quote;
-    if (c == '\n') ++line;
-    if (c == '\n') dots_after_quotes = 0;
-    if (c == '\n' || c == ',') dots = 0;
-    if (c == '\n' || (quote == 0 && c == ',')) unquoted_dots = 0;
-    if (c == '.' && (quote == 0 || at >= plain_until)) ++unquoted_dots;
-    if (c == '{' || c == '[') dots_before_brackets += std::exchange(unquoted_dots, 0);
-    if (dots_before_brackets > most_dots ||
-        (c == '.' && (++dots > most_dots || (after_quote && ++dots_after_quotes > most_quoted_parts)))) {
+    if (c == '{' || c == '[') dots_outside.push_back(dots);
+    if ((c == '}' || c == ']') && dots_outside.size() > 1) dots_outside.pop_back();
+    if (c == '\n' || c == ',') dots = dots_outside.back();
+    if (c == '.' && ++dots > most_dots) {
+      const size_t line = 1 + std::ranges::count(text.substr(0, at), '\n');
       throw Mistake{line, "this key has too many parts; is this the right file?"};
     }
-    if (c != ' ' && c != '\t') after_quote = c == '"' || c == '\'';
   }
 }
 

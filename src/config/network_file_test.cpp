@@ -209,6 +209,18 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   EXPECT_THAT(parse_network("", "net.toml").error().message, StartsWith("net.toml:1: the file has no site"));
 }
 
+TEST(NetworkFile, TellsKeysFromCommentsAndStrings) {
+  std::string deep = "a";
+  while (deep.size() < 1'000'000) deep += ".a";
+  std::string comments = "# It'''s \"\"\"odd\n";
+  for (int line = 0; line < 2000; ++line) comments += "# 192.0.2.1 routes it [CHG-7]\n";
+  EXPECT_TRUE(parse_with(comments));
+  for (const std::string text : {R"('''a'''')", R"("""a\"""#""""")", R"('a\')", R"("")", "'''\n#'''", R"("\\")"}) {
+    const std::string table = fmt::format("x = {{ y = {}, {} = 1 }}", text, deep);
+    EXPECT_THAT(parse_with(table).error().message, HasSubstr("too many parts")) << text;
+  }
+}
+
 TEST(NetworkFile, NamesAFileThatItCannotRead) {
   EXPECT_THAT(load_network("absent.toml").error().message, HasSubstr("absent.toml: No such file"));
   EXPECT_THAT(load_network("src").error().message, HasSubstr("src: Is a directory"));

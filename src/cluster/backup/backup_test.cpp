@@ -656,6 +656,29 @@ TEST(Backup, KeepsItsNewerSettingsWhenOnlyAStaleCollectorAnswers) {
   EXPECT_EQ(rig.status("c1").network_version, 2U);
 }
 
+TEST(Restore, WithNoProbeHeardNamesAllSinceTheBackupAndCallsItUnfinished) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  const Second saved_at = rig.now();
+  rig.world.run_for(20s);
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.lose_all(3, true);
+  const Second recovered_at = rig.now();
+  const std::string said = or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(5s);
+  const auto ends_in = [&](Second second) {
+    const std::string period = store::describe_period(SlotRange{saved_at, second});
+    return said.find(period.substr(period.find("until"))) != std::string::npos;
+  };
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(recovered_at, rig.now() + 60), ends_in)) << said;
+  EXPECT_LE(rig.status("c1").oldest_unfinished.value_or(latest_slot), saved_at);
+  ASSERT_EQ(rig.status("c1").holdups.size(), 3);
+  EXPECT_EQ(rig.status("c1").holdups[0].waiting_for.size(), 4);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(40s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(latest_slot), recovered_at);
+}
+
 TEST(Restore, IsKnownForOneBesideAnOlderDiskAndWithNoProbeHeard) {
   Saved rig;
   ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));

@@ -166,6 +166,11 @@ Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::sp
   return true;
 }
 
+RangeSet awaiting_floors(const Atlas& atlas, const LaneLife& life) {
+  const BelowFloors below = atlas.below_floors(life.lane);
+  return (below.unkept - below.settled) & life.seconds;
+}
+
 bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard, Nanos now) {
   LostTime& newest = charter.lost.back();
   std::map<config::ProbeId, Floor> floors;

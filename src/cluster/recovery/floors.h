@@ -23,6 +23,9 @@ LostTime& add_lost_time(Charter& charter, const RangeSet& kept, Second end, cons
 [[nodiscard]] Result<bool> make_up_for_lost_file(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard,
                                                  const order::Recover& order, bool is_new, Nanos now);
 
+/// The lane's seconds that answers name as lost, though a probe that has yet to be heard may give some of them back.
+[[nodiscard]] RangeSet awaiting_floors(const Atlas& atlas, const LaneLife& life);
+
 /// Gives floors to the probes that can have them, which lets them report. Returns whether the charter has changed.
 [[nodiscard]] bool set_floors(Charter& charter, const Atlas& atlas, std::span<const Claimant> heard, Nanos now);
 

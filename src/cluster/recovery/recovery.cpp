@@ -17,6 +17,7 @@
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
 #include "cluster/peers/absence.h"
+#include "cluster/recovery/floors.h"
 #include "cluster/recovery/salvage.h"
 #include "cluster/repair/needs.h"
 #include "store/archive/forks.h"
@@ -58,8 +59,11 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
   std::vector<std::string> lanes;
   bool has_unlisted = false;
   for (const Bridge& bridge : bridges) {
-    if (bridge.seconds.empty()) continue;
-    seconds |= bridge.seconds;
+    // What was final is not known where a probe has yet to be heard, so all of that time may be gone.
+    RangeSet gone = bridge.seconds;
+    for (const LaneLife& lane : atlas.lanes(bridge.block.header.shard)) gone |= awaiting_floors(atlas, lane);
+    if (gone.empty()) continue;
+    seconds |= gone;
     has_unlisted |= atlas.lanes(bridge.block.header.shard).empty();
     for (const auto& [lane, life] : atlas.lanes(bridge.block.header.shard))
       lanes.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));

@@ -664,6 +664,8 @@ TEST_F(Faults, ADroppedShardLeavesNothing) {
 }
 
 TEST_F(Faults, FilesOfALaterReleaseAreRefused) {
+  for (const char* stray : {"results/._version.v4", "results/version copy.v4"}) or_throw(replica.disk->create(stray));
+  EXPECT_TRUE(Archive::open(*replica.disk));
   or_throw(replica.disk->create("results/0/page_1.v2"));
   EXPECT_THAT(Archive::open(*replica.disk).error().message, HasSubstr("later release"));
 }

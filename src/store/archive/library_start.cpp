@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cinttypes>
+#include <regex>
 
 #include "store/archive/library.h"
 
@@ -23,17 +24,22 @@ struct Inventory {
   std::vector<std::string> leftovers;
 };
 
+/// Not a stray such as `._version.v4` or `version copy.v4`, which other programs leave beside the files that they copy.
+bool is_of_a_later_release(const std::string& name) {
+  static const std::regex versioned(R"([\w/-]+\.v[2-9])");
+  return name != version_file && std::ranges::count(earlier_version_files, name) == 0 &&
+         std::regex_match(name, versioned);
+}
+
 Result<Inventory> take_inventory(const std::vector<FileInfo>& files) {
   Inventory inventory;
   for (const FileInfo& file : files) {
     Shard shard = 0;
     int64_t first = 0;
     std::sscanf(file.name.c_str(), "results/%5hu/page_%12" SCNd64, &shard, &first);
-    const std::string_view ending = std::string_view(file.name).substr(file.name.rfind('.') + 1);
-    if (ending == "new") {
+    if (file.name.ends_with(".new")) {
       inventory.leftovers.push_back(file.name);
-    } else if (ending.size() == 2 && ending[0] == 'v' && ending != "v1" && file.name != version_file &&
-               std::ranges::count(earlier_version_files, file.name) == 0) {
+    } else if (is_of_a_later_release(file.name)) {
       return fail("{} was written by a later release: run that release, or empty the data folder", file.name);
     } else if (const auto pack = Pack::from_file(file)) {
       Found& found = inventory.shards[shard];
