@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <ranges>
 
 #include "cluster/rig_test.h"
 #include "fakes/fixture.h"
+#include "store/archive/history.h"
 
 namespace sojourn::cluster {
 namespace {
