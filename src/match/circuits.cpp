@@ -44,8 +44,9 @@ bool is_sound(const Tap& tap, SlotRange slots) {
 /// At least those of any window on the second that ends at `horizon`.
 SlotRange slots_read(const Route& route, Second second, Slot horizon) {
   Time error = 0;
-  for (const Tap& tap : route.taps)
-    error = std::max(error, tap.holdings->axis_error({first_slot_of(second), horizon}).largest);
+  for (const Tap& tap : route.taps) {
+    if (tap.site != 0) error = std::max(error, tap.holdings->axis_error({first_slot_of(second), horizon}).largest);
+  }
   return {full_window(second, in_micros(route.network->loss_wait), 2 * error).begin, horizon};
 }
 

@@ -39,12 +39,6 @@ def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_long_outage_of_a_lone
     assert fates(analyze(beside_a_hubs_like(1, has_ids=False, outage=1500), tmp_path))["lost"] == 1500
 
 
-def test_assayer_6_flows_that_a_balancer_gives_to_a_server_at_the_hub_are_not_lost(tmp_path):
-    world = through_hub_c()
-    balance(world, "b", "bc")
-    assert fates(analyze(world, tmp_path))["lost"] == 0
-
-
 def test_assayer_6_a_path_is_not_lost_just_after_a_balancer_begins_to_send_its_every_flow_elsewhere(tmp_path):
     world = through_hub_c(per_second=0)
     for n in range(100):

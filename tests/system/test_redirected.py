@@ -41,6 +41,14 @@ def test_one_way_flows_that_a_balancer_sends_to_another_site_are_not_lost(tmp_pa
     assert not any(row["lost"] for row in rows)
 
 
+@pytest.mark.parametrize("one_in, servers", [(1, "bc"), (4, "bc"), ("auto", "bc"), (1, "c")])
+def test_flows_that_a_balancer_gives_to_a_server_at_the_hub_are_not_lost(tmp_path, one_in, servers):
+    world = through_hub_c(one_in)
+    balance(world, "b", servers)
+    rows = analyze(world, tmp_path)
+    assert fates(rows, dst_port=514)["unknown"] > 100 and not any(row["lost"] for row in rows)
+
+
 @pytest.mark.parametrize("service", "bc")
 def test_a_path_whose_every_flow_a_balancer_sends_elsewhere_is_not_lost(tmp_path, service):
     world = through_hub_c(per_second=0)

@@ -23,6 +23,16 @@ NodeSet hub_taps_of(const Window& window) {
          (enters_a_hub ? route.stages[destination_handoffs] : 0);
 }
 
+/// Those of one hand-off's hub, as far as the route has room for them (match/lane_input.cpp).
+NodeSet edges_beside(const Route& route, Node handoff) {
+  NodeSet edges = 0;
+  for (size_t node = 0; node < route.taps.size(); ++node) {
+    if (route.taps[node].site == 0 && route.taps[node].probe->site == route.taps[handoff].probe->site)
+      edges |= only(node);
+  }
+  return edges;
+}
+
 /// How the packets fared that entered at one probe.
 class Entrance {
  public:
@@ -115,7 +125,7 @@ NodeSet source_taps_of(const Window& window) {
 
 class HubTraces {
  public:
-  HubTraces(const Window& window, NodeSet taps)
+  HubTraces(Window& window, NodeSet taps)
       : window_(window),
         at_source_(window.route, source_taps_of(window), window.slots),
         source_(site_at(window, window.route.departure_stage())),
@@ -140,20 +150,46 @@ class HubTraces {
     NodeSet redirected = 0;
     NodeSet renamed = 0;
     for (const auto& [node, traces] : taps_) {
-      for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots)) {
-        if (!held.traces) continue;
-        for (const uint16_t tag : held.traces->tags_with(digest)) (tag == own_tag_ ? came : redirected) |= only(node);
-      }
+      const Sightings seen = sightings_of(digest, node);
+      came |= seen.came ? only(node) : 0;
+      redirected |= seen.is_redirected ? only(node) : 0;
       if (traces.find(track, group, sent, window_.slots).is_whole) renamed |= only(node);
     }
     // Any host may have sent what has a plain trace.
-    const NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
+    NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
+    if (elsewhere == 0 && came != 0 && is_single(came)) elsewhere = edges_that_took_it(first_of(came), digest);
     // Its sender may have sent the same bytes to another site too, but those pass the tap at which it came.
     const bool seems_so = elsewhere != 0 && (is_single(came | elsewhere) || (came != 0 && (came & elsewhere) == 0));
     return seems_so && !fans_out(track.flow(group.flow));
   }
 
  private:
+  /// Only a hub's edges see a packet go to one of its own servers. They are awaited only for one that came and never
+  /// left.
+  [[nodiscard]] NodeSet edges_that_took_it(Node came_by, uint64_t digest) const {
+    const NodeSet edges = edges_beside(window_.route, came_by);
+    NodeSet took = 0;
+    if (edges == 0 || !window_.require(edges, window_.slots)) return 0;
+    // This decodes them.
+    if ((std::exchange(decoded_, decoded_ | edges) & edges) == 0) StageTraces(window_.route, edges, window_.slots);
+    for_each_node(edges, [&](Node node) { took |= sightings_of(digest, node).is_redirected ? only(node) : 0; });
+    return took;
+  }
+
+  struct Sightings {
+    bool came = false;
+    bool is_redirected = false;
+  };
+  [[nodiscard]] Sightings sightings_of(uint64_t digest, Node node) const {
+    Sightings found;
+    for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots)) {
+      if (!held.traces) continue;
+      for (const uint16_t tag : held.traces->tags_with(digest))
+        (tag == own_tag_ ? found.came : found.is_redirected) = true;
+    }
+    return found;
+  }
+
   [[nodiscard]] bool fans_out(const FlowKey& flow) const {
     bool is_listed = false;
     for_each_node(source_taps_of(window_), [&](Node node) {
@@ -163,8 +199,9 @@ class HubTraces {
     return is_listed;
   }
 
-  const Window& window_;
-  StageTraces at_source_;  // Making it decodes them.
+  Window& window_;
+  mutable NodeSet decoded_ = 0;  // Of the edges.
+  StageTraces at_source_;        // Making it decodes them.
   config::SiteId source_;
   uint16_t own_tag_;
   int shed_bits_ = 0;
