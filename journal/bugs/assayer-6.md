@@ -23,6 +23,7 @@ A model tester found it, and read the cause in the code.
 **Second fix.** A path whose every flow is moved looks like an outage, so the hub was not asked. It now is if the path has only datagrams for one server, none has crossed for 14 s, and the way back is not cut off too. Only a trace excuses such a packet, so a busy hub hides no outage.
 The cost is that a long outage of such a path waits for the hub's probes, after its first 14 s.
 
-**Left.** Those first 14 s are still lost when a balancer begins to move a path that crossed. So is a server with one sample in a window.
-With `--local` only the hub's edge sees the new address. Its traces say so, but a lane seats no edge of a hub, and the hand-offs see just what they would if the hub's firewall dropped the flow. Seating edges changes which probes every lane through a hub awaits, and how many a route may have. That was read, and not tried.
-All three are `test_assayer_6_*` in `tests/known/test_nat.py`.
+**Third fix.** With `--local` only the hub's edge sees the new address, and the hand-offs see just what they would if the hub's firewall dropped the flow. A lane now seats the hub's edges, in no stage, and reads their traces for a packet that came and never left. `--local` passes, also with `--live`.
+The cost is that a flow which the hub drops whole makes `wan` wait for the hub's edges, as it already did for its hand-offs ([mason-8](mason-8.md)). On a cluster with a frozen edge, such a path's rows named it in `waiting_for`, and had their losses once it went on. With no such flow they did not wait. 100 fresh mixes with hubs gave the same totals as before.
+
+**Left.** The first 14 s are still lost when a balancer begins to move a whole path that crossed. So is a server with one sample in a window. Both are `test_assayer_6_*` in `tests/known/test_nat.py`.

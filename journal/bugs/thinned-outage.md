@@ -16,4 +16,6 @@ Found by the first 200 mixes of `scenarios/nat_mix.py`, beside the same mixes wi
 
 In 1,000 fresh mixes (`nat_mix.py --first 440000`) no loss was false. Of the owed loss, 99.80% was found, and 99.999% in the same mixes with no NAT.
 
+**Failed attempt.** One match of the flow, before or after the packet, was taken to show its name at the far stage. That found no more loss: 64 of 65 in that mix, and 99.953% of what was owed in 100 fresh ones, both with and without it. It was not kept.
+
 **Rejected, by argument.** Doubting only the rates of names that no pair shows would find more. But the far probe lists flows by short hashes, and a known flow that shares one would turn the translated flow's packets into false loss.

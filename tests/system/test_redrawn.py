@@ -85,6 +85,17 @@ def test_a_lost_packet_is_lost_though_its_repeat_arrives_unsampled(tmp_path, edi
     assert set(found) == {"lost"}
 
 
+def test_a_lost_query_whose_repeat_takes_an_untapped_way_is_not_delivered(tmp_path):
+    """A slow path with a device that changes IP IDs gives the same captures."""
+    world = Translated()
+    world.background(10)
+    for n in range(8):
+        for tap, delay, query in zip(("a-h1", "b-h1"), (0, S), with_new_ip_ids(world, n)):
+            world.carry(T0 + n * S + delay, (tap, query))
+    found = fates(analyze(world, tmp_path), dst_port=5000)
+    assert found["unknown"] == 8
+
+
 def test_a_few_strangers_hide_no_outage_of_their_servers_other_clients(tmp_path):
     world = busy_path()
     for n in range(10_000):
