@@ -1,6 +1,6 @@
 # falconer-1: after a restore, a carrier's total is final with nothing sent, and later final and breached
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `ask_for_status` (src/reports/sla/report_job.cpp:70) goes by `oldest_unfinished`, which is null ([falconer-3](falconer-3.md)). Time before the reign is named `lost` while its probes have no floor, and that kind does not make a total provisional.
 
 **Test.** `tests/finds/falconer/falconer-1.py`.
+
+**Fix.** That of [falconer-3](falconer-3.md). The total is provisional until every probe is heard or retired.

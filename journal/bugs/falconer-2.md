@@ -1,6 +1,6 @@
 # falconer-2: if it hears no probe, `recover` says that one second is gone, or none, whatever was lost
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `describe` (src/cluster/recovery/recovery.cpp) gives only the bridges' seconds, and `write_off_skipped` (write_off.cpp:110) puts only time below known marks into them. `Succession::adopt` allows for unheard probes only if the cluster was founded anew.
 
 **Test.** `tests/finds/falconer/falconer-2.py`.
+
+**Fix.** `recover` also names all the time that a probe which it has not heard may still give back (`awaiting_floors`). It says beside that which probes those are, and that what they have spooled will be measured.
+
+**Test in CI.** `Restore.WithNoProbeHeardNamesAllSinceTheBackupAndCallsItUnfinished`.

@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** empty collectors with an empty etcd draw a new cluster id (`Steward::found_if_vacant`), and peers with another id are turned away. `recover` adopts the former cluster's probes, but not its blocks.
 
 **Test.** `tests/finds/falconer/falconer-4.py`.
+
+**Not tried.** The backup and the new cluster are two histories, and joining them needs a design of its own. No row is lost: a drill serves the backup's rows, and the runbook now says so.

@@ -1,6 +1,6 @@
 # falconer-6: one stray file makes a sound backup fail to restore, as "written by a later release"
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** src/store/archive/library_start.cpp:35 takes any name that ends in `.v` and one character other than 1 for a later release's.
 
 **Test.** `tests/finds/falconer/falconer-6.py`.
+
+**Fix.** A name is a later release's only if it is made of the characters that Sojourn's own names have.
+
+**Test in CI.** `Faults.FilesOfALaterReleaseAreRefused`.

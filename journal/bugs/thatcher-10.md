@@ -1,6 +1,6 @@
 # thatcher-10: `analyze` loses one-way traffic when the first capture's clock steps back
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `align` (src/analyze/alignment.cpp) lets the first capture stand for true time with `Stretch{}`, although its stamps run backwards, and moves the others back with it. The repeated time then has twice the departures, but only one set of arrivals. Why the near probe keeps both was not traced.
 
 **Test.** `tests/finds/thatcher/thatcher-10.py`.
+
+**Fix.** The capture that stands for true time has its own step back taken out first, so the others need not follow it. The warning now names it.
+
+**Left.** A capture with several steps back is not straightened, since it is more likely to be out of order.

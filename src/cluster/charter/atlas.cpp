@@ -160,7 +160,8 @@ void Atlas::add_site_floors(const LostTime& lost, const config::Network& network
     Place& place = floors.places.at(position);
     place.has_probes = true;
     place.given_up.add({seconds.end, until});
-    unawaited_until = std::min(unawaited_until, until);
+    // One that has yet to be heard may have held up everything.
+    unawaited_until = std::min(unawaited_until, is_settled ? until : lost.seconds.begin);
     has_mark.at(position) |= !is_settled || floor.is_mark;
     // A floor beyond the lost time stands for a site whose slices the other sites' batches have lost.
     if (lost.is_witnessed(probe) && seconds.end <= lost.seconds.end) {
