@@ -227,9 +227,10 @@ def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Ite
         life = lives[group]
         if life.final is None and group.time < end and not was_placeholder(group, lives):
             yield "never_final", f"{api} {group}"
-        later = takewhile(lambda page: life.final_at + PROMISED_S < page.asked, reversed(pages))
+        later = list(takewhile(lambda page: life.final_at + PROMISED_S < page.asked, reversed(pages)))
         if not all(page.names(group, final=True) for page in later):
-            yield "stream_skipped", f"{api} {group}"
+            was_behind = all(page.groups for page in later)
+            yield "stream_skipped", f"{api} {group}, " + ("with more to come" if was_behind else "though it ran dry")
 
 
 def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[Violation]:

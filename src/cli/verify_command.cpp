@@ -212,6 +212,23 @@ void note_period(Audit& audit, const results::EvidencePage& page) {
 /// The cluster's own sums lack such seconds too, and no other source has them.
 bool is_written_off(const results::Omission& gap) { return gap.kind == results::Omission::Kind::lost; }
 
+/// A selection of rows is the same file as an export that was thinned to hide something, so this refuses neither.
+void tell_what_is_left_out(const Audit& audit, Audit::Source source) {
+  const Audit::LeftOut left_out = or_throw(audit.left_out(most_findings_shown));
+  const char* const those = "of the same paths, segments, probes and flows in this period";
+  if (left_out.rows > 0) {
+    write_out(fmt::format("INCOMPLETE: the export leaves out {} of the rows {}:\n", left_out.rows, those));
+  } else if (source == Audit::Source::gave_all) {
+    write_out(fmt::format("It leaves out no final row {}.\n", those));
+  } else {
+    write_out("This evidence cannot show that the export leaves no row out.\n");
+  }
+  for (const results::Row& row : left_out.first) {
+    write_out(fmt::format("second {}, {} to {}, {} from {}: lost {} of {}\n", row.time, row.src_site, row.dst_site,
+                          results::name_of(row.segment), row.from, row.lost, row.sent()));
+  }
+}
+
 void run_for_report(const Options& options, const std::string& report) {
   if (!options.backup.empty()) {
     throw std::runtime_error(
@@ -263,6 +280,7 @@ void run(const Options& options) {
   for (const auto& [shard, head] : audit.heads()) {
     write_out(fmt::format("shard {} block {} {}\n", shard, head.first, results::to_hex(head.second)));
   }
+  tell_what_is_left_out(audit, source);
   for (const results::Omission& cause : unavailable) write_out(fmt::format("no row or sum covers this: {}\n", cause));
   if (const size_t trusted = source == names_its_periods ? or_throw(audit.findings(may_have_hidden_some)).size() : 0) {
     write_out(fmt::format(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "results/omission_json.h"
@@ -217,18 +218,14 @@ std::multimap<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
   return heads;
 }
 
-Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
-                      std::vector<Finding>& findings) {
+Result<> Audit::for_each_row(const PathKey& key, const Path& path, Reading reading,
+                             const std::function<void(const Row&, const Figures&)>& visit) {
+  const auto [time, seconds, has_classes, weighs] = reading;
   std::vector<LazySheet> sheets;
-  bool is_old = false;
   for (auto at = path.sheets.lower_bound(time); at != path.sheets.lower_bound(time + seconds); ++at) {
-    for (const auto& [place, sheet] : at->second) {
-      is_old |= predates_weights(sheet.bytes.view());
+    for (const auto& [place, sheet] : at->second)
       sheets.push_back({at->first, sheet.outline.value_or(Outline{}).first, [&bytes = sheet.bytes] { return bytes; }});
-    }
   }
-  const Claims& claims = path.intervals.at({time, seconds});
-  std::set<size_t> found_lines;
   const RowKind kind = std::get<Table>(key) == Table::flows ? RowKind::flow : RowKind::path;
   Row row{.time = time,
           .seconds = seconds,
@@ -236,33 +233,48 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
           .src_site = std::get<1>(key),
           .dst_site = std::get<2>(key)};
   Labels labels;
+  const auto visit_row = [&](std::optional<uint8_t> dscp, const Figures& figures) {
+    fill_row(row, figures, labels);
+    row.dscp = dscp;
+    visit(row, figures);
+  };
+  const auto visit_rows = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+    if (kind == RowKind::flow) row.flow = flow;
+    for (const Figures* figures : rows) {
+      if (figures->is_rowless()) continue;
+      visit_row(std::nullopt, *figures);
+      // The claims of classes that cannot be read are not found.
+      if (reading.has_classes) std::ignore = for_each_class(*figures, visit_row);
+    }
+    return true;
+  };
+  return SheetMerger(labels).merge(
+      sheets, {.kind = kind, .roll_up = seconds > 1, .classes = has_classes, .weighs = weighs}, visit_rows);
+}
+
+Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
+                      std::vector<Finding>& findings) {
+  bool is_old = false;
+  for (auto at = path.sheets.lower_bound(time); at != path.sheets.lower_bound(time + seconds); ++at) {
+    for (const auto& [place, sheet] : at->second) is_old |= predates_weights(sheet.bytes.view());
+  }
+  const Claims& claims = path.intervals.at({time, seconds});
+  std::set<size_t> found_lines;
   bool has_all = source != Source::may_have_hidden_some;
   const bool has_classes = std::ranges::any_of(claims, [](const auto& claim) { return claim.first.dscp.has_value(); });
   uint32_t active_seconds = 0;  // Of the row, or of the path whose class it is.
-  const auto for_each_claim = [&](bool weighs, const std::function<void(const Claim&)>& visit) {
-    const auto visit_claim = [&](std::optional<uint8_t> dscp, const Figures& figures) {
-      fill_row(row, figures, labels);
-      row.dscp = dscp;
-      if (!dscp) active_seconds = row.active_seconds;
-      if (const auto claim = claims.find(position_of(row)); claim != claims.end()) visit(claim->second);
-    };
-    const auto visit_rows = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
-      if (kind == RowKind::flow) row.flow = flow;
-      for (const Figures* figures : rows) {
-        if (figures->is_rowless()) continue;
-        has_all &= source == Source::gave_all || (figures->terms.is_old && !figures->allows_for_sampling);
-        visit_claim(std::nullopt, *figures);
-        // The claims of classes that cannot be read are not found.
-        if (has_classes) std::ignore = for_each_class(*figures, visit_claim);
+  const auto for_each_claim = [&](bool weighs, const std::function<void(const Row&, const Claim&)>& visit) {
+    return for_each_row(key, path, {time, seconds, has_classes, weighs}, [&](const Row& row, const Figures& figures) {
+      if (!row.dscp) {
+        has_all &= source == Source::gave_all || (figures.terms.is_old && !figures.allows_for_sampling);
+        active_seconds = row.active_seconds;
       }
-      return true;
-    };
-    return SheetMerger(labels).merge(
-        sheets, {.kind = kind, .roll_up = seconds > 1, .classes = has_classes, .weighs = weighs}, visit_rows);
+      if (const auto claim = claims.find(position_of(row)); claim != claims.end()) visit(row, claim->second);
+    });
   };
   std::map<size_t, std::string> problems;
   std::set<size_t> unproven;
-  SOJOURN_TRY(for_each_claim(true, [&](const Claim& claim) {
+  SOJOURN_TRY(for_each_claim(true, [&](const Row& row, const Claim& claim) {
     found_lines.insert(claim.line);
     if (auto problem = difference(row, claim.json, is_old)) problems[claim.line] = std::move(*problem);
     // A path's second has one sheet for each segment, so a sum that has all of its seconds can lack nothing.
@@ -270,7 +282,7 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
   }));
   // An older release cannot have exported rows of newer sheets.
   if (!problems.empty() && is_old) {
-    SOJOURN_TRY(for_each_claim(false, [&](const Claim& claim) {
+    SOJOURN_TRY(for_each_claim(false, [&](const Row& row, const Claim& claim) {
       if (problems.contains(claim.line) && is_older_form(row, claim.json)) problems.erase(claim.line);
     }));
   }
@@ -284,6 +296,43 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
     if (!found_lines.contains(claim.line)) findings.push_back({claim.line, "the evidence holds no such row"});
   }
   return {};
+}
+
+Result<Audit::LeftOut> Audit::left_out(size_t most) const {
+  const auto timeless = [](Position position) {
+    position.time = 0;
+    return position;
+  };
+  std::map<std::pair<Table, uint32_t>, RangeSet> periods;  // By the length of their rows.
+  for (const auto& [key, path] : paths_) {
+    for (const auto& [time, seconds] : path.intervals | std::views::keys) {
+      // Any other is the sum of a whole period, and has no neighbours.
+      if (time % seconds == 0) periods[{std::get<Table>(key), seconds}].add({time, time + seconds});
+    }
+  }
+  LeftOut found;
+  for (const auto& [key, path] : paths_) {
+    std::map<uint32_t, std::set<Position>> series;
+    for (const auto& [interval, claims] : path.intervals) {
+      for (const Position& position : claims | std::views::keys) series[interval.second].insert(timeless(position));
+    }
+    for (const auto& [seconds, given] : series) {
+      const SlotRange period = periods[{std::get<Table>(key), seconds}].hull();
+      const bool has_classes = std::ranges::any_of(given, [](const Position& one) { return one.dscp.has_value(); });
+      for (auto at = path.sheets.lower_bound(period.begin); at != path.sheets.end() && at->first < period.end;) {
+        const Second time = at->first / seconds * seconds;
+        at = path.sheets.lower_bound(std::max(time + seconds, at->first + 1));
+        const auto claims = path.intervals.find({time, seconds});
+        const auto note = [&, &given = given, &path = path](const Row& row, const Figures&) {
+          const Position position = position_of(row);
+          if (claims != path.intervals.end() && claims->second.contains(position)) return;
+          if (given.contains(timeless(position)) && ++found.rows <= most) found.first.push_back(row);
+        };
+        SOJOURN_TRY(for_each_row(key, path, {time, seconds, has_classes}, note));
+      }
+    }
+  }
+  return found;
 }
 
 bool Audit::is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const {

@@ -9,6 +9,8 @@
 
 namespace sojourn::results {
 
+struct Figures;
+
 /// One answer of the API's evidence route. Users save these, so a change to Omission needs a new version of it too.
 struct EvidencePage {
   std::vector<Evidence> blocks;
@@ -80,6 +82,14 @@ class Audit {
   /// The rows that the evidence does not bear out, in order of line. Fails if a chain is broken.
   [[nodiscard]] Result<std::vector<Finding>> findings(Source source) const;
 
+  /// Rows that the evidence has within the export's period, and that differ from a given row only in their time.
+  struct LeftOut {
+    size_t rows = 0;
+    std::vector<Row> first;
+  };
+  /// Lists at most `most` of them.
+  [[nodiscard]] Result<LeftOut> left_out(size_t most) const;
+
  private:
   struct Claim {
     size_t line = 0;
@@ -93,6 +103,15 @@ class Audit {
   };
   using PathKey = std::tuple<Table, std::string, std::string>;
 
+  /// Works out the rows of one interval.
+  struct Reading {
+    Second time = 0;
+    uint32_t seconds = 0;
+    bool has_classes = false;
+    bool weighs = true;
+  };
+  static Result<> for_each_row(const PathKey& key, const Path& path, Reading reading,
+                               const std::function<void(const Row&, const Figures&)>& visit);
   static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
                         std::vector<Finding>& findings);
   [[nodiscard]] bool has_all(Source source, Table table, SlotRange period) const;

@@ -47,6 +47,7 @@ class Auditing : public testing::Test {
       for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
     }
     if (has_expired) audit.note_expiry();
+    left_out = or_throw(audit.left_out(1));
     return audit.findings(source);
   }
 
@@ -55,6 +56,7 @@ class Auditing : public testing::Test {
   std::vector<std::string> lines;
   Audit::Source source = Audit::Source::gave_all;
   bool has_expired = false;
+  Audit::LeftOut left_out;
 };
 
 TEST_F(Auditing, TrueRowsOfEveryKindPassHoweverTheirNumbersAreSpelt) {
@@ -78,6 +80,24 @@ TEST_F(Auditing, ChangedInventedAndRepeatedRowsAreNamed) {
   EXPECT_THAT(findings[1].problem, HasSubstr("no such row"));
   EXPECT_THAT(findings[2].problem, HasSubstr("provisional"));
   EXPECT_THAT(findings[3].problem, HasSubstr("repeats line 4"));
+}
+
+TEST_F(Auditing, RowsThatAreLeftOutAreFoundAmongEveryKind) {
+  for (const RowKind kind : {RowKind::path, RowKind::flow}) {
+    for (const uint32_t step : {1, 2, 0}) {
+      lines.clear();
+      export_rows(kind, step, step == 0 ? 11 : 10);
+      EXPECT_THAT(or_throw(audit()), IsEmpty());
+      EXPECT_EQ(left_out.rows, 0);
+      if (step == 0) continue;
+      const size_t gone = std::erase_if(lines, [](const std::string& line) {
+        return line.find(fmt::format(R"("time":{},)", samples::midnight + 14)) != std::string::npos;
+      });
+      EXPECT_THAT(or_throw(audit()), IsEmpty());
+      ASSERT_EQ(left_out.rows, gone);
+      EXPECT_EQ(left_out.first.at(0).time, samples::midnight + 14);
+    }
+  }
 }
 
 TEST_F(Auditing, EvidenceShowsOnlyThePathAskedFor) {

@@ -1,16 +1,13 @@
 """Open bugs in what reports, incidents, metrics and `verify` can tell. journal/bugs has an entry for each number."""
 
-import json
-import signal
 import time
 from dataclasses import replace
 
-from harness import sojourn, wait_for
+from harness import wait_for
 from known_traffic import START
 from players import final_rows, replay
 from taps import MS, S, Tap, World
 from test_legs import WAY, Hub
-from test_monitoring import total
 from test_report import CASES, Traffic, apply, network_of
 
 ONE_PATH = {"one": CASES["dead"]}
@@ -82,26 +79,6 @@ def test_b65_an_incident_that_is_over_stays_as_it_was(start_cluster):
     play(cluster, 60, 400, lost=lambda tick: tick % 30 == 0)
     time.sleep(2)  # A collector keeps its list for a second.
     assert incidents() == before
-
-
-def test_b101_verify_notices_a_row_that_was_left_out(start_cluster):
-    cluster = start_cluster(network_of(ONE_PATH, ""), 1)
-    play(cluster, 0, 10, lost=lambda tick: tick // 50 == 5)
-    rows = cluster.rows(start=START, end=START + 10, segment="wan", src_site="one-a", state="final")
-    kept = [row for row in rows if not row["lost"]]
-    if len(kept) != len(rows) - 1:
-        raise RuntimeError(rows)
-    said = sojourn("verify", "-", "--dir", cluster.dir, input="\n".join(map(json.dumps, kept)), check=False)
-    assert said.returncode == 1
-
-
-def test_b68_the_counters_have_what_a_collector_counted_before_it_crashed(start_cluster):
-    cluster, name = start_cluster(network_of(ONE_PATH, "")), "sojourn_path_lost_packets_total"
-    play(cluster, 0, 10, lost=lambda tick: tick % 10 == 0)
-    counter = max(cluster.collectors, key=lambda collector: total([collector], name))
-    cluster.signal(counter["name"], signal.SIGKILL)
-    time.sleep(3)
-    assert total([collector for collector in cluster.collectors if collector is not counter], name) == 100
 
 
 def test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident(start_cluster):

@@ -121,6 +121,12 @@ def test_the_judge_names_what_was_planted(broken, answers):
     assert list(history.judge(answers, 0, 9)) == ([broken] if broken else [])
 
 
+@pytest.mark.parametrize("last_page, why", [([LATER], "with more to come"), ([], "though it ran dry")])
+def test_the_judge_tells_a_stream_that_ended_behind_from_one_that_skipped(last_page, why):
+    answers = [answer(1, row()), answer(20, *last_page, route="stream")]
+    assert history.judge(answers, 0, 9)["stream_skipped"][0].endswith(why)
+
+
 @pytest.mark.parametrize(
     "asked, unfinished, broken", [(9, None, True), (9, 6, True), (9, 5, False), (8, None, False), (11, None, False)]
 )
