@@ -37,6 +37,28 @@ TEST(NamedTime, AnotherProbesRowDoesNotStandForTheOneAskedAbout) {
   }
 }
 
+/// Any probe but the late one will do for a hub's, whose rows only the late records can give.
+TEST(NamedTime, AnotherProbesSecondsAreAwaitedUntilTheSendersBacklogIsMatched) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s0-h"].cut = true;
+  const Second cut = rig.now() + 1;
+  rig.world.run_for(16s);
+  rig.probes["s0-h"].cut = false;
+  results::Query query{.start = cut, .end = cut + 1, .src_site = "s0", .segment = match::Segment::wan};
+  for (int poll = 0;; ++poll) {
+    ASSERT_LT(poll, 1000);
+    rig.world.run_for(10ms);
+    query.from = "s0-e";
+    const results::Answer others = rig.ask("c1", query);
+    query.from = "s0-h";
+    const results::Answer own = rig.ask("c1", query);
+    if (!own.rows.empty() && own.rows[0].sent() > 0) break;
+    ASSERT_FALSE(others.unavailable.empty()) << poll;
+  }
+}
+
 TEST(NamedTime, FlowsOfABacklogAreAwaitedUntilItIsMatched) {
   Rig rig(1, 1, 2);
   rig.all_go_live();

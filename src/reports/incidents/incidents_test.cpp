@@ -31,6 +31,23 @@ TEST(Incidents, NorIsThatOfAVeryThinPathThoughItLastsForDays) {
   EXPECT_THAT(results::find_episodes(trace, {}), testing::IsEmpty());
 }
 
+TEST(Incidents, LaterLossOnANewPathLeavesAnEarlierBurstAsItWas) {
+  const auto first_after = [](Second seconds) {
+    results::Trace trace;
+    for (Second time = 0; time < seconds; ++time) trace.add_counts(time, 100, time / 10 == 1 ? 5 : time >= 60 ? 3 : 0);
+    return results::find_episodes(trace, {}).at(0);
+  };
+  for (const Second seconds : {100, 400, 3600, 20'000}) EXPECT_EQ(first_after(seconds), first_after(40)) << seconds;
+}
+
+TEST(Incidents, ANewPathsSteadyLossIsNoneWhereverInAMinuteItBegins) {
+  for (Second first = 0; first < 60; ++first) {
+    results::Trace trace;
+    for (Second time = first; time < 600; ++time) trace.add_counts(time, 4000, 80);
+    EXPECT_THAT(results::find_episodes(trace, {}), testing::IsEmpty()) << first;
+  }
+}
+
 TEST(Incidents, HeavyLossMakesNoOutageOfAThinPathsBadLuck) {
   const auto incidents_with = [](uint64_t lost, uint64_t sent) {
     std::array<results::Row, 2> rows;

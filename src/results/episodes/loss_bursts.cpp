@@ -2,6 +2,7 @@
 // fixed threshold would be too high for a busy path or too low for a thin one, and a ratio of likelihoods suits both.
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <map>
 
@@ -56,11 +57,19 @@ double calmest_by_time(std::span<const Trace::Loss> losses, const Volumes& volum
   return least;
 }
 
+/// The time from which an hour's usual loss is learnt.
+SlotRange lesson_for(Second hour, const Volumes& volumes) {
+  return {std::max(hour - usual_span, volumes.minutes().front().begin),
+          std::min(hour + 3600, volumes.minutes().back().end)};
+}
+
 /// Twice the share lost in one of the calmer cells of about a thousand samples, with the seconds that are not listed.
 /// Most of a busy path's steady loss is in those, and without them each second that is listed would stand out.
-double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace, Second hour) {
-  const Second begin = std::max(hour - usual_span, volumes.minutes().front().begin);
-  const Second end = std::min(hour + 3600, volumes.minutes().back().end);
+/// Only the part of the hour's lesson before `end` counts.
+double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace, Second hour,
+                     Second end) {
+  const SlotRange lesson = lesson_for(hour, volumes);
+  const Second begin = lesson.begin;
   const double first = volumes.before(begin);
   const double samples = volumes.before(end) - first;
   auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
@@ -81,18 +90,42 @@ double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes
   double slight = 0;
   for (auto one = trace.slight_losses.lower_bound(hour - usual_span); one != trace.slight_losses.upper_bound(hour);
        ++one)
-    slight += static_cast<double>(one->second) / samples;
+    slight += static_cast<double>(one->second) / volumes.between(begin, lesson.end);
   return std::clamp(2 * (share + std::min(slight, most_slight_loss)), least_background, most_background);
+}
+
+/// On a path with little history, later loss can fill most of an hour's lesson. It must not make earlier loss usual, so
+/// that is also held against a first part of the lesson. This returns its end, which moves on as the path's age
+/// doubles.
+Second end_of_early_lesson(Second time, const Volumes& volumes) {
+  // What three cells take.
+  constexpr double least_samples = 3000;
+  constexpr Second least_seconds = 15;
+  const SlotRange lesson = lesson_for(hour_of(time), volumes);
+  const auto first = std::ranges::upper_bound(volumes.minutes(), lesson.begin, {}, &Trace::Volume::end);
+  if (first == volumes.minutes().end() || first->begin <= hour_of(time) - 3600) return lesson.end;
+  const auto enough = std::partition_point(first, volumes.minutes().end(), [&](const Trace::Volume& minute) {
+    return volumes.between(lesson.begin, minute.end) < least_samples || minute.end - first->begin < least_seconds;
+  });
+  if (enough == volumes.minutes().end()) return lesson.end;
+  const auto age = static_cast<Second>(std::bit_floor<uint64_t>(std::max<Second>(time - first->begin, 0)));
+  return std::min(std::max(enough->end, (first->begin + age) / 60 * 60), lesson.end);
 }
 
 std::vector<Step> steps_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {
   std::vector<Step> steps;
   steps.reserve(losses.size());
+  std::map<std::pair<Second, Second>, double> known;
+  const auto background = [&](Second hour, Second end) {
+    const auto [place, is_new] = known.try_emplace({hour, end});
+    if (is_new) place->second = background_of(losses, volumes, trace, hour, end);
+    return place->second;
+  };
   for (const Trace::Loss& loss : losses) {
-    const Step* const last = steps.empty() ? nullptr : &steps.back();
-    const bool same_hour = last != nullptr && hour_of(last->loss.time) == hour_of(loss.time);
-    steps.push_back({loss, last != nullptr ? volumes.between(last->loss.time + 1, loss.time) : 0,
-                     same_hour ? last->background : background_of(losses, volumes, trace, hour_of(loss.time))});
+    const Second hour = hour_of(loss.time);
+    steps.push_back({loss, steps.empty() ? 0 : volumes.between(steps.back().loss.time + 1, loss.time),
+                     std::min(background(hour, lesson_for(hour, volumes).end),
+                              background(hour, end_of_early_lesson(loss.time, volumes)))});
   }
   return steps;
 }
