@@ -7,6 +7,7 @@
 
 #include "api/client.h"
 #include "api/fake_service_test.h"
+#include "cluster/wan_spared.h"
 #include "fakes/world.h"
 
 namespace sojourn::api {
@@ -220,9 +221,10 @@ TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
   EXPECT_TRUE(is_ongoing(900, {{"ops", "south", 900}, {"ops", "north", 1320}}));
   EXPECT_FALSE(is_ongoing(1320, {{"ops", "south", 1320}}));
   EXPECT_FALSE(is_ongoing(1500, {{"ops", "north", 1500}}));
-  EXPECT_FALSE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}));
-  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}, 1324));
-  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}}}, std::nullopt));
+  EXPECT_FALSE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}, cluster::wan_is_spared}}));
+  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}, cluster::wan_is_spared}}, 1324));
+  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}, cluster::wan_is_spared}}, std::nullopt));
+  EXPECT_TRUE(is_ongoing(1320, {{"ops", "north", 1320, {"ops-e1"}, "records are late"}}));
   EXPECT_FALSE(is_ongoing(std::nullopt, {}));
 }
 
@@ -240,7 +242,7 @@ probe = [{name = "north-e1", site = "north", position = "edge"}, {name = "ops-e1
                                 {.name = "north-h2", .site = "north", .retired = is_red_retired},
                                 {.name = "ops-e1", .site = "ops", .reported_through = first_slot_of(edge_reached)}};
     rig.service.state.oldest_unfinished = 1320;
-    rig.service.state.holdups = {{"ops", "north", 1320, {awaited}}};
+    rig.service.state.holdups = {{"ops", "north", 1320, {awaited}, cluster::wan_is_spared}};
     rig.service.answer = {{path_row(0)}};
     rig.service.answer.rows[0].episodes = {{results::Trouble::outage, 1200, 1320, 1320, 240, 240}};
     return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;

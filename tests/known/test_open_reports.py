@@ -7,23 +7,13 @@ from harness import wait_for
 from known_traffic import START
 from players import final_rows, replay
 from taps import MS, S, Tap, World
+from test_lasting_incidents import ONE_PATH, finished_losses, play
 from test_legs import WAY, Hub
-from test_report import CASES, Traffic, apply, network_of
-
-ONE_PATH = {"one": CASES["dead"]}
+from test_report import Traffic, apply, network_of
 
 
 def watch_of(port, limit):
     return f'watch = [{{name = "w", dst_port = {port}}}]\n' + (f'sla = [{{watch = "w", {limit}}}]\n' if limit else "")
-
-
-def play(cluster, begin, end, **sent):
-    """Two flows, of which each has 50 packets a second. `sent` has a function of the tick for each of their fields."""
-    traffic = Traffic(ONE_PATH)
-    for tick in range(50 * begin, 50 * end):
-        for port in (7001, 7002):
-            traffic.send("one", tick / 50 + 0.005, port=port, **{name: of(tick) for name, of in sent.items()})
-    traffic.play(cluster, begin, end)
 
 
 def watchs_line(cluster, end):
@@ -66,19 +56,14 @@ def test_b142_a_watch_that_got_its_threshold_after_a_change_of_flows_has_no_unkn
     assert watchs_line(cluster, 60)["unknown"] == 0
 
 
-def test_b65_an_incident_that_is_over_stays_as_it_was(start_cluster):
-    """Later loss raises the usual rate that is learnt for its hour."""
+def test_b65_an_incident_in_a_paths_first_3000_samples_stays_as_it_was(start_cluster):
+    """It has no calm time to be held against, until later loss shows what is usual."""
     cluster = start_cluster(network_of(ONE_PATH, ""), 1)
-
-    def incidents():
-        found = cluster.get("incidents", kind="loss", start=START, end=START + 30)["incidents"]
-        return [(one["start"], one["end"], one["lost"]) for one in found if not one["ongoing"]]
-
-    play(cluster, 0, 40, lost=lambda tick: 500 <= tick < 1000 and tick % 20 == 0)
-    before = wait_for(incidents)
+    play(cluster, 0, 25, lost=lambda tick: 250 <= tick < 750 and tick % 20 == 0)
+    before = wait_for(lambda: finished_losses(cluster))
     play(cluster, 60, 400, lost=lambda tick: tick % 30 == 0)
     time.sleep(2)  # A collector keeps its list for a second.
-    assert incidents() == before
+    assert finished_losses(cluster) == before
 
 
 def test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident(start_cluster):

@@ -13,36 +13,48 @@ namespace sojourn::api {
 class GroupCounts {
  public:
   /// How many of the row's packets no other receiver's row has stood for. A row that comes again gets the same answer.
+  /// One receiver's rows of a flow, second and segment must come together.
   [[nodiscard]] uint64_t share_of(const results::Row& row) {
     const uint64_t sent = row.estimates().sent();
     if (!row.flow || !config::is_multicast({row.flow->dst, 128})) return sent;
-    const Packets packets{row.time, config::id_of(row.from), row.segment, *row.flow};
+    // A site with no edge has each receiver's packets under the hand-off by which they left.
+    const bool is_the_sites = row.segment == results::Segment::end_to_end;
+    const Packets packets{row.time, config::id_of(is_the_sites ? row.src_site : row.from), row.segment, *row.flow};
     const config::SiteId receiver = config::id_of(row.dst_site);
+    const config::ProbeId from = config::id_of(row.from);
+    if (std::exchange(last_, {packets, receiver}) != std::pair(packets, receiver)) sent_by_probe_.clear();
+    sent_by_probe_[from] = sent;
+    uint64_t its_all = 0;
+    for (const auto& [probe, some] : sent_by_probe_) its_all += some;
     uint64_t counted = 0;
     for (auto [one, end] = shares_.equal_range(packets); one != end; ++one) {
-      if (one->second.receiver == receiver) return one->second.packets;
+      if (one->second.receiver == receiver && one->second.from == from) return one->second.packets;
       counted += one->second.packets;
     }
-    if (counted >= sent) return 0;
+    if (counted >= its_all) return 0;
     if (order_.size() == most_remembered) {
       shares_.erase(order_.front());
       order_.pop_front();
     }
-    order_.push_back(shares_.emplace(packets, Share{receiver, sent - counted}));
-    return sent - counted;
+    order_.push_back(shares_.emplace(packets, Share{receiver, from, its_all - counted}));
+    return its_all - counted;
   }
 
  private:
   /// They take about 140 MB. A late receiver's rows may come hours after the others'.
   static constexpr size_t most_remembered = 1'000'000;
-  using Packets = std::tuple<Second, config::ProbeId, results::Segment, FlowKey>;
+  /// The second item is the probe or site that they left.
+  using Packets = std::tuple<Second, uint32_t, results::Segment, FlowKey>;
   struct Share {
     config::SiteId receiver = 0;
+    config::ProbeId from = 0;
     uint64_t packets = 0;
   };
 
   std::multimap<Packets, Share> shares_;
   std::deque<std::multimap<Packets, Share>::iterator> order_;
+  std::pair<Packets, config::SiteId> last_;
+  std::map<config::ProbeId, uint64_t> sent_by_probe_;  // Of the last receiver.
 };
 
 }  // namespace sojourn::api

@@ -148,6 +148,8 @@ class Agenda {
   [[nodiscard]] bool may_have_lost_input(size_t lane_index, SlotRange seconds) const;
   /// The lane's probes that lack some of that second's reach.
   [[nodiscard]] std::vector<std::string> lacking(size_t lane_index, Second second) const;
+  /// Whether the lane's `wan` or legs have an open second before this one, which may have had traffic.
+  [[nodiscard]] bool is_wan_overdue(size_t lane_index, Second overdue_before) const;
   /// The overdue seconds that have input which no judge has read yet.
   [[nodiscard]] RangeSet unread() const;
   /// Those of the `unscouted` seconds whose unread input came on time, or may have. A second that is once absent from

@@ -241,4 +241,20 @@ std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const
   return names;
 }
 
+bool Agenda::is_wan_overdue(size_t lane_index, Second overdue_before) const {
+  // A second with no traffic turns final all at once, and so waits for the edges too.
+  RangeSet seconds = states_[lane_index] ? states_[lane_index]->busy : RangeSet();
+  for (const int end : {0, 1}) seconds |= survey_.outline(lane_index, end).unheard.at(entry_of(match::Segment::wan));
+  const config::Lane lane = lanes()[lane_index].lane;
+  const auto final_in = [&](match::Segment segment) {
+    return final_->seconds(lane, match::segment_bit(0, segment) | match::segment_bit(1, segment));
+  };
+  seconds &= open(lane_index) & seconds_before(overdue_before);
+  const auto lacks_legs = [&](const Era& era) {
+    return seconds.overlaps(era.seconds) && config::has_legs(*era.network, lane) &&
+           (seconds - final_in(match::Segment::leg)).overlaps(era.seconds);
+  };
+  return !(seconds - final_in(match::Segment::wan)).empty() || std::ranges::any_of(atlas_->eras(), lacks_legs);
+}
+
 }  // namespace sojourn::cluster

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/blame.h"
+#include "cluster/wan_spared.h"
 #include "match/carriers.h"
 
 namespace sojourn::cluster {
@@ -652,6 +653,7 @@ void Worker::describe(Digest& digest) const {
                       : !context_.agreement.reaches_etcd() ? "etcd cannot be reached"
                       : !committing()                      ? "results cannot be put on two disks"
                                                            : "the backlog is being matched";
+    if (!lacking.empty() && !agenda_->is_wan_overdue(index, overdue_before)) why = wan_is_spared;
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
   }
   for (const auto& [sentence, found_at] : contradictions_) {

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/wan_spared.h"
 #include "reports/incidents/crossings.h"
 #include "reports/incidents/moves.h"
 #include "reports/leg_sites.h"
@@ -55,8 +56,8 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          (std::ranges::any_of(incident.paths, is_hit) || std::ranges::any_of(incident.end_to_end_paths, is_hit));
 }
 
-/// `wan` turns final without the edges that lie behind a hand-off. A holdup names only the probes that fell silent
-/// first, so the others must have gone on well past `time`.
+/// `wan` turns final without the edges that lie behind a hand-off, unless it needs their word on a loss. A holdup names
+/// no probe that has only just fallen silent, so the others must have gone on well past `time`.
 bool spares_wan(const cluster::Holdup& holdup, const Overview& overview, Second time) {
   const config::Network& network = *overview.network;
   const auto is_a_handoff = [&](config::ProbeId id) {
@@ -76,7 +77,8 @@ bool spares_wan(const cluster::Holdup& holdup, const Overview& overview, Second 
     if (!probe.reported_through || second_of(*probe.reported_through) <= needed) return false;
     sites.insert(probe.site);
   }
-  return sites.size() == 2 && !holdup.waiting_for.empty() && std::ranges::all_of(holdup.waiting_for, is_behind_one);
+  return sites.size() == 2 && holdup.why == cluster::wan_is_spared && !holdup.waiting_for.empty() &&
+         std::ranges::all_of(holdup.waiting_for, is_behind_one);
 }
 
 /// Whether the final seconds of one of its paths end in it, so that it is not known to be over.

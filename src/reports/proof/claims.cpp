@@ -176,7 +176,9 @@ std::vector<Claims::Parameters> Claims::possible_requests() const {
   for (const char* name : {"src_site", "dst_site", "from"}) {
     const std::string value = field_of(lines_.front(), name);
     const auto agrees = [&](const json::object& line) { return is_a_total(line) || field_of(line, name) == value; };
-    if (value.empty() || !std::ranges::all_of(lines_, agrees)) continue;
+    // The line of a silent watch may stand for any site.
+    const bool is_no_name = value.empty() || (value == "any" && !field_of(lines_.front(), "watch").empty());
+    if (is_no_name || !std::ranges::all_of(lines_, agrees)) continue;
     std::vector<Parameters> narrower = requests;
     for (Parameters& one : narrower) one[name] = value;
     // Evidence should show no more paths than it must, but few reports are of one probe.
