@@ -8,6 +8,14 @@ Model testers found it: see [incidents-in-flux](incidents-in-flux.md) and [fresh
 
 **Cause.** A path's usual loss is learnt from the whole hour, later seconds too.
 
-**Why it stays.** No fix was built. Learning only from earlier hours would list a new path's steady loss, and would change the episodes that roll-ups have stored. Rows and the lines of reports do not change.
+**Fixed.** Later loss can fill the lesson only on a path with little history. With under an hour of it, loss is also held against a first part of the lesson, and the lower rate counts. That part has at least 3,000 samples, and grows as the path's age doubles. The incident above now stays as it was.
 
-**Test.** `test_b65_an_incident_that_is_over_stays_as_it_was`, in `tests/known/test_open_reports.py`.
+**Failed attempt.** Learning only from earlier time. Eight days of `incidents_bench` scored the same, but one of the 20 spates in `Incidents.LossThatIsSpreadOverASitesThinPathsIsOne` was missed. It would also make loss in a path's first minute usual for good.
+
+**Measured.** 400 made-up first hours, at 3 to 3,000 samples a second and 0.1% to 3% of background loss. The 200 with nothing planted had 76 invented incidents before and after, all at 1% or more. Of 600 planted losses, 415 were found before and 416 after.
+
+**Cost.** Up to seven more passes over a path's first hours.
+
+**Left.** An incident within a path's first 3,000 samples can still go, and one near the threshold can move or go until its hour is over. Two collectors' lists can differ for 6 s. `test_b65_an_incident_in_a_paths_first_3000_samples_stays_as_it_was`, in `tests/known/test_open_reports.py`, is expected to fail.
+
+**Tests.** `tests/system/test_lasting_incidents.py`, and `Incidents.LaterLossOnANewPathLeavesAnEarlierBurstAsItWas`.

@@ -1,6 +1,6 @@
 # B68: three gaps in the metrics and alerts
 
-State: open.
+State: fixed in part, and no fix for the rest.
 
 Model testers found them: see [K56](K56.md), [clients-11](clients-11.md) and [reader-leads](reader-leads.md).
 
@@ -8,4 +8,6 @@ Model testers found them: see [K56](K56.md), [clients-11](clients-11.md) and [re
 
 `SojournCollectorDiskLow` could come after a small disk refused input, since the reserve is far over 5% of such a disk. It now also fires at one and a half times the reserve: "a small disk is an alert before it is down to its reserve", in the same file.
 
-**Left.** The counters lack what a collector counted between its last scrape and a crash. They promise only to count none twice, and the alerts make up for it from the rows. [K56](K56.md) has the three fixes that were rejected. `test_b68_the_counters_have_what_a_collector_counted_before_it_crashed`, in `tests/known/test_open_reports.py`, is expected to fail.
+**No fix.** The counters lack what a collector counted between its last scrape and a crash. Two Prometheus servers, of which only one had scraped it in time, ask the survivors the same. Whatever those added for the one, the other would count twice. The alerts make up for it from the rows, and [K56](K56.md) has the three fixes that were rejected.
+
+**Test.** `tests/system/test_lost_counters.py`. It replaces an expected failure that had itself scraped the lost counts, and so asked for them twice.

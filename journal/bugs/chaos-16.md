@@ -10,4 +10,4 @@ A model developer's run of `tests/finds/chaos/load.py` had one such answer, and 
 
 **Fix.** A query with `from` names those seconds, as a query for flows already did.
 
-**Test.** `tests/finds/chaos/chaos-16.py`.
+**Test.** `NamedTime.AnotherProbesSecondsAreAwaitedUntilTheSendersBacklogIsMatched`, and `tests/finds/chaos/chaos-16.py`.

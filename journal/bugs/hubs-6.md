@@ -14,4 +14,4 @@ A model tester found it, on real processes of 0.7.0. It is also hubs-17, sums-3 
 
 **Cost.** With hubs, one more query for each window, and a second reading of the period.
 
-**Left.** A window at a path's end, or of an end's only carrier, still takes all legs of the path.
+**Left.** A window at a path's end, or of an end's only carrier, still takes all legs of the path. `test_hubs_6_*`, in `tests/known/test_readers_left.py`, is expected to fail.

@@ -17,6 +17,6 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** 312 bytes and a table entry for each pooled segment of a path with traffic.
 
-**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together.
+**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together. `test_outlets_2_*`, in `tests/known/test_readers_left.py`, is expected to fail.
 
 **Test.** `Pooling.APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong`, cases in `rules_test.yml`, and the script outlets-2.

@@ -14,6 +14,6 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Choosing the receiver by the network file: a filter or an edit would leave no record with the count.
 
-**Left.** The export remembers a million rows, and nothing across a restart.
+**Left.** The export remembers a million rows, and nothing across a restart. `test_outlets_5_*`, in `tests/known/test_readers_left.py`, is expected to fail.
 
 **Test.** The script outlets-5.

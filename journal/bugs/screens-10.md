@@ -14,6 +14,6 @@ Plain use. P132, P134.
 
 **Fix.** A segment with no row, beside one that sampled the flow, says that a NAT or a tunnel may have changed its name. One with no tap says so.
 
-**Left.** The page does not find the other name, and Flows lists the flow under both.
+**Left.** The page does not find the other name, and Flows lists the flow under both. `test_screens_10_*`, in `tests/known/test_readers_left.py`, is expected to fail.
 
 **Test.** `tests/system/test_console_coverage.py`, and the script screens-10.

@@ -14,4 +14,4 @@ A model tester found it, on real processes of 0.7.0. Outage minutes with no tota
 
 A key that is given twice is now refused too, and so is a blank `unavailable` where time was lost or unwatched (`tests/system/test_reader_faults.py`).
 
-**Left.** `unmeasured` and the other notes change with the cluster's state, so `verify` prints its own and does not compare them.
+**Left.** `unmeasured` and the other notes change with the cluster's state, so `verify` prints its own and does not compare them. `test_sums_7_*`, in `tests/known/test_readers_left.py`, is expected to fail.

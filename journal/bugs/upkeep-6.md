@@ -10,4 +10,4 @@ A model tester found it, on real processes of 0.7.0. The omission went away with
 
 **Test.** `Routes.NameTheTimeBeforeAGroupWasDeclared`.
 
-**Left.** A report's warning of a group that was never declared still rests on what the probes see now.
+**Left.** A report's warning of a group that was never declared still rests on what the probes see now. `test_upkeep_6_*`, in `tests/known/test_readers_left.py`, is expected to fail.

@@ -228,6 +228,22 @@ TEST_F(Pooling, APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong) {
   EXPECT_EQ(own_as_of(1200).lost, 3);
 }
 
+TEST_F(Pooling, DISABLED_Outlets2APathThatLeavesItsPoolAfterATakeoverTakesItsLastFiveMinutesAlong) {
+  PathCounters successor;
+  for (Second time = 600; time < 900; ++time) {
+    const match::Entry entry{
+        .from = "p0", .path = {.counts = {.delivered = 100, .lost = time < 896 ? 0U : 20U}}, .circumstances = {{}}};
+    (time < 890 ? counters : successor)
+        .add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+  }
+  PacketTotals own;
+  for (const PathCounters* collector : {&counters, &successor}) {
+    for (Series& one : collector->series(899))
+      own += one.dst_site == "s2" ? one.totals += one.recently_pooled : PacketTotals();
+  }
+  EXPECT_LT(100 * own.lost, own.delivered + 1);
+}
+
 TEST_F(Pooling, EndToEndLeavesThePoolWithAnyOtherSegment) {
   const match::Entry whole{.from = "e0", .path = {.counts = {.delivered = 9970, .lost = 30}}, .circumstances = {{}}};
   match::Entry wan = whole;

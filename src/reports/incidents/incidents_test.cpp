@@ -435,5 +435,13 @@ TEST(Incidents, AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown) {
   EXPECT_EQ(paths_hit(60), 2);
 }
 
+TEST(Incidents, DISABLED_Roles2AnOutageCountsOnlyWhatAThinPathSentInItsTime) {
+  std::array<results::Row, 2> rows{{{.src_site = "a", .dst_site = "b"}, {.src_site = "b", .dst_site = "a"}}};
+  rows[0].episodes = {{Trouble::outage, 114, 119, 119, 100, 100}};
+  rows[1].episodes = {{.start = 100, .end = 138, .sent = 76, .lost = 12}};
+  const Incident outage = group_incidents(rows, blank_history()).at(0);
+  EXPECT_LE(outage.sent, 100 + 2 * (outage.counted_end() - outage.counted_start()));
+}
+
 }  // namespace
 }  // namespace sojourn::reports
