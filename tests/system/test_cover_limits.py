@@ -79,7 +79,8 @@ def test_a_tunnel_for_one_direction_of_one_flow_is_not_loss(tmp_path):
 
 def test_a_busy_tunnel_for_one_direction_and_a_one_way_cut_give_the_same_captures(tmp_path):
     worlds = tunnelled_or_lost(of_four_flows, lambda n: n % 4 == 0, answers=True, background=1)
-    assert result_of_both(*worlds, tmp_path)["lost"] > 490
+    # In a capture's first 2 s, the tunnel may be new.
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 450, "unknown": 50}
 
 
 @pytest.mark.parametrize("length", [10, 500], ids=["whole", "at-first"])
@@ -198,7 +199,7 @@ def test_a_steady_tunnel_with_under_a_quarter_of_what_is_missing_and_its_loss_gi
         for n in range(2000):
             world.send(T0 + n * 10 * MS + MS, "a", "b", world.packet("a", "b", src_port=6000), reach=1)
     assert same_captures(*worlds)
-    assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 2000
+    assert totals(analyze(worlds[0], tmp_path)) == {"sent": 4000, "lost": truly_lost(worlds[0]), "unknown": 100}
 
 
 @pytest.mark.parametrize("taken", [37, 1000], ids=["as-the-capture-begins", "later"])
@@ -210,8 +211,8 @@ def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_
             world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)
     assert same_captures(*worlds)
     got = totals(analyze(worlds[0], tmp_path))
-    # A probe cannot call a tunnel new as its capture begins. Later, the frame may be either of two seconds'.
-    assert (got["lost"], got["unknown"]) == ((201, 0) if taken == 37 else (199, 2))
+    # Except in the first, the frame may be either of two seconds'.
+    assert (got["lost"], got["unknown"]) == ((200, 1) if taken == 37 else (199, 2))
 
 
 def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepalives_give_the_same_captures(tmp_path):

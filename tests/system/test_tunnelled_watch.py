@@ -1,5 +1,6 @@
 """A watch's line, where its packets pass the hand-offs under other bytes."""
 
+import re
 from dataclasses import replace
 
 from frames import Packet
@@ -33,3 +34,22 @@ def test_a_tunnel_between_the_sites_addresses_keeps_a_watch_from_being_met_and_a
         "tunnel-a": ("inconclusive", 50),
         "nat-a": ("met", 100),
     }
+
+
+def test_a_few_losses_in_such_a_tunnel_keep_a_watch_from_being_met_though_the_edges_name_no_clock(start_cluster):
+    """One in 11 of the watch's packets is in the tunnel, and half of those are lost."""
+    cases = dict.fromkeys(("tunnel", "plain"), CASES["tunnel"])
+    network = re.sub(r'(position = "edge"\n)clock.*\n', r"\1", network_of(cases, WATCH))
+    cluster, traffic = start_cluster(network, 1), Traffic(cases)
+    for tick in range(1000):
+        for case in cases:
+            traffic.send(case, tick / 50 + 0.005)
+        inner = replace(traffic.packet("tunnel"), src_port=5001)
+        outer = in_a_tunnel(inner, (0, 1))
+        way = [("a-e1", -0.0001, inner), ("a-h1", 0, outer), ("b-h1", 0.02, outer), ("b-e1", 0.0201, inner)]
+        for probe, later, packet in way[: 2 if tick % 2 else 4] * (tick % 20 < 2):
+            traffic.see(f"tunnel-{probe}", tick / 50 + 0.007 + later, packet)
+    traffic.play(cluster, 0, 20)
+    lines = cluster.get("report", start=START, end=START + 20)["lines"]
+    outcomes = {line["src_site"]: line["outcome"] for line in lines if line["watch"]}
+    assert outcomes == {"tunnel-a": "inconclusive", "plain-a": "met"}

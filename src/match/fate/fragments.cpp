@@ -218,6 +218,14 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   if (senders > 1 && (packet.duplicates > 0 || arrivals.size() > senders || unsorted_.contains(packet.group)) &&
       std::ranges::any_of(arrivals, is_whole_copy))
     best = std::max(best, Arrival::mixed);
+  // Where the near tap's late copies mingle with a twin's pieces, one that entered torn may seem to have been whole.
+  const auto mingles = [&](const Sighting& other) {
+    return other.node == packet.sent->node && &other != packet.sent &&
+           std::abs(other.at() - packet.sent->at()) <= in_micros(batch::longest_copy_lag);
+  };
+  if (senders > 1 && packet.duplicates > 0 && arrivals.size() > 1 &&
+      std::ranges::any_of(packet.group->within(window_.from, window_.slots), mingles))
+    best = std::max(best, Arrival::mixed);
   // What a later stage saw whole may be a twin.
   if (best == Arrival::whole && at_far != Arrival::none && senders > 1) best = Arrival::mixed;
   if (best == Arrival::whole || best == Arrival::none) return;

@@ -19,16 +19,30 @@ constexpr double negligible_blindness = 0.05;
 /// `egress` does not call a packet unseen if `wan` has it under other bytes, as in a tunnel between the sites' own
 /// addresses. That serves the path, but not a watch, whose flows those bytes are not. So any of a watch's packets that
 /// `egress` did not time may be what its `wan` falls short by.
+///
+/// Where it times few, as with no clock, a small shortfall passes for chance. The packets that it left unknown still
+/// count, since those that such a tunnel lost are among them.
 std::map<results::Direction, results::Missed> unseen_of_a_watch(std::vector<results::Row> rows) {
-  for (results::Row& row : rows) {
-    if (row.segment != results::Segment::egress) continue;
-    results::Estimates packets = row.estimates();
+  const auto unseen_among = [&](const auto& candidates_of) {
+    for (results::Row& row : rows) {
+      if (row.segment != results::Segment::egress) continue;
+      results::Estimates packets = row.estimates();
+      const uint64_t candidates = candidates_of(row, packets);
+      packets.extras.unexplained = candidates - std::min(candidates, packets.extras.unseen + packets.extras.missed);
+      row.estimated = packets;
+    }
+    return results::unseen_by_wan(rows);
+  };
+  auto unseen = unseen_among([](const results::Row& row, const results::Estimates& packets) {
     const uint64_t timed = row.delay && !row.delay->error_bound ? row.delay->count * row.one_in : packets.timed;
     const uint64_t left = packets.delivered + packets.unknown;
-    packets.extras.unexplained = left - std::min(left, timed + packets.extras.unseen + packets.extras.missed);
-    row.estimated = packets;
+    return left - std::min(left, timed);
+  });
+  for (const auto& [direction, missed] :
+       unseen_among([](const results::Row&, const results::Estimates& packets) { return packets.unknown; })) {
+    if (missed.all > unseen[direction].all) unseen[direction] = missed;
   }
-  return results::unseen_by_wan(rows);
+  return unseen;
 }
 
 }  // namespace

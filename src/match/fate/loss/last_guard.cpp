@@ -1,5 +1,6 @@
 #include "match/fate/loss/last_guard.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <numeric>
 
@@ -55,6 +56,14 @@ class Carriage {
       if (one.account->is_tunnel && !one.is_traced && one.account->trail.matched.empty())
         frames.add(slot_holding(one.at), std::llround(ledger_.weight_of(one) * ledger_.frames_for_each(1)));
     }
+    // Sampling passes over most frames of a thin one, but ESP is counted.
+    const Track& track = *window_.route.track;
+    if (ledger_.lists_all() || !Volumes::are_reported(track, window_.from, window_.slots) ||
+        esp_frames(track, window_.from, window_.slots).peak() > 0)
+      return frames;
+    const Series counted = esp_frames(track, window_.to, window_.slots);
+    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot)
+      frames.add(slot, std::max<int64_t>(counted[slot] - frames[slot], 0));
     return frames;
   }
 
@@ -127,6 +136,53 @@ class Carriage {
     }
   }
 
+  /// For frames that go with the flows that never cross. Any of those flows' packets may be in one that came in time.
+  void excuse_absent_flows(const Series& frames, std::span<Packet> packets) const {
+    const size_t most = most_packets_for(frames, ledger_);
+    for (Packet& packet : packets) {
+      if (!is_of_an_absent_flow(packet) || ledger_.account_of(packet.group->flow).trail.missing > most) continue;
+      const Time sent = packet.sent->at();
+      // An outage would have stopped the tunnel too.
+      const bool goes_on = frames[slot_holding(sent + ledger_.median_delay())] > 0;
+      if (goes_on || (packets_due(frames, sent) > 0 && !is_in_outage(sent, frames, {.spares_outages = true})))
+        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    }
+  }
+
+  /// For the lane's own tunnel. It may hold a packet if it brought a frame for each that is missing around that time,
+  /// whatever an outage took before or after.
+  void excuse_accounted(const Series& frames, std::span<Packet> packets) const {
+    for (Packet& packet : packets) {
+      if (!is_of_an_absent_flow(packet)) continue;
+      const Time sent = packet.sent->at();
+      const SlotRange around{slot_holding(sent - one_second), slot_holding(sent + one_second + longest_detour) + 1};
+      // A sample may stand for no more than itself.
+      const double missing = lacked(ledger_, sent - one_second, sent + one_second) - ledger_.weight_of({}) + 1;
+      if (packets_due(frames, sent) > 0 && packets_in(frames, around) >= missing)
+        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    }
+  }
+
+  /// A tunnel may end before the far stage, which then sees what came out of it. That is a stranger, even in a flow
+  /// that also crosses in the clear.
+  void excuse_opened(std::span<Packet> packets) const {
+    const auto came_out = [](const Loose& one) { return !one.account->is_tunnel && !one.is_traced; };
+    const Time blur = ledger_.has_witnesses() ? batch::witness_step_us : 0;
+    const Time longest = (ledger_.matched() > 0 ? ledger_.delays().most + copy_spacing : usual_longest_delay) + blur;
+    for (Packet& packet : packets) {
+      if (!is_of_an_absent_flow(packet) || !ledger_.account_of(packet.group->flow).is_tunnel) continue;
+      const Time sent = packet.sent->at();
+      const std::span due = ledger_.lists_all()
+                                ? between(ledger_.strangers(), sent - lead_ - blur, sent + longest + lead_)
+                                : ledger_.strangers();
+      if (std::ranges::any_of(due, came_out)) packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    }
+  }
+
+  [[nodiscard]] bool is_of_an_absent_flow(const Packet& packet) const {
+    return may_be_disguised(window_, packet) && ledger_.account_of(packet.group->flow).trail.matched.empty();
+  }
+
   /// For the lane's steady tunnel. The flows that never cross are in it, but in some second it may bring far more than
   /// those. That excuses the flows that are away just then, if their packets are about as many.
   void excuse_surplus(const Series& frames, std::span<Packet> packets) const {
@@ -164,8 +220,12 @@ class Carriage {
     // Sampling may keep more than its share of them.
     const double mean = most / window_.route.network->one_in;
     const auto room = static_cast<size_t>(std::ceil(std::min(most, mean + 4 * std::sqrt(mean) + 2)));
-    due.resize(std::min(due.size(), room * claim.packets_for_each_frame));
-    for (const auto& [absence, packet] : due) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    // Several carriers' copies of a packet take one place, as their frames count once.
+    boost::unordered_flat_set<uint64_t> held;
+    for (const auto& [absence, packet] : due) {
+      if (held.size() < room * claim.packets_for_each_frame) held.insert(packet->group->key);
+      if (held.contains(packet->group->key)) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+    }
   }
 
  private:
@@ -218,8 +278,10 @@ class Carriage {
   [[nodiscard]] bool is_in_outage(Time sent, const Series& frames, Claim claim) const {
     const std::vector<Time>& matches = ledger_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
-    const Time from = next != matches.begin() ? next[-1] : window_.begin();
     const Time to = next != matches.end() ? *next : window_.end();
+    // What was lost before the lane fell silent says nothing of this packet.
+    const bool follows_silence = between(ledger_.unarrived(), sent - one_second, sent - 1).empty();
+    const Time from = follows_silence ? sent : next != matches.begin() ? next[-1] : window_.begin();
     const size_t run = between(ledger_.unarrived(), from, to).size();
     if (claim.spares_outages) return run >= more_than_strays && to - from >= slot_time;
     const double carried = packets_in(frames, {slot_holding(from), slot_holding(to + longest_detour) + 1});
@@ -258,22 +320,28 @@ bool may_leak(const Ledger& forth, const Ledger& back) {
 
 void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
                                std::span<Packet> packets) {
+  const std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, *window.route.track, window.to, window.slots);
+  if (tunnels.empty()) return;
+  const Carriage carriage(window, forth(), lead);
   Series frames(window.slots);
-  for (const auto& [ends, tunnel] : tunnels_at(window, *window.route.track, window.to, window.slots)) {
+  for (const auto& [ends, tunnel] : tunnels) {
     if (!tunnel.is_new) continue;
-    const Carriage carriage(window, forth(), lead);
     // A busier one has frames enough to tell whose it is.
     if (carriage.packets_in(tunnel.frames, window.slots) < more_than_strays) frames.add(tunnel.frames);
     if (std::cmp_less(tunnel.frames.sum(window.slots), more_than_strays)) continue;
     if (carriage.begins_with_loss(tunnel.frames)) carriage.excuse_all(tunnel.frames, false, packets);
   }
-  if (frames.peak() > 0) Carriage(window, forth(), lead).excuse_some(frames, {.least_absence = one_second}, packets);
+  if (frames.peak() > 0) carriage.excuse_some(frames, {.least_absence = one_second}, packets);
+  if (std::ranges::none_of(packets, [&](const Packet& one) { return carriage.is_of_an_absent_flow(one); })) return;
+  for (const Series& fitting : tunnels_of_absent_flows(window, forth())) carriage.excuse_absent_flows(fitting, packets);
 }
 
 void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
   const Carriage carriage(window, forth, lead);
+  carriage.excuse_opened(packets);
   const Series frames = carriage.frames_of_own_tunnels();
   if (frames.peak() == 0) return;
+  if (!carriage.is_anothers(frames)) carriage.excuse_accounted(frames, packets);
   carriage.excuse_surplus(frames, packets);
   if (!carriage.comes_or_goes(frames) || carriage.is_anothers(frames)) return;
   carriage.excuse_all(carriage.without_keepalives(frames), true, packets);

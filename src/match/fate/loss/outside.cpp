@@ -19,6 +19,15 @@ void listen(const batch::OutsideTraffic& traffic, uint32_t end, Heard& heard) {
   heard.lucky_bits += 1 - std::exp(-static_cast<double>(traffic.unnamed_frames) / room);
 }
 
+/// A probe calls no tunnel new in its first slots, for want of a past (batch/tunnels.cpp).
+bool has_just_started(const Window& window, Stage stage) {
+  const SlotRange lately{std::max(window.own_slots.begin - slots_per_second - 2, window.slots.begin),
+                         window.own_slots.end};
+  return std::ranges::any_of(window.blindness(stage, lately), [&](const Blindness& span) {
+    return span.reason == Reason::not_capturing && span.end < time_of(lately.end);
+  });
+}
+
 }  // namespace
 
 Heard heard_at_end(const Window& window, Stage stage, uint32_t end, SlotRange slots, bool may_answer) {
@@ -81,6 +90,9 @@ std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, 
     if (header.tunnels.empty() && header.outside.names(packet::hidden_end))
       add(header, {.frames = header.outside.ends.front().frames});
   });
+  if (!tunnels.empty() && has_just_started(window, window.stage_of(track, stage))) {
+    for (auto& [ends, tunnel] : tunnels) tunnel.is_new = true;
+  }
   // Nothing joins a tunnel that has come in by the site's hand-offs.
   if (&track == window.route.track && window.from == destination_handoffs) {
     for_each_header(window.from, [&](const batch::Header& header) {

@@ -25,7 +25,7 @@ struct Heard {
 /// One with an outside address.
 struct Tunnel {
   Series frames;
-  bool is_new = false;          ///< It has lately appeared, or doubled.
+  bool is_new = false;          ///< It has lately appeared or doubled, or may have: its capture has just begun.
   int64_t most_at_a_probe = 0;  ///< Its frames around the second, at the probe that saw most.
 };
 

@@ -15,15 +15,20 @@ constexpr Time spread = slot_time / 2;
 /// Each is weighed apart, at a cost.
 constexpr size_t most_own_tunnels = 4;
 
-/// The most frames that the packets which went missing in each slot could make at the far stage.
-Series room_for_frames(const Ledger& ledger) {
-  // The ledger lists only the first of identical packets, and a tunnel cuts some in two.
-  constexpr double allowance = 1.5;
+using Choice = std::function<bool(const Loose&)>;
+
+bool any_packet(const Loose& /*one*/) { return true; }
+bool never_crosses(const Loose& one) { return one.account->trail.matched.empty(); }
+
+/// The most frames that the chosen packets which went missing in each slot could make at the far stage. The ledger
+/// lists only the first of identical packets, and a tunnel cuts some in two, which the `allowance` is for.
+Series room_for_frames(const Ledger& ledger, double allowance = 1.5, const Choice& is_chosen = any_packet) {
   Series room(ledger.slots());
   for (Slot slot = ledger.slots().begin; slot < ledger.slots().end; ++slot) {
     double packets = 0;
     for (const std::span<const Loose> some : {ledger.unarrived(), ledger.missing_repeats()}) {
-      for (const Loose& one : between(some, time_of(slot), time_of(slot + 1) - 1)) packets += ledger.weight_of(one);
+      for (const Loose& one : between(some, time_of(slot), time_of(slot + 1) - 1))
+        packets += is_chosen(one) ? ledger.weight_of(one) : 0;
     }
     room.add(slot, std::llround(allowance * ledger.frames_for_each() * packets));
   }
@@ -142,7 +147,7 @@ bool keeps_time(const Window& window, const Ledger& ledger, const Series& frames
 /// The packets of the flows that get none through.
 double absent_packets(const Ledger& ledger) {
   double packets = 0;
-  for (const Loose& one : ledger.missing()) packets += one.account->trail.matched.empty() ? ledger.weight_of(one) : 0;
+  for (const Loose& one : ledger.missing()) packets += never_crosses(one) ? ledger.weight_of(one) : 0;
   return packets;
 }
 
@@ -193,6 +198,13 @@ std::map<uint32_t, batch::TunnelUser> other_users(const Window& window, const Le
     if (is_as_busy() && !may_have_had_a_flow(*deep, past.frames)) users.emplace(ends, user);
   }
   return users;
+}
+
+/// In how many slots it has frames, counting two in a row as one.
+int visits_of(const Series& frames, SlotRange slots) {
+  int visits = 0;
+  for (Slot slot = slots.begin; slot<slots.end; slot += frames[slot]> 0 ? 2 : 1) visits += frames[slot] > 0 ? 1 : 0;
+  return visits;
 }
 
 }  // namespace
@@ -273,6 +285,37 @@ bool an_old_tunnel_fits(const Window& window, const Ledger& ledger) {
   return std::ranges::any_of(tunnels_at(window, *window.route.track, window.to, ledger.slots()), [&](const auto& one) {
     return !one.second.is_new && fits(window, ledger, one.second.frames, room);
   });
+}
+
+size_t most_packets_for(const Series& frames, const Ledger& ledger) {
+  return static_cast<size_t>(
+      std::max(2 * static_cast<double>(frames.sum(ledger.slots())) / ledger.frames_for_each(1) - 0.5, 0.0));
+}
+
+std::vector<Series> tunnels_of_absent_flows(const Window& window, const Ledger& ledger) {
+  constexpr double each_cut_in_two = 2;
+  if (!ledger.lists_all() || ledger.matched() == 0) return {};
+  std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, *window.route.track, window.to, ledger.slots());
+  std::erase_if(tunnels, [&](const auto& tunnel) {
+    const Series& frames = tunnel.second.frames;
+    const size_t most = most_packets_for(frames, ledger);
+    const auto is_candidate = [&](const Loose& one) {
+      return never_crosses(one) && one.account->trail.missing <= most;
+    };
+    return std::cmp_greater(std::ranges::count_if(ledger.missing(), is_candidate), most) ||
+           !fits(window, ledger, frames, room_for_frames(ledger, each_cut_in_two, is_candidate));
+  });
+  const std::unique_ptr<Ledger> deep = tunnels.empty() ? nullptr : ledger.far_back(false);
+  if (deep == nullptr) return {};
+  // Those flows may have crossed before they moved into it.
+  const Series room = room_for_frames(*deep, each_cut_in_two);
+  std::vector<Series> fitting;
+  for (const auto& [ends, past] : tunnels_at(window, *window.route.track, window.to, deep->slots())) {
+    // A keepalive or two fit by chance.
+    if (tunnels.contains(ends) && visits_of(past.frames, deep->slots()) > 2 && fits(window, *deep, past.frames, room))
+      fitting.push_back(tunnels.at(ends).frames);
+  }
+  return fitting;
 }
 
 }  // namespace sojourn::match

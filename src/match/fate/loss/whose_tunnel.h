@@ -40,4 +40,12 @@ struct SortedTunnels {
 /// Whether the lane lacks a packet for each frame of some old tunnel.
 [[nodiscard]] bool an_old_tunnel_fits(const Window& window, const Ledger& ledger);
 
+/// How many missing packets a tunnel could have carried more than half of. A flow that lacks more is not in it.
+[[nodiscard]] size_t most_packets_for(const Series& frames, const Ledger& ledger);
+
+/// The frames of each tunnel, new or old, that goes one for one with the packets of the flows that never cross while
+/// others do. A VPN user's would also have come when nothing was missing, some time in the last 14 s. None if the
+/// ledger is a sample.
+[[nodiscard]] std::vector<Series> tunnels_of_absent_flows(const Window& window, const Ledger& ledger);
+
 }  // namespace sojourn::match

@@ -242,7 +242,14 @@ class Pairer {
         return other.unclear && other.at - own.at <= std::max(rules_.echo, usual_longest_echo);
       return other.unclear || (other.doubtful && rules_.possible.least < -side_by_side);
     });
+    // Of two carriers' copies, either may be the one that is in doubt.
+    const auto is_its_faster_copy = [&](const Arrival& arrival) {
+      if (arrival.owner >= sender) return false;
+      const Passage& other = senders_[arrival.owner];
+      return other.unclear && (other.seen_by & own.seen_by) == 0 && own.at - other.at <= slowest_unseen_echo;
+    };
     const bool may_have_arrived =
+        (facts_.size() <= most_in_one_row && std::ranges::any_of(facts_, is_its_faster_copy)) ||
         (presumed() && strays_within(own.at + rules_.possible.least, senders_[last].at + rules_.possible.most)) ||
         (strays_within(own.at - rules_.echo, own.at) && arrivals_.front().shaded) ||
         (copy != later.end() && !arrivals_.empty() &&

@@ -1,0 +1,70 @@
+"""Tunnels whose frames account for the missing packets, one for one, and the real loss that they must not hide."""
+
+from dataclasses import replace
+
+import pytest
+from frames import Packet, plain
+from players import analyze
+from taps import MS, S, T0, US, World
+from test_cover_limits import encrypted, of_four_flows
+from test_odd_captures import totals
+
+TAPS = {"a-e1": -100 * US, "a-h1": 0, "b-h1": 20 * MS, "b-e1": 20_100 * US}
+
+
+def beside_a_plain_flow(way_of):
+    """A flow sends 50 packets a second in the clear, and 5 more by a tunnel between the sites' own addresses. For each
+    of those, `way_of` gives a letter for each tap: it sees the packet in the clear (c) or in the tunnel (t)."""
+    world = World({"a": "e1 h1", "b": "e1 h1"}, wait_ms=500)
+    for n in range(1000):
+        time = T0 + n * 20 * MS
+        world.send(time + 5 * MS, "a", "b", world.packet("a", "b", src_port=5000))
+        inner = world.packet("a", "b", src_port=5000)
+        outer = Packet("10.1.0.200", "10.2.0.200", 17, 51820, 51820, b"\4\0\0\0" + 7 * inner.payload[:8] + b"four")
+        for (tap, later), form in zip(TAPS.items(), way_of(n) if n % 20 < 2 else ""):
+            world.taps[tap].hear(time + 7 * MS + later, plain(inner if form == "c" else outer))
+    world.chatter(T0 - S, T0 + 24 * S)
+    return world
+
+
+@pytest.mark.parametrize("delivered_one_in, dropped", [(2, 50), (40, 75)])
+def test_a_thin_tunnel_that_ends_before_the_far_edge_is_not_lost_there(tmp_path, delivered_one_in, dropped):
+    rows = analyze(beside_a_plain_flow(lambda n: "ct" if n % delivered_one_in else "cttc"), tmp_path)
+    assert totals(rows, "ingress")["lost"] == 0
+    assert totals(rows, "end_to_end")["lost"] == dropped
+
+
+def test_nor_is_one_that_ends_in_the_wan(tmp_path):
+    assert totals(analyze(beside_a_plain_flow(lambda n: "ctcc" if n % 40 == 0 else ""), tmp_path))["lost"] == 0
+
+
+def test_one_that_the_wan_drops_wholly_is_lost(tmp_path):
+    assert totals(analyze(beside_a_plain_flow(lambda n: "tt"), tmp_path))["lost"] == 100
+
+
+def with_short_flows(frames_at):
+    """Long flows lose a tenth of their packets, and twice a second a short flow's only packet goes missing. The far
+    tap sees an outside tunnel's frames, from before the lane begins."""
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(2000):
+        world.send(T0 + n * 10 * MS, "a", "b", of_four_flows(world, n), reach=2 - (n % 10 == 3))
+        if n % 5 == 0:
+            world.send(
+                T0 + n * 10 * MS + MS, "a", "b", world.packet("a", "b", src_port=10_000 + n), reach=2 - (n % 50 == 0)
+            )
+    for n, time in enumerate([-4 * S, *frames_at]):
+        world.taps["b-h1"].hear(T0 + time, plain(encrypted(n)))
+    world.chatter(T0 - 4 * S, T0 + 24 * S)
+    return world
+
+
+def test_short_flows_that_go_one_for_one_with_a_steady_tunnels_frames_are_not_lost(tmp_path):
+    rows = analyze(with_short_flows(range(31 * MS, 20 * S, 500 * MS)), tmp_path)
+    # Until then the verdicts read the frame that came before the lane began.
+    assert totals([row for row in rows if row["time"] >= T0 // S + 12]) == {"sent": 960, "lost": 80, "unknown": 16}
+
+
+@pytest.mark.parametrize("gap", [25 * S, 5 * S, 20 * MS], ids=["idle", "keepalives", "busy"])
+def test_they_are_lost_beside_a_vpn_user(tmp_path, gap):
+    rows = analyze(with_short_flows(range(-4 * S + gap, 24 * S, gap)), tmp_path)
+    assert totals(rows) == {"sent": 2400, "lost": 240, "unknown": 0}
