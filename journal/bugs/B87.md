@@ -1,9 +1,11 @@
 # B87: One direction of a WAN's numbered GRE hides its loss
 
-State: open.
+State: fixed.
 
-It is what is left of [wires-6](wires-6.md). The far tap sees the tunnel one way only, with the routers' talk in it, and takes its gaps for a mirror's drops. All 20 losses are unknown.
+It is what was left of [wires-6](wires-6.md). The far tap sees the tunnel one way only, with the routers' talk in it, and took its gaps for a mirror's drops. All 20 losses were unknown.
 
-**Not built.** Leaving the routers' talk out of that test would make a mirror of arrivals give false loss at each drop.
+**Fix.** In GRE that comes from another site's address, hellos and BGP are no sign of a mirror. Leaving them out of all GRE would make a local mirror of arrivals give false loss at each drop.
 
-**Test.** `test_b87_*` in `tests/known/test_overruled_signs.py`. B87's other half is in [added-collector](added-collector.md). It was found by reading, and has no test.
+**Cost.** That false loss is now possible in one layout: a mirror of arrivals alone, in plain numbered GRE from another site's address, whose only local frames are routers' talk. Without such talk it always was.
+
+**Test.** `test_one_direction_of_a_wans_numbered_gre_hides_no_loss`. B87's other half is in [added-collector](added-collector.md).

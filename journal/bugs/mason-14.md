@@ -13,4 +13,5 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** A pause excuses no packet of a flow that arrives in the middle of it.
 
-**Left.** Flows too short or thin to show that are still excused, since a pause does not name its interface. No test shows that.
+Flows too short to show that were still excused, since a pause does not name its interface. So pauses in which the lane goes on arriving now excuse nothing, unless it lacks more in them than at other times, as beside a flapping member of a bundle.
+`tests/system/test_captured_interfaces.py` has both. On a lane that loses much anyway, such a member's small share can pass for chance.

@@ -1,6 +1,6 @@
 # thatcher-1: what a flapping mirror misses is lost if the flow is sprayed over two circuits (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Darkness::arrives_throughout` (src/match/fate/loss/pauses.cpp) takes any match of the flow in the middle of a pause as proof that the tap saw it then. Those matches are the other tap's.
 
 **Test.** `tests/finds/thatcher/thatcher-1.py`.
+
+**Fix.** The rule reads when that very tap saw the flow (`TapsView`), and not the ledger's matches. The test in CI is in `tests/system/test_resting_taps.py`.
+
+**Why the checks missed it.** Every test of a flapping mirror had one far tap and one delay.

@@ -1,6 +1,6 @@
 # thatcher-2: a carrier's copies that its flapping mirror misses are lost
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `excuse_due_in_the_dark` (src/match/fate/loss/pauses.cpp) asks the ledger which packets were sent into a pause. A ledger has a packet as matched while one copy arrives, so none was.
 
 **Test.** `tests/finds/thatcher/thatcher-2.py`.
+
+**Fix.** A copied packet that only other taps saw counts as sent into the pause, at the delay of the copies that this tap did see. A pause excuses no other carrier's copy. `tests/system/test_resting_taps.py` has that, and an outage of one carrier that must stay loss.

@@ -1,6 +1,6 @@
 # thatcher-3: what a flapping mirror misses of a slower flow is lost
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Darkness::arrives_throughout` (src/match/fate/loss/pauses.cpp), from the fix for mason-14, places the pause by the lane's median delay. Packets of a slower flow that left then arrived after the pause, so the flow seems to arrive throughout it.
 
 **Test.** `tests/finds/thatcher/thatcher-3.py`.
+
+**Fix.** As for [thatcher-1](thatcher-1.md): the times are the tap's own, so no delay is needed to place the pause. The test in CI is in `tests/system/test_resting_taps.py`.

@@ -1,6 +1,6 @@
 # thatcher-4: `analyze` calls lost what one dark interface of a capture misses
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,12 @@ A model tester found it, and read the cause in the code.
 - **Cause:** silence is watched for each interface only in a live capture. `MergedSource` (src/analyze/file_order.cpp) knows which files are one interface's, but notes only the holes between them, and a pcapng file's interfaces are taken as one. So the other direction's frames vouch for the dark one.
 
 **Test.** `tests/finds/thatcher/thatcher-4.py`, also with `--files`.
+
+**Fix.** A file's frames keep their interface, and each is watched as a live one is. Files that overlap in time count as interfaces too.
+
+**Not chosen.** A live tap is blind while any interface is silent. But a file may have a management port, a standby, or one interface for each of the files that were merged into it, and each would hide all loss.
+So a silence counts only while that interface was the last to bring a direction of the lanes. `tests/system/test_captured_interfaces.py` has both sides.
+
+**Cost.** An outage is `tap_silent` in such a file if the arrivals' fibre has no hellos, as it is live.
+
+**Left.** A stream of several interfaces is judged as a whole. So, in a file, are a fibre that is dark from the start and one member of a bundle: `test_thatcher_4_*` in `tests/known/test_dark_interfaces.py`.

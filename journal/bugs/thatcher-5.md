@@ -1,6 +1,6 @@
 # thatcher-5: what a flapping fibre misses is lost if the other fibre has the lane's answers
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `answers_rule_out` (src/match/fate/loss/pauses.cpp) discards a tap's pauses if it missed none of the lane's answers. But a listed pause may be one interface's, and the answers leave by the other.
 
 **Test.** `tests/finds/thatcher/thatcher-5.py`.
+
+**Fix.** Answers rule out only the pauses in which the tap saw none of them. The test in CI is in `tests/system/test_captured_interfaces.py`.
+
+**Cost.** Brief, recurring cuts of one direction are unknown if its fibre has no other frames, as they are on a lane with no answers.

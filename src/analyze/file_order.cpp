@@ -12,6 +12,7 @@ namespace {
 struct Part {
   Capture file;
   Piece piece;
+  size_t interface = 0;  ///< Parts that overlap in time are different ones'.
 };
 
 /// What to read, and the time for which no file of some interface is there. Both are in order of their start.
@@ -19,6 +20,7 @@ struct Plan {
   std::vector<Part> parts;
   std::vector<packet::Impairment> holes;
   std::vector<std::string> warnings;
+  size_t interfaces = 0;
 };
 
 Plan plan_for(std::vector<Part> parts) {
@@ -32,10 +34,11 @@ Plan plan_for(std::vector<Part> parts) {
   };
   std::vector<const Part*> latest;  // Of each interface.
   Nanos end = Nanos::min();
-  for (const Part& part : plan.parts) {
+  for (Part& part : plan.parts) {
     end = std::max(end, part.piece.last);
     const auto before =
         std::ranges::find_if(latest, [&](const Part* other) { return other->piece.ends_before(part.piece); });
+    part.interface = before - latest.begin();
     if (before == latest.end()) {
       if (!latest.empty()) add_hole(plan.parts.front().piece.first, part.piece.first, part, "before");
       latest.push_back(&part);
@@ -47,6 +50,7 @@ Plan plan_for(std::vector<Part> parts) {
   for (const Part* part : latest) {
     if (part->piece.last < end) add_hole(part->piece.last, end, *part, "after");
   }
+  plan.interfaces = latest.size();
   std::ranges::sort(plan.holes, {}, &packet::Impairment::begin);
   return plan;
 }
@@ -66,7 +70,8 @@ class MergedSource final : public packet::CaptureSource {
     for (; !parts_.empty() && parts_.front().piece.first <= horizon(); parts_ = parts_.subspan(1)) {
       auto source = parts_.front().file.open();
       SOJOURN_TRY(source);
-      SOJOURN_TRY(refill(readers_.emplace_back(Reader{parts_.front().piece, std::move(*source)}), patience));
+      SOJOURN_TRY(refill(
+          readers_.emplace_back(Reader{parts_.front().piece, parts_.front().interface, std::move(*source)}), patience));
     }
     const Nanos until = horizon();
     for (Reader& reader : readers_) take(reader, until);
@@ -84,6 +89,7 @@ class MergedSource final : public packet::CaptureSource {
  private:
   struct Reader {
     Piece piece;
+    size_t interface = 0;
     std::unique_ptr<packet::CaptureSource> source;
     std::span<const packet::Frame>
         frames;  ///< Read and not yet delivered. Empty after refill() once the piece has ended.
@@ -124,6 +130,8 @@ class MergedSource final : public packet::CaptureSource {
     while (end != reader.frames.begin() && std::prev(end)->stamp > until) --end;
     const auto known = std::ssize(frames_);
     frames_.insert(frames_.end(), reader.frames.begin(), end);
+    for (packet::Frame& frame : std::span(frames_).subspan(known))
+      frame.interface = std::min(frame.interface * plan_->interfaces + reader.interface, packet::most_interfaces - 1);
     reader.frames = {end, reader.frames.end()};
     if (known > 0) std::ranges::stable_sort(frames_, {}, &packet::Frame::stamp);
   }

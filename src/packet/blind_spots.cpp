@@ -118,6 +118,13 @@ bool has_partners(const config::Network& network, const config::Site& site) {
   return std::max(edges, std::ssize(site.probes) - edges) > 1;
 }
 
+/// The routers at a tunnel's ends may speak from addresses of one site.
+bool is_routers_talk(const IpPacket& packet) {
+  constexpr uint16_t bgp = 179;
+  const FlowKey flow = packet.flow();
+  return is_greeting(packet) || (flow.proto == protocol::tcp && (flow.src_port == bgp || flow.dst_port == bgp));
+}
+
 }  // namespace
 
 BlindSpots::BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTable::Index home,
@@ -288,7 +295,8 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
     const Route route = route_of(inner);
     session.has_outbound |= route.is_lane_of(home_) && route.src == home_ && &inner != &tunnel;
     session.has_inbound |= route.is_lane_of(home_) && route.dst == home_ && &inner != &tunnel;
-    session.has_local |= route.src == home_ && route.dst == home_ && &inner != &tunnel;
+    session.has_local |=
+        route.src == home_ && route.dst == home_ && &inner != &tunnel && !(session.crosses && is_routers_talk(inner));
   }
   // What a tunnel on the path lacks was lost there. It carries one direction of a lane, and little that stays here but
   // its routers' own talk. Nobody answers a mirror.

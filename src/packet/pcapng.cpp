@@ -18,10 +18,13 @@ constexpr uint32_t byte_order_magic = 0x1a2b3c4d;
 /// A block's type, its length, and its length again at the end.
 constexpr size_t framing_bytes = 12;
 constexpr size_t packet_header_bytes = 20;
-constexpr size_t most_interfaces = 65536;
+constexpr size_t most_described = 65536;
 constexpr size_t most_leading_unstamped = 65536;
 
 using Wide = __int128;
+
+/// Any more than a tap may have count as its last.
+uint8_t place_of(uint32_t index) { return std::min<uint32_t>(index, most_interfaces - 1); }
 
 /// What pcapng calls an interface.
 struct Source {
@@ -77,6 +80,7 @@ class PcapngParser final : public FormatParser {
     // Locals, because the compiler must assume that storing a frame can change anything else.
     const uint64_t nanos_per_tick = source.nanos_per_tick;
     const uint16_t link_type = source.link_type;
+    const uint8_t place = place_of(index);
     const bool wants_frames = out.wants_frames;
     const uint8_t* at = bytes.data();
     const uint8_t* const end = at + bytes.size();
@@ -92,7 +96,7 @@ class PcapngParser final : public FormatParser {
       const Nanos stamp = last_stamp_ = *source.last_stamp = Nanos(static_cast<int64_t>(nanos));
       if (wants_frames)
         out.frames.emplace_back(stamp, ByteView(at + front_bytes, held), std::max(held, load<uint32_t>(at + 24)),
-                                link_type);
+                                link_type, false, false, false, place);
       at += size;
     }
     bytes = {at, end};
@@ -142,7 +146,7 @@ class PcapngParser final : public FormatParser {
   Result<> read_interface(ByteView body, Records& out) {
     enum Option : uint16_t { resolution = 9, offset = 14 };
     if (body.size() < 8) return too_short();
-    if (interfaces_.size() == most_interfaces) return fail("it has more than {} interfaces", most_interfaces);
+    if (interfaces_.size() == most_described) return fail("it has more than {} interfaces", most_described);
     Source source{.link_type = order_.u16(body.data())};
     uint8_t exponent = 6;
     for_each_option(body.subspan(8), [&](uint16_t code, ByteView value) {
@@ -204,7 +208,8 @@ class PcapngParser final : public FormatParser {
     out.frames.push_back({.stamp = stamp,
                           .bytes = body.subspan(packet_header_bytes, held),
                           .wire_length = std::max(held, order_.u32(&body[16])),
-                          .link_type = source.link_type});
+                          .link_type = source.link_type,
+                          .interface = place_of(index)});
     return {};
   }
 

@@ -62,20 +62,6 @@ def test_b45_anothers_mirror_at_a_standby_hides_no_loss(tmp_path):
     assert totals(analyze(world, tmp_path))["lost"] == 20
 
 
-def test_b87_one_direction_of_a_wans_numbered_gre_hides_no_loss(tmp_path):
-    def in_gre(packet, number):
-        header = b"\x10\0\x08\0" + number.to_bytes(4, "big")
-        return plain(Packet("10.1.250.1", "10.2.250.1", 47, payload=header + plain(packet)[0][14:]))
-
-    world, bgp = World({"a": "h1", "b": "h1"}), Packet("10.2.255.1", "10.2.255.2", 6, src_port=40_000, dst_port=179)
-    for n in range(1000):
-        frames = in_gre(replace(bgp, seq=n) if n % 100 == 0 else world.packet("a", "b"), n)
-        world.taps["a-h1"].hear(T0 + n * 10 * MS, frames)
-        world.taps["b-h1"].hear(T0 + n * 10 * MS + 20 * MS, frames * (n % 50 != 25))
-    world.chatter(T0 - S, T0 + 14 * S)
-    assert totals(analyze(world, tmp_path))["lost"] == 20
-
-
 def test_b137_a_thin_relayed_flow_has_no_more_loss_than_it_had(tmp_path):
     world = World({"a": "e1", "b": "e1"})
     far = world.taps["b-e1"]

@@ -73,3 +73,47 @@ def test_brief_outages_are_loss_if_they_are_rare_or_the_answers_stop_too(tmp_pat
     world.chatter(T0 - S, T0 + 13 * S, gap=S)
     # At first the tap has no habit, and doubts its own pauses.
     assert totals([row for row in analyze(world, tmp_path) if row["time"] >= T0 // S + 4])["lost"] == lost
+
+
+def two_carriers(send):
+    """The first carrier's far mirror flaps. `send` is given the world, a number, a time and a packet, 500 times a second."""
+    world = World({"a": "h1 h2", "b": "h1 h2"})
+    for name, tap in world.taps.items():
+        tap.clock += f'\ncarrier = "{name[2:]}"\ncircuit = "{name[2:]}"'
+    world.taps["b-h1"].blind = lambda time: (time - T0) // MS % 1200 >= 600
+    for n in range(6000):
+        send(world, n, T0 + n * 2 * MS, world.packet("a", "b", src_port=7000 + n % 3))
+    return world
+
+
+def test_a_flapping_mirror_gives_no_loss_in_flows_that_its_partner_shares(tmp_path):
+    world = two_carriers(lambda world, n, time, packet: world.send(time, "a", "b", packet, via=n))
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+@pytest.mark.parametrize("wan_ms", [10, 60])
+def test_nor_of_its_carriers_copies(tmp_path, wan_ms):
+    def send(world, n, time, packet):
+        world.send(time, "a", "b", packet, wan_ms * MS)
+        world.send(time, "a", "b", packet, via=1)
+
+    assert totals(analyze(two_carriers(send), tmp_path))["lost"] == 0
+
+
+def test_a_carriers_copies_are_lost_if_its_tap_goes_on_hearing_hellos(tmp_path):
+    def send(world, n, time, packet):
+        world.send(time, "a", "b", packet, reach=2 - (n % 600 >= 300))
+        world.send(time, "a", "b", packet, via=1)
+
+    world = two_carriers(send)
+    world.taps["b-h1"].blind = lambda time: False
+    world.chatter(T0 - S, T0 + 16 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 3000
+
+
+def test_a_flapping_mirror_gives_no_loss_in_a_flow_that_is_slower_than_the_rest(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["b-h1"].blind = lambda time: (time - T0) // MS % 510 >= 400
+    for n in range(12_000):
+        world.send(T0 + n * MS, "a", "b", world.packet("a", "b", src_port=7000 + n % 3), (10 if n % 3 else 70) * MS)
+    assert totals([row for row in analyze(world, tmp_path) if row["time"] >= T0 // S + 2])["lost"] == 0

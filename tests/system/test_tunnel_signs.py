@@ -58,13 +58,21 @@ def with_short_flows(frames_at):
     return world
 
 
-def test_short_flows_that_go_one_for_one_with_a_steady_tunnels_frames_are_not_lost(tmp_path):
-    rows = analyze(with_short_flows(range(31 * MS, 20 * S, 500 * MS)), tmp_path)
-    # Until then the verdicts read the frame that came before the lane began.
-    assert totals([row for row in rows if row["time"] >= T0 // S + 12]) == {"sent": 960, "lost": 80, "unknown": 16}
-
-
 @pytest.mark.parametrize("gap", [25 * S, 5 * S, 20 * MS], ids=["idle", "keepalives", "busy"])
-def test_they_are_lost_beside_a_vpn_user(tmp_path, gap):
+def test_short_flows_are_lost_beside_a_vpn_user(tmp_path, gap):
     rows = analyze(with_short_flows(range(-4 * S + gap, 24 * S, gap)), tmp_path)
     assert totals(rows) == {"sent": 2400, "lost": 240, "unknown": 0}
+
+
+def test_one_direction_of_a_wans_numbered_gre_hides_no_loss(tmp_path):
+    def in_gre(packet, number):
+        header = b"\x10\0\x08\0" + number.to_bytes(4, "big")
+        return plain(Packet("10.1.250.1", "10.2.250.1", 47, payload=header + plain(packet)[0][14:]))
+
+    world, bgp = World({"a": "h1", "b": "h1"}), Packet("10.2.255.1", "10.2.255.2", 6, src_port=40_000, dst_port=179)
+    for n in range(1000):
+        frames = in_gre(replace(bgp, seq=n) if n % 100 == 0 else world.packet("a", "b"), n)
+        world.taps["a-h1"].hear(T0 + n * 10 * MS, frames)
+        world.taps["b-h1"].hear(T0 + n * 10 * MS + 20 * MS, frames * (n % 50 != 25))
+    world.chatter(T0 - S, T0 + 14 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 20

@@ -20,7 +20,10 @@ namespace sojourn::probe {
 class Intake {
  public:
   Intake(const packet::SamplerSettings& settings, size_t wire_budget_bytes, TapKind kind)
-      : samplers_(settings, wire_budget_bytes), silence_(kind), groups_(settings.feeds.left_groups) {}
+      : samplers_(settings, wire_budget_bytes),
+        silence_(kind),
+        interfaces_(kind.is_stream),
+        groups_(settings.feeds.left_groups) {}
 
   /// `to_axis` is about what must be added to the own clock to give the axis.
   void add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift, Nanos to_axis);

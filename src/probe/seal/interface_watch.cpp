@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
 #include "probe/seal/capture_clock.h"
@@ -10,10 +11,13 @@ namespace sojourn::probe {
 namespace {
 
 constexpr Nanos warning_period = 1min;
+/// What lies further back has been sealed.
+constexpr Nanos memory_of_turns = 1min;
 
 }  // namespace
 
 void InterfaceWatch::update(std::span<const packet::InterfaceState> interfaces) {
+  is_live_ |= !interfaces.empty();
   interfaces_.resize(std::max(interfaces_.size(), interfaces.size()));
   for (size_t index = 0; index < interfaces.size(); ++index) {
     packet::InterfaceState& state = interfaces_[index].state;
@@ -23,9 +27,15 @@ void InterfaceWatch::update(std::span<const packet::InterfaceState> interfaces) 
 
 void InterfaceWatch::add(std::span<const packet::Frame> frames, std::span<const Nanos> hollow, Nanos shift) {
   // The watch on the whole tap is all that a single interface needs.
-  if (interfaces_.size() < 2) return;
+  if (interfaces_.size() < 2) {
+    if (is_live_ || is_stream_) return;
+    frames = {std::ranges::find_if(frames, [](const packet::Frame& one) { return one.interface > 0; }), frames.end()};
+    while (!frames.empty() && !hollow.empty() && hollow.front() < frames.front().stamp) hollow = hollow.subspan(1);
+  }
   std::optional<Nanos> last_hollow;
   for (const packet::Frame& frame : frames) {
+    while (!is_live_ && interfaces_.size() <= frame.interface)
+      interfaces_.push_back({.state = {fmt::format("interface {} of the capture", interfaces_.size())}});
     // Any frame with that stamp may be the hollow one, so none of them counts.
     for (; !hollow.empty() && hollow.front() == frame.stamp; hollow = hollow.subspan(1)) last_hollow = frame.stamp;
     if (frame.stamp == last_hollow) continue;
@@ -39,9 +49,47 @@ void InterfaceWatch::add(std::span<const packet::Frame> frames, std::span<const 
   }
 }
 
+void InterfaceWatch::note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples,
+                                  Nanos shift) {
+  if (is_live_ || interfaces_.size() < 2 || samples.empty()) return;
+  // A sample is known only by its stamp, which several interfaces' frames may share.
+  boost::unordered_flat_map<int64_t, uint32_t> heard_by;
+  for (const packet::Frame& frame : frames) heard_by[(tamed(frame.stamp) + shift).count()] |= 1U << frame.interface;
+  for (const packet::Sample& sample : samples) {
+    const uint32_t some = heard_by[sample.stamp.count()];
+    if (is_own(sample.direction) && std::has_single_bit(some))
+      samples_.tail().push_back({sample.stamp, static_cast<uint8_t>(std::countr_zero(some)), sample.direction});
+  }
+}
+
+void InterfaceWatch::take_turns(Nanos through) {
+  for (const Turn& sample : samples_.take_before(through)) {
+    std::deque<Turn>& turns = turns_[static_cast<size_t>(sample.direction)];
+    if (turns.empty() || turns.back().interface != sample.interface) turns.push_back(sample);
+    while (turns.size() > 1 && turns[1].stamp < sample.stamp - memory_of_turns) turns.pop_front();
+  }
+}
+
+void InterfaceWatch::keep_within_turns(size_t interface, size_t known,
+                                       std::vector<packet::Impairment>& silences) const {
+  const std::vector whole(silences.begin() + static_cast<ptrdiff_t>(known), silences.end());
+  silences.resize(known);
+  for (const packet::Impairment& silence : whole) {
+    for (const std::deque<Turn>& turns : turns_) {
+      // Only the turn in which it fell silent matters, since it can begin no other meanwhile.
+      const auto next = std::ranges::upper_bound(turns, silence.begin, {}, &Turn::stamp);
+      if (next == turns.begin() || std::prev(next)->interface != interface) continue;
+      silences.push_back(
+          {silence.begin, next == turns.end() ? silence.end : std::min(silence.end, next->stamp), silence.reason});
+      if (silences.back().end == silence.end) break;
+    }
+  }
+}
+
 Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet::Impairment>& out,
                               std::vector<std::string>& warnings) {
   if (interfaces_.size() < 2) return through;
+  take_turns(through);
   Nanos known = through;
   std::vector<std::span<const Tick>> taken;
   for (Interface& interface : interfaces_) {
@@ -55,6 +103,7 @@ Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet:
     const size_t found = out.size();
     const std::span<const Tick> ticks = *own++;
     known = std::min(known, interface.silence.advance(ticks, through, std::nullopt, harmless, out));
+    if (!is_live_) keep_within_turns(&interface - interfaces_.data(), found, out);
     if (!ticks.empty()) interface.state.is_silent = false;
     if (std::ranges::count(std::span(out).subspan(found), Reason::tap_silent, &packet::Impairment::reason) == 0)
       continue;
@@ -70,7 +119,7 @@ Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet:
 
 std::vector<packet::InterfaceState> InterfaceWatch::states() const {
   std::vector<packet::InterfaceState> states;
-  std::ranges::transform(interfaces_, std::back_inserter(states), &Interface::state);
+  if (is_live_) std::ranges::transform(interfaces_, std::back_inserter(states), &Interface::state);
   return states;
 }
 

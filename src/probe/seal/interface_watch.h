@@ -2,6 +2,7 @@
 // (docs/capture-health.md, "Several interfaces"). All times are on the probe's own clock.
 #pragma once
 
+#include "packet/sampler.h"
 #include "probe/seal/silence.h"
 #include "probe/seal/stamp_queue.h"
 
@@ -9,11 +10,16 @@ namespace sojourn::probe {
 
 class InterfaceWatch {
  public:
+  /// A stream's writer holds each interface's frames back, so only the whole of it is watched.
+  explicit InterfaceWatch(bool is_stream = false) : is_stream_(is_stream) {}
+
   /// Call it for each block, before anything else.
   void update(std::span<const packet::InterfaceState> interfaces);
   void watch_from(Nanos time) { watching_since_ = watching_since_.value_or(time); }
   /// `hollow` has the stamps of those frames that show nothing, in their order. `shift` moves stamps to the own clock.
   void add(std::span<const packet::Frame> frames, std::span<const Nanos> hollow, Nanos shift);
+  /// Call it after add(), with the samples of those frames. Their stamps are on the own clock.
+  void note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples, Nanos shift);
   /// As SilenceWatch::advance(), for the interface that is in doubt the longest. A warning names one that falls silent.
   [[nodiscard]] Nanos advance(Nanos through, Nanos harmless, std::vector<packet::Impairment>& out,
                               std::vector<std::string>& warnings);
@@ -28,6 +34,22 @@ class InterfaceWatch {
     Nanos next_warning = Nanos::min();
   };
 
+  /// Nobody chose a file's interfaces for a tap, so some may be idle or a standby's. One's silence counts only while it
+  /// was the last to bring a direction of the lanes. It has done so from this stamp on.
+  struct Turn {
+    Nanos stamp{};
+    uint8_t interface = 0;
+    packet::Direction direction = packet::Direction::outbound;
+  };
+
+  void take_turns(Nanos through);
+  /// Cuts the silences after the first `known` to the interface's turns.
+  void keep_within_turns(size_t interface, size_t known, std::vector<packet::Impairment>& silences) const;
+
+  bool is_stream_;
+  bool is_live_ = false;
+  StampQueue<Turn> samples_;
+  std::array<std::deque<Turn>, 2> turns_;  // By direction.
   std::vector<Interface> interfaces_;
   std::optional<Nanos> watching_since_;
 };

@@ -1,5 +1,6 @@
 #include "match/fate/loss/pauses.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "match/fate/loss/suspects.h"
@@ -24,8 +25,9 @@ std::vector<Time> arrivals_of(const Window& window) {
 }
 
 /// The delays that a packet may have had, going by those of the lane's matches.
-DelayRange likely_delays(const Ledger& ledger) {
-  const auto [least, most] = ledger.delays();
+DelayRange likely_delays(const Ledger& ledger, std::span<const Time> more = {}) {
+  auto [least, most] = ledger.delays();
+  if (!more.empty()) most = std::max(most, std::ranges::max(more));
   const Time room = most - least + in_micros(batch::fold_window);
   return {least - room, most + room};
 }
@@ -98,19 +100,135 @@ std::vector<Blindness> long_or_recurring(const std::vector<Blindness>& pauses) {
   return kept;
 }
 
-/// Had the tap been dark for so long, it would have missed some of the lane's answers, which would be strangers.
-bool answers_rule_out(const Ledger& back, std::span<const Blindness> pauses) {
+/// Had the tap been dark for so long, it would have missed some of the lane's answers, which would be strangers. A
+/// pause in which it saw answers is that of another interface than theirs, so they say nothing of it.
+void drop_what_answers_rule_out(const Ledger& back, std::vector<Blindness>& pauses) {
+  const Trail answers{back.all_matches()};
+  const auto has_no_answer = [&](const Blindness& pause) {
+    const Time edge = (pause.end - pause.begin) / 4;
+    // A witness's time is rounded down.
+    return answers.matched_within(pause.begin + edge,
+                                  pause.end - edge - (back.has_witnesses() ? batch::witness_step_us : 0)) == 0;
+  };
   Time dark = 0;
-  for (const Blindness& pause : pauses) dark += pause.end - pause.begin;
-  return back.strangers().empty() &&
-         std::ssize(back.all_matches()) * dark >= Time{long_run} * time_of(back.slots().end - back.slots().begin);
+  for (const Blindness& pause : pauses) dark += has_no_answer(pause) ? pause.end - pause.begin : 0;
+  if (back.strangers().empty() &&
+      std::ssize(answers.matched) * dark >= Time{long_run} * time_of(back.slots().end - back.slots().begin))
+    std::erase_if(pauses, has_no_answer);
+}
+
+/// A pause may be of one interface, and these packets on another. Empty slots come with a busy one at each end.
+bool arrives_throughout(const Trail& arrivals, const Blindness& spell) {
+  const Time middle = std::midpoint(spell.begin, spell.end);
+  const Time reach = (spell.end - spell.begin) / 8;
+  return arrivals.matched_within(middle - reach, middle) > 0 && arrivals.matched_within(middle, middle + reach) > 0;
+}
+
+/// What one far tap saw of the lane. A ledger has a packet as matched if any tap saw it.
+class TapsView {
+ public:
+  TapsView(const Window& window, Node node) : track_(*window.route.track) {
+    for (const Block& block : track_.blocks(window.to, window.slots)) {
+      if (block.node == node) add_arrivals(window, block);
+    }
+    for (auto& [name, trail] : arrivals_) {
+      std::ranges::sort(trail.matched);
+      all_arrivals_.matched.insert(all_arrivals_.matched.end(), trail.matched.begin(), trail.matched.end());
+    }
+    std::ranges::sort(all_arrivals_.matched);
+    if (!is_single(window.route.stages[window.to])) find_copies(window, node);
+  }
+
+  /// When the flow's packets passed it.
+  [[nodiscard]] const Trail& arrivals_of(FlowId flow) const {
+    const auto found = arrivals_.find(name_of(flow));
+    return found != arrivals_.end() ? found->second : Trail::none();
+  }
+  [[nodiscard]] const Trail& all_arrivals() const { return all_arrivals_; }
+  /// Of the packets that left by several carriers: when those were due here that only other taps saw, in order.
+  [[nodiscard]] const Trail& missing_copies() const { return missing_copies_; }
+  /// And how long those that it saw had taken, in order.
+  [[nodiscard]] const std::vector<Time>& delays_of_copies() const { return delays_; }
+
+ private:
+  using Name = std::pair<uint16_t, uint16_t>;
+
+  [[nodiscard]] Name name_of(FlowId flow) const {
+    return {batch::flow_tag(track_.flow(flow)), batch::server_tag(track_.flow(flow))};
+  }
+
+  void add_arrivals(const Window& window, const Block& block) {
+    for_each_group(block.groups, [&](const Group& group) {
+      for (const Sighting& seen : group.within(window.to, {block.slot, block.slot + 1})) {
+        if (seen.node == block.node) arrivals_[name_of(group.flow)].matched.push_back(seen.at());
+      }
+    });
+    for (const batch::Witness& one : block.evidence.witnesses)
+      arrivals_[{one.flow, one.server}].matched.push_back(time_of(block.slot) + one.offset_us);
+  }
+
+  void find_copies(const Window& window, Node node) {
+    std::vector<Time>& left = missing_copies_.matched;
+    for (const Block& block : track_.blocks(window.from, window.slots)) {
+      for_each_group(block.groups, [&](const Group& group) {
+        const auto sent = group.within(window.from, window.slots);
+        const auto seen = group.within(window.to, window.slots);
+        const bool is_first = sent.front().node == block.node && sent.front().slot == block.slot;
+        if (!is_first || sent.back().node == sent.front().node || seen.empty()) return;
+        const auto own = std::ranges::find_if(seen, [&](const Sighting& one) { return one.node == node; });
+        if (own != seen.end()) delays_.push_back(own->at() - sent.front().at());
+        if (own == seen.end() && !arrivals_of(group.flow).matched.empty()) left.push_back(sent.front().at());
+      });
+    }
+    if (delays_.empty()) return left.clear();
+    std::ranges::sort(delays_);
+    std::ranges::sort(left);
+    for (Time& time : left) time += delays_[delays_.size() / 2];
+  }
+
+  const Track& track_;
+  boost::unordered_flat_map<Name, Trail> arrivals_;
+  Trail all_arrivals_;
+  Trail missing_copies_;
+  std::vector<Time> delays_;
+};
+
+/// A pause in which the lane went on arriving is that of one interface. That may be one of a bundle, but not if the
+/// lane lacks no more in such pauses than while the whole tap is busy. `spells` has all its pauses and blind times.
+void drop_other_interfaces(const Ledger& forth, const TapsView& tap, const Spells& spells,
+                           std::vector<Blindness>& pauses) {
+  if (!tap.missing_copies().matched.empty()) return;
+  const auto is_partial = [&](const Blindness& pause) { return arrives_throughout(tap.all_arrivals(), pause); };
+  std::vector<Blindness> some;
+  std::ranges::copy_if(pauses, std::back_inserter(some), is_partial);
+  const Spells partial(std::move(some));
+  struct Sum {
+    double sent = 0;
+    double missing = 0;
+  };
+  Sum dark;
+  Sum light;
+  const auto count = [&](Time sent, double missing) {
+    const auto has_it = [&, due = sent + forth.median_delay()](const Spells& all) {
+      return all.find(due, due, [](const Blindness&) { return true; }) != nullptr;
+    };
+    if (Sum* sum = has_it(partial) ? &dark : has_it(spells) ? nullptr : &light)
+      *sum = {sum->sent + 1, sum->missing + missing};
+  };
+  for (const Time sent : forth.all_matches()) count(sent, 0);
+  for (const Loose& one : forth.missing()) count(one.at, 1);
+  if (light.missing < more_than_strays) return;
+  const double expected = light.missing * dark.sent / light.sent;
+  if (dark.missing <= expected + 3 * std::sqrt(expected * (1 + dark.sent / light.sent)))
+    std::erase_if(pauses, is_partial);
 }
 
 /// Asks of one tap's pauses whether the lane went on sending through them.
 class Darkness {
  public:
   /// The tap may have been dark in any of `spells`.
-  Darkness(const Ledger& ledger, const Spells& spells) : ledger_(ledger), due_(likely_delays(ledger)) {
+  Darkness(const Ledger& ledger, const TapsView& tap, const Spells& spells)
+      : ledger_(ledger), tap_(tap), due_(likely_delays(ledger, tap.delays_of_copies())) {
     for (const Loose& one : ledger.missing()) {
       if (spells.find(one.at + due_.least, one.at + due_.most, [](const Blindness&) { return true; }) == nullptr)
         unseen_in_light_[run_of(one)].push_back(one.at);
@@ -120,9 +238,10 @@ class Darkness {
   /// A connection that times out sends its last packets as a pause begins, so only the later half counts.
   [[nodiscard]] size_t sent_into(const Blindness& pause) const {
     const Time delay = ledger_.median_delay();
-    return std::ranges::count_if(
-        between(ledger_.unarrived(), std::midpoint(pause.begin, pause.end) - delay, pause.end - delay),
-        [&](const Loose& one) { return !is_lost_anyway(one); });
+    const Time middle = std::midpoint(pause.begin, pause.end);
+    return tap_.missing_copies().matched_within(middle, pause.end) +
+           std::ranges::count_if(between(ledger_.unarrived(), middle - delay, pause.end - delay),
+                                 [&](const Loose& one) { return !is_lost_anyway(one); });
   }
 
   /// For a lane that is too thin to show that in any one pause.
@@ -138,20 +257,12 @@ class Darkness {
     return 2 * sent >= more_than_strays && 2 * static_cast<double>(sent) >= packets * static_cast<double>(time) / span;
   }
 
-  [[nodiscard]] bool may_hide(const Loose& one, const Blindness& spell) const {
+  [[nodiscard]] bool may_hide(const Loose& one, FlowId flow, const Blindness& spell) const {
     return one.at + due_.most >= spell.begin && one.at + due_.least < spell.end && !is_lost_anyway(one) &&
-           !arrives_throughout(one, spell);
+           !arrives_throughout(tap_.arrivals_of(flow), spell);
   }
 
  private:
-  /// A pause may be of one interface, and the flow on another. Empty slots come with a busy one at each end.
-  [[nodiscard]] bool arrives_throughout(const Loose& one, const Blindness& spell) const {
-    const Time middle = std::midpoint(spell.begin, spell.end) - ledger_.median_delay();
-    const Time reach = (spell.end - spell.begin) / 8;
-    const Trail& trail = one.account->trail;
-    return trail.matched_within(middle - reach, middle) > 0 && trail.matched_within(middle, middle + reach) > 0;
-  }
-
   /// A flow's missing packets between two of its matches.
   using Run = std::pair<const Account*, Time>;
 
@@ -166,6 +277,7 @@ class Darkness {
   }
 
   const Ledger& ledger_;
+  const TapsView& tap_;
   DelayRange due_;
   boost::unordered_flat_map<Run, std::vector<Time>> unseen_in_light_;
 };
@@ -253,14 +365,16 @@ void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>
     const std::vector<SlotRange> empty_runs = dark_slots(window, node);
     const std::vector<Blindness> listed = listed_pauses(window, node);
     std::vector<Blindness> pauses = long_or_recurring(isolated(listed));
-    if (!pauses.empty() && is_single(window.route.stages[window.to]) && answers_rule_out(back(), pauses))
-      pauses.clear();
+    if (!pauses.empty() && is_single(window.route.stages[window.to])) drop_what_answers_rule_out(back(), pauses);
     if (empty_runs.empty() && pauses.empty()) return;
     const auto around = [](SlotRange run) { return Blindness{time_of(run.begin - 1), time_of(run.end + 1)}; };
     std::vector<Blindness> spells = window.blindness(window.to, window.slots);
     std::ranges::copy(listed, std::back_inserter(spells));
     std::ranges::transform(empty_runs, std::back_inserter(spells), around);
-    const Darkness darkness(forth(), Spells(std::move(spells)));
+    const TapsView tap(window, node);
+    const Spells all_spells(std::move(spells));
+    drop_other_interfaces(forth(), tap, all_spells, pauses);
+    const Darkness darkness(forth(), tap, all_spells);
 
     std::vector<Blindness> dark;
     for (const SlotRange run : empty_runs) {
@@ -271,9 +385,10 @@ void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>
       return in_all || darkness.sent_into(pause) >= more_than_strays;
     });
     for (Packet& packet : packets) {
-      if (packet.fate != Fate::missing) continue;
+      if (packet.fate != Fate::missing || !packet.probes.contains(node)) continue;
       const Loose one{.at = packet.sent->at(), .account = &forth().account_of(packet.group->flow)};
-      if (std::ranges::any_of(dark, [&](const Blindness& spell) { return darkness.may_hide(one, spell); }))
+      if (std::ranges::any_of(
+              dark, [&](const Blindness& spell) { return darkness.may_hide(one, packet.group->flow, spell); }))
         packet.give_up(Reason::inconclusive, only(node));
     }
   });

@@ -1,0 +1,103 @@
+"""Captures of several interfaces, in one pcapng file or in a file each."""
+
+import json
+import struct
+from dataclasses import replace
+
+import pytest
+from frames import CaptureFormat, Packet, plain
+from harness import sojourn
+from taps import MS, S, T0, US, World
+from test_odd_captures import totals
+
+BFD = Packet("10.2.255.1", "10.2.255.2", src_port=49_152, dst_port=3784)
+
+
+def analyze_interfaces(world, folder, interfaces, in_one_file=True):
+    """`interfaces` has the far tap's frames, as a list for each."""
+    arguments, form = world.write(folder)[:-2], CaptureFormat(pcapng=True)
+    section = form.header()[:28]
+    records = sorted(
+        (time, number, form.record(time, frame)) for number, frames in enumerate(interfaces) for time, frame in frames
+    )
+    numbered = b"".join(record[:8] + struct.pack("<I", number) + record[12:] for _, number, record in records)
+    files = [section + form.header()[len(section) :] * len(interfaces) + numbered]
+    if not in_one_file:
+        files = [form.header() + b"".join(one[2] for one in records if one[1] == n) for n in range(len(interfaces))]
+    for number, content in enumerate(files):
+        (folder / f"far-{number}").write_bytes(content)
+        arguments += ["--capture", f"b-h1={folder}/far-{number}"]
+    done = sojourn("analyze", *arguments, "--rows", "all", "--format", "jsonl")
+    return [json.loads(line) for line in done.stdout.splitlines()]
+
+
+def fibres(is_lost=lambda n: False):
+    """A lane with 250 packets a second each way, and the far tap's frames by direction. Both fibres have BFD."""
+    world = World({"a": "h1", "b": "h1"})
+    far, ways = world.taps["b-h1"], []
+    for src, dst in "ab", "ba":
+        for n in range(4000):
+            time = T0 + n * 4 * MS + (src == "b") * MS
+            world.send(time, src, dst, world.packet(src, dst, src_port=7000), reach=2 - (src == "a" and is_lost(n)))
+        for time in range(T0 - S + len(ways) * 7 * US, T0 + 20 * S, 50 * MS):
+            far.hear(time + 500 * US, plain(BFD))
+        ways.append(far.frames)
+        far.frames = []
+    world.chatter(T0 - S, T0 + 20 * S)
+    return world, *ways
+
+
+@pytest.mark.parametrize("in_one_file", [True, False])
+def test_what_a_dark_fibre_misses_is_not_lost(tmp_path, in_one_file):
+    world, arriving, leaving = fibres()
+    arriving = [one for one in arriving if not T0 + 5 * S < one[0] < T0 + 10 * S]
+    found = totals(analyze_interfaces(world, tmp_path, [arriving, leaving], in_one_file))
+    assert found == {"sent": 4000, "lost": 0, "unknown": 1249}
+
+
+def test_nor_is_what_a_flapping_one_misses_while_the_other_has_the_answers(tmp_path):
+    world, arriving, leaving = fibres()
+    arriving = [one for one in arriving if (one[0] - T0) // MS % 1200 < 600]
+    assert totals(analyze_interfaces(world, tmp_path, [leaving, arriving]))["lost"] == 0
+
+
+@pytest.mark.parametrize("in_one_file", [True, False])
+def test_an_outage_is_loss_if_the_fibre_goes_on_hearing_hellos(tmp_path, in_one_file):
+    world, arriving, leaving = fibres(lambda n: 1250 <= n < 2500)
+    assert totals(analyze_interfaces(world, tmp_path, [arriving, leaving], in_one_file))["lost"] == 1250
+
+
+def test_an_interface_that_falls_silent_hides_no_loss_if_it_had_no_lane_or_another_took_over(tmp_path):
+    world, arriving, leaving = fibres(lambda n: n % 100 == 50 and n > 1500)
+    local = [(T0 + n * MS + 3 * US, plain(replace(BFD, dst_port=53))[0]) for n in range(3000)]
+    before, after = ([one for one in arriving if (one[0] < T0 + 4 * S) == is_first] for is_first in (True, False))
+    found = totals(analyze_interfaces(world, tmp_path, [local, before, leaving, after]))
+    assert found == {"sent": 4000, "lost": 25, "unknown": 0}
+
+
+def test_bursts_on_another_interface_hide_no_loss_of_short_flows(tmp_path):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    for n in range(8000):
+        world.send(T0 + n * 2 * MS, "a", "b", reach=2 - (n % 5 == 0))
+    arriving = world.taps["b-h1"].frames
+    bursts = [
+        (T0 + n * 2 * MS + 7 * US, plain(Packet("10.2.0.9", "10.3.0.9", payload=b"%9d" % n))[0])
+        for n in range(8000)
+        if n % 300 < 150
+    ]
+    world.taps["b-h1"] = world.taps.pop("b-h1")
+    rows = analyze_interfaces(world, tmp_path, [arriving, bursts])
+    assert totals([row for row in rows if 8 <= row["time"] - T0 // S < 12])["lost"] == 400
+
+
+def test_what_a_flapping_member_of_a_bundle_misses_of_short_flows_is_not_lost(tmp_path):
+    """It brings the lane's answers too. The lane loses one packet in 50."""
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(16_000):
+        world.send(T0 + n * MS, "a", "b", reach=2 - (n % 50 == 0))
+    arriving, world.taps["b-h1"].frames = world.taps["b-h1"].frames, []
+    for n in range(4000):
+        world.send(T0 + n * 4 * MS + 300 * US, "b", "a")
+    flapping = [one for one in arriving[1::2] + world.taps["b-h1"].frames if (one[0] - T0) // MS % 1200 < 600]
+    rows = analyze_interfaces(world, tmp_path, [arriving[::2], flapping])
+    assert totals([row for row in rows if 8 <= row["time"] - T0 // S < 12])["lost"] <= 80
