@@ -16,6 +16,6 @@ A model tester found it, and read the cause in the code.
 **Not chosen.** A live tap is blind while any interface is silent. But a file may have a management port, a standby, or one interface for each of the files that were merged into it, and each would hide all loss.
 So a silence counts only while that interface was the last to bring a direction of the lanes. `tests/system/test_captured_interfaces.py` has both sides.
 
-**Cost.** An outage is `tap_silent` in such a file if the arrivals' fibre has no hellos, as it is live.
+**A wrong first try** did not ask for a hello. An interface with nothing but the lane's arrivals then seemed dark when the traffic ended, and `unread-interface.pcapng` lost two of its three losses.
 
-**Left.** A stream of several interfaces is judged as a whole. So, in a file, are a fibre that is dark from the start and one member of a bundle: `test_thatcher_4_*` in `tests/known/test_dark_interfaces.py`.
+**Left.** A stream of several interfaces is judged as a whole. So, in a file, are a fibre with no hellos, one that is dark from the start, and one member of a bundle: `test_thatcher_4_*` in `tests/known/test_dark_interfaces.py`.

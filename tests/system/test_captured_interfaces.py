@@ -11,6 +11,7 @@ from taps import MS, S, T0, US, World
 from test_odd_captures import totals
 
 BFD = Packet("10.2.255.1", "10.2.255.2", src_port=49_152, dst_port=3784)
+HELLO = T0 + 50_009 * US, plain(BFD)[0]
 
 
 def analyze_interfaces(world, folder, interfaces, in_one_file=True):
@@ -86,7 +87,7 @@ def test_bursts_on_another_interface_hide_no_loss_of_short_flows(tmp_path):
         if n % 300 < 150
     ]
     world.taps["b-h1"] = world.taps.pop("b-h1")
-    rows = analyze_interfaces(world, tmp_path, [arriving, bursts])
+    rows = analyze_interfaces(world, tmp_path, [arriving, [*bursts, HELLO]])
     assert totals([row for row in rows if 8 <= row["time"] - T0 // S < 12])["lost"] == 400
 
 
@@ -99,5 +100,5 @@ def test_what_a_flapping_member_of_a_bundle_misses_of_short_flows_is_not_lost(tm
     for n in range(4000):
         world.send(T0 + n * 4 * MS + 300 * US, "b", "a")
     flapping = [one for one in arriving[1::2] + world.taps["b-h1"].frames if (one[0] - T0) // MS % 1200 < 600]
-    rows = analyze_interfaces(world, tmp_path, [arriving[::2], flapping])
+    rows = analyze_interfaces(world, tmp_path, [arriving[::2], [*flapping, HELLO]])
     assert totals([row for row in rows if 8 <= row["time"] - T0 // S < 12])["lost"] <= 80

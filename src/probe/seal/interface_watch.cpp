@@ -50,11 +50,16 @@ void InterfaceWatch::add(std::span<const packet::Frame> frames, std::span<const 
 }
 
 void InterfaceWatch::note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples,
-                                  Nanos shift) {
-  if (is_live_ || interfaces_.size() < 2 || samples.empty()) return;
+                                  Nanos shift, bool (*is_hello)(const packet::Frame&)) {
+  if (is_live_ || interfaces_.size() < 2) return;
   // A sample is known only by its stamp, which several interfaces' frames may share.
   boost::unordered_flat_map<int64_t, uint32_t> heard_by;
-  for (const packet::Frame& frame : frames) heard_by[(tamed(frame.stamp) + shift).count()] |= 1U << frame.interface;
+  for (const packet::Frame& frame : frames) {
+    const Nanos time = tamed(frame.stamp) + shift;
+    heard_by[time.count()] |= 1U << frame.interface;
+    Nanos& first_hello = interfaces_[frame.interface].first_hello;
+    if (time < first_hello && is_hello(frame)) first_hello = time;
+  }
   for (const packet::Sample& sample : samples) {
     const uint32_t some = heard_by[sample.stamp.count()];
     if (is_own(sample.direction) && std::has_single_bit(some))
@@ -75,6 +80,7 @@ void InterfaceWatch::keep_within_turns(size_t interface, size_t known,
   const std::vector whole(silences.begin() + static_cast<ptrdiff_t>(known), silences.end());
   silences.resize(known);
   for (const packet::Impairment& silence : whole) {
+    if (silence.begin < interfaces_[interface].first_hello) continue;
     for (const std::deque<Turn>& turns : turns_) {
       // Only the turn in which it fell silent matters, since it can begin no other meanwhile.
       const auto next = std::ranges::upper_bound(turns, silence.begin, {}, &Turn::stamp);

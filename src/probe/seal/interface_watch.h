@@ -19,7 +19,8 @@ class InterfaceWatch {
   /// `hollow` has the stamps of those frames that show nothing, in their order. `shift` moves stamps to the own clock.
   void add(std::span<const packet::Frame> frames, std::span<const Nanos> hollow, Nanos shift);
   /// Call it after add(), with the samples of those frames. Their stamps are on the own clock.
-  void note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples, Nanos shift);
+  void note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples, Nanos shift,
+                    bool (*is_hello)(const packet::Frame&));
   /// As SilenceWatch::advance(), for the interface that is in doubt the longest. A warning names one that falls silent.
   [[nodiscard]] Nanos advance(Nanos through, Nanos harmless, std::vector<packet::Impairment>& out,
                               std::vector<std::string>& warnings);
@@ -32,10 +33,12 @@ class InterfaceWatch {
     SilenceWatch silence{{.is_fibre = true}};
     StampQueue<Tick> ticks;
     Nanos next_warning = Nanos::min();
+    Nanos first_hello = Nanos::max();  ///< Only of a file's.
   };
 
-  /// Nobody chose a file's interfaces for a tap, so some may be idle or a standby's. One's silence counts only while it
-  /// was the last to bring a direction of the lanes. It has done so from this stamp on.
+  /// Nobody chose a file's interfaces for a tap, so some may be idle, a standby's, or have nothing but the lanes. One's
+  /// silence counts only if it has had a hello, and while it was the last to bring a direction of the lanes. It has
+  /// done so from this stamp on.
   struct Turn {
     Nanos stamp{};
     uint8_t interface = 0;

@@ -32,6 +32,9 @@ DelayRange likely_delays(const Ledger& ledger, std::span<const Time> more = {}) 
   return {least - room, most + room};
 }
 
+/// Such stamps leave slots empty, and pause from each to the next.
+bool has_long_ticks(const Held& held) { return 2 * held.header->clock.stamp_lateness >= slot_length; }
+
 /// The runs of slots in which a tap had no frame at all, though it was busy both before and after.
 std::vector<SlotRange> dark_slots(const Window& window, Node node) {
   const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
@@ -40,8 +43,7 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
   const auto is_busy_from = [&](Slot slot) { return frames.sum({slot, slot + slots_per_second}) >= Time{long_run}; };
   std::vector<SlotRange> runs;
   for (const Held& held : batches) {
-    // Stamps in long ticks leave slots empty too.
-    if (held.header->frames > 0 || held.troubled || 2 * held.header->clock.stamp_lateness >= slot_length) continue;
+    if (held.header->frames > 0 || held.troubled || has_long_ticks(held)) continue;
     if (runs.empty() || runs.back().end != held.slot) runs.push_back({held.slot, held.slot});
     ++runs.back().end;
   }
@@ -61,6 +63,7 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
 std::vector<Blindness> listed_pauses(const Window& window, Node node) {
   std::vector<Blindness> pauses;
   for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+    if (has_long_ticks(held)) continue;
     for (const batch::Pause& part : held.header->additions.value.pauses) {
       const Time start = time_of(held.slot);
       const auto goes_on = [&](const Blindness& earlier) { return std::abs(earlier.end - start) <= copy_spacing; };
