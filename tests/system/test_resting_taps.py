@@ -76,7 +76,7 @@ def test_brief_outages_are_loss_if_they_are_rare_or_the_answers_stop_too(tmp_pat
 
 
 def two_carriers(send):
-    """The first carrier's far mirror flaps. `send` is given the world, a number, a time and a packet, 500 times a second."""
+    """The first carrier's far mirror flaps. `send` is called 500 times a second."""
     world = World({"a": "h1 h2", "b": "h1 h2"})
     for name, tap in world.taps.items():
         tap.clock += f'\ncarrier = "{name[2:]}"\ncircuit = "{name[2:]}"'
