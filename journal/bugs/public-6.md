@@ -17,4 +17,4 @@ Wrong answer, small; plain use. P220.
 
 **Cost.** None.
 
-**Left.** Packets that arrive in one microsecond still tie, since a plain packet keeps only the time of its arrival. So do those that left together under different DSCPs. `test_public_6_*` in `tests/known/test_nat.py` shows the first.
+**Left.** Packets that arrive in one microsecond still tie, since a plain packet keeps only the time of its arrival. So do those that left together under different DSCPs. `test_public_6_*` in `tests/known/test_nat.py` show both.

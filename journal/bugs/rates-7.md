@@ -1,6 +1,6 @@
 # rates-7: one message to many hosts counts as many independent samples
 
-State: fixed for paths and classes.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -18,4 +18,6 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/rates/rates-7.py`. `test_one_message_to_many_hosts_widens_the_paths_range`.
 
-**Left.** A watch's sum adds up its flows' rows, so it lacks companions in other flows. Under `auto`, 9 of the 37 seconds still have `over_budget`, since they got far too few samples.
+**Second fix.** A watch's sum adds up its flows' rows, so it lacked companions in other flows, and a report said `met` of 52 draws. A watched flow's row now counts its companions in all watched flows. That widens the flow's own range more than it needs, but changes no format. The test is `test_one_message_to_many_hosts_widens_the_range_of_their_watch`.
+
+**Limit.** Under `auto`, 9 of the 37 seconds still have `over_budget`, since they got far too few samples.

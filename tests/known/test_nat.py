@@ -4,8 +4,10 @@ import struct
 from dataclasses import replace
 
 import pytest
+from harness import HarnessError
 from players import analyze
-from taps import MS, S, T0
+from random_sources import Net
+from taps import MS, S, T0, US
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
 from test_redirected import TAILS, balance, through_hub_c
@@ -56,6 +58,36 @@ def test_assayer_6_a_lone_datagram_that_a_balancer_sends_to_another_site_is_not_
 
 def test_public_6_packets_that_arrive_in_one_microsecond_have_an_order(tmp_path):
     assert reordered(tmp_path, (0, 1, 2, 4, 3, 5, 6, 7), 107)[0] == BURSTS
+
+
+def test_public_6_packets_that_leave_in_one_microsecond_under_different_dscps_have_an_order(tmp_path):
+    world = Translated()
+    for burst in range(BURSTS):
+        time = T0 + burst * 20 * MS
+        for n, dscp in enumerate((0, 46)):
+            packet = world.packet("a", "b", src_port=5000, dscp=dscp)
+            world.carry(time + n * 107, ("a-h1", packet))
+            world.carry(time + 10 * MS - n * 5 * US, ("b-h1", packet))
+    world.chatter(T0 - S, T0 + 6 * S)
+    rows = [row for row in analyze(world, tmp_path) if not row["flow"] and row["segment"] == "wan"]
+    assert sum(row["reordered"] for row in rows) == BURSTS
+
+
+def test_sifter_7_a_lane_with_two_samples_in_14_s_starts_a_dispute():
+    """Each arrives 30 ms before it left, by the two sources."""
+    net = Net({"a": [], "b": [], "c": []}, "a-red b-red c-red", seconds=20)
+    net.ms["a-red", "c-red"] = net.ms["c-red", "a-red"] = 60
+    net.error["a-red"] = lambda time: 0.04
+    net.flow("a-red b-red", 0.12)
+    net.both_ways("a-red c-red")
+    try:
+        rows = [row for row in net.analyze() if row["delay_us"] and not row["flow"] and row["dst_site"] == "c"]
+    finally:
+        net.close()
+    late = [row for row in rows if row["time"] - net.t0 >= 17]
+    if not late:
+        raise HarnessError("nothing was timed")
+    assert not net.wrong(late)
 
 
 def test_b145_loss_before_a_udp_proxy_in_the_far_site_is_found_under_sampling(tmp_path):

@@ -1,5 +1,7 @@
 """Sampling can pass over the whole of a flow. No row or report then speaks for it."""
 
+from dataclasses import replace
+
 import pytest
 from harness import wait_for
 from players import analyze, replay
@@ -41,6 +43,23 @@ def test_a_watch_that_was_thinned_to_no_sample_is_not_reported_as_met(start_clus
     replay(cluster, world)
     lines = wait_for(lambda: final_lines(cluster))
     assert len(lines) == len(ports) and {line["outcome"] == "met" for line in lines} == {not is_flooded}
+
+
+@pytest.mark.parametrize("is_one_message", [True, False])
+def test_one_message_to_many_hosts_widens_the_range_of_their_watch(start_cluster, is_one_message):
+    """Its 500 samples are then only 50 draws, too few to show that under 1% is lost."""
+    world = Translated(4)
+    world.extra_settings = '[[watch]]\nname = "all"\ndst_port = 9000\none_in = 4\n'
+    world.extra_settings += '[[sla]]\nwatch = "all"\nmax_loss_percent = 1\n'
+    for n in range(2000):
+        payload = b"message %d" % (n // 10 if is_one_message else n)
+        packet = world.packet("a", "b", v6=True, src_port=5000, payload=payload)
+        world.send(T0 + S + n // 10 * 10 * MS + n % 10 * US, "a", "b", replace(packet, dst=f"fd00:2::{1 + n % 10}"))
+    world.chatter(T0 - S, T0 + 24 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    (line,) = wait_for(lambda: final_lines(cluster))
+    assert line["lost"] == 0 and line["loss_outcome"] == ("inconclusive" if is_one_message else "met")
 
 
 def final_lines(cluster):

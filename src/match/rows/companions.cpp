@@ -30,11 +30,40 @@ struct PathCompanions {
   }
 };
 
+using ByFlow = boost::unordered_flat_map<uint32_t, uint64_t>;
+
+bool is_watched(const config::Network& network, FlowKey flow, const Sighting& sent) {
+  flow.dscp = sent.dscp;
+  return std::ranges::any_of(network.watches, [&](const config::Watch& watch) { return watch.matches(flow); });
+}
+
+/// A watch's sum adds up its flows' rows. So those also count their companions in other watched flows.
+class WatchedCompanions {
+ public:
+  void add(uint32_t core, uint32_t row) {
+    ++by_core_[core];
+    ++by_core_and_row_[{core, row}];
+  }
+  void end_block(ByFlow& by_flow) {
+    for (const auto& [key, own] : by_core_and_row_) {
+      if (const uint64_t others = by_core_[key.first] - own; others > 0) by_flow[key.second] += own * others;
+    }
+    by_core_.clear();
+    by_core_and_row_.clear();
+  }
+
+ private:
+  boost::unordered_flat_map<uint32_t, uint64_t> by_core_;
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, uint64_t> by_core_and_row_;
+};
+
 }  // namespace
 
 void count_companions(const Window& window, Node from, const Shedding& shedding, FlowIndex& flows, Entry& entry) {
   const Track& track = *window.route.track;
-  boost::unordered_flat_map<uint32_t, uint64_t> by_flow;
+  const config::Network& network = *window.route.network;
+  ByFlow by_flow;
+  WatchedCompanions watched;
   PathCompanions path;
   for (const Block& block : track.blocks(window.from, window.own_slots)) {
     if (block.node != from || !block.repeats_a_core) continue;
@@ -50,10 +79,13 @@ void count_companions(const Window& window, Node from, const Shedding& shedding,
       const FlowKey& flow = track.flow(group.flow);
       if (flow.proto == udp && is_ipv4(flow.src) && (shedding.base_bits == 0 || shedding.goes_by_id(group, sent)))
         return;
-      if (earlier > 0) by_flow[flows.number({group.flow, static_cast<uint32_t>(sent.dscp)})] += 2 * earlier;
+      const auto row = [&] { return flows.number({group.flow, static_cast<uint32_t>(sent.dscp)}); };
+      if (earlier > 0) by_flow[row()] += 2 * earlier;
+      if (is_watched(network, flow, sent)) watched.add(kind.second, row());
       if (shedding.is_even(group, sent)) path.samples.push_back(uint64_t{kind.second} << 8 | sent.dscp);
     });
     path.end_block();
+    watched.end_block(by_flow);
   }
   if (by_flow.empty() && path.in_all == 0) return;
   const auto write = [&](Tally& row, uint64_t companions) {
