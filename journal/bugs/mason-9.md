@@ -1,6 +1,6 @@
 # mason-9: a hub that renews a tunnel's outer header has its drops charged to a leg (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code.
 - **Cause:** a hub's probes now tell only the outer hop limit of such a tunnel (`Admission::recall`, src/packet/admission.cpp), and the hub's sightings are ordered by it.
 
 **Test.** `tests/finds/mason/mason-9.py`.
+
+**Fix.** A hub's probe tells one number for both hop limits, in which an inner hop outweighs 31 outer ones (`rank_of_hops`). `test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel` has five kinds of hub, of which two failed. It changes what a record means at level 2.
+
+**Rejected.** Using the inner limit wherever the outer one is fresh: a tunnel that comes over a plain line is fresh at the way in.
+
+**Left.** A hub that itself begins a tunnel under the two ends' addresses, since no number can lie both below a plain coming and above a plain going (`test_mason_9_*` in tests/known/test_open_ways.py).

@@ -43,6 +43,17 @@ void add_large(std::vector<LaneFrame>& frames, const LaneFrame& large) {
   }
 }
 
+/// One number that falls at a hub, whether it routes the tunnel or routes the packet inside and renews the tunnel's
+/// header. So an inner hop outweighs many outer ones. It is stored (docs/formats/batch.md).
+uint8_t rank_of_hops(uint8_t inner_limit, uint8_t outer_limit) {
+  if (outer_limit <= low_hop_limit) return std::max<uint8_t>(outer_limit, 1);
+  constexpr int inner_weight = 32;
+  constexpr int most_inner_hops = 5;
+  // Senders begin with 64, 128 or 255.
+  const auto hops = [](uint8_t limit) { return (256 - limit) % 64; };
+  return UINT8_MAX - inner_weight * std::min(hops(inner_limit), most_inner_hops) - hops(outer_limit);
+}
+
 Fate skip(uint64_t& count) {
   ++count;
   return Fate::skipped;
@@ -152,7 +163,10 @@ Sighting Admission::recall(const Frame& frame) {
   if (follows_passing_tunnels_ && layers_.is_tunnel() && !sighting.route.is_lane_of(home_) &&
       !is_mirror_protocol(outer)) {
     const Route route = route_of(outer);
-    if (route.src == sighting.route.src && route.dst == sighting.route.dst) sighting.passing_tunnel = &outer;
+    if (route.src != sighting.route.src || route.dst != sighting.route.dst) return sighting;
+    sighting.hop_rank = rank_of_hops(hop_limit_of(*sighting.carrier), hop_limit_of(outer));
+    // A rank does not say how many routers the tunnel has passed.
+    if (is_reported(route)) transit_census_.count(route, 0, 0, hop_limit_of(outer));
   }
   return sighting;
 }

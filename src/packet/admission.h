@@ -31,8 +31,8 @@ struct Sighting {
   uint8_t one_in_log2 = 0;
   bool is_fragment = false;           ///< It is the last of Sampled::fragments.
   bool is_in_outside_tunnel = false;  ///< Set only by recall(). A mirror is no such tunnel.
-  /// Set only by recall(), at a hub: a tunnel from one end of the path to the other. The hub lowers only its hop limit.
-  const IpPacket* passing_tunnel = nullptr;
+  /// Set only by recall(), at a hub, for a tunnel from one end of the path to the other. It stands for both hop limits.
+  uint8_t hop_rank = 0;
 };
 
 /// 0 for a SYN, whose options middleboxes strip, and for any packet but TCP.
@@ -108,7 +108,7 @@ class Admission {
     sample.check = check_of(*sighting.packet, checked_udp_bytes_);
     std::tie(sample.peer, sample.direction) = filing_of(sighting.route);
     sample.one_in_log2 = sighting.one_in_log2;
-    sample.hop_limit = hop_limit_of(sighting.passing_tunnel != nullptr ? *sighting.passing_tunnel : *sighting.carrier);
+    sample.hop_limit = sighting.hop_rank != 0 ? sighting.hop_rank : hop_limit_of(*sighting.carrier);
     constexpr uint32_t step = 6;
     const uint32_t data_bytes = sighting.packet->fragment == Fragment::whole ? tcp_data_of(*sighting.packet) : 0;
     sample.size = std::min<uint32_t>((data_bytes + step - 1) / step, UINT8_MAX);

@@ -4,11 +4,11 @@ import time
 from dataclasses import replace
 
 import pytest
-import test_nat_loss as nat
 import test_ways as ways
 from players import final_rows
 from random_ways import FAILS
 from taps import MS, S, T0
+from test_hub_blame import check_a_hubs_drops_in_a_tunnel
 from test_hub_order import shift_ttl
 
 
@@ -20,11 +20,6 @@ def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
 @pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
 def test_assayer_17_a_copy_that_waits_50_ms_at_the_source_hides_no_loss(taps, hubs):
     ways.check_a_copy_that_waits(taps, hubs, 50)
-
-
-@pytest.mark.parametrize("taps_passed, segment", nat.BEFORE_THE_HUB)
-def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_outage_of_a_lone_flow(tmp_path, taps_passed, segment):
-    nat.test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, segment, has_ids=False)
 
 
 def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers():
@@ -86,25 +81,13 @@ def test_sifter_10_a_routers_prune_of_one_sender_outlasts_a_restart(start_cluste
     assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
 
 
-def test_b37_a_hub_whose_clock_is_off_has_the_steps_of_an_idle_paths_first_packets():
-    graph = ways.graph_of("a-red h-red h-blue b-blue", b="h")
-    for tap in "h-red", "h-blue":
-        graph.taps[tap].stamp = lambda time: time - 600 * MS
-    way = "a-red h-red h-blue b-blue".split()
-    graph.flow("a", graph.host("b"), 30, lambda second: [way] if second > 10.4 else [])
-    sent = ways.counts(graph.analyze()[0], "sent")
-    assert sent["leg", "h-blue"] == sent["wan", "a-red"]
-
-
-@pytest.mark.parametrize("seed", [900742, 901647, 920147])
+@pytest.mark.parametrize("seed", [901647, 1100218])
 def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}
 
 
-def test_b39_a_hub_whose_way_out_is_untapped_is_not_blamed_for_the_next_leg():
-    graph = ways.graph_of("a-red h-red b-blue", b="h")
-    ways.send(graph, "a-red h-red b-blue", "a-red h-red", graph.host("b"))
-    assert ("transit", "h-red") not in ways.counts(graph.analyze()[0], "lost")
+def test_mason_9_a_hub_that_begins_a_tunnel_between_the_paths_ends_has_its_own_drops():
+    check_a_hubs_drops_in_a_tunnel((None, None, 255, 252), (63, 63, 62, 62))
 
 
 def test_b40_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():

@@ -33,7 +33,7 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("routes", "7025"),
         ("routes", "131000066"),
         ("routes", "131000147"),
-        *(("routes", f"131000{end}") for end in (282, 396, 422, 459, 488, 539, 597, 599, 606)),
+        *(("routes", f"131000{end}") for end in (282, 396, 422, 459, 488, 599, 606)),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

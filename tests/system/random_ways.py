@@ -27,7 +27,7 @@ SECONDS = 26
 CHANGE, FAILS, MENDS = 6, 10, 22
 
 # One may be laid over any seed's network. Those that withhold evidence are checked only for what rows wrongly claim.
-TWISTS = {"low-ttl": False, "gre": False, "1-in-16": True, "blind-tap": True}
+TWISTS = {"low-ttl": False, "gre": False, "1-in-16": True, "blind-tap": True, "restart": True}
 
 
 def site_of(tap):
@@ -288,6 +288,11 @@ class Trial:
             self.play(source)
         if self.fault == "leave":
             self.graph.hosts_leave(CHANGE - 1, self.victim)
+        elif self.twist == "restart":
+            # One site's probes begin in the fault, and so remember no way. They would remember a leave.
+            site = Random(self.seed).choice([self.victim, self.victim, *self.hubs])
+            for tap in (tap for tap in self.graph.taps.values() if tap.site == site):
+                tap.frames = [frame for frame in tap.frames if frame[0] > T0 + (FAILS + 3) * S]
         return self.graph
 
     def totals(self, rows):

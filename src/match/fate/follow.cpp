@@ -36,7 +36,7 @@ class Follower {
     const UnseenDepartures unseen(window_);
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     const std::vector<Blindness> changes = spans_of_orphaned_copies(window_);
-    const bool has_odd_copies = !changes.empty() || followed_.onward.has_lone_ones(window_, others_) ||
+    const bool has_odd_copies = followed_.onward.has_lone_ones(window_, others_) || !changes.empty() ||
                                 !copied.empty() || may_have_thinned_a_run(blocks);
     const bool follows_all = has_odd_copies || !unseen.empty();
     if (follows_all) pick_out_plain_packets(blocks, {0, INT64_MIN});

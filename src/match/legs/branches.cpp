@@ -44,6 +44,10 @@ void keep_receivers_branch(const Route& route, GroupWays& ways, bool hubs_see_al
       const NodeSet site = route.taps[exit].site;
       way |= (site & passed.went) == 0 ? site : 0;
     });
+  } else {
+    // Whether a hub's other copies were for this receiver takes the ways of the packets around it (own_branch.h).
+    for_each_node(burst.sent_on_by & ways.feeders(route.arrivals()),
+                  [&](Node exit) { way |= (route.taps[exit].site & way & passed.came) != 0 ? only(exit) : 0; });
   }
   const auto is_off_it = [&](const Visit& one) { return !way.contains(one.node()); };
   for (Journey* visits : {&burst.sent, &burst.on_the_way})

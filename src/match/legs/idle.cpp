@@ -29,8 +29,10 @@ Idleness idleness_of(const Route& route, Second second) {
   if (late == 0 && !is_seen) return {.is_idle = true};
 
   const Time slack = error + ends.axis_error(ends.from).largest;
+  // A hub's clock may be further behind than it knows.
+  const Time lead = std::max(slack, most_axis_error);
   const SlotRange left_in{slot_holding(time_of(ends.own_slots.begin) - ends.loss_wait - slack),
-                          slot_holding(time_of(ends.own_slots.end) + slack) + 1};
+                          slot_holding(time_of(ends.own_slots.end) + lead) + 1};
   NodeSet reached = 0;
   for (const Block& block : route.track->blocks(ends.from, left_in)) reached |= reach_of(route, block.node);
   if (is_seen && late == 0 && reached != 0) return {};

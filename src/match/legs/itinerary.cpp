@@ -452,7 +452,7 @@ Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_w
   Journey journey = put_in_order(burst, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
   if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
-  customs_.learn(route_, burst.group->flow, journey, burst.sent_on_by);
+  customs_.learn(route_, burst.group->flow, journey, burst.sent_on_by, hubs_taps_with(*burst.group));
   if (!may_mix_branches(route_, burst)) note_gaps(journey);
   return journey;
 }
@@ -567,6 +567,15 @@ void Itinerary::for_each_burst(std::span<const GroupPair> packets, const std::fu
   }
 }
 
+/// Those that saw any copy of a multicast packet. Empty for unicast.
+NodeSet Itinerary::hubs_taps_with(const Group& group) const {
+  const Group* passing = is_multicast(route_, group.flow) ? route_.through->groups().find(group.key) : nullptr;
+  if (passing == nullptr) return 0;
+  NodeSet nodes = 0;
+  for (const Sighting& seen : passing->within(passing_stage, slots_)) nodes |= only(seen.node);
+  return nodes;
+}
+
 void Itinerary::learn_from_plain(const Group& group) {
   Stops stops;
   if (find_plain({&group, route_.through->groups().find(group.key)}, stops)) learn(group, stops);
@@ -579,7 +588,7 @@ void Itinerary::learn(const Group& group, const Stops& stops) {
     journey.push_back(visit_of(group, *stop, role_of_stop(journey.size())));
     if (route_.on_the_way.contains(stop->node)) journey.back().hop_limit = hop_limit_of(*stop);
   }
-  customs_.learn(route_, group.flow, journey);
+  customs_.learn(route_, group.flow, journey, 0, hubs_taps_with(group));
 }
 
 /// Identical packets are told apart where one leaves long after the last was seen.

@@ -87,6 +87,7 @@ class Itinerary {
   void survey(const Burst& burst);
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
+  [[nodiscard]] NodeSet hubs_taps_with(const Group& group) const;
   [[nodiscard]] bool learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);

@@ -215,18 +215,22 @@ bool skips_a_site(const Route& route, Node from, Node to) {
   return !near.partners.contains(to) && (near.partners & others) != 0 && (far.partners & others) != 0;
 }
 
-void Customs::learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others) {
+void Customs::learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others, NodeSet seers) {
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     const Node first = journey.front().node();
     ShownWay way{route.departures() & only(first)};
     for (const Visit& visit : journey) way.taken |= visit.nodes & route.on_the_way;
     way.seen = way.taken | others;
+    way.reached = way.seen | seers;
     // It may only seem to have gone direct.
     if (journey.size() > 2 ||
         blind_.find(journey.front().at(), journey.back().at(), route.taps[first].partners) == nullptr) {
       ways_[{flow, journey.front().at()}] = way;
-      std::vector<ShownWay>& known = group_ways_[route.track->flow(flow).dst];
-      if (std::ranges::count(known, way) == 0) known.push_back(way);
+      const FlowKey& key = route.track->flow(flow);
+      for (const Address& sender : {key.src, Address()}) {
+        std::vector<ShownWay>& known = trees_ways_[{key.dst, sender}];
+        if (std::ranges::count(known, way) == 0) known.push_back(way);
+      }
     }
   }
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
@@ -285,13 +289,24 @@ std::array<std::optional<ShownWay>, 2> Customs::ways_around(FlowId flow, Time ti
           of_the_flow(ways_.upper_bound({flow, time}), ways_.end())};
 }
 
-std::vector<ShownWay> Customs::ways_shown(const Route& route, FlowId flow, Time time) const {
+std::vector<ShownWay> Customs::ways_shown(const Tree& tree, FlowId flow, Time time) const {
   std::vector<ShownWay> ways;
   for (const std::optional<ShownWay>& way : ways_around(flow, time)) {
     if (way) ways.push_back(*way);
   }
-  const auto others = group_ways_.find(route.track->flow(flow).dst);
-  return ways.empty() && others != group_ways_.end() ? others->second : ways;
+  const auto others = trees_ways_.find(tree);
+  return ways.empty() && others != trees_ways_.end() ? others->second : ways;
+}
+
+ShownWay Customs::others_copies(const Tree& tree) const {
+  ShownWay all;
+  const auto known = trees_ways_.find(tree);
+  if (known == trees_ways_.end()) return all;
+  for (const ShownWay& way : known->second) {
+    all.seen |= way.seen & ~way.taken;
+    all.reached |= way.reached & ~way.taken;
+  }
+  return all;
 }
 
 NodeSet Customs::unsighted_at(const Route& route, const Visit& visit, Time slack) const {

@@ -59,11 +59,15 @@ void sort_by_hops(Journey& on_the_way);
 
 /// The way of a multicast packet that arrived.
 struct ShownWay {
-  NodeSet taken = 0;  ///< The hand-offs of the source and of hubs that saw its own copy.
-  NodeSet seen = 0;   ///< With the hubs' that saw others.
+  NodeSet taken = 0;    ///< The hand-offs of the source and of hubs that saw its own copy.
+  NodeSet seen = 0;     ///< With the hubs' that saw others leave.
+  NodeSet reached = 0;  ///< With the hubs' that saw any.
 
   bool operator==(const ShownWay&) const = default;
 };
+
+/// A group and one of its senders, or Address() for all that a site has.
+using Tree = std::pair<Address, Address>;
 
 /// What the plain journeys of a window show of the route, by which the others are read.
 class Customs {
@@ -72,8 +76,8 @@ class Customs {
   explicit Customs(Spells blind = {}, Feeders feeders = Feeders())
       : blind_(std::move(blind)), feeders_(std::move(feeders)) {}
 
-  /// `others` saw its copies for a group's other receivers.
-  void learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others = 0);
+  /// Of a group's copies for any receiver, `others` saw one leave a hub, and `seers` saw one at all.
+  void learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others = 0, NodeSet seers = 0);
   void learn_role(FlowId flow, const Visit& visit);
   void add_leaky(NodeSet nodes) { leaky_ |= nodes; }
 
@@ -86,8 +90,10 @@ class Customs {
   [[nodiscard]] bool goes_on(FlowId flow, const Visit& visit) const;
   /// For multicast: the ways of the last packet that left before that time and arrived, and of the next.
   [[nodiscard]] std::array<std::optional<ShownWay>, 2> ways_around(FlowId flow, Time time) const;
-  /// Those two, or else the ways of its group's other flows.
-  [[nodiscard]] std::vector<ShownWay> ways_shown(const Route& route, FlowId flow, Time time) const;
+  /// Those two, or else the ways of its tree's other flows.
+  [[nodiscard]] std::vector<ShownWay> ways_shown(const Tree& tree, FlowId flow, Time time) const;
+  /// The hubs' taps that have seen the tree's copies for other receivers, as `seen` and `reached`.
+  [[nodiscard]] ShownWay others_copies(const Tree& tree) const;
   /// The taps of its site that were blind as it passed.
   [[nodiscard]] NodeSet unsighted_at(const Route& route, const Visit& visit, Time slack) const;
   /// The probes that saw the other side of the transits that this one saw.
@@ -107,7 +113,7 @@ class Customs {
   boost::unordered_flat_map<uint64_t, Time> onward_;                      // The latest, by flow, node and role.
   boost::unordered_flat_map<uint64_t, std::optional<Role>> usual_roles_;  // By node and hop limit.
   std::map<std::pair<FlowId, Time>, ShownWay> ways_;
-  std::map<Address, std::vector<ShownWay>> group_ways_;
+  std::map<Tree, std::vector<ShownWay>> trees_ways_;
   ByNode<NodeSet> mates_;
   std::array<NodeSet, 2> by_role_{};
   ByNode<NodeSet> routed_;

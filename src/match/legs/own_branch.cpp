@@ -46,7 +46,8 @@ struct DeadEnd {
   bool fits_the_signs = true;
   bool passes_others_on = false;
   bool is_before_a_taker = false;  ///< It would next have come to a hub that takes the group, and never saw it.
-  bool is_far_fetched = false;     ///< It would next have come to a hub that has no sign of the group.
+  bool is_before_the_receiver = false;
+  bool is_far_fetched = false;  ///< It would next have come to a hub that has no sign of the group.
   NodeSet idle_exits = 0;  ///< Those towards the receiver that lack it, of its hub or of those that it did not reach.
   bool has_other_exits = false;  ///< By which that hub did send it there.
   NodeSet unreached_exits = 0;   ///< The second kind of idle ones.
@@ -293,6 +294,7 @@ class BranchFinder {
       for (DeadEnd& end : std::span(ends).subspan(known)) {
         end.is_before_a_taker = before_takers.contains(end.node);
         end.unreached_exits = end.is_before_a_taker ? idle_further_on : 0;
+        end.is_before_the_receiver = !is_before_a_hub;
         end.is_far_fetched = is_before_a_hub && !end.is_before_a_taker;
       }
       entries = earlier;
@@ -318,31 +320,45 @@ class BranchFinder {
     return (end.passed & compared) == (passed & compared) && !end.has_other_exits;
   }
 
+  /// Each sender may have a tree of its own. But one that has lost only a packet or two has no other guide than the
+  /// rest, and is like them for all that chance can show.
+  [[nodiscard]] Tree tree() const {
+    const FlowKey& flow = route_.track->flow(packet_.flow);
+    const Tree own{flow.dst, flow.src};
+    const bool borrows =
+        customs_.ways_shown(own, packet_.flow, left_at_).empty() && ways_.samples_of(packet_.flow) <= 2;
+    return borrows ? Tree(flow.dst, Address()) : own;
+  }
+
+  [[nodiscard]] std::vector<ShownWay> ways_shown() const { return customs_.ways_shown(tree(), packet_.flow, left_at_); }
+
   /// False if no packet that arrived shows the way.
   bool narrow_to_shown_ways(std::vector<DeadEnd>& ends) const {
     const auto [before, after] = customs_.ways_around(packet_.flow, left_at_);
-    std::vector<ShownWay> shown = customs_.ways_shown(route_, packet_.flow, left_at_);
+    std::vector<ShownWay> shown = ways_shown();
     // A blind source shows none of the packets that went direct, before the first that a hub passed on.
     if (left_ == 0 && !shown.empty() && !before) shown.emplace_back();
     const auto is_shown = [&](const DeadEnd& end) {
       return std::ranges::any_of(shown, [&](const ShownWay& way) { return leads_to(way, end); });
     };
     // The way may have changed since the last packet that arrived, or before the next. A hub that sends this one
-    // towards the receiver, and did not send that one, shows so.
+    // towards the receiver, and did not send those, shows so. So does one that those did not reach.
+    const ShownWay others = customs_.others_copies(tree());
     const auto is_a_new_way = [&](const DeadEnd& end) {
-      return before.has_value() != after.has_value() && !end.is_in_a_hub && end.fits_the_signs &&
-             route_.on_the_way.contains(end.node) && !(before ? before : after)->seen.contains(end.node);
+      const auto passed_there = [&](const ShownWay& way) {
+        return (end.is_in_a_hub ? way.reached : way.seen).contains(end.node);
+      };
+      return end.fits_the_signs && route_.on_the_way.contains(end.node) && std::ranges::none_of(shown, passed_there) &&
+             !passed_there(others);
     };
     return std::ranges::any_of(ends, is_shown) &&
            narrow(ends, [&](const DeadEnd& end) { return is_shown(end) || is_a_new_way(end); });
   }
 
-  Branch branch_of_a_missing_packet() {
-    Passed passed{.went = left_, .sent = left_at_};
-    for (const Stop& stop : stops_) passed.went |= nodes_of(stop.went);
-    std::vector<DeadEnd> ends = dead_ends_before(ways_.entries(packet_.flow, passed));
+  /// Those that the packet's way may have led to. Empty if no chain fits.
+  std::vector<DeadEnd> likely_dead_ends(NodeSet entries) {
+    std::vector<DeadEnd> ends = dead_ends_before(entries);
     if (ends.empty()) ends = dead_ends_before(route_.arrivals());
-    if (ends.empty()) return off_every_chain();
     // A circuit that leads to this receiver alone has lost what entered it, whatever became of other copies.
     const auto is_its_own_circuit = [&](const DeadEnd& end) {
       return !end.is_in_a_hub && end.passed != 0 && ways_.sole_ends(end.node) != 0;
@@ -351,6 +367,39 @@ class BranchFinder {
       narrow(ends, [](const DeadEnd& end) { return end.fits_the_signs; });
       narrow(ends, [](const DeadEnd& end) { return end.passes_others_on; });
     }
+    return ends;
+  }
+
+  /// The receiver's other hand-offs to which a hub sent the packet, unless that copy is known to be for other
+  /// receivers. The receiver may have moved there with no sign, or too lately for its taps to have listed one.
+  NodeSet other_entries(NodeSet entries, const std::vector<DeadEnd>& ends) {
+    const std::vector<ShownWay> shown = ways_shown();
+    NodeSet exits = 0;
+    for (const Stop& stop : stops_) {
+      // A hub that sent it on is blamed only if it remembers another exit to this receiver.
+      const bool is_accused = std::ranges::all_of(
+          ends, [&](const DeadEnd& end) { return end.is_in_a_hub && stop.site.contains(end.node); });
+      const bool may_be_for_others =
+          has_other_receivers(route_, packet_.flow) &&
+          (!is_accused || (ways_.exits_of_hub(packet_.flow, stop.site, left_at_) & ways_.feeders(entries)) != 0);
+      NodeSet for_others = shown.empty() && may_be_for_others ? leading_elsewhere(route_, nodes_of(stop.went))
+                                                              : customs_.others_copies(tree()).seen;
+      for (const ShownWay& way : shown) for_others &= ~way.taken;
+      exits |= nodes_of(stop.went) & ~for_others & ~ways_.feeders(entries);
+    }
+    NodeSet others = 0;
+    for_each_node(exits != 0 ? route_.arrivals() & ~entries : 0,
+                  [&](Node entry) { others |= (ways_.feeders(only(entry)) & exits) != 0 ? only(entry) : 0; });
+    return others;
+  }
+
+  Branch branch_of_a_missing_packet() {
+    Passed passed{.went = left_, .sent = left_at_};
+    for (const Stop& stop : stops_) passed.went |= nodes_of(stop.went);
+    const NodeSet entries = ways_.entries(packet_.flow, passed);
+    std::vector<DeadEnd> ends = likely_dead_ends(entries);
+    if (const NodeSet others = other_entries(entries, ends)) ends = likely_dead_ends(entries | others);
+    if (ends.empty()) return off_every_chain();
     const DeadEnd& best = *std::ranges::max_element(ends, {}, [](const DeadEnd& end) {
       return std::tuple(!end.is_in_a_hub, !end.is_far_fetched, end.branch.on_the_way.size());
     });
@@ -361,8 +410,11 @@ class BranchFinder {
                                        std::ranges::any_of(best.branch.on_the_way, [&](const Visit& one) {
                                          return one.node() == other.node && &one != &best.branch.on_the_way.front();
                                        });
-      return (was_seen_to_deliver && !other.is_before_a_taker) ||
-             route_.taps[other.node].probe->carrier == tap.probe->carrier;
+      // One frame may be for a hub and for the receiver, and the hub's copies for others.
+      const bool may_have_forked =
+          other.is_before_a_taker ||
+          (other.is_before_the_receiver && has_other_receivers(route_, packet_.flow) && ways_shown().empty());
+      return (was_seen_to_deliver && !may_have_forked) || route_.taps[other.node].probe->carrier == tap.probe->carrier;
     };
     Branch branch = best.branch;
     branch.is_sure = std::ranges::all_of(ends, has_the_same_culprit);

@@ -161,7 +161,20 @@ void StepBook::decide(const Missing& missing) {
       packet.give_up(Reason::inconclusive, leaky);
     }
   }
+  if (packet.fate == Fate::lost && from.role == Role::comes && !has_a_tapped_exit(from.node())) {
+    packet.lost_fragments = 0;
+    packet.give_up(Reason::inconclusive, only(from.node()));
+  }
   if (packet.fate != Fate::lost) packet.later_fragments = 0;
+}
+
+/// Whether the packets or the network file show a tap that would see what came to this one leave its hub. If not, the
+/// next leg may have lost it.
+bool StepBook::has_a_tapped_exit(Node entrance) const {
+  const NodeSet hub = route_.taps[entrance].site;
+  const NodeSet beyond = (route_.on_the_way | with_standbys(route_, route_.arrival_stage())) & ~hub;
+  return (hub & ~route_.unusable & ~only(entrance)) != 0 || itinerary_.customs().mates_of(entrance) != 0 ||
+         best_affinity(route_, only(entrance), beyond) >= 0;
 }
 
 /// While one of the path's ends is blind, `wan` says nothing. A step between probes that can see still loses a packet

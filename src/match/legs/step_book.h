@@ -51,6 +51,7 @@ class StepBook {
   void doubt_a_direct_leg(Packet& packet) const;
   void doubt_own_traffic(Packet& packet) const;
   void decide(const Missing& missing);
+  [[nodiscard]] bool has_a_tapped_exit(Node entrance) const;
   bool nothing_hides(const Packet& packet, const Visit& from, NodeSet next);
   void decide_without_wan(Packet& packet, const Missing& missing, NodeSet next, DelayRange wait);
   NodeSet noticed();

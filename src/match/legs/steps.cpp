@@ -119,7 +119,8 @@ class StepFollower {
   /// arrived. False if there is no such choice.
   bool drop_others_copies(Burst& burst, const Senders& senders) {
     const Sender& sender = senders.front();
-    if (senders.size() > 1 || is_single(sender.sent.nodes) || !sender.arrival || sender.ruling.duplicates > 0 ||
+    const bool arrives_twice = sender.ruling.duplicates > 0 && (!sender.arrival || sender.arrival->extra_copies > 0);
+    if (senders.size() > 1 || is_single(sender.sent.nodes) || !sender.arrival || arrives_twice ||
         sender.ruling.count > 1 || burst.has_twins || !is_multicast(route_, burst.group->flow))
       return false;
     const Node own = itinerary_.put_in_order(burst, &sender.sent, burst.on_the_way, &*sender.arrival).front().node();
@@ -173,11 +174,22 @@ class StepFollower {
     }
     if (senders.empty() && burst.sent.size() == 1 && !burst.arrived.empty())
       senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
+    if (senders.empty() && arrived_translated(burst))
+      senders.push_back({burst.sent.front(), std::nullopt, {.fate = Fate::delivered, .left_once = true}});
     if (senders.size() == 1) {
       take_swapped_arrival(burst, senders.front());
       add_copies(burst, senders.front());
     }
     return senders;
+  }
+
+  /// For a packet with no ruling and no arrival. `wan` then paired it with one under other headers, which this longer
+  /// window has left unpaired.
+  [[nodiscard]] bool arrived_translated(const Burst& burst) const {
+    const auto wan = outcomes_.find(window_.second);
+    return burst.sent.size() == 1 && book_.is_own(burst.sent.front()) && !burst.has_twins &&
+           route_.track->has_aliases() && !is_multicast(route_, burst.group->flow) && wan != outcomes_.end() &&
+           wan->second.horizon != earliest_slot && wan->second.on(*burst.group).empty();
   }
 
   /// If a twin went over two carriers, `wan` looked for this one only on its own. The hub shows that it changed them.
@@ -354,9 +366,27 @@ class StepFollower {
       journey.erase(journey.begin());
       return book_.add_steps(burst, journey, &unsure);
     }
+    if (ruling.fate == Fate::lost && may_end_with_a_taps_copy(burst, journey)) {
+      Packet unsure;
+      unsure.give_up(Reason::inconclusive, only(journey.back().node()));
+      book_.add_twin(burst, journey.back(), 1, true, false);
+      journey.pop_back();
+      return book_.add_steps(burst, journey, &unsure);
+    }
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
     book_.add_steps(burst, journey, &ruling);
     doubt_the_arrival(journey);
+  }
+
+  /// A mirror's copy may have a lower hop limit, so that a packet which never reached a hub's other tap seems to have
+  /// turned round. One that did would have left more than two frames at a tap that makes copies.
+  [[nodiscard]] bool may_end_with_a_taps_copy(const Burst& burst, const Journey& journey) const {
+    if (journey.size() < 3) return false;
+    const Visit& last = journey.back();
+    const Visit& coming = journey[journey.size() - 2];
+    return last.role == Role::goes && coming.node() == last.node() && coming.extra_copies + last.extra_copies == 0 &&
+           std::ranges::count(burst.on_the_way, last.node(), &Visit::node) == 2 &&
+           (itinerary_.customs().mates_of(last.node()) & ~last.nodes) != 0 && makes_copies(last.node());
   }
 
   /// For a journey that has just been booked. The last leg may have lost the packet, while a twin left unseen and went

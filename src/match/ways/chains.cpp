@@ -34,6 +34,24 @@ bool has_other_receivers(const Route& route, FlowId flow) {
   return any_other_receiver(route, flow, [](config::SiteId) { return true; });
 }
 
+NodeSet leading_elsewhere(const Route& route, NodeSet exits) {
+  const auto fit = [](const std::string& one, const std::string& other) {
+    return one.empty() || other.empty() || one == other;
+  };
+  NodeSet found = 0;
+  for_each_node(exits, [&](Node exit) {
+    const config::Probe& near = *route.taps[exit].probe;
+    const auto is_a_far_end = [&](const config::Probe& far) {
+      const bool has_circuits = !near.circuit.empty() && !far.circuit.empty();
+      return far.position == config::Position::handoff && far.site != near.site &&
+             far.site != site_of(route, route.departures()) && far.site != site_of(route, route.arrivals()) &&
+             (has_circuits ? near.circuit == far.circuit : fit(near.carrier, far.carrier));
+    };
+    found |= std::ranges::any_of(route.network->probes, is_a_far_end) ? only(exit) : 0;
+  });
+  return found;
+}
+
 NodeSet with_standbys(const Route& route, Stage stage) {
   return route.stages[stage] | (route.whole_stages[stage] & ~route.unusable);
 }

@@ -12,6 +12,9 @@ namespace sojourn::match {
 /// Whether the flow's group has a receiver that is neither end of the route.
 [[nodiscard]] bool has_other_receivers(const Route& route, FlowId flow);
 
+/// Those of these exits whose carrier and circuit also lead to a site that is neither end of the route.
+[[nodiscard]] NodeSet leading_elsewhere(const Route& route, NodeSet exits);
+
 /// A stage's probes, with those of idle circuits that the path could use.
 [[nodiscard]] NodeSet with_standbys(const Route& route, Stage stage);
 

@@ -173,19 +173,23 @@ NodeSet GroupWays::exits_of_hub(FlowId flow, NodeSet hub, Time sent) {
 
 bool GroupWays::has_signs(FlowId flow, NodeSet hub) { return takers_among(flow, hub & route_->on_the_way).is_sure; }
 
-/// A tap remembers the highest hop limit of all that a site sends to a group, so that speaks only for a lone flow.
-bool GroupWays::is_its_groups_only_flow(FlowId flow) {
+std::map<FlowId, size_t>& GroupWays::flows_of_its_group(FlowId flow) {
   if (!flows_) {
     flows_.emplace();
     for (const Stage stage : {route_->departure_stage(), route_->arrival_stage()}) {
       for (const Block& block : route_->track->blocks(stage, window_->slots)) {
         for (const Group* group : block.groups) {
-          if (is_multicast(*route_, group->flow)) (*flows_)[route_->track->flow(group->flow).dst].insert(group->flow);
+          if (is_multicast(*route_, group->flow)) ++(*flows_)[route_->track->flow(group->flow).dst][group->flow];
         }
       }
     }
   }
-  return (*flows_)[route_->track->flow(flow).dst].size() == 1;
+  return (*flows_)[route_->track->flow(flow).dst];
+}
+
+size_t GroupWays::samples_of(FlowId flow) {
+  const std::map<FlowId, size_t>& flows = flows_of_its_group(flow);
+  return flows.contains(flow) ? flows.at(flow) : 0;
 }
 
 bool GroupWays::has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall) {
@@ -201,7 +205,8 @@ bool GroupWays::has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall
   };
   bool lacks_them = came != 0 && at_hub.is_sure && further.is_sure;
   for_each_node(entries, [&](Node entry) { lacks_them &= needs_more(entry); });
-  return !lacks_them || !is_its_groups_only_flow(flow);
+  // A tap remembers the highest hop limit of all that a site sends to a group, so that speaks only for a lone flow.
+  return !lacks_them || flows_of_its_group(flow).size() != 1;
 }
 
 NodeSet GroupWays::sole_ends(Node exit) {
@@ -226,8 +231,11 @@ NodeSet GroupWays::doubtful_entries(FlowId flow, Passed passed) {
 
 NodeSet GroupWays::pruned_entries(FlowId flow, Passed passed) {
   const Takers& takers = receivers_takers(flow, false);
-  return taps_where(takers.signs, takers.took,
-                    [&](const Signs& own) { return own.had_left(passed.sent, window_->slack); });
+  return taps_where(takers.signs, takers.took, [&](const Signs& own) {
+    const bool joins_later = !own.joins.empty() && std::ranges::min(own.joins) > passed.sent + window_->slack &&
+                             own.first_arrival() > passed.sent;
+    return joins_later || own.had_left(passed.sent, window_->slack);
+  });
 }
 
 NodeSet GroupWays::entries(FlowId flow, Passed passed) {
@@ -266,7 +274,11 @@ NodeSet GroupWays::way(FlowId flow, NodeSet entries, Passed passed, bool reads_h
   NodeSet way = reads_hubs ? chains_to(flow, entries, passed, true) : 0;
   if ((way & left) == 0) way = chains_to(flow, entries, {}, false);
   if ((way & left) != 0) return way;
-  return (passed.came & route_->arrivals()) == 0 && is_for_others(flow, left, way) ? 0 : ~NodeSet{0};
+  if ((passed.came & route_->arrivals()) != 0) return ~NodeSet{0};
+  if (is_for_others(flow, left, way)) return 0;
+  // The entries may be another source's, as after a restart. Copies that lead to the receiver still beat the rest.
+  if (!receivers_takers(flow, true).is_sure) way = chains_to(flow, route_->arrivals(), {}, false);
+  return (way & left) != 0 ? way : ~NodeSet{0};
 }
 
 /// For a missing packet that left by no hand-off of the way. To leave it out wrongly would hide its loss.

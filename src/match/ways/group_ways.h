@@ -31,7 +31,7 @@ class GroupWays {
   /// The others at which it may have been due, since they had just joined or were about to leave.
   [[nodiscard]] NodeSet doubtful_entries(FlowId flow, Passed passed);
 
-  /// Those at which a leave applies to the packet.
+  /// Those at which a leave applies to the packet, or which joined only after it left.
   [[nodiscard]] NodeSet pruned_entries(FlowId flow, Passed passed);
 
   /// The hand-offs on some chain from the source to one of `entries`. The packet's own sightings narrow the chains, and
@@ -50,6 +50,8 @@ class GroupWays {
   /// False if the group comes to those entries with a higher hop limit than it can have had from that hub, whose
   /// routers take `fall` from it. Taps remember hop limits through an outage.
   [[nodiscard]] bool has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall);
+  /// How many the path's two ends have in the window together.
+  [[nodiscard]] size_t samples_of(FlowId flow);
 
  private:
   /// The hand-offs by which a site takes a group at one time.
@@ -77,7 +79,7 @@ class GroupWays {
   const Takers& receivers_takers(FlowId flow, bool is_missing);
   /// What the receiver's hand-offs say, less those that take the group only from the site's other senders.
   Choice receivers_choice(FlowId flow, Passed passed);
-  bool is_its_groups_only_flow(FlowId flow);
+  std::map<FlowId, size_t>& flows_of_its_group(FlowId flow);
   NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);
 
@@ -88,8 +90,8 @@ class GroupWays {
   std::map<std::tuple<Address, Address, Node>, std::optional<Signs>> senders_;  // By group, host and tap.
   std::map<Node, NodeSet> feeders_;
   std::map<Node, NodeSet> sole_ends_;
-  std::optional<std::map<Address, std::set<FlowId>>> flows_;         // Those that left the source, by group.
-  std::optional<std::map<FlowId, std::set<NodeSet>>> proven_exits_;  // Those of each packet that arrived.
+  std::optional<std::map<Address, std::map<FlowId, size_t>>> flows_;  // By group, with their samples.
+  std::optional<std::map<FlowId, std::set<NodeSet>>> proven_exits_;   // Those of each packet that arrived.
 };
 
 }  // namespace sojourn::match

@@ -357,7 +357,13 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
       std::ranges::any_of(unusual, [&](const Group* group) { return is_multicast(window, *group); });
   if (has_unusual && window.from == handoffs) find_renamed_goings(window);
   if (is_single(window.route.stages[handoffs])) return !halves_.empty() || !lone_.empty();
-  const Spells blind(window.blindness(handoffs, window.slots));
+  std::vector<Blindness> spans = window.blindness(handoffs, window.slots);
+  // A hand-off that has yet to report may be the way in too. The verdict waits for it, so no row gives this reason.
+  late_ = window.lacking() & window.route.stages[handoffs];
+  for_each_node(late_, [&](Node node) {
+    spans.push_back({time_of(window.first_lacking(node)), window.end(), Reason::not_capturing, only(node)});
+  });
+  const Spells blind(std::move(spans));
   if (blind.empty() && !has_unusual) return false;
   std::map<std::pair<FlowId, int>, Ways> ways;  // By hop limit too.
   std::vector<std::pair<const Group*, Seers>> alone;
@@ -401,7 +407,9 @@ void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
                                            fanned_out_.contains({+packet.sent->node, packet.sent->at()})))
       packet.arrival = nullptr;
     const auto unsure = unsure_.find(packet.sent);
-    if (unsure != unsure_.end() && packet.fate != Fate::pending) {
+    if (unsure != unsure_.end() && (unsure->second.nodes & late_) != 0) {
+      packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .fate = Fate::pending};
+    } else if (unsure != unsure_.end() && packet.fate != Fate::pending) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
       packet.give_up(unsure->second.reason, unsure->second.nodes);
     }

@@ -73,6 +73,7 @@ class OnwardCopies {
   // Departures that may be for other receivers. They go by probe and time, since Carriers::split copies sightings.
   std::set<std::pair<Node, Time>> maybe_others_;
   std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
+  NodeSet late_ = 0;                            // The hub's hand-offs that the verdict awaits.
   NodeSet arrivals_ = 0;
   NodeSet mixed_ = 0;
   std::set<std::pair<Node, FlowId>> left_out_;

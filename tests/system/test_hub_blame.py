@@ -1,0 +1,120 @@
+"""A hub, or the carrier next to it, is blamed only for what it dropped."""
+
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from frames import TUNNELS, ethernet, ip
+from harness import sojourn
+from taps import MS
+from test_hub_order import SIMULATE
+from test_ways import counts, graph_of, send
+
+THROUGH_H = "a-red h-red1 h-red2 b-red"
+
+
+def lost_on_steps(graph):
+    return {key: count for key, count in counts(graph.analyze()[0], "lost").items() if key[0] in ("leg", "transit")}
+
+
+def captures_of(graph):
+    return {name: tap.pcap() for name, tap in graph.taps.items()}
+
+
+def in_a_tunnel(graph, outer_ttls, inner_ttls):
+    """From site a to site b, with one of each hop limit for each tap. None is for a tap outside the tunnel."""
+
+    def wire(outer_ttl, inner_ttl, packet):
+        inner = ip(replace(packet, ttl=inner_ttl))
+        if outer_ttl is None:
+            return [ethernet(inner)]
+        outer = bytearray(TUNNELS["gre"](inner, [graph.host("a"), graph.host("b")]))
+        outer[8] = outer_ttl
+        return [ethernet(bytes(outer))]
+
+    for name, outer_ttl, inner_ttl in zip(THROUGH_H.split(), outer_ttls, inner_ttls):
+        tap = graph.taps[name]
+        tap.wire = lambda packet, own=tap.wire, ttls=(outer_ttl, inner_ttl): (
+            wire(*ttls, packet) if packet.dst == graph.host("b") else own(packet)
+        )
+
+
+def check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls):
+    graph = graph_of(THROUGH_H, b="h")
+    in_a_tunnel(graph, outer_ttls, inner_ttls)
+    dropped = send(graph, THROUGH_H, "a-red h-red1", graph.host("b"))
+    assert lost_on_steps(graph) == {("transit", "h-red1"): dropped}
+
+
+@pytest.mark.parametrize(
+    "outer_ttls, inner_ttls",
+    [
+        ((255, 252, 251, 248), (63, 63, 63, 63)),
+        ((255, 255, 254, 254), (127, 127, 127, 127)),
+        ((255, 252, 255, 252), (63, 63, 62, 62)),
+        ((64, 64, 64, 64), (64, 64, 63, 63)),
+        ((60, 57, None, None), (127, 127, 126, 126)),
+    ],
+    ids=["routes-it", "routes-it-between-plain-lines", "renews-it", "renews-it-between-plain-lines", "ends-it"],
+)
+def test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel(outer_ttls, inner_ttls):
+    check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls)
+
+
+def test_a_hub_whose_way_out_is_untapped_is_not_blamed_for_the_next_leg():
+    graph = graph_of("a-red h-red b-blue", b="h")
+    dropped = send(graph, "a-red h-red b-blue", "a-red h-red", graph.host("b"))
+    rows, _ = graph.analyze()
+    assert counts(rows, "unknown")["transit", "h-red"] == dropped == counts(rows, "lost")["wan", "a-red"]
+    assert lost_on_steps(graph) == {}
+
+
+def test_a_hub_that_turns_packets_round_on_one_carrier_has_its_own_drops():
+    graph = graph_of("a-red h-red b-red", b="h")
+    dropped = send(graph, "a-red h-red h-red b-red", "a-red h-red", graph.host("b"))
+    assert lost_on_steps(graph) == {("transit", "h-red"): dropped}
+
+
+def test_a_hub_whose_clock_is_off_has_the_steps_of_an_idle_paths_first_packets():
+    graph = graph_of("a-red h-red h-blue b-blue", b="h")
+    for tap in "h-red", "h-blue":
+        graph.taps[tap].stamp = lambda time: time - 600 * MS
+    way = "a-red h-red h-blue b-blue".split()
+    graph.flow("a", graph.host("b"), 30, lambda second: [way] if second > 10.4 else [])
+    sent = counts(graph.analyze()[0], "sent")
+    assert sent["leg", "h-blue"] == sent["wan", "a-red"]
+
+
+@pytest.mark.parametrize("receivers", ["b", "bc"])
+def test_a_group_that_moves_to_a_hubs_dead_exit_is_lost_neither_in_the_hub_nor_on_its_old_carrier(receivers):
+    graph = graph_of("a-red h-red h-blue b-red b-blue c-red", receivers, b="h")
+    others = ", a-red c-red" * ("c" in receivers)
+    dropped = send(graph, "a-red b-red" + others, "a-red h-red h-blue" + others, until=99)
+    rows, _ = graph.analyze()
+    lost = counts(rows, "lost")
+    assert lost["wan", "a-red"] == dropped and lost["leg", "h-blue"] >= (dropped if receivers == "b" else 1)
+    assert ("transit", "h-red") not in lost
+    assert ("leg", "a-red") not in lost
+
+
+def test_two_truths_a_receiving_hub_drops_a_group_that_has_just_moved_to_it_or_the_direct_leg_does():
+    """No router's message is seen, and one frame at the hub is both its own copy and the receiver's."""
+    moved, cut = (graph_of("a-red h-red h-blue b-red b-blue", "bh", b="h") for _ in range(2))
+    for graph in moved, cut:
+        graph.random.randrange = lambda *limits: limits[0] // 2  # No jitter, which would take other random numbers.
+    send(moved, "a-red b-red, a-red h-red", "a-red h-red, a-red h-red")
+    send(cut, "a-red b-red, a-red h-red", "a-red, a-red h-red")
+    assert captures_of(moved) == captures_of(cut) and set(lost_on_steps(cut)) == {("leg", "a-red")}
+
+
+def test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub():
+    mix = Path(__file__).parents[1] / "known/mixes/hub-twins-or-copies-242001871.toml"
+    table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
+    assert "1 runs:" in table and "false_loss" not in table and "missed_loss" not in table
+
+
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+@pytest.mark.parametrize("seed", ["131000539", "131000597"])
+def test_a_first_leg_counts_each_packet_that_wan_paired_behind_a_firewall(seed):
+    subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
