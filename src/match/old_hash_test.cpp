@@ -113,6 +113,10 @@ TEST_F(OldHash, GivesTheSameDeliveriesAndDelaysAndTheLossOfFlowsThatCross) {
   }
 }
 
+TEST_F(OldHash, DISABLED_B85GivesTheLossOfAFlowThatNeverCrosses) {
+  EXPECT_EQ(judge(Release::old, Release::old)[lone_and_lost].counts, Counts{.lost = 1});
+}
+
 TEST_F(OldHash, AtOneEndOfAPathGivesNoLoss) {
   for (const auto& sums : {judge(Release::old, Release::current), judge(Release::current, Release::old)}) {
     EXPECT_EQ(sums.size(), 3);

@@ -139,6 +139,17 @@ bool is_thin_and_has_twins(const Window& window, Stage stage) {
   return has_twins;
 }
 
+/// No stranger shows a leak then, so nothing rules one out. A change that both stages make at once does not count.
+std::optional<Blindness> while_settings_differ(const Window& window, Stage from, Stage to) {
+  const auto& stages = window.route.stages;
+  std::optional<Blindness> span;
+  for (Slot slot = window.slots.begin; slot < window.slots.end; ++slot) {
+    if (window.run_alike(stages[from] | stages[to], {slot, slot + 1})) continue;
+    span = {span ? span->begin : time_of(slot), time_of(slot + 1), Reason::settings_differ, stages[from]};
+  }
+  return span;
+}
+
 bool has_much_loss(const Stretch& stretch) {
   size_t sent = 0;
   size_t missing = 0;
@@ -197,7 +208,9 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
   if (window.lacking() != 0) return {};
   // Under other keys every packet is a stranger. A ledger knows that only of the segment's own stages.
   const auto& stages = window.route.stages;
-  if ((from != window.from || to != window.to) && !window.run_alike(stages[from] | stages[to], window.slots)) return {};
+  const bool run_alike = window.run_alike(stages[from] | stages[to], window.slots);
+  const std::optional<Blindness> unchecked = run_alike ? std::nullopt : while_settings_differ(window, from, to);
+  if ((from != window.from || to != window.to) && !run_alike) return {.possible = unchecked};
   Stretch stretch = forward_stretch(window, from, to);
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
   // Missed copies show a leak only while packets take two carriers, and it may have begun before.
@@ -206,6 +219,7 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
     include(leaks.likely, miss);
     include(leaks.possible, miss);
   }
+  if (!leaks.possible) leaks.possible = unchecked;
   if (leaks.likely || !is_thin_and_has_twins(window, from)) return leaks;
   const Leaks noticed = leaks_of(noticed_leaks(window, from));
   if (noticed.likely) return noticed;

@@ -13,6 +13,29 @@ TEST(Leaks, OneThatEndsInTheSecondBeforeStillHidesTwins) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
+/// The near tap leaks, and the far probe's settings differ, so that strangers are no sign of that.
+Lab leaking_under_other_settings() {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 40; ++n) lab.see("bh", 2400ms + n * 25ms, {.id = 10 + n, .src_port = 9});
+  lab.tamper("bh", [](batch::Batch& batch) { batch.header.fingerprint = 5; });
+  return lab;
+}
+
+TEST(Leaks, WhileSettingsDifferAnArrivalTooManyIsNoDuplicate) {
+  Lab lab = leaking_under_other_settings();
+  lab.cross(3100ms, 20ms, {1});
+  lab.see("bh", 3300ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{.delivered = 1});
+}
+
+TEST(Leaks, DISABLED_B47WhileSettingsDifferAMissedTwinDeliversNoLostPacket) {
+  Lab lab = leaking_under_other_settings();
+  lab.see("ah", 3100ms, {1});
+  lab.see("bh", 3300ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{.unknown = 1});
+}
+
 TEST(Leaks, AFlowThatGoesRoundTheTapPutsNoCopyInDoubt) {
   Lab lab;
   lab.add_background();
