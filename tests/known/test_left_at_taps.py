@@ -73,15 +73,14 @@ def test_sifter_9_a_sender_that_begins_after_a_router_pruned_all_sources_is_not_
     assert counts(graph.analyze()[0], "lost") == {}
 
 
-@pytest.mark.parametrize("senders", [300])
-def test_surveyor_7_very_many_senders_that_take_different_carriers_give_no_loss(tmp_path, senders):
-    """Each sender reaches b over one carrier, and c over the other."""
-    graph = graph_of("a-red a-blue b-red b-blue c-red c-blue", "bc")
-    for n in range(6000):
-        sender, time = n % senders, T0 + n * 2 * MS
+def test_surveyor_7_very_many_senders_that_take_different_carriers_give_no_loss(tmp_path):
+    """A third take Red, a third Blue, and the rest reach b over Red and c over Blue."""
+    graph, senders = graph_of("a-red a-blue b-red b-blue c-red c-blue", "bc"), 3600
+    for n in range(12_000):
+        sender, time = n % senders, T0 + n * MS
         packet = replace(graph.packet("a", "a", src_port=20_000), src=graph.host("a", number=10 + sender), dst=GROUP)
-        for site, carrier in zip("bc", ("red", "blue")[:: 1 if sender % 2 else -1]):
-            graph.taps[f"a-{carrier}"].hear(time, plain(packet))
-            graph.taps[f"{site}-{carrier}"].hear(time + 10 * MS, plain(packet))
-    rows = [row for row in analyze(graph, tmp_path) if not row["flow"] and row["time"] >= T0 // S + 4]
-    assert counts(rows, "lost") == {}
+        to_b, to_c = [("red", "red"), ("blue", "blue"), ("red", "blue")][sender % 3]
+        for tap in {f"a-{to_b}", f"a-{to_c}", f"b-{to_b}", f"c-{to_c}"}:
+            graph.taps[tap].hear(time + 10 * MS * (tap[0] != "a"), plain(packet))
+    rows = [row for row in analyze(graph, tmp_path) if not row["flow"] and row["time"] >= T0 // S + 6]
+    assert counts(rows, "lost") == counts(rows, "lost", "c") == {}
