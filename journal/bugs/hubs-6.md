@@ -14,4 +14,4 @@ A model tester found it, on real processes of 0.7.0. It is also hubs-17, sums-3 
 
 **Cost.** With hubs, one more query for each window, and a second reading of the period.
 
-**Left.** A window at a path's end, or of an end's only carrier, still takes all legs of the path. `test_hubs_6_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Also fixed: a window of an end's only carrier took all legs of the path.** So did a carrier's window at one end, and both hid other carriers' breaches. The exclusions that go by a path's ends now leave a carrier's legs to `hub_windows.cpp`. A window of a whole end site still takes the whole path, as the manual says. Reports of 0.7.0 are proved by the old rule.

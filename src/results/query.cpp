@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/codec.h"
+#include "results/spares_steps.h"
 
 namespace sojourn::results {
 namespace {
@@ -81,6 +82,7 @@ bool Exclusion::covers_path(std::string_view src_site, std::string_view dst_site
 }
 
 bool Exclusion::covers_entrance(Segment segment, std::string_view from, std::string_view its_carrier) const {
+  if (match::is_part_of_wan(segment) && std::ranges::count(probes, spares_steps) > 0) return false;
   const auto names_it = [&](const std::string& name) {
     return name.starts_with(from) && (name == from || name == entrance_name(segment, from));
   };

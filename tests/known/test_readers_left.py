@@ -11,9 +11,7 @@ from players import final_rows, replay
 from taps import MS, S, World
 from test_api import decode_ipfix
 from test_disabled_units import passes
-from test_hub_reports import CHAIN, WAY, network_of, play, send
-from test_report import CASES, MINUTE, Traffic, apply, through_a_tunnel, window
-from test_report import network_of as network_of_cases
+from test_report import CASES, Traffic, network_of, through_a_tunnel
 
 
 def test_roles_2_an_outage_counts_only_what_a_thin_path_sent_in_its_time():
@@ -22,16 +20,6 @@ def test_roles_2_an_outage_counts_only_what_a_thin_path_sent_in_its_time():
 
 def test_outlets_2_a_path_that_leaves_its_pool_after_a_takeover_raises_no_false_alert():
     assert passes("api_test", "Outlets2")
-
-
-def test_hubs_6_the_window_of_an_ends_only_carrier_excuses_no_other_carriers_leg(start_cluster):
-    world = World(CHAIN, wait_ms=500)
-    for tick in range(600):
-        send(world, tick / 10, WAY, 4 if 200 <= tick < 300 else None)
-    cluster = play(start_cluster, world, ["x", "y"])
-    apply(cluster, network_of(world, ["x", "y"], "maintenance = [%s]" % window(15, 45, ', carrier = "Red"')))
-    lost = {line["carrier"]: line["lost"] for line in cluster.get("report", src_site="a", **MINUTE)["lines"]}
-    assert lost["Green"] == 100
 
 
 def group_and_unicast(sites, begin, end, has_a_group=True):
@@ -93,7 +81,7 @@ def test_upkeep_6_a_report_names_an_undeclared_group_that_has_since_stopped(star
 def test_b69_the_stream_gives_a_new_tunnels_share_with_the_rows_of_its_time(start_cluster):
     """A follower is waiting as the tunnel's first seconds turn final."""
     cases = {"tunnel": CASES["tunnel"]}
-    cluster, traffic = start_cluster(network_of_cases(cases, ""), 1), Traffic(cases)
+    cluster, traffic = start_cluster(network_of(cases, ""), 1), Traffic(cases)
     cursor = cluster.get("stream", segment="wan", start=START, wait=0)["next"]
     for tick in range(500):
         traffic.send("tunnel", tick / 100 + 0.005)

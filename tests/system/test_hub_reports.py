@@ -50,6 +50,11 @@ def test_a_window_takes_its_own_leg_and_the_whole_way_but_no_other_leg(start_clu
         ('carrier = "Green", site = "y"', 0, 30, 0),
         ('carrier = "Red", site = "x"', 0, 0, 100),
         ('carrier = "Red", site = "y"', 130, 30, 100),
+        ('carrier = "Red"', 0, 0, 100),
+        ('carrier = "Red", site = "a"', 0, 0, 100),
+        ('carrier = "Blue"', 0, 30, 100),
+        ('carrier = "Blue", site = "z"', 0, 30, 100),
+        ('site = "z"', 0, 0, 0),
         ('site = "x"', 0, 0, 0),
     ):
         apply(cluster, network_of(world, ["x", "y"], f"maintenance = [{window(15, 45, ', ' + names)}]"))
@@ -59,6 +64,17 @@ def test_a_window_takes_its_own_leg_and_the_whole_way_but_no_other_leg(start_clu
         assert line["lost"] == whole, names
     report = sojourn("report", "--dir", cluster.dir, "--start", START, "--end", START + 60).stdout
     sojourn("verify", "-", "--dir", cluster.dir, input=report)
+
+
+def test_a_window_at_a_site_takes_the_one_leg_to_its_own_hub(start_cluster):
+    world = World({"a": "h-red", "x": "h-red h-green"}, wait_ms=500)
+    for tick in range(600):
+        send(world, tick / 10, ["a-h-red", "x-h-red"], 1 if 200 <= tick < 300 else None)
+    cluster = play(start_cluster, world, ["x"])
+    apply(cluster, network_of(world, ["x"], "maintenance = [%s]" % window(15, 45, ', carrier = "Red", site = "a"')))
+    for segment in "wan", "leg":
+        lines = cluster.get("report", src_site="a", segment=segment, **MINUTE)["lines"]
+        assert {(line["sent"], line["lost"]) for line in lines} == {(300, 0)}
 
 
 def test_a_tunnel_is_unseen_on_every_carrier_that_it_may_cross(start_cluster):

@@ -56,7 +56,9 @@ bool may_cross_at_a_hub(const config::Maintenance& window, const Row& row, const
                         std::span<const results::Exclusion> known) {
   const auto lane = config::Lane::between(config::id_of(row.src_site), config::id_of(row.dst_site));
   const auto has_hubs = [&](const config::Version& version) {
-    return !config::sites_on_the_way(*version.network, lane).empty();
+    // A path to its own hub has one leg.
+    return match::is_part_of_wan(row.segment) ? config::has_legs(*version.network, lane)
+                                              : !config::sites_on_the_way(*version.network, lane).empty();
   };
   return !results::is_inside_a_site(row.segment) &&
          std::ranges::any_of(config::versions_during(history, window.start, window.end), has_hubs) &&

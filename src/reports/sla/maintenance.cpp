@@ -14,6 +14,7 @@
 
 #include "config/history.h"
 #include "match/carriers.h"
+#include "results/spares_steps.h"
 
 namespace sojourn::reports {
 namespace {
@@ -109,11 +110,14 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
   for (const config::Maintenance& window : request.maintenance) {
     results::Exclusion exclusion{window.start, window.end, window.site, window.carrier};
     std::set<std::string> unnamed;
+    bool has_hubs = false;
     for (const config::Version& version : config::versions_during(request.history, window.start, window.end)) {
       for (const config::Probe& probe : version.network->probes) {
         if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
       }
       if (window.carrier.empty()) continue;
+      has_hubs |=
+          std::ranges::any_of(version.network->sites, [](const config::Site& site) { return !site.via.empty(); });
       if (request.query.segment == results::Segment::wan) {
         add_edges_behind(window.carrier, *version.network, exclusion.probes);
         unnamed.merge(sites_served_only_by(window.carrier, *version.network));
@@ -122,8 +126,12 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
         unnamed.merge(sites_with_unnamed(window.carrier, *version.network));
     }
     if (unnamed.contains(window.site)) unnamed = {window.site};
+    // A path's ends do not show which of its legs a carrier's window takes. hub_windows.h finds those.
+    const Names by_ends = has_hubs && request.rules != Rules::of_0_7 ? Names{results::spares_steps} : Names();
     for (const std::string& site : unnamed)
-      exclusions.push_back({.start = window.start, .end = window.end, .site = site, .far_site = window.site});
+      exclusions.push_back(
+          {.start = window.start, .end = window.end, .site = site, .probes = by_ends, .far_site = window.site});
+    if (!window.site.empty()) std::ranges::copy(by_ends, std::back_inserter(exclusion.probes));
     exclusions.push_back(std::move(exclusion));
   }
   return exclusions;
