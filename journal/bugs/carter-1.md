@@ -1,6 +1,6 @@
 # carter-1: while a hub's way in is late, a group's `wan` is timed to the hub's exit, within 42 µs
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `OnwardCopies::finds_goings` (src/match/fate/twins/onward.cpp) asks for another way in only among `window.blindness`. A hand-off that has yet to report is not in that, so the exit's sightings pass for arrivals. The fix of chaos-3 counts a late probe as blind only in src/match/legs/itinerary.cpp.
 
 **Test.** `tests/finds/carter/carter-1.py`.
+
+**Fix.** A hand-off that the verdict awaits counts as a blind way in. Where the carriers do not tell the sides apart, the packets are pending in `ingress`. The test in CI is `test_a_groups_provisional_rows_*` in `test_hub_blame.py`.

@@ -1,6 +1,6 @@
 # thatcher-11: a sender that a receiver has pruned is lost by its other carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the pruned sender was all that Red's tap had of the group, so it has left the whole group, and `GroupMemory::refused_senders` (src/probe/seal/group_memory.cpp) then lists no sender. `Refusal::stands` (src/match/fate/loss/left_group.cpp) needs some tap to list it, and the group itself still arrives by Blue.
 
 **Test.** `tests/finds/thatcher/thatcher-11.py`.
+
+**Fix.** A hand-off that took the sender, and has left the whole group, has refused it. If no hand-off in use ever took it, the ends of idle circuits are asked too. `tests/finds/thatcher/sender_sweep.py` has the opposite cases: 25 of its 270 had false or hidden loss before the fixes of thatcher-11 to -15, and none has now.
+
+**Cost.** Such a sender's missing packets wait for those probes.

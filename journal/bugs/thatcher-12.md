@@ -1,6 +1,6 @@
 # thatcher-12: while one of a receiver's probes is off, another receiver's copies are lost on its other carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupWays::receivers_choice` (src/match/ways/group_ways.cpp) goes by sender only if several hand-offs are known to take the group. A probe that is off says nothing, so Red is owed every sender, though it lists its own and this is not among them.
 
 **Test.** `tests/finds/thatcher/thatcher-12.py`.
+
+**Fix.** A sender that no reporting hand-off has ever taken is due at those whose probes are off, so its packets are unknown there.
+
+**Cost.** Beside a retired probe, a sender that is dropped from its very first packet may be unknown.

@@ -1,6 +1,6 @@
 # thatcher-14: after PIM's switch to the shortest path, a sender is lost on the shared tree's carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupMemory::note_senders_channel` (src/probe/seal/group_memory.cpp) ignores every sign for the shared tree, even where the tap never saw a join by name. So Red's tap still wants the sender, and `receivers_choice` owes it the copies.
 
 **Test.** `tests/finds/thatcher/thatcher-14.py`.
+
+**Fix.** The tap already listed the sender as refused, with the rules for taking that back. `receivers_choice` now reads that too, so probes are unchanged. `tests/finds/thatcher/sender_sweep.py` has the opposite cases: 25 of its 270 had false or hidden loss before the fixes of thatcher-11 to -15, and none has now.

@@ -1,6 +1,6 @@
 # thatcher-15: an outage that begins within 5.5 s of another sender's prune is `left_group`
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `MessageReader::note_source` (src/packet/membership.cpp) takes the prune of one sender for a leave of the whole group. Only an arrival after `time_to_leave` undoes that. The other sender's standing join by name is not heeded.
 
 **Test.** `tests/finds/thatcher/thatcher-15.py`.
+
+**Fix.** From level 2, a leave is not the whole group's while it spares a sender that is joined and has arrived in the last second (`keeps_a_sender`). The list of refusals excuses the pruned one. `tests/finds/thatcher/sender_sweep.py` has the opposite cases: 25 of its 270 had false or hidden loss before the fixes of thatcher-11 to -15, and none has now.
+
+**Rejected.** Sparing any sender that was joined by name: one that has fallen silent would keep the group wanted for minutes after a true leave.

@@ -47,7 +47,9 @@ class MessageReader {
       note_if_read(address(), type == mld1_report);
     }
     for (GroupSign& sign : signs_) sign.is_from_router = is_pim;
-    // The senders that a message refuses must be known before its join for all the others.
+    // The senders that a message refuses must be known before its join for all the others, and those that it leaves
+    // wanted before its leave of the group.
+    std::ranges::stable_partition(signs_, [](const GroupSign& sign) { return sign.source.has_value(); });
     std::ranges::stable_partition(signs_, [](const GroupSign& sign) { return sign.sender.has_value(); });
     return std::move(signs_);
   }

@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 from frames import TUNNELS, ethernet, ip
-from harness import sojourn
-from taps import MS
+from harness import sojourn, wait_for
+from random_ways import GROUP
+from taps import MS, S, T0
 from test_hub_order import SIMULATE
 from test_ways import counts, graph_of, send
 
@@ -118,3 +119,28 @@ def test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub():
 @pytest.mark.parametrize("seed", ["131000539", "131000597"])
 def test_a_first_leg_counts_each_packet_that_wan_paired_behind_a_firewall(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
+
+
+def test_a_hubs_way_out_is_no_end_of_a_groups_path_though_its_tap_is_back_first():
+    graph = graph_of("a-red h-red h-blue b-blue", "bh", b="h")
+    for name, back in ("h-blue", 11.2), ("h-red", 11.5):
+        tap = graph.taps[name]
+        tap.blind, tap.declares_drops = lambda time, back=back: 10 < (time - T0) / S < back, True
+    graph.flow("a", GROUP, 300, lambda _: ["a-red h-red h-blue b-blue".split()])
+    rows = [row for row in graph.analyze()[0] if row["dst_site"] == "h"]
+    assert {tap for row in rows for tap in row["to"]} == {"h-red"}
+
+
+def test_a_groups_provisional_rows_do_not_end_at_a_hubs_way_out_while_its_way_in_is_late(start_cluster):
+    graph = graph_of("a-red h-red h-blue b-blue", "bh", b="h")
+    graph.flow("a", GROUP, 30, lambda _: ["a-red h-red h-blue b-blue".split()])
+    cluster = start_cluster(graph.network(), 1)
+    graph.write(cluster.dir.parent)
+    for name in "a-red", "h-blue", "b-blue":
+        cluster.run(name, "--read", cluster.dir.parent / f"{name}.pcap").wait(120)
+
+    def rows():
+        return cluster.rows(src_site="a", dst_site="h", segment="wan", start=T0 // S + 5, end=T0 // S + 15)
+
+    wait_for(lambda: sum(row["delivered"] for row in rows()) > 250, 60)
+    assert not any(row["to"] or row["delay_us"] for row in rows())

@@ -64,6 +64,7 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   const config::SiteId source = route_->taps[first_of(route_->departures())].probe->site;
   SignsByTap& by_tap = takers.signs;
   takers.is_sure = true;
+  takers.absent = absent_among(*window_, taps);
   for_each_node(taps, [&](Node tap) {
     by_tap[tap] = signs_of_channel(*window_, group, source, tap);
     takers.is_sure &= lists_every_channel(*window_, tap, window_->slots);
@@ -134,24 +135,27 @@ const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missin
 GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
   const Takers& takers = receivers_takers(flow, (passed.came & route_->arrivals()) == 0);
   const Choice choice = choose(takers, passed.sent);
-  if (is_single(takers.took) || !takers.is_sure) return choice;
+  if (takers.absent == 0 && (is_single(takers.took) || !takers.is_sure)) return choice;
   const FlowKey& key = route_->track->flow(flow);
   NodeSet own = 0;
   NodeSet former = 0;
   NodeSet others = 0;
   for_each_node(takers.took, [&](Node tap) {
     const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
-    if (is_new) known->second = signs_of_senders_channel(*window_, key, tap);
-    const std::optional<Signs>& signs = known->second;
+    if (is_new) known->second = {signs_of_senders_channel(*window_, key, tap), signs_of_sender(*window_, key, tap)};
+    const auto& [signs, refusal] = known->second;
     if (!signs) return;
     former |= signs->last_wanted() > 0 ? only(tap) : 0;
-    if (signs->was_wanted(passed.sent, window_->slack) || signs->last_arrival() > passed.sent) {
+    // A prune from the shared tree shows only among the refusals.
+    const bool is_wanted =
+        signs->was_wanted(passed.sent, window_->slack) && !refusal.had_left(passed.sent, window_->slack);
+    if (is_wanted || signs->last_arrival() > passed.sent) {
       own |= only(tap);
     } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
       others |= only(tap);
     }
   });
-  if (own == 0) own = former;
+  if (own == 0) own = former != 0 ? former : takers.absent;
   if (own == 0 || others == 0) return choice;
   const NodeSet likeliest = choice.likeliest & ~others;
   return {choice.due & ~others, choice.doubtful & ~others, likeliest != 0 ? likeliest : own};

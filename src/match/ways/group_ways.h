@@ -68,6 +68,7 @@ class GroupWays {
     std::map<Node, Signs> signs;
     NodeSet took = 0;         ///< Those that ever wanted it.
     NodeSet listed_late = 0;  ///< Their signs from before the second may be lacking.
+    NodeSet absent = 0;       ///< They list none.
     bool is_hub = false;
     bool is_sure = false;          ///< The signs are of this source, and none was left out.
     bool goes_on = false;          ///< The group arrived after the second.
@@ -87,7 +88,8 @@ class GroupWays {
   Window* window_;
   std::map<std::pair<Address, NodeSet>, Takers> takers_;
   std::map<Address, NodeSet> standbys_;
-  std::map<std::tuple<Address, Address, Node>, std::optional<Signs>> senders_;  // By group, host and tap.
+  // By group, host and tap: the signs of its channel, and of its refusal.
+  std::map<std::tuple<Address, Address, Node>, std::pair<std::optional<Signs>, Signs>> senders_;
   std::map<Node, NodeSet> feeders_;
   std::map<Node, NodeSet> sole_ends_;
   std::optional<std::map<Address, std::map<FlowId, size_t>>> flows_;  // By group, with their samples.

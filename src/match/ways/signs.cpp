@@ -152,6 +152,15 @@ NodeSet standbys_to_hear(Window& window, const Address& group) {
   return fed_by_hubs;
 }
 
+NodeSet absent_among(const Window& window, NodeSet taps) {
+  NodeSet absent = 0;
+  for_each_node(taps, [&](Node node) {
+    const Holdings& holdings = *window.route.taps[node].holdings;
+    absent |= holdings.gap_reason(window.own_slots.begin) && holdings.batches(window.slots).empty() ? only(node) : 0;
+  });
+  return absent;
+}
+
 bool lists_every_channel(const Window& window, Node tap, SlotRange slots) {
   const std::span<const Held> batches = window.route.taps[tap].holdings->batches(slots);
   if (batches.empty()) return false;

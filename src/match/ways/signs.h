@@ -53,6 +53,9 @@ struct Signs {
 /// the hosts' leave it leaves none. This requires the taps in use.
 [[nodiscard]] NodeSet standbys_to_hear(Window& window, const Address& group);
 
+/// Those that have no batch in the window, and so list no sign of what they take or have left.
+[[nodiscard]] NodeSet absent_among(const Window& window, NodeSet taps);
+
 /// Channels take turns where a batch has no room for all. Unless this holds, one that has no sign may yet be wanted.
 [[nodiscard]] bool lists_every_channel(const Window& window, Node tap, SlotRange slots);
 

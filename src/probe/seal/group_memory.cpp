@@ -108,6 +108,19 @@ bool GroupMemory::has_left(const Address& group) const {
   return found != groups_.end() && found->second.is_left();
 }
 
+/// Whether a leave spares a sender that is joined and arriving. The refusals then say which others it stops.
+bool GroupMemory::keeps_a_sender(const GroupSign& leave) const {
+  const auto open = open_joins_.find(leave.group);
+  const bool wants_any = open != open_joins_.end() && open->second > leave.stamp - longest_join;
+  for (auto next = senders_.lower_bound({leave.group, {}}); next != senders_.end() && next->first.first == leave.group;
+       ++next) {
+    const Sender& sender = next->second;
+    const bool is_named = sender.is_joined_by_name && sender.last[GroupSign::joined] > leave.stamp - longest_join;
+    if ((is_named || wants_any) && !sender.is_left() && sender.last[GroupSign::arrived] > leave.stamp - 1s) return true;
+  }
+  return false;
+}
+
 void GroupMemory::note_sender(const GroupSign& sign, const Address& host) {
   if (host == Address()) return note_all_senders(sign);
   if (senders_.size() > most_groups) senders_.clear();
@@ -174,8 +187,10 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes, bool lists_c
     if (sign.sender) {
       note_sender(sign, *sign.sender);
       note_senders_channel(sign, turns_of_senders * room);
-    } else {
-      sign.source ? note_channel(sign, *sign.source) : note_group(sign);
+    } else if (sign.source) {
+      note_channel(sign, *sign.source);
+    } else if (sign.kind != GroupSign::left || !lists_channels || !keeps_a_sender(sign)) {
+      note_group(sign);
     }
     if (sign.source == 0U && sign.kind != GroupSign::arrived) note_all_senders(sign);
   }

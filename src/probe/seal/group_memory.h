@@ -48,6 +48,7 @@ class GroupMemory {
   };
 
   [[nodiscard]] bool has_left(const Address& group) const;
+  [[nodiscard]] bool keeps_a_sender(const packet::GroupSign& leave) const;
   void note_sender(const packet::GroupSign& sign, const Address& host);
   void note_all_senders(const packet::GroupSign& sign);
   [[nodiscard]] std::vector<batch::Membership> refused_senders(Nanos end) const;

@@ -15,10 +15,8 @@ namespace {
 /// One of these probes that has no batch in the window, and so cannot tell of a leave that it saw.
 std::optional<Blindness> absentee(const Window& window, NodeSet taps) {
   std::optional<Blindness> found;
-  for_each_node(taps, [&](Node node) {
-    const Holdings& holdings = *window.route.taps[node].holdings;
-    const std::optional<Reason> reason = holdings.gap_reason(window.own_slots.begin);
-    if (reason && holdings.batches(window.slots).empty()) found = {.reason = *reason, .nodes = only(node)};
+  for_each_node(absent_among(window, taps), [&](Node node) {
+    found = {.reason = *window.route.taps[node].holdings->gap_reason(window.own_slots.begin), .nodes = only(node)};
   });
   return found;
 }
@@ -128,12 +126,15 @@ class Refusal {
   Refusal(const Window& window, const FlowKey& flow, NodeSet taps) : slack_(window.slack) {
     for_each_node(taps, [&](Node tap) {
       Signs sender = signs_of_sender(window, flow, tap);
-      // A hand-off that takes only the group's other senders has no reason to refuse this one.
-      const bool is_a_handoff = window.route.stages[destination_handoffs].contains(tap);
+      Signs group = signs_of_group(window, flow.dst, only(tap));
+      const bool is_a_handoff = !window.route.stages[destination_edges].contains(tap);
       const auto own =
           is_a_handoff && sender.leaves.empty() ? signs_of_senders_channel(window, flow, tap) : std::nullopt;
+      // A hand-off that takes only the group's other senders has no reason to refuse this one.
       if (own && own->last_wanted() == 0 && signs_of_channel(window, flow.dst, 0, tap).joins.empty()) return;
-      signs_.emplace_back(std::move(sender), signs_of_group(window, flow.dst, only(tap)));
+      // One that has left the whole group lists no refusal, though it took this sender.
+      if (own && own->last_wanted() > 0) sender = group;
+      signs_.emplace_back(std::move(sender), std::move(group));
     });
   }
 
@@ -196,12 +197,26 @@ class Leaves {
            (gap->most - gap->least <= in_micros(1s) || !has_other_receivers(route_, flow));
   }
 
+  /// A sender that no hand-off in use has ever taken may have come by a circuit that its prune has left idle.
+  NodeSet taps_that_know(const FlowKey& flow, Stage stage) {
+    bool is_a_stranger = stage == destination_handoffs;
+    for_each_node(is_a_stranger ? route_.stages[stage] : 0, [&](Node tap) {
+      const std::optional<Signs> own = signs_of_senders_channel(window_, flow, tap);
+      is_a_stranger &= own && own->last_wanted() == 0;
+    });
+    const NodeSet taps = is_a_stranger ? with_standbys(route_, stage) : route_.stages[stage];
+    window_.require(taps, window_.slots);
+    return taps;
+  }
+
   /// A router may go on taking what the hosts refuse.
   bool is_refused(FlowId flow, Time sent) {
     const FlowKey key = route_.track->flow(flow);
     const auto stands_at = [&](Stage stage) {
-      return refusals_.try_emplace({key.dst, key.src, stage}, window_, key, route_.stages[stage])
-          .first->second.stands(sent);
+      auto known = refusals_.find({key.dst, key.src, stage});
+      if (known == refusals_.end())
+        known = refusals_.try_emplace({key.dst, key.src, stage}, window_, key, taps_that_know(key, stage)).first;
+      return known->second.stands(sent);
     };
     if (!stands_at(destination_handoffs) && !stands_at(destination_edges)) return false;
     const std::optional<DelayRange> gap = exits().gap_around(sent, key.dst, key.src);

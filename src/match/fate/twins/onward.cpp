@@ -231,6 +231,8 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   } else if (shown != 0) {
     entries = passed.came | (shown & ~(passed.came != 0 ? group_ways_->pruned_entries(group->flow, passed) : 0));
   }
+  // A hand-off whose probe is off lists no sign, and may have brought the copy that arrived.
+  if (!is_wan && passed.came == 0) entries |= absent_among(window, route.arrivals());
   NodeSet owed = group_ways_->way(group->flow, entries, passed, false) & passed.went;
   // The receiver lacks it all the same, which `end_to_end` must show.
   if (owed == 0 && !is_wan) return group;
@@ -386,6 +388,7 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
     if ((seers.all & usual.in) != 0) continue;
     const bool usually_leaves = (seers.all & ~usual.out) == 0;
     const OtherWayIn other = usually_leaves ? OtherWayIn() : source.other_way_in(*group, seers.all);
+    if (usually_leaves || other.blind != nullptr) goings_.insert(group->key);
     for (const Sighting& seen : group->within(handoffs, window.slots)) {
       if (usually_leaves || other.fits_better) {
         lone_.insert(&seen);
@@ -413,8 +416,8 @@ void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
       packet.give_up(unsure->second.reason, unsure->second.nodes);
     }
-    if (packet.fate != Fate::delivered || !(lone_.contains(packet.arrival) || unsure_.contains(packet.arrival)))
-      continue;
+    // Another rule may have taken its arrival away already.
+    if (packet.fate != Fate::delivered || !goings_.contains(packet.group->key)) continue;
     packet.arrival = nullptr;
     packet.to = 0;
     packet.seen_later = true;

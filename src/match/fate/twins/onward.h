@@ -68,6 +68,7 @@ class OnwardCopies {
   std::map<FlowId, bool> passes_on_;
   std::map<FlowId, Ways> ways_;
   std::set<const Sighting*> lone_;
+  std::set<uint64_t> goings_;                    // The keys of the packets that only a way out may have seen.
   std::set<const Sighting*> halves_;             // Goings whose comings were missed at the same probe.
   std::map<const Sighting*, Blindness> unsure_;  // Comings, or goings whose comings that spell hid.
   // Departures that may be for other receivers. They go by probe and time, since Carriers::split copies sightings.
