@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Plays 270 cases of two senders to one group: how site b joined them, what it changes at 5 s, and what is then dropped.
+"""Plays 270 cases of two senders to one group: how site b joined them, what it changes at 5 s, and what is dropped.
 It prints those with false or hidden loss."""
 import sys
 from concurrent.futures import ProcessPoolExecutor
