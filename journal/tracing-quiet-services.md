@@ -28,6 +28,7 @@ They are `extra` traces, so no format or digest changed. Earlier collectors find
 
 - A batch of 32 samples or more, at a fixed rate, has 1 to 48 more traces of about 7 bytes. They take only room that the other traces leave.
 - One look-up for each IPv4 frame. `packets_bench` on a busy machine gave 9.29 and 10.25 million packets a CPU second, against 10.30 and 10.25 before.
+- In 120 model-made paths with up to 45 heartbeats, repeated queries and SYNs, it hid none of the 17,207 losses that were found before. False losses behind a device fell from 66 to 38. Most of the rest had many services, or a second hand-off with too few samples to list any.
 - 220 fresh mixes at 1 in 16 gave the same table as before.
 
 The limit of 48 keeps the reference load near its 10 bytes a record. It is also what leaves both bugs open at a probe with many quiet services.

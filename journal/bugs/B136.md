@@ -12,6 +12,6 @@ Found by reading, and now shown by a test.
 
 **Rejected.** Counts by subnet could prove that nothing is lacking, but reports round them to powers of two.
 
-**Left.** A batch with over 46 quiet services traces none of them, and only the first fix applies. Nor is a SYN recognised whose ports change too.
+**Left.** A batch with over 46 quiet services traces none of them, and nor does one with under 32 samples, as at a second hand-off that carries little. Only the first fix then applies. Nor is a SYN recognised whose ports change too.
 
 **Tests.** `test_redrawn.py`, and for what is left the `b136` cases in `tests/known/test_nat.py`.

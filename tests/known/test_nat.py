@@ -21,6 +21,14 @@ def test_an_edited_packet_is_not_lost_among_more_quiet_services_than_a_batch_tra
     assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
 
 
+def test_b135_an_edited_packet_is_not_lost_at_a_second_hand_off_that_carries_little(tmp_path):
+    world = Translated(16, {"a": "h1 h2", "b": "h1 h2"})
+    world.background(20, 5000)
+    for n in range(40):
+        world.carry(T0 + n * S // 2, *zip(("a-h2", "b-h2"), with_new_ip_ids(world, n)))
+    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
+
+
 def zeros_with_new_ip_ids(world, n):
     return [replace(datagram, payload=bytes(32)) for datagram in with_new_ip_ids(world, n)]
 

@@ -63,6 +63,14 @@ def test_an_edited_packet_is_not_lost_though_no_other_sample_of_its_servers_show
     assert found["unknown"] > 0 and found["lost"] == 0
 
 
+def test_an_edited_packet_is_not_lost_on_a_slow_path(tmp_path):
+    world = busy_path()
+    for n in range(38):
+        for tap, delay, packet in zip(("a-h1", "b-h1"), (0, 800 * MS), with_new_ip_ids(world, n)):
+            world.carry(T0 + n * S // 2 + delay, (tap, packet))
+    assert set(fates(analyze(world, tmp_path), dst_port=5000)) == {"unknown", "inconclusive"}
+
+
 @pytest.mark.parametrize("edit, per_second, first", [(with_new_ip_ids, 10, 0), (syns_with_new_headers, 6, 3000)])
 def test_what_arrives_edited_is_not_lost_once_its_server_has_had_a_stranger(tmp_path, edit, per_second, first):
     """The path has too many quiet services for a batch to trace them."""

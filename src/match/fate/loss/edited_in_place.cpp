@@ -65,11 +65,14 @@ void excuse_edited_in_place(const Window& window, std::span<Packet* const> suspe
     const uint64_t digest = route.track->groups().digest_of(*packet->group, *packet->sent);
     const uint32_t core = packet::lasting_core(digest, flow, source, destination);
     const Time sent = packet->sent->at();
-    const SlotRange due = around(sent, sent + usual_longest_delay);
+    // The shorter wait needs fewer of the near stage's lists to be whole.
+    const bool is_prompt = !far.with_core(core, around(sent, sent + usual_longest_delay)).empty();
+    const Time longest = is_prompt ? usual_longest_delay : window.loss_wait;
+    const SlotRange due = around(sent, sent + longest);
     const std::vector<uint64_t> came = far.with_core(core, due);
     if (came.empty() || near.with_core(core, {packet->sent->slot, packet->sent->slot + 1}).empty()) continue;
     if (std::ranges::find_first_of(came, near.with_core(core, window.slots)) == came.end() &&
-        lists_all_of(window, near, flow, around(time_of(due.begin) - usual_longest_delay, time_of(due.end))))
+        lists_all_of(window, near, flow, around(time_of(due.begin) - longest, time_of(due.end))))
       packet->give_up(Reason::inconclusive, route.stages[window.to]);
   }
 }
