@@ -60,28 +60,33 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | Packets that are not yet overdue always count towards a rise | Slow packets passed for one, in 213002678 |
 | The new tunnel must bring a quarter of what is missing, not a sixteenth | 552001003 had false loss again |
 
-**What is left** is in `tests/known/mixes`. Most still hold a sign, so false loss is rare but not gone.
+## A third pass
 
-| Mixes | Trace | Sign of doubt |
+3,000 more mixes, from 553000000, had 8 with false loss. With those, `tests/known/mixes` held 16. We printed each false verdict's slots again. Ten have no false loss now.
+
+| Mixes | The sign | Rule |
 |---|---|---|
-| 214001137, 551000443 | One frame of a tunnel that is not new, or came as the capture began | That frame. Heeding such frames would let every keepalive hide a loss. |
-| 553001237 | One frame and two missing packets. The guard excused the other. | That frame |
-| 551001982 | Fragments and two carriers make a tunnel's frames outnumber the missing packets | The frames |
-| 552000279 | A thin, steady tunnel takes one-packet flows on a lane that loses a tenth | The frames |
-| 552001406 | The whole lane is in a steady tunnel, whose first slot is thin | The frames |
-| 553000998 | Sampling passed over a thin tunnel's frames just then | The far tap's count of ESP |
-| 221001961, 553001088, 553001321 | One or two packets of flows with identical ones, beside copies. No tunnel's frames are near. | Not traced further |
-| 214003472 | A free clock steps inside an outage | Not traced further |
+| 552000279, 553002320, 553002931, 214001137 | A thin outside tunnel went one for one with the flows that never cross | It excuses them, if over 14 s it brought no frame while nothing was missing |
+| 551000443, 552001406 | A tunnel was there as the capture began, when no probe calls one new | Each counts as new then. Two carriers' copies of a packet take one frame's place, and not two. |
+| 553000998, 553001964 | The far tap counted ESP that sampling passed over | The guard weighs that count, and an earlier outage does not count against it |
+| 553001321 | Of two carriers' copies, the one in doubt arrived and the sure one did not | Either may be the copy |
+| 221001961 | A doubling tap mingled a torn datagram's pieces with its twin's, so it seemed to have entered whole | It is `identical_packets` |
 
-## 3,000 more mixes
+**Cost.** In 556 thin mixes with a detour, from 661000000, false loss fell from 2 to none, though those two were tuned on. Untrue reasons stayed at 13. One mix had two more short paths, and the mean owed loss found went from 98.42% to 98.41%.
 
-From 553000000, 39 had a wrong row and 8 false loss. Those 8 are as wrong at fc880012, which had 26 and 3 on another 3,000. All are in `tests/known/mixes`.
-
-| Mix | What the captures hold |
+| Tried, and not kept | Why |
 |---|---|
-| 553000998, 553001964 | The far tap's count of ESP frames, which sampling passed over |
-| 553001237 | One frame of a tunnel |
-| 553002320 | A thin, steady tunnel |
-| 553002931 | A new tunnel beside a moved subnet |
-| 553002660 | No sign: a hand-off leaks while the WAN is down |
-| 553001088, 553001321 | Identical packets; not traced |
+| The first rule, on a lane where nothing crosses | After 14 s any VPN user fits, and one hid 2,600 of an outage's 6,000 losses |
+| The same, asking the 14 s for flows that never crossed in them | Flows that crossed before a failover left the tunnel's frames unexplained, in 661000891 |
+| Leaving out the flows that are `address_moved` | A moved subnet is often only `inconclusive`. Now a flow is left out if it has over twice the tunnel's frames. |
+
+**What is left** is in `tests/known/mixes`.
+
+| Mix | Trace | Sign of doubt |
+|---|---|---|
+| 551001982 | Fragments and two carriers give a new tunnel over four frames for a packet, and the flow had crossed before | The frames |
+| 553001237 | One frame and two missing packets. The guard excused the other, so the path's count is right and a flow's is not. | That frame |
+| 553001088 | The delay fell by 200 ms, between twins that left 198 ms apart. The one arrival fits either, so a true loss is put in the wrong second. | Other twins' arrivals |
+| 430000048 | The delay rose by exactly one beat of a heartbeat, which leaves a hole like a loss | Other flows' delays, and an arrival too many before it |
+| 214003472 | A free clock steps by 1.5 s inside an outage, and the lane then goes behind a public NAT. Only some of its packets' traces are found. | Those traces |
+| 553002660 | A hand-off leaks while the WAN is down | None (`test_cover_limits.py`) |

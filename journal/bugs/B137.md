@@ -8,4 +8,6 @@ The project's own runs found it. Half of the flow is truly lost, and the far sit
 
 **Failed attempt.** With a quarter, `test_local_logging_at_other_times_hides_no_thin_flows_loss` lost one of its ten losses to chance. It was undone.
 
+A test of chance would not do either. Local frames cover three quarters of the time, so the half of the packets that have one are fewer than chance gives.
+
 **Test.** `test_b137_*` in `tests/known/test_overruled_signs.py`.

@@ -29,7 +29,7 @@ A second reading found two more rules that needed the marks. Each gave a wrong r
 | Only the near tap counts the reports, on a sampled path that is otherwise idle | Every packet vanished | Nothing of that second |
 | Only a hub leaves the reports out | The first leg had the whole path's loss and delay | The reports are unknown on legs, and other flows are judged as usual |
 
-**Left.** By reading, not by a run: on a quiet, sampled lane the lists of unsampled packets name flows only by tags. So reports that only the far tap lists still look like strangers
-while the marks differ, and can make loss unknown.
+**Left.** On a quiet, sampled lane the lists of unsampled packets name flows only by tags. So reports that only the far tap lists still look like strangers
+while the marks differ, and can make loss unknown: `test_b87_*` in `tests/known/test_left_at_taps.py`.
 
 **Tests.** `test_a_probe_that_has_not_heard_of_a_new_collector_hides_no_loss` and `OwnTraffic.*`.

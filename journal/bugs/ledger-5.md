@@ -17,4 +17,4 @@ So are those of a lane while one site's probes differ among themselves.
 In 300 mixes on a build patched to give each site its own fingerprint, the owed losses found rose from 4.7% to 93.8%, and 1,174 mixes had no new false loss. But a model tester found false loss in four ways:
 [fresh13-1](fresh13-1.md), [fresh13-2](fresh13-2.md), [fresh13-3](fresh13-3.md) and [fresh13-5](fresh13-5.md). Matches cannot show what a fingerprint's difference is.
 
-**Seen on the way.** With each site's fingerprint patched, 10 of the 300 mixes count false duplicates, with that rule and without. That was not traced.
+**Seen on the way.** With each site's fingerprint patched, 10 of the 300 mixes count false duplicates, with that rule and without. That is [B47](B47.md).

@@ -1,0 +1,14 @@
+# B41: A count is off by one among twins and copies
+
+State: open.
+
+The project's own mixes found it. It was put down to failovers, but none of the four known mixes needs its tunnel. These traces go by their wrong rows and faults. No fix was tried.
+
+| Mix | What is wrong |
+|---|---|
+| 214002758 | Twins are each copied onto two carriers, and each passes a different hand-off. They count as one packet and a duplicate. |
+| 221002361 | A doubling tap drops frames by its own word. One frame each of two close twins counts as a packet and its copy. |
+| 214003039 | The source's taps leak, beside runs of three. `ingress` has one packet too few, with its repeats. |
+| 214000720 | Twins take two carriers that are 150 ms apart, from a site with a free clock. One copy is an unknown packet. |
+
+**Test.** Those mixes, in `tests/known/mixes`.
