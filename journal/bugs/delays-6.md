@@ -17,4 +17,4 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** Such legs wait for those edges, as their `wan` already did.
 
-**Left.** A hub's edges are no part of a route, so a hub whose only source is on its edge gives degraded legs. `test_delays_6_a_hub_lends_its_edges_source_to_its_legs` shows that. A fix would send each hub's edges' headers to every lane through it, and was not tried.
+**At a hub.** Its edges lend their source too, and legs then wait for them. `test_a_hub_lends_its_edges_source_to_its_legs` tests that.

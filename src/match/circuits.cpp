@@ -171,6 +171,15 @@ bool may_be_merely_idle(const batch::Header& header) {
   });
 }
 
+NodeSet edges_beside(const Route& route, Node handoff) {
+  NodeSet edges = 0;
+  for (size_t node = 0; node < route.taps.size(); ++node) {
+    if (route.taps[node].site == 0 && route.taps[node].probe->site == route.taps[handoff].probe->site)
+      edges |= only(node);
+  }
+  return edges;
+}
+
 std::vector<NodeSet> strands_of(const Route& route, NodeSet departures) {
   if ((departures & ~route.on_circuits) != 0) return {};
   std::vector<NodeSet> strands;

@@ -26,6 +26,9 @@ struct RouteInUse {
 /// The probes that can see a packet after `from` has.
 [[nodiscard]] NodeSet reach_of(const Route& route, Node from);
 
+/// The edges of the hub that a hand-off on the way is at, as far as the route has room for them (lane_input.cpp).
+[[nodiscard]] NodeSet edges_beside(const Route& route, Node handoff);
+
 /// For each of these departures, itself and the hand-offs that it leads to. Empty if any two of them can meet.
 [[nodiscard]] std::vector<NodeSet> strands_of(const Route& route, NodeSet departures);
 

@@ -76,7 +76,7 @@ void LaneInput::seat_probes() {
       tap.partners |= config::may_exchange(*tap.probe, *taps_[node].probe) ? only(node) : 0;
     });
   }
-  // A hub's edges come last, and with no site. They are in no stage, and only their traces are ever read.
+  // A hub's edges come last, and with no site. They are in no stage, and only their traces and clocks are ever read.
   for (SiteInput* hub : std::span(sites_).subspan(2)) {
     for (size_t position = 0; position < hub->probes.size() && taps_.size() < node_count; ++position) {
       if (hub->probes[position]->position == config::Position::edge)

@@ -8,24 +8,6 @@ def legs_and_paths(rows, **wanted):
     return [row for row in rows if row["delay_us"] and not row["flow"] and wanted.items() <= row.items()]
 
 
-def test_delays_6_a_hub_lends_its_edges_source_to_its_legs():
-    net = Net(
-        {"a": ["hub"], "b": [], "hub": []},
-        "a-red hub-red hub-blue hub-edge b-blue",
-        dict.fromkeys(["hub-red", "hub-blue"], "none"),
-        seconds=8,
-    )
-    for way in "a-red hub-red hub-blue b-blue", "a-red hub-red hub-edge", "b-blue hub-blue hub-edge":
-        net.both_ways(way)
-    try:
-        legs = legs_and_paths(net.analyze(), src_site="a", dst_site="b", segment="leg")
-    finally:
-        net.close()
-    if not legs:
-        raise RuntimeError("no leg was timed")
-    assert 2 * sum(row["delay_us"]["degraded"] for row in legs) < len(legs)
-
-
 def test_b141_a_live_row_does_not_trust_a_source_that_a_third_site_has_just_contradicted():
     net = Net({"a": [], "b": [], "c": []}, "a-red b-red c-red", seconds=8)
     net.ms["a-red", "c-red"] = net.ms["c-red", "a-red"] = 60

@@ -54,6 +54,24 @@ def test_an_edge_that_contradicts_its_hand_off_is_named_though_their_hop_is_time
     assert blamed(start_cluster, world) == ["north-e1 or north-h1"]
 
 
-@pytest.mark.parametrize("seed", [*range(8), 56])
+def test_a_hub_lends_its_edges_source_to_its_legs():
+    net = random_sources.Net(
+        {"a": ["hub"], "b": [], "hub": []},
+        "a-red hub-red hub-blue hub-edge b-blue",
+        dict.fromkeys(["hub-red", "hub-blue"], "none"),
+        seconds=8,
+    )
+    for way in "a-red hub-red hub-blue b-blue", "a-red hub-red hub-edge", "b-blue hub-blue hub-edge":
+        net.both_ways(way)
+    try:
+        rows = [row for row in net.analyze() if row["delay_us"] and not row["flow"]]
+    finally:
+        net.close()
+    legs = [row for row in rows if (row["src_site"], row["dst_site"], row["segment"]) == ("a", "b", "leg")]
+    assert not net.wrong(legs)
+    assert 2 * sum(row["delay_us"]["degraded"] for row in legs) < len(legs)
+
+
+@pytest.mark.parametrize("seed", [*range(8), 56, 46420107])
 def test_no_delay_escapes_among_hubs_nat_and_borrowed_sources(seed):
     assert random_sources.World(seed).faults() == []

@@ -117,18 +117,23 @@ class Comparison {
     });
   }
 
-  /// Whether some packet of the second arrived too soon. Those that a NAT renamed are paired only where a probe has no
-  /// others, since that is dear.
+  /// Whether some packet of the second arrived too soon. Those that a NAT renamed are paired only where there are
+  /// several or a probe has no others, since that is dear. Multicast stands for no others: it times no hub.
   [[nodiscard]] bool is_amiss() {
     bool found = false;
-    NodeSet sending = 0;
+    size_t missing = 0;
+    NodeSet lacking = 0;
     NodeSet crossing = 0;
     for_each_sample(window_.route.track->blocks(window_.from, window_.own_slots), spot_checks,
                     [&](const Group& group, const Block& block) {
-                      sending |= only(block.node);
-                      if (!group.within(window_.to, window_.slots).empty()) crossing |= only(block.node);
+                      if (group.within(window_.to, window_.slots).empty()) {
+                        ++missing;
+                        lacking |= only(block.node);
+                      } else if (!is_multicast(window_.route, group.flow)) {
+                        crossing |= only(block.node);
+                      }
                     });
-    if (crossing != sending) {
+    if (missing >= several || (lacking & ~crossing) != 0) {
       for (const Translation::Move& move : translation_.emplace(window_, *window_.route.track).moves())
         far_keys_[move.target] = move.source->key;
     }

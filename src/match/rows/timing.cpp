@@ -4,6 +4,7 @@
 #include <map>
 
 #include "clock/site_memo.h"
+#include "match/circuits.h"
 #include "match/fate/neighbours.h"
 #include "match/fate/twins/wildcards.h"
 #include "match/notices/heed.h"
@@ -422,7 +423,7 @@ NodeSet Timing::lenders_on_steps() const {
     if (timelines_[places_[node]].stands_alone()) return;
     NodeSet others = 0;
     bool has_source = false;
-    for_each_node(taps[node].site & ~only(node), [&](Node other) {
+    for_each_node((taps[node].site | edges_beside(window_.route, node)) & ~only(node), [&](Node other) {
       // A hand-off that the path does not use must not hold it up.
       if (taps[other].probe->position != config::Position::edge && !in_use.contains(other)) return;
       others |= only(other);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "batch/destination_traces.h"
+#include "match/circuits.h"
 #include "match/fate/loss/hub_sightings.h"
 #include "match/fate/loss/suspects.h"
 #include "match/ways/chains.h"
@@ -21,16 +22,6 @@ NodeSet hub_taps_of(const Window& window) {
       window.to == destination_edges && batch::is_a_hub(*route.network, site_at(window, window.to));
   return (at_source(window.from) != at_source(window.to) ? route.on_the_way : 0) |
          (enters_a_hub ? route.stages[destination_handoffs] : 0);
-}
-
-/// Those of one hand-off's hub, as far as the route has room for them (match/lane_input.cpp).
-NodeSet edges_beside(const Route& route, Node handoff) {
-  NodeSet edges = 0;
-  for (size_t node = 0; node < route.taps.size(); ++node) {
-    if (route.taps[node].site == 0 && route.taps[node].probe->site == route.taps[handoff].probe->site)
-      edges |= only(node);
-  }
-  return edges;
 }
 
 /// How the packets fared that entered at one probe.
