@@ -59,25 +59,6 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
   return runs;
 }
 
-/// The pauses that a tap lists, each in one piece.
-std::vector<Blindness> listed_pauses(const Window& window, Node node) {
-  std::vector<Blindness> pauses;
-  for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-    if (has_long_ticks(held)) continue;
-    for (const batch::Pause& part : held.header->additions.value.pauses) {
-      const Time start = time_of(held.slot);
-      const auto goes_on = [&](const Blindness& earlier) { return std::abs(earlier.end - start) <= copy_spacing; };
-      const auto earlier = part.begin_us == 0 ? std::ranges::find_if(pauses, goes_on) : pauses.end();
-      if (earlier != pauses.end()) {
-        earlier->end = start + part.end_us;
-      } else {
-        pauses.push_back({start + part.begin_us, start + part.end_us});
-      }
-    }
-  }
-  return pauses;
-}
-
 /// In an outage the tap pauses too, from one of a router's hellos to the next. A mirror that flaps is busy in between.
 std::vector<Blindness> isolated(const std::vector<Blindness>& pauses) {
   constexpr Time one_frame = 2000;
@@ -286,6 +267,24 @@ class Darkness {
 };
 
 }  // namespace
+
+std::vector<Blindness> listed_pauses(const Window& window, Node node) {
+  std::vector<Blindness> pauses;
+  for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+    if (has_long_ticks(held)) continue;
+    for (const batch::Pause& part : held.header->additions.value.pauses) {
+      const Time start = time_of(held.slot);
+      const auto goes_on = [&](const Blindness& earlier) { return std::abs(earlier.end - start) <= copy_spacing; };
+      const auto earlier = part.begin_us == 0 ? std::ranges::find_if(pauses, goes_on) : pauses.end();
+      if (earlier != pauses.end()) {
+        earlier->end = start + part.end_us;
+      } else {
+        pauses.push_back({start + part.begin_us, start + part.end_us});
+      }
+    }
+  }
+  return pauses;
+}
 
 void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
   const auto is_brief = [&](const Blindness& span) {

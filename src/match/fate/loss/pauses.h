@@ -22,4 +22,7 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind);
 void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>& forth,
                             const std::function<Ledger&()>& back, std::span<Packet> packets);
 
+/// The pauses that a tap lists, each in one piece.
+[[nodiscard]] std::vector<Blindness> listed_pauses(const Window& window, Node node);
+
 }  // namespace sojourn::match
