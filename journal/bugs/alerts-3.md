@@ -9,3 +9,5 @@ Found by a model tester.
 **Fix.** Only a probe's firing alert suppresses it.
 
 **Test.** "blips of a tap that raise no alert do not silence that of unknown packets", in `deploy/prometheus/rules_test.yml`.
+
+`tests/finds/outlets/alerts-3.py` replaces the tester's script, which no longer gave a verdict (B158).

@@ -1,6 +1,7 @@
 """Every packet takes two carriers while a hand-off is silent or off. No row may lose one, or time the wrong copy."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 from frames import plain
@@ -48,3 +49,20 @@ def test_no_row_is_wrong(tap, fault, edges, queue_ms):
         assert truth <= delay["min"] + delay["error_bound"] and delay["max"] - delay["error_bound"] <= truth + 600, row
     healthy = [row for row in rows if row["segment"] == "wan" and row["from"][2:] != tap[2:]]
     assert sum(row["delivered"] for row in healthy) >= (SECONDS - 10) * 43
+
+
+@pytest.mark.parametrize("dropped", [0, 1])
+def test_the_same_data_beside_a_tap_that_blinks_gives_an_edited_flow_no_loss(dropped):
+    """Red edits a flow, or drops it. Blue carries the same data between other hosts, and its near tap misses 1 s."""
+    world = Graph({"a": [], "b": []}, dict.fromkeys(HAND_OFFS, ""), ["b"])
+    for time in range(T0, T0 + SECONDS * S, 20 * MS):
+        packet = world.packet("a", "b", src_port=7000)
+        world.taps["a-red"].hear(time, plain(packet))
+        if not dropped:
+            world.taps["b-red"].hear(time + 10 * MS, plain(replace(packet, payload=b"x" + packet.payload[1:])))
+        other = plain(replace(packet, src="10.1.0.77", dst="10.2.0.77"))
+        world.taps["b-blue"].hear(time + 20 * MS, other)
+        if not T0 + 12 * S < time < T0 + 13 * S:
+            world.taps["a-blue"].hear(time, other)
+    lost = sum(row["lost"] for row in world.analyze()[0] if row["segment"] == "wan")
+    assert lost >= 50 * (SECONDS - 2) if dropped else lost == 0

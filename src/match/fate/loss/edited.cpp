@@ -40,6 +40,12 @@ struct Kin {
     return matched == 0 && !suspects.empty() && strangers.size() < suspects.size() + more_than_strays;
   }
 
+  /// For one flow. Witnesses have no exact times. And a match under other headers may be another flow's packet with
+  /// the same data, which has another way and delay.
+  [[nodiscard]] bool is_timed_well(const Ledger& ledger) const {
+    return !ledger.has_witnesses() && !(strangers.size() >= long_run && strangers.front()->account->is_rewritten);
+  }
+
   [[nodiscard]] bool shows_whole_flows_edited() const {
     const size_t count = strangers.size() - crossing_strangers;
     const size_t most = matched == 0 ? like_numbers * count + long_run : 2 * count;
@@ -107,9 +113,9 @@ void excuse_edited(const Window& window, const Ledger& ledger, std::vector<const
       if (kin.is_native()) continue;
       const double odds =
           static_cast<double>(missing - kin.missing + 1) / static_cast<double>(ledger.matched() - kin.matched + 1);
-      // Where every packet is listed, pair_off() tells which were edited. But witnesses have no exact times.
+      // Where every packet is listed, pair_off() tells which were edited, by when they were due.
       const bool takes_some =
-          (!lists_all || (key == by_flow && ledger.has_witnesses())) && kin.shows_some_packets_edited(odds);
+          (!lists_all || (key == by_flow && !kin.is_timed_well(ledger))) && kin.shows_some_packets_edited(odds);
       const bool takes_whole = (key == by_flow || key == by_server) && kin.shows_whole_flows_edited();
       const bool is_proved =
           kin.matched == 0 && kin.go_missing_meanwhile() &&
