@@ -27,6 +27,16 @@ std::set<Bytes> contents_of(const fakes::FakeDisk& disk, const std::string& pref
   return contents;
 }
 
+/// etcd may have taken a head of which its collector has yet to hear (docs/formats/peers.md#etcd).
+uint64_t blocks_in(const Registry::Entries& entries) {
+  uint64_t blocks = 0;
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with("state/shard/"))
+      blocks += or_throw(unpack<cluster::ShardRecord>({"a shard's record", 1}, bytes_of(value))).head.height;
+  }
+  return blocks;
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administrator& administrator)
@@ -517,7 +527,7 @@ void Nemesis::copy_for_restore() {
   if (stage_.plan.etcd_goes_back) etcd_copy_ = world_.etcd().entries;
   for (const CollectorMachine& machine : collectors_) {
     if (const auto milestone = machine.collector() != nullptr ? machine.collector()->milestone() : std::nullopt)
-      blocks_at_copy_ = std::max(blocks_at_copy_.value_or(0), milestone->blocks);
+      blocks_at_copy_ = std::max({blocks_at_copy_.value_or(0), milestone->blocks, blocks_in(etcd_copy_)});
     if (&machine != &collectors_.front() && !dice_.one_in(3)) continue;
     std::unique_ptr<fakes::FakeDisk>& disk = backups_[machine.name()] = machine.disk().clone();
     // With more collectors, no disk has all that a backup has.
