@@ -25,6 +25,8 @@ controls in an outage, and `doubt_steps_off_the_lane` (dacda0c9) has no such che
 But a hub's NAT after an untapped circuit gives the same captures in every window, and a model tester got 1,200 false losses from it (mason-4). It was undone.
 
 **Second fix.** Only the seconds before the outage differ, so the verdict reads those (`earlier_likes.cpp`). It is a second sign if the last two packets that arrived from that host to that server came beside their like. A leg cannot read so far back, and follows `wan`.
-A first version went by flow, and found nothing where each datagram has a port of its own.
+A first version went by flow, and found nothing where each datagram has a port of its own. A second took the trace of a heartbeat that the hub's NAT had moved for the like of another that crossed, and gave false loss. So an arrival counts only if no packet with its data is missing near it.
 
-**Left.** A verdict reads 14 s, so the rest of a longer outage is unknown: `test_gleaner_1_*` in `tests/known/test_nat.py`.
+**What that costs.** A hub may send the same bytes, and then also take the flow in by an untapped circuit and translate it. Traces show one packet where there are two, so that reads as an outage. It did so for 3 s before, and now does for 12. In 400 model-made networks with such hubs, the losses found rose from 14,841 to 28,953, and the false ones from 6,140 to 6,772. The fix was kept because an outage beside such a hub takes fewer conditions.
+
+**Left.** That false loss, and an outage beyond its first 12 s, which is unknown. Both are `test_gleaner_1_*` in `tests/known/test_nat.py`.

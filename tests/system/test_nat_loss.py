@@ -172,6 +172,18 @@ def test_a_hub_that_sends_the_same_data_hides_no_loss(tmp_path, taps_passed, seg
     assert {fates(rows, segment)["lost"] for segment in segments.split()} == {1000 if has_a_companion else 500}
 
 
+def test_a_heartbeat_through_an_untapped_circuit_and_a_hubs_nat_is_not_lost_beside_its_like(tmp_path):
+    """The same host sends it from other ports too, and those cross unchanged."""
+    world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]
+    for n in range(150):
+        time, beat = T0 + n * 100 * MS, world.packet("a", "b", v6=True, src_port=5000 + n % 3, payload=b"alive")
+        public = replace(beat, src=world.host("c", v6=True))
+        world.carry(time, *[(tap, beat) for tap in way] if n % 3 else [(way[0], beat), *zip(way[2:], [public] * 3)])
+    world.chatter(T0 - S, T0 + 19 * S)
+    assert not any(row["lost"] for row in analyze(world, tmp_path))
+
+
 def test_a_flow_that_fails_over_to_an_untapped_circuit_and_the_hubs_nat_is_not_lost(tmp_path):
     world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]

@@ -3,6 +3,23 @@
 namespace sojourn::match {
 namespace {
 
+/// A like comes this close to its packet.
+constexpr Slot slots_beside = slots_per_second;
+
+/// The slots in which packets left that never came, in order, by their core.
+boost::unordered_flat_map<uint32_t, std::vector<Slot>> missing_in(const Window& window, SlotRange slots) {
+  const Track& track = *window.route.track;
+  boost::unordered_flat_map<uint32_t, std::vector<Slot>> missing;
+  for (const Block& block : track.blocks(window.from, slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      if (!group.within(window.to, slots).empty()) return;
+      const Sighting& sent = group.within(window.from, slots).front();
+      missing[packet::core_of(track.groups().digest_of(group, sent))].push_back(block.slot);
+    });
+  }
+  return missing;
+}
+
 FlowKey from_any_port(FlowKey flow) {
   flow.src_port = 0;
   return flow;
@@ -18,8 +35,8 @@ bool EarlierLikes::came_beside(const FlowKey& flow) {
   return std::ranges::all_of(arrivals->second, [&](const Group* group) {
     if (group == nullptr) return false;
     const Sighting& seen = group->within(window_.to, deep).front();
-    const SlotRange beside{seen.slot - slots_per_second, seen.slot + slots_per_second};
-    return traces_->find(*window_.route.track, *group, seen, beside).is_sure;
+    const SlotRange beside{seen.slot - slots_beside, seen.slot + slots_beside};
+    return traces_->find(*window_.route.track, *group, seen, beside).is_whole;
   });
 }
 
@@ -32,9 +49,19 @@ void EarlierLikes::read() {
     return;
   const SlotRange deep = window_.deep_slots(memory);
   traces_.emplace(route, route.stages[window_.to], deep);
+  const auto missing = missing_in(window_, deep);
+  // A trace beside an arrival shows nothing if it may be of a missing packet with the same data, which a NAT moved.
+  const auto has_a_missing_like = [&](const Group& group) {
+    const Sighting& seen = group.within(window_.to, deep).front();
+    if (seen.slot - 2 * slots_beside < deep.begin) return true;
+    const auto slots = missing.find(packet::core_of(route.track->groups().digest_of(group, seen)));
+    if (slots == missing.end()) return false;
+    const auto next = std::ranges::lower_bound(slots->second, seen.slot - 2 * slots_beside);
+    return next != slots->second.end() && *next <= seen.slot + slots_beside + window_.slack / slot_time;
+  };
   for (const Block& block : route.track->blocks(window_.to, deep)) {
     for_each_group(block.groups, [&](const Group& group) {
-      if (group.within(window_.from, deep).empty()) return;
+      if (group.within(window_.from, deep).empty() || has_a_missing_like(group)) return;
       auto& [before_last, last] = last_arrivals_[from_any_port(route.track->flow(group.flow))];
       if (last != &group) before_last = std::exchange(last, &group);
     });

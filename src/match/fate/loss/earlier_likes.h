@@ -10,8 +10,8 @@ class EarlierLikes {
  public:
   explicit EarlierLikes(Window& window) : window_(window) {}
 
-  /// Whether the last packets that arrived from the flow's host to its server had a trace at the far stage too. It
-  /// reads far back.
+  /// Whether the last packets that arrived from the flow's host to its server had a whole trace at the far stage too.
+  /// It reads far back.
   [[nodiscard]] bool came_beside(const FlowKey& flow);
 
  private:
