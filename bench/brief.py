@@ -7,7 +7,9 @@ It exits 0 if every answer was right and none took over 10 s, 2 if some were lat
 
 import argparse
 import json
+import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -59,7 +61,15 @@ def describe_use(first: Sample, last: Sample) -> str:
     return f"machine {1 - (states[3] + states[4]) / sum(states):.0%} busy; {jobs}"
 
 
-def watch(bench: subprocess.Popen[bytes], folder: Path, duration: float) -> str:
+def stall(collectors: list[int], seconds: float) -> None:
+    for pid in collectors:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(seconds)
+    for pid in collectors:
+        os.kill(pid, signal.SIGCONT)
+
+
+def watch(bench: subprocess.Popen[bytes], folder: Path, duration: float, stall_s: float) -> str:
     """Describes about the second half of the traffic. The cluster is published just before the traffic starts."""
     while not (folder / "cluster.json").exists():
         if bench.poll() is not None:
@@ -68,7 +78,9 @@ def watch(bench: subprocess.Popen[bytes], folder: Path, duration: float) -> str:
     time.sleep(2 + duration / 2)
     collectors = [collector["pid"] for collector in json.loads((folder / "cluster.json").read_text())["collectors"]]
     first = take_sample(collectors)
-    time.sleep(duration / 2)
+    if stall_s:
+        stall(collectors, stall_s)
+    time.sleep(max(0.0, duration / 2 - stall_s))
     return describe_use(first, take_sample(collectors))
 
 
@@ -77,12 +89,13 @@ def main() -> int:
     parser.add_argument("--sojourn", default="build/bin/sojourn")
     parser.add_argument("--duration", type=float, default=30, help="seconds of traffic")
     parser.add_argument("--patience", type=float, default=300, help="seconds to wait for the result after the traffic")
+    parser.add_argument("--stall", type=float, default=0, help="seconds to stop all collectors for, half way through")
     own, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as log:
         command = [own.sojourn, "bench", "--dir", folder, "--duration", str(own.duration), *options]
         with subprocess.Popen(command, stdout=log, stderr=log) as bench:
             try:
-                use = watch(bench, Path(folder), own.duration)
+                use = watch(bench, Path(folder), own.duration, own.stall)
                 with suppress(subprocess.TimeoutExpired):
                     bench.wait(own.patience)
             finally:
