@@ -1,5 +1,7 @@
 #include "cluster/judging/waiting_room.h"
 
+#include <limits>
+
 namespace sojourn::cluster {
 namespace {
 
@@ -26,6 +28,14 @@ RangeSet moved_back(const RangeSet& seconds, Second by) {
 }
 
 }  // namespace
+
+bool WaitingRoom::holds(uint32_t lane_index, Second second) const {
+  for (auto one = awaited_.lower_bound({lane_index, 0, std::numeric_limits<Second>::min()});
+       one != awaited_.end() && one->first.lane_index == lane_index; ++one) {
+    if (one->second.contains(second + one->first.offset)) return true;
+  }
+  return false;
+}
 
 bool WaitingRoom::has_room(bool for_backlog) const {
   return for_backlog ? backlog_bytes_ < most_backlog_bytes : live_bytes_ < most_live_bytes;

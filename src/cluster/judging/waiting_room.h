@@ -24,6 +24,7 @@ class WaitingRoom {
   };
 
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
+  [[nodiscard]] bool holds(uint32_t lane_index, Second second) const;
   /// A backlog's findings wait far longer than live ones, and so must not take their room.
   [[nodiscard]] bool has_room(bool for_backlog) const;
   /// Whether judging it again before its reviews close could only repeat a finding that is kept.

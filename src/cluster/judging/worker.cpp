@@ -652,6 +652,7 @@ void Worker::describe(Digest& digest) const {
                       : context_.agreement.rolled_back()   ? "etcd was rolled back"
                       : !context_.agreement.reaches_etcd() ? "etcd cannot be reached"
                       : !committing()                      ? "results cannot be put on two disks"
+                      : unreviewed_.holds(index, since)    ? "a review for leaky taps is open"
                                                            : "the backlog is being matched";
     if (!lacking.empty() && !agenda_->is_wan_overdue(index, overdue_before)) why = wan_is_spared;
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});

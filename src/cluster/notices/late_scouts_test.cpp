@@ -160,6 +160,19 @@ TEST_P(LateScouts, GiveNoLossWhenReviewsStopWaiting) {
   EXPECT_EQ(lost_in_a_leak(9s, 330s), 0);
 }
 
+// No tap leaks here, and the slow collector reads all of its input in the end.
+TEST_P(LateScouts, DISABLED_B93HideNoLossForGood) {
+  for (const auto& [name, server] : rig.servers) strain(name);
+  const Second begin = rig.now();
+  rig.servers[GetParam()].host->set_pool_delay(Pool::compute, 9s);
+  rig.world.run_for(330s);
+  rig.servers[GetParam()].host->set_pool_delay(Pool::compute, 2ms);
+  rig.world.run_for(60s);
+  uint64_t unknown = 0;
+  for (const results::Row& row : rig.paths(quick, begin, begin + 30).rows) unknown += row.unknown;
+  EXPECT_EQ(unknown, 0);
+}
+
 TEST_P(LateScouts, CatchUpAfterAFailoverThoughTheStrainLasts) {
   const Second begin = fail_over_under_strain(200ms);
   rig.world.run_for(8s);

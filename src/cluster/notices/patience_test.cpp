@@ -87,6 +87,31 @@ TEST_F(ReviewPatience, TheLastSecondsOfABacklogWaitForASiteThatIsCatchingUp) {
   EXPECT_GE(time_to_final({seconds.end - 3, seconds.end}) / 1s, 20);
 }
 
+/// The path from s0 to s1 has all its reports, and its losses wait for a review that s2's backlog keeps open.
+class OpenReview : public ReviewPatience {
+ protected:
+  OpenReview() {
+    cut(2);
+    seconds = outage(30s);
+    bring_back(2, 1h);
+    rig.world.run_for(15s);
+  }
+
+  SlotRange seconds;
+};
+
+TEST_F(OpenReview, IsNamedInTheStatus) {
+  std::vector<Holdup> holdups = rig.status("c1").holdups;
+  std::erase_if(holdups, [](const Holdup& one) { return one.site == "s2" || one.other_site == "s2"; });
+  ASSERT_EQ(holdups.size(), 1U);
+  EXPECT_EQ(holdups[0].why, "a review for leaky taps is open");
+}
+
+TEST_F(OpenReview, DISABLED_IsNamedInAnOverdueRow) {
+  for (const results::Row& row : rig.paths("c1", seconds.begin, seconds.end).rows)
+    EXPECT_TRUE(row.state == results::State::final || !row.waiting_for.empty()) << row.time - seconds.begin;
+}
+
 TEST_F(ReviewPatience, ABacklogOutlastsEtcdAndACollector) {
   const SlotRange seconds = outage(30s);
   for (const auto& [name, server] : rig.servers) rig.world.set_cut(name, fakes::etcd_name, true);

@@ -403,6 +403,33 @@ TEST_F(TwelveCollectors, AreSearchedForTheOneThatWorksWithFourConnections) {
   world.watch_wire({});
 }
 
+TEST_F(TwelveCollectors, DISABLED_B153TheOneThatRecoversIsFoundWithin10Seconds) {
+  for (const char* name : {"c1", "c5", "c9", "c12"}) {
+    for (const auto& [unused, collector] : collectors) collector->mood = Mood::refusing;
+    world.run_for(30s);
+    TestCollector& recovered = *collectors.at(name);
+    recovered.mood = Mood::saving;
+    recovered.saved = 0;
+    EXPECT_TRUE(world.run_until([&] { return recovered.saved > 0; }, 10s)) << name;
+  }
+}
+
+TEST_F(UplinkTest, DISABLED_B112LeavesACollectorThatStallsAsASlowSpellEnds) {
+  TestProbe& probe = settled_probe();
+  for (const Nanos spell : {20s, 30s, 40s, 50s, 60s}) {
+    for (const auto& [name, collector] : collectors) collector->save_time = 9s;
+    world.run_for(spell);
+    for (const auto& [name, collector] : collectors) collector->save_time = 5ms;
+    TestCollector& stalling = collector_of(probe);
+    stalling.mood = Mood::hanging;
+    const Nanos stalled = world.now();
+    world.run_for(60s);
+    EXPECT_LT(worst_lag(probe, stalled, stalled + 2s) / 1ms, 10'000) << spell / 1s;
+    stalling.mood = Mood::saving;
+    world.run_for(3min);
+  }
+}
+
 TEST_F(UplinkTest, LeavesAStalledCollectorPromptlySoonAfterASlowSpell) {
   TestProbe& probe = settled_probe();
   for (const auto& [name, collector] : collectors) collector->save_time = 25s;
