@@ -41,3 +41,26 @@ What a promise cannot do without is listed once, in [promises.md](../docs/promis
 | 15 | `analyze` and a cluster | Text: the rows are the same, but only `analyze` places captures whose clocks disagree. |
 | 16 | A replaced key and etcd | The product was mended ([K70](bugs/K70.md)), and the exception is gone. |
 | 17 | When a file is read | The manual is right: once settings come, or after 5 s. The other sentence is 0.3.0's changelog. |
+
+## Contradictions in 0.7.0
+
+A model listed 20. Where a promise and a measurement disagreed, the promise stands, and the miss is a bug among the known issues.
+
+| | Subject | Outcome |
+|---|---|---|
+| 1 | Probes a site | Text: 128, as in the code. |
+| 2, 9 | The 10 s when a collector or zone is lost | Mended for a collector ([B103](bugs/B103.md)). For a zone at the backbone's load, and two seeds, it is a known issue. |
+| 3 | Live in 5 s, and the backlog in 60 s | A known issue ([B102](bugs/B102.md)). |
+| 4 | The memory budget | A known issue. Deploying points to the page that names the exceptions. |
+| 5 | Replays within 30 s or 5 s | Both hold, and cluster.md says what each is for. |
+| 6, 11 | What never reads as loss | The promise stays, and the cases that are left are limits or known issues. The changelog of 0.7.0 is not rewritten. |
+| 7 | `analyze` and a cluster | Text: analyze.md names both exceptions. The first is a bug (B157, [B19](bugs/B19.md)). |
+| 8 | A busy trio | Text: other trios wait only for its late scouts. |
+| 10 | The worst 100 ms | A known issue, whose worst figure is a seed's 1.08%. |
+| 12 | Legs and `wan` | A known issue ([early-legs](bugs/early-legs.md)). |
+| 13, 15, 16 | The outside description of the interface | It is not part of the project. The manual describes the product. |
+| 14 | False matches | No conflict: selection.md bounds a fixed rate with no NAT, and nat.md all the rest. |
+| 17 | Where a leaking tap is doubted | Text: the evidence decides, and a table says which. |
+| 18 | Repeated incidents | The two pages counted different things. The figure stands in incidents.md. |
+| 19 | Versions of the network file | No conflict: 64 are kept for judging, and proofs remember older ones. |
+| 20 | Faults only delay results | Sampling less is no wrong answer, and rows state their rate. That it happens when sites return is a known issue ([B102](bugs/B102.md)). |
