@@ -57,7 +57,7 @@ A model listed 20. Where a promise and a measurement disagreed, the promise stan
 | 7 | `analyze` and a cluster | Text: analyze.md names both exceptions. The first is a bug (B157, [B19](bugs/B19.md)). |
 | 8 | A busy trio | Text: other trios wait only for its late scouts. |
 | 10 | The worst 100 ms | A known issue, whose worst figure is a seed's 1.08%. |
-| 12 | Legs and `wan` | A known issue ([early-legs](bugs/early-legs.md)). |
+| 12 | Legs and `wan` | Mended ([chaos-5](bugs/chaos-5.md)). |
 | 13, 15, 16 | The outside description of the interface | It is not part of the project. The manual describes the product. |
 | 14 | False matches | No conflict: selection.md bounds a fixed rate with no NAT, and nat.md all the rest. |
 | 17 | Where a leaking tap is doubted | Text: the evidence decides, and a table says which. |
