@@ -16,10 +16,32 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "chaos"))
 from check import COUNTS, Checker, key_of, kind_of, named  # noqa: E402
 
-# What is documented or is an open bug, as (name, text of the case). These are counted, and fail nothing.
+BUGS = Path(__file__).resolve().parents[3] / "journal" / "bugs"
+GROUP_AT_THE_HUB = r"'hub', '(ingress', 'hub-|wan'|leg')"
+# (violation, text of the case, bug). These are counted, and fail nothing for as long as the bug's entry says "open".
 KNOWN = [
-    (r"P47 inconclusive names a healthy probe", ""),  # chaos-17
+    (r"P47 inconclusive names a healthy probe", "", "chaos-17"),
+    (r"P(2|12|69) .*\(provisional\)|P29 provisional sum too high", GROUP_AT_THE_HUB, "carter-1"),
+    (r"P128 a row names a way not taken|P279 a report lacks a line", GROUP_AT_THE_HUB, "carter-5"),
+    (r"P118 verify failed on the truth", 'no site named "any"', "carter-3"),
+    (r"P(3 short|48 no row|181 no row)", "'(leg|transit)'.*behind the hub's NAT", "carter-7"),
+    (r"P129 (a list lacks an outage|an outage that was over changed)", "'segment': 'wan'", "carter-4"),
+    (r"P129 collectors list different incidents", r"^[^{]*\{'loss_percent'", "B65"),
+    (r"P118 verify calls the truth false", 'the total, .*state is "final".*: 1 of ', "carter-8"),
+    # The manual gives these: docs/cluster.md#matching, and docs/routes.md#where-a-packet-was-lost.
+    (r"P(32|47) settings_differ", "after an apply", None),
+    (r"P3 short with no reason \(step\)", "beside two blind taps", None),
+    (r"P47 identical_packets .*\(step\)", "", None),
 ]
+
+
+@functools.cache
+def is_open(bug):
+    return bug is None or (BUGS / f"{bug}.md").exists() and "State: open" in (BUGS / f"{bug}.md").read_text()
+
+
+def is_known(what, case):
+    return any(re.match(name, what) and re.search(text, case) and is_open(bug) for name, text, bug in KNOWN)
 
 
 @functools.cache
@@ -55,6 +77,18 @@ def badness(order, row):
 
 
 class Audit(Checker):
+    def fail(self, what, head, key=None, t=None, detail=""):
+        """Adds the circumstances by which KNOWN goes."""
+        notes = []
+        if t is not None and isinstance(key, tuple) and len(key) == 5:
+            if sum(self.was_blind([probe], t - 2, t + 3) for probe in self.involved(key)) > 1:
+                notes.append("beside two blind taps")
+            if any(fault == "apply" and start - 3 < t < end + 30 for start, end, fault, _, _ in self.faults):
+                notes.append("after an apply")
+            if "north" in key[:2] and any("203.0.113.1" in label[4] for label in self.world["labels"]):
+                notes.append("behind the hub's NAT")
+        super().fail(what, head, key, t, f"{detail} {', '.join(notes)}")
+
     def flag(self, what, entry, key=None, t=None, detail=""):
         head = {**entry, "reader": entry["what"], "route": entry.get("route", "")}
         names = {page.get("collector", "") for page in entry.get("pages", [entry.get("answer", {})])}
@@ -201,6 +235,7 @@ class Audit(Checker):
                     self.flag("P5 a report's final line changed", entry, key, None, detail)
 
         self.find_missing_lines(entry)
+        self.judge_ranges(entry)
 
     def find_missing_lines(self, entry):
         answer, ask = entry["answer"], entry["ask"]
@@ -255,6 +290,7 @@ class Audit(Checker):
     def judge_incidents(self, entry):
         """An outage that is over is the same in every list."""
         self.find_missing_outages(entry)
+        self.judge_blame(entry)
         for incident in entry["answer"]["incidents"]:
             if incident["kind"] != "outage" or incident["ongoing"] or entry["answer"]["omissions"]:
                 continue
@@ -265,12 +301,82 @@ class Audit(Checker):
                 detail = f"first {earlier['ask']} at {earlier['began'] - self.t0:.1f} {difference(first, brief)}"
                 self.flag("P129 an outage that was over changed", entry, incident["summary"], incident["start"], detail)
 
+    def judge_ways(self):
+        """A final row names only probes by which its packets left the segment, and only carriers that they took."""
+        exits = collections.defaultdict(set)
+        for *path, _, far in self.world["labels"]:
+            exits[tuple(path)].add(far)
+        for key in self.keys["path"]:
+            for t, row in self.final[key].items():
+                if row["sent"] and set(row["to"]) - exits[key[:4]]:
+                    self.fail("P128 a row names a way not taken", None, key, t, f"{row['to']} {row['unknown_because']}")
+                elif row["sent"] and row.get("other_carriers"):
+                    self.fail("P128 a row names a second carrier", None, key, t, row["other_carriers"])
+
+    def down_seconds(self, key, start, end):
+        """Those in which under a quarter truly got through, and those with no traffic."""
+        true = self.truth.get(key, {})
+        down = {t for t in range(start, end) if t in true and 4 * true[t][1] < true[t][0]}
+        return down, set(range(start, end)) - set(true)
+
+    def judge_ranges(self, entry):
+        """The truth lies within the ranges of a final report."""
+        answer, ask = entry["answer"], entry["ask"]
+        start, end, down, silent = answer["start"], answer["end"], set(), set()
+        if answer["maintenance"] or answer["omissions"] or start <= self.t0 or end > self.t1:
+            return
+        for line in answer["lines"]:
+            key = (line["src_site"], line["dst_site"], "leg", line["from"], None)
+            if answer["segment"] != "wan" or not line["carrier"] or key[:3] not in self.by_path:
+                key = (*key[:2], answer["segment"], *key[3:])
+            true = [v for t, v in self.truth.get(key, {}).items() if start <= t < end]
+            if line["watch"] or line["state"] != "final" or not true:
+                continue
+            own, quiet = self.down_seconds(key, start, end)
+            down, silent = down | own, silent | quiet
+            sent, got = sum(v[0] for v in true), sum(v[1] for v in true)
+            brief = {k: v for k, v in line.items() if re.search("loss_|avail|seconds|^sent|^lost|^unknown", k) and v}
+            self.seen["audited ranges"] += 1
+            if self.world["one_in"] == "1" and not line["blind_seconds"] and line["loss_low_percent"] is not None:
+                if not line["loss_low_percent"] - 1e-4 <= 100 - 100 * got / sent <= line["loss_high_percent"] + 1e-4:
+                    self.flag("P65 true loss is outside a line's range", entry, key, None, f"{sent} {got} {brief}")
+            if (
+                self.world["one_in"] == "1"
+                and sent > 300
+                and not quiet
+                and line["availability_low_percent"] is not None
+            ):
+                share, slack = 100 - 100 * len(own) / (end - start), 100 / (end - start) + 0.01
+                if not line["availability_low_percent"] - slack <= share <= line["availability_high_percent"] + slack:
+                    self.flag("P66 true availability is outside a line's range", entry, key, None, f"{share} {brief}")
+        if answer.get("total") and answer["total"]["state"] == "final" and not answer["shared_paths"]:
+            least, most = (round(60 * (answer[k] or 0)) for k in ("outage_minutes", "outage_high_minutes"))
+            if least > len(down | silent if down else down) + 1 or most < len(down) - 2:
+                self.flag("P272 outage minutes", entry, ask["carrier"], None, f"{least} to {most} s, truly {len(down)}")
+
+    def judge_blame(self, entry):
+        """An incident that names a carrier names that of a link which was in trouble."""
+        for incident in entry["answer"]["incidents"]:
+            links = [
+                (x, y)
+                for x, y, at, length, _, _ in self.world["spells"]
+                if self.t0 + at - 3 < incident["end"] and incident["start"] < self.t0 + at + length + 3
+            ]
+            carriers = {x.split("-")[1].title() for x, y in links if x.split("-")[0] != y.split("-")[0]}
+            if incident["kind"] in ("outage", "loss", "delay") and incident["carrier"] not in {None, *carriers}:
+                self.flag(
+                    "P184 an incident blames a sound carrier", entry, incident["summary"], incident["start"], links
+                )
+
     def judge_verify(self, entry):
         self.seen[f"verify {entry['is_true']} {entry['code']}"] += 1
         if entry["code"] == 0 and not entry["is_true"]:
             self.flag("P118 verify passed an altered row", entry)
         if entry["code"] and entry["is_true"] and re.search("do not match|broken", entry["said"]):
             self.flag("P118 verify calls the truth false", entry, detail=entry["said"].replace("\n", " "))
+
+        if entry["code"] and entry["is_true"] and "answered 4" in entry["said"]:
+            self.flag("P118 verify failed on the truth", entry, detail=entry["said"])
 
     def judge_refusal(self, entry):
         self.flag(f"P106 status {entry['status']}", entry, detail=entry["said"])
@@ -283,6 +389,7 @@ class Audit(Checker):
             self.seen["asked " + entry["what"]] += 1
             getattr(self, "judge_" + entry["what"])(entry)
         self.judge_outcomes()
+        self.judge_ways()
         return self
 
 
@@ -296,7 +403,7 @@ def audit(out, only=None):
         )
     )
     for what, cases in sorted(done.found.items()):
-        fresh = [c for c in cases if not any(re.match(name, what) and re.search(text, c) for name, text in KNOWN)]
+        fresh = [c for c in cases if not is_known(what, c)]
         if fresh:
             new[what] = fresh
         if not only or only in what:

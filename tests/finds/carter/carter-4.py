@@ -1,9 +1,8 @@
 #!/usr/bin/python3 -B
 """P279, P129, docs/incidents.md: time whose rows are overdue is named in `unavailable`, and the command then fails.
 
-north reaches ops through hub. north's edge probe is dead, which `wan` does not need. Then nothing can turn final, since
-two etcd members are frozen, and Red fails from north to hub. A reader asks for the `wan` incidents from north to ops.
---control leaves the edge probe alone."""
+ops has an edge probe behind its hand-off, and that probe dies. Blue then fails for 5 s from south to ops. The lossy
+seconds of `wan` wait for the edge. A reader asks for the incidents of `wan`. --control asks for all segments'."""
 
 import subprocess
 import sys
@@ -15,26 +14,22 @@ from rig import SOJOURN  # noqa: E402
 
 
 def play(case):
-    words = ["--segment", "wan", "--site", "north", "--start", str(case.t0), "--end", str(case.t0 + 20)]
+    words = ["--start", str(case.t0), "--end", str(case.t0 + 14), *["--segment", "wan"] * (not CONTROL)]
     command = [SOJOURN, "incidents", *words, "--kind", "outage", "--format", "jsonl", *case.relay()]
     case.until(3)
-    if not CONTROL:
-        case.kill("north-e")
-    case.until(10)
-    for name in ("e1", "e2"):
-        case.pause(name)
-    case.until(34)
+    case.kill("ops-e")
+    case.until(28)
     during = subprocess.run(command, capture_output=True, text=True)
-    for name in ("e1", "e2"):
-        case.resume(name)
-    if not case.wait(lambda: subprocess.run(command, capture_output=True).stdout, 30):
+    case.start("ops-e")
+    case.final_through(14)
+    if not case.wait(lambda: subprocess.run(command, capture_output=True).stdout, 10):
         raise RuntimeError("the outage was never listed")
     return during.returncode != 0 or bool(during.stdout), (
         f"14 s after the period the command listed {len(during.stdout.splitlines())} outages, exited "
-        f"{during.returncode} and warned {during.stderr!r}; later it listed the outage"
+        f"{during.returncode} and warned {during.stderr!r}; once the probe was back, it listed the outage"
     )
 
 
-world = World(sites=["ops", "hub", "north"], rate=100)
-world.spells = [("north-red", "hub-red", 12, 5, 10000, 0)]
+world = World(sites=["ops", "south"], rate=100)
+world.groups, world.spells = [], [("south-blue", "ops-blue", 7, 5, 10000, 0)]
 main(play, world)

@@ -36,6 +36,10 @@ ROUNDS = {
     "no-etcd": {"plan": "no-etcd", "tangle": 1},
     "spools": {"plan": "probes", "probe_disks": 1, "tangle": 2, "doubled": "ops-blue,hub-red"},
     "windows": {"plan": "probes", "windows": True},
+    "hub-nat": {"plan": "probes", "tangle": 3},
+    "turn-round": {"plan": "probes", "tangle": 4, "one_in": "4"},
+    "auto": {"plan": "probes", "one_in": "auto", "link_mbps": 30, "tangle": 1},
+    "free-clocks": {"plan": "probes", "free_clocks": "north,nat"},
     "expiry": {"plan": "single", "keep_seconds": 40},
 }
 

@@ -1,0 +1,12 @@
+# carter-8: with six collectors, a carrier's total that one calls final is provisional on another
+
+State: open.
+
+A model tester's record of clients found it.
+
+- **Severity:** low: a final state is taken back for under a second, in plain use. In the record, `verify` then said that a true report's total does "not match the sums", since its evidence came from another collector.
+- **Promise:** P28, P5, P275. It is a variation of [witness-11](witness-11.md).
+- **Shows:** nothing fails. Once a collector calls Blue's total for a second final, the others are asked at once. About 90 of 144 answers are `provisional`. One collector that is asked throughout never goes back.
+- **Cause:** `Job::ask_for_status` (src/reports/sla/report_job.cpp) takes the total's state from the status's `oldest_unfinished`. `Overview::status` (src/cluster/overview.cpp) builds that from the other collectors' digests, which are up to 500 ms old, while rows go by the newest heads.
+
+**Test.** `tests/finds/carter/carter-8.py`.
