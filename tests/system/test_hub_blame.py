@@ -7,10 +7,12 @@ from pathlib import Path
 import pytest
 from frames import TUNNELS, ethernet, ip
 from harness import sojourn, wait_for
+from players import analyze
 from random_ways import GROUP
 from taps import MS, S, T0
 from test_hub_order import SIMULATE
 from test_ways import counts, graph_of, send
+from translated import Translated
 
 THROUGH_H = "a-red h-red1 h-red2 b-red"
 
@@ -144,3 +146,21 @@ def test_a_groups_provisional_rows_do_not_end_at_a_hubs_way_out_while_its_way_in
 
     wait_for(lambda: sum(row["delivered"] for row in rows()) > 250, 60)
     assert not any(row["to"] or row["delay_us"] for row in rows())
+
+
+def test_a_hubs_nat_hides_no_outage_of_the_last_leg_while_the_source_is_blind(tmp_path):
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    source = world.taps["a-h1"]
+    source.blind, source.declares_drops = lambda time: 2 * S < time - T0 < 16 * S, True
+    for n in range(1800):
+        private, answer = world.packet("a", "b", src_port=5000), world.packet("b", "a", dst_port=5000)
+        public, public_answer = replace(private, dst="198.51.2.1"), replace(answer, src="198.51.2.1")
+        way = ("a-h1", public), ("c-h1", public), ("c-h2", private), ("b-h1", private)
+        world.carry(T0 + n * 10 * MS, *way[: 3 if 700 <= n < 1100 else 4])
+        back = ("b-h1", answer), ("c-h2", answer), ("c-h1", public_answer), ("a-h1", public_answer)
+        world.carry(T0 + n * 10 * MS, *back)
+    world.chatter(T0 - S, T0 + 22 * S)
+    rows = [row for row in analyze(world, tmp_path) if not row["flow"]]
+    sent, lost, unknown = (counts(rows, name).get(("leg", "c-h2"), 0) for name in ("sent", "lost", "unknown"))
+    assert sent == 1800 and lost + unknown == 400 and lost > 150
+    assert ("transit", "c-h1") not in counts(rows, "lost")

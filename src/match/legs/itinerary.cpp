@@ -6,6 +6,7 @@
 #include "match/fate/loss/ledger.h"
 #include "match/fate/twins/onward.h"
 #include "match/legs/copies.h"
+#include "match/legs/flaps.h"
 #include "match/legs/hop_limits.h"
 #include "match/legs/own_branch.h"
 
@@ -117,13 +118,14 @@ Itinerary::Itinerary(const Route& route, Window& window)
                                        [](const Block& block) { return block.remarks.most_later_fragments() > 0; });
   shedding_.include(*route.through, passing_stage);
   customs_ = Customs(Spells(find_blindness()), Feeders([this] { return trace_groups(); }));
-  if (route.track->has_aliases()) renamed_.emplace(route, way_window_, slack_);
+  if (route.track->has_aliases() || !ends_blind()[0].empty()) renamed_.emplace(route, way_window_, slack_);
   survey();
 }
 
 /// A probe with other settings than the source's keeps other packets.
 std::vector<Blindness> Itinerary::find_blindness() const {
   std::vector<Blindness> spans = way_window_.blindness(passing_stage, slots_);
+  std::ranges::copy(flaps_at_hubs(route_, way_window_, shedding_), std::back_inserter(spans));
   for_each_node(route_.on_the_way, [&](Node node) {
     // No verdict is settled while it is late, so no row gives this reason.
     if (const Slot late = route_.taps[node].holdings->first_lacking(slots_); late < slots_.end)
@@ -164,6 +166,8 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
     for (const Group& group : renamed_->of(*at_ends))
       add(burst.on_the_way, group, passing_stage, route_.on_the_way, Role::comes);
   }
+  if (const Group* coming = renamed_ && passing != nullptr ? renamed_->coming_of(*passing) : nullptr)
+    add(burst.on_the_way, *coming, passing_stage, route_.on_the_way, Role::comes);
   if (const Group* arrival = renamed_ && passing != nullptr ? renamed_->arrival_of(*passing) : nullptr)
     add(burst.arrived, *arrival, route_.arrival_stage(), route_.arrivals(), Role::comes);
   for (Visit& visit : burst.on_the_way) {
@@ -361,7 +365,7 @@ void Itinerary::survey() {
                   [&](const Group& group, const Block&) { look(&group, route_.through->groups().find(group.key)); });
   for_each_sample(route_.through->blocks(passing_stage, sampled), most_surveyed, [&](const Group& group, const Block&) {
     const Group* at_ends = route_.track->groups().find(group.key);
-    if (renamed_ && renamed_->has(group)) return;
+    if (renamed_ && (renamed_->has(group) || renamed_->going_of(group) != &group)) return;
     // Whether the ends have a group for it may depend on batches beyond the window.
     if (at_ends == nullptr || at_ends->within(route_.departure_stage(), slots_).empty()) look(at_ends, &group);
   });
@@ -558,7 +562,11 @@ void Itinerary::for_each_burst(std::span<const GroupPair> packets, const std::fu
   for (const auto [at_ends, passing] : packets) {
     const bool is_anothers = renamed_ && passing != nullptr && renamed_->has(*passing) &&
                              (at_ends == nullptr || at_ends->within(route_.departure_stage(), slots_).empty());
-    if (!is_anothers) {
+    const Group* going = renamed_ && passing != nullptr ? renamed_->going_of(*passing) : nullptr;
+    if (going != nullptr && renamed_->coming_of(*going) != nullptr) {
+      // Either of its two groups may be listed, or both.
+      if (listed.insert(going).second) split(gather(route_.track->groups().find(going->key), going), visit);
+    } else if (!is_anothers) {
       split(gather(at_ends, passing), visit);
     } else if (const Group* origin = renamed_->origin_of(*passing); listed.insert(origin).second) {
       // It left in an earlier second.

@@ -49,10 +49,9 @@ class LegJudge {
       steps_ = follow_steps(route_, *window_, *itinerary_, *route_.outcomes);
       for (Followed& followed : steps_.by_role) doubt_steps_off_the_lane(*window_, followed.packets);
       if (const auto& renamed = itinerary_->renamed()) {
-        for (Followed& followed : steps_.by_role) {
-          renamed->doubt_unruled_losses(followed.packets);
-          renamed->name_flows(followed.packets);
-        }
+        // Naming adds aliases, which would be a cause for doubt.
+        for (Followed& followed : steps_.by_role) renamed->doubt_unruled_losses(followed.packets);
+        for (Followed& followed : steps_.by_role) renamed->name_flows(followed.packets);
         for (std::vector<Packet>& pursuers : steps_.pursuers) renamed->name_flows(pursuers);
       }
       const Slot closing =

@@ -1,10 +1,39 @@
 #include "match/legs/renamed.h"
 
+#include "match/fate/loss/ledger.h"
 #include "match/input/lookalikes.h"
 #include "match/input/translation.h"
+#include "match/legs/hop_limits.h"
 #include "match/legs/wan_outcome.h"
 
 namespace sojourn::match {
+
+std::vector<std::pair<const Group*, const Group*>> renamed_in_hubs(const Route& route, SlotRange slots) {
+  const Track& through = *route.through;
+  const auto first_of_it = [&](const Group* group) -> auto& { return group->within(passing_stage, slots).front(); };
+  const auto content_of = [&](const Group* group) {
+    return packet::portable_part_of(through.groups().digest_of(*group, first_of_it(group)));
+  };
+  std::vector<const Group*> groups;
+  boost::unordered_flat_map<uint64_t, boost::container::small_vector<const Group*, 2>> by_content;
+  for (const Block& block : through.blocks(passing_stage, slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      if (block.holds(first_of_it(&group))) by_content[content_of(&group)].push_back(groups.emplace_back(&group));
+    });
+  }
+  std::vector<std::pair<const Group*, const Group*>> pairs;
+  for (const Group* came : groups) {
+    const auto& alike = by_content.at(content_of(came));
+    if (alike.size() != 2) continue;
+    const Group* went = alike[alike[0] == came ? 1 : 0];
+    const Sighting& coming = *std::ranges::min_element(came->within(passing_stage, slots), {}, hop_limit_of);
+    const Sighting& going = *std::ranges::max_element(went->within(passing_stage, slots), {}, hop_limit_of);
+    if (came->flow != went->flow && route.taps[coming.node].site.contains(going.node) &&
+        hop_limit_of(going) < hop_limit_of(coming) && std::abs(going.at() - coming.at()) <= usual_longest_delay)
+      pairs.emplace_back(came, went);
+  }
+  return pairs;
+}
 
 RenamedOnTheWay::RenamedOnTheWay(const Route& route, const Window& way, Time slack) : route_(route), slots_(way.slots) {
   if (const Translation* ends = route.track->translation()) {
@@ -21,6 +50,7 @@ RenamedOnTheWay::RenamedOnTheWay(const Route& route, const Window& way, Time sla
   // A packet may have yet other headers at each probe, and may not arrive.
   for_each_node(route.on_the_way, [&](Node node) { pair_strangers_at(node, rules); });
   if (blind.empty()) return;
+  pair_within_hubs();
   shedding.include(*route.track, wan.to);
   pair_last_legs({slack, unseen_spans(way, passing_stage), route.track->has_aliases(), shedding.base_bits});
 }
@@ -28,6 +58,39 @@ RenamedOnTheWay::RenamedOnTheWay(const Route& route, const Window& way, Time sla
 const Group* RenamedOnTheWay::arrival_of(const Group& passing) const {
   const auto found = arrivals_.find(&passing);
   return found != arrivals_.end() ? &found->second : nullptr;
+}
+
+const Group* RenamedOnTheWay::coming_of(const Group& passing) const {
+  const auto found = comings_.find(&passing);
+  return found != comings_.end() ? &found->second : nullptr;
+}
+
+const Group* RenamedOnTheWay::going_of(const Group& passing) const {
+  const auto found = goings_.find(&passing);
+  return found != goings_.end() ? found->second : &passing;
+}
+
+/// With no departure to pair them with, the two sides of a hub's NAT are paired with each other.
+void RenamedOnTheWay::pair_within_hubs() {
+  const auto has_a_sender = [&](const Group* passing) {
+    const Group* own = route_.track->groups().find(passing->key);
+    return has(*passing) || (own != nullptr && !own->within(route_.departure_stage(), slots_).empty());
+  };
+  for (const auto& [came, went] : renamed_in_hubs(route_, slots_)) {
+    if (has_a_sender(came) || has_a_sender(went)) continue;
+    goings_.emplace(came, went);
+    const Group copy = copy_alike(*came, passing_stage, went->within(passing_stage, slots_).front());
+    name_after(*came, comings_.emplace(went, copy).first->second);
+  }
+}
+
+/// Notes that the sightings of `copy` had the flow of `passing`, and gives a group with only that.
+const Group& RenamedOnTheWay::name_after(const Group& passing, const Group& copy) {
+  Group& stand_in = stand_ins_.emplace_front();
+  stand_in.flow = route_.track->id_of(route_.through->flow(passing.flow));
+  stand_in.leading_zeros = passing.leading_zeros;
+  for (const Sighting& one : copy.within(passing_stage, slots_)) names_[&one] = &stand_in;
+  return stand_in;
 }
 
 /// With only that stage's sightings, which count as the same bytes as `model`.
@@ -53,12 +116,7 @@ void RenamedOnTheWay::add(const Group& at_ends, const Group& passing) {
   if (seen.empty() || !origins_.emplace(&passing, &at_ends).second) return;
   const Sighting& sent = at_ends.within(route_.departure_stage(), slots_).front();
   const Group& copy = copies_[&at_ends].emplace_back(copy_alike(passing, passing_stage, sent));
-
-  Group& stand_in = stand_ins_.emplace_front();
-  stand_in.flow = route_.track->id_of(route_.through->flow(passing.flow));
-  stand_in.leading_zeros = passing.leading_zeros;
-  for (const Sighting& one : copy.within(passing_stage, slots_)) names_[&one] = &stand_in;
-  route_.track->add_alias(at_ends.flow, sent, stand_in.flow, seen[0]);
+  route_.track->add_alias(at_ends.flow, sent, name_after(passing, copy).flow, seen[0]);
 }
 
 void RenamedOnTheWay::doubt_unruled_losses(std::vector<Packet>& packets) const {
@@ -145,7 +203,9 @@ void RenamedOnTheWay::pair_last_legs(const LookRules& rules) {
       const Sighting& seen = group.within(passing_stage, slots_).front();
       const Group* own = ends.groups().find(group.key);
       const bool arrived = own != nullptr && !own->within(far, slots_).empty();
-      if (!block.holds(seen) || has(group) || (arrived && !ends.aliases_of(own->flow).empty())) return;
+      if (!block.holds(seen) || has(group) || goings_.contains(&group) ||
+          (arrived && !ends.aliases_of(own->flow).empty()))
+        return;
       looks.emplace_back(route_.through->groups(), group, seen, arrived ? Look::crossed : Look::left,
                          ends.groups().flows().size());
     });

@@ -1,7 +1,10 @@
 #include "match/legs/residents.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "match/fate/loss/ledger.h"
 #include "match/legs/hop_limits.h"
+#include "match/legs/renamed.h"
 
 namespace sojourn::match {
 namespace {
@@ -44,6 +47,9 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
   const Window ends(route, route.departure_stage(), route.arrival_stage(), second, slots.end);
   const Spells source_blind(ends.blindness(ends.from, slots));
   const Spells home_blind(ends.blindness(is_to_hosts ? ends.to : ends.from, slots));
+  // Each side of a hub's NAT has a packet under a name of its own, which looks like one side of a resident's.
+  boost::unordered_flat_set<const Group*> translated;
+  for (const auto& [came, went] : renamed_in_hubs(route, slots)) translated.insert({came, went});
   for (const Block& block : route.through->blocks(passing_stage, slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const auto all = group.within(passing_stage, slots);
@@ -62,7 +68,7 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       const size_t way = is_to_hosts ? 0 : 1;
       const std::array trails{&hosts_[host][way], &subnets_[first_in_subnet(host)][way]};
       const bool is_bystander = is_to_hosts && subnets_[first_in_subnet(host)][1].one_sided.empty();
-      if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) ||
+      if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) || translated.contains(&group) ||
           std::ranges::any_of(all.subspan(1), [&](const Sighting& one) { return side_of(one) != side_of(seen); })) {
         for (Trail* trail : trails) {
           trail->first_crossing = std::min(trail->first_crossing, seen.at());
