@@ -1,6 +1,6 @@
 # carter-5: a hub's restart puts a group on a carrier that it never took, and the path leaves its carrier's report
 
-State: open.
+State: fixed.
 
 A model tester's record of clients found it.
 
@@ -10,3 +10,5 @@ A model tester's record of clients found it.
 - **Cause (read; the control agrees):** `Follower::doubt_first_arrivals` (src/match/fate/follow.cpp) clears `packet.arrival` for a packet that arrives just after a far tap's blindness, and leaves `packet.to`. `OnwardCopies::discount_lone_ones` (src/match/fate/twins/onward.cpp) runs later, and knows a going only by `packet.arrival`. So the exit stays in `to`.
 
 **Test.** `tests/finds/carter/carter-5.py`.
+
+**Fix.** The cause was as read. `discount_lone_ones` now knows such a packet by its key, whatever became of its arrival. The test in CI is `test_a_hubs_way_out_is_no_end_*` in `test_hub_blame.py`.

@@ -1,6 +1,6 @@
 # carter-7: with a NAT at a hub and the source's tap off, the later steps vanish, and a dead carrier is `met`
 
-State: open.
+State: fixed.
 
 A model tester's record of clients found it.
 
@@ -10,3 +10,9 @@ A model tester's record of clients found it.
 - **Cause (likely; read, and it needs both the NAT and the answers):** `Itinerary::began_at_a_hub` (src/match/legs/itinerary.cpp). With no sighting at the source, the hub's coming and going have other names and are not joined, so neither `crosses`. `lives_there` then takes the sender for a host that has moved to the hub, from the answers to it, and `trace` gives such packets no journey.
 
 **Test.** `tests/finds/carter/carter-7.py`.
+
+**Fix.** The cause was as read. A coming and a going with the same content are now a crossing, and so no sign of a resident (`renamed_in_hubs`). While the source is blind they are also joined into one journey. The test in CI is `test_a_hubs_nat_hides_no_outage_*` in `test_hub_blame.py`.
+
+**Failed attempt.** With only the first half the rows came back, but as `repeats`, and the hub's taps were accused of missing packets.
+
+**Cost.** What the hub itself drops meanwhile is unknown, as are the first seconds of the last leg's outage.

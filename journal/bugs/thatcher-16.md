@@ -1,6 +1,6 @@
 # thatcher-16: what a hub's only hand-off misses as it flaps is taken to go direct
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the probe takes such a tap for a bursty one, and only lists its pauses. `Itinerary::find_blindness` (src/match/legs/itinerary.cpp) does not read those, and `note_gap` finds a leak only from a packet that was seen on one side of the hub. A packet that is missed on both sides passes for a direct one, though the rest of its flow goes through the hub.
 
 **Test.** `tests/finds/thatcher/thatcher-16.py`.
+
+**Fix.** A hub's tap is blind in its pauses once six packets of its own flows have arrived unseen in them (`flaps_at_hubs`). It needs level 2, below which probes list no pauses.
+
+**Rejected.** Taking every pause for blindness would cost a direct path its delays wherever its hub's own traffic is bursty.
