@@ -28,7 +28,8 @@ size_t missed_in(const Route& route, SlotRange slots, const Shedding& shedding, 
       if (std::ranges::none_of(pauses, covers_it) || !shedding.keeps(*group, sent)) continue;
       const Group* passing = route.through->groups().find(group->key);
       const bool is_unseen = passing == nullptr || passing->within(passing_stage, slots).empty();
-      missed += is_unseen && !is_multicast(route, group->flow) && flows.contains(route.track->flow(group->flow)) ? 1 : 0;
+      missed +=
+          is_unseen && !is_multicast(route, group->flow) && flows.contains(route.track->flow(group->flow)) ? 1 : 0;
     }
   }
   return missed;
