@@ -109,7 +109,7 @@ void run(Options& options) {
     }
   };
   read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path,
-            {take, reconnects ? time_to_read : 0s});
+            {take, reconnects ? time_to_read : 0s, [&] { return reconnects ? exporter->silent_for() : Nanos(); }});
   // A window up to the present always has some.
   if (some_are_awaited && options.rows.parameters.contains("end"))
     throw std::runtime_error(fmt::format(

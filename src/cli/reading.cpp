@@ -112,11 +112,12 @@ class Bookmark {
   [[nodiscard]] const std::string& sure() const { return sure_; }
 
   /// The rows before `cursor` have been handed over.
-  void pass(const std::string& cursor) {
+  void pass(const std::string& cursor, Nanos silent_for = {}) {
     const auto now = std::chrono::steady_clock::now();
     unsure_.emplace_back(now, cursor);
     const size_t before = unsure_.size();
-    for (; !unsure_.empty() && (!can_go_back() || now - unsure_.front().first >= unsure_for_); unsure_.pop_front())
+    for (; !unsure_.empty() && (!can_go_back() || now - silent_for - unsure_.front().first >= unsure_for_);
+         unsure_.pop_front())
       sure_ = unsure_.front().second;
     if (file_.empty() || unsure_.size() == before) return;
     // Otherwise a power cut could keep the cursor, and lose the rows before it. Pipes and terminals have nothing to
@@ -341,7 +342,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
     }
     if (!page.next) break;
     parameters["cursor"] = *page.next;
-    bookmark.pass(*page.next);
+    bookmark.pass(*page.next, sink.silent_for());
   }
   if (!gaps.empty() && !options.follow) throw std::runtime_error("the answer is incomplete: see the warnings");
 }

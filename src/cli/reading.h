@@ -80,6 +80,8 @@ struct RowSink {
   /// Returns false if these rows, or those of the last `unsure_for`, may not have arrived. They then come again.
   std::function<bool(std::span<const results::Row>)> take;
   Nanos unsure_for{};
+  /// How long ago the receiver was last known to run. Only the time until then counts towards `unsure_for`.
+  std::function<Nanos()> silent_for = [] { return Nanos(); };
 };
 
 /// Hands over each page's rows. Throws at the end if some results were out of reach.

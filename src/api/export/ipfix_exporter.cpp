@@ -347,4 +347,8 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
 
 bool IpfixExporter::is_closed_by_receiver() const { return state_->is_tcp && is_closed_by_peer(state_->file.get()); }
 
+Nanos IpfixExporter::silent_for() const {
+  return state_->is_tcp ? time_since_acknowledgement(state_->file.get()) : Nanos();
+}
+
 }  // namespace sojourn::api

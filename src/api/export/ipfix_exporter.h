@@ -36,6 +36,8 @@ class IpfixExporter {
   [[nodiscard]] Result<> send(std::span<const results::Row> rows);
   /// A TCP receiver has closed its end with nothing unread.
   [[nodiscard]] bool is_closed_by_receiver() const;
+  /// How long ago a TCP receiver's machine last answered. Nothing for other destinations.
+  [[nodiscard]] Nanos silent_for() const;
 
  private:
   struct State;

@@ -1,6 +1,7 @@
 #include "api/export/tcp_stream.h"
 
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -12,6 +13,8 @@ namespace sojourn::api {
 namespace {
 
 constexpr int poll_period_ms = 2;
+/// Linux allows no more. A connection that outlasts a cut needs no row sent again.
+constexpr int most_unanswered_probes = 127;
 
 int events_of(FILE* stream, int16_t wanted, int timeout_ms) {
   pollfd watched{.fd = fileno(stream), .events = wanted};
@@ -28,7 +31,13 @@ Result<FILE*> open_tcp_stream(const Endpoint& endpoint) {
   boost::system::error_code error;
   const auto addresses = tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), error);
   if (!error) boost::asio::connect(socket, addresses, error);
+  if (!error) socket.set_option(tcp::socket::keep_alive(true), error);
   if (error) return fail("{}", error.message());
+  for (const auto& [option, value] :
+       {std::pair(TCP_KEEPIDLE, 1), {TCP_KEEPINTVL, 1}, {TCP_KEEPCNT, most_unanswered_probes}}) {
+    if (setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value) != 0)
+      return fail("{}", std::strerror(errno));
+  }
   FILE* stream = fdopen(socket.release(), "wb");
   if (stream == nullptr) return fail("{}", std::strerror(errno));
   return stream;
@@ -40,6 +49,13 @@ Result<> await_acknowledgement(FILE* stream) {
     if (ioctl(fileno(stream), SIOCOUTQ, &unacknowledged) != 0) return fail("{}", std::strerror(errno));
   }
   return {};
+}
+
+Nanos time_since_acknowledgement(FILE* stream) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fileno(stream), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
 }
 
 bool is_closed_by_peer(FILE* stream) { return events_of(stream, POLLRDHUP, 0) == POLLRDHUP; }
