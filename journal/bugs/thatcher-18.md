@@ -1,6 +1,6 @@
 # thatcher-18: `analyze` never lines up a hub's captures by the packets that pass through it
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code.
 - **Cause:** landmarks are taken only from packets that have one end at the capture's own site (src/analyze/survey.cpp), so the hub's captures have none and keep their own stamps.
 
 **Test.** `tests/finds/thatcher/thatcher-18.py`, also with `--offset`.
+
+**Fix.** A capture that its own site's packets do not place is placed by those in transit, each of which passed after it left and before it arrived.
+
+**Left.** A hub that has some traffic of its own is placed by that alone, as before.
+
+**Test in CI.** `tests/system/test_hubs_captures.py`, with offsets and steps of both signs, and with a hub's capture given first.

@@ -497,7 +497,7 @@ class Chart {
     auto stretch = alignment.begin();
     for (const Landmark& mark : timeline.landmarks) {
       while (mark.frame >= stretch->end_frame) ++stretch;
-      if (mark.frame < stretch->first_frame) continue;
+      if (mark.frame < stretch->first_frame || mark.stage == in_transit) continue;
       const Entry entry{mark.stamp + stretch->shift, leeway, timeline.site, mark.stage};
       // Of copies that took two carriers, the faster one says more of the sender's clock.
       Entry& known = marks_[site_of(mark)].try_emplace(mark.digest, entry).first->second;
@@ -510,6 +510,10 @@ class Chart {
   [[nodiscard]] std::vector<Meeting> meet(const Timeline& timeline) const {
     std::vector<Meeting> meetings;
     for (const Landmark& mark : timeline.landmarks) {
+      if (mark.stage == in_transit) {
+        meet_in_transit(mark, meetings);
+        continue;
+      }
       for (const size_t site : {site_of(mark), 1 - site_of(mark)}) {
         const auto found = marks_[site].find(mark.digest);
         if (found == marks_[site].end() || found->second.stage == mark.stage) continue;
@@ -535,6 +539,16 @@ class Chart {
 
   /// 0 for the packet's source, 1 for its destination.
   static size_t site_of(const Landmark& mark) { return mark.stage / 2; }
+
+  /// It passed after it left its source, and before it came to its destination.
+  void meet_in_transit(const Landmark& mark, std::vector<Meeting>& meetings) const {
+    for (size_t end = 0; end < marks_.size(); ++end) {
+      const auto found = marks_.at(end).find(mark.digest);
+      if (found == marks_.at(end).end()) continue;
+      const Entry& other = found->second;
+      meetings.push_back({mark.frame, mark.stamp - other.stamp, other.stamp, end == 0, false, other.leeway});
+    }
+  }
 
   std::array<boost::unordered_flat_map<uint64_t, Entry>, 2> marks_;
 };

@@ -35,6 +35,11 @@ void drop_known_twins(std::vector<Survey>& surveys) {
     std::erase_if(survey.landmarks, [&](const Landmark& mark) { return twins.contains(mark.digest); });
 }
 
+void add_landmarks(Survey& survey, std::span<const Landmark> more) {
+  survey.landmarks.insert(survey.landmarks.end(), more.begin(), more.end());
+  std::ranges::stable_sort(survey.landmarks, {}, &Landmark::frame);
+}
+
 /// Only shared packets show a step. Without them, any break in a capture's stamps may be one. 0 if it has none.
 Nanos largest_possible_step(std::span<const Break> breaks) {
   Nanos largest{};
@@ -114,8 +119,11 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   const auto align_all = [&](const std::vector<Timeline>& all) {
     adrift.clear();
     // One with no landmark still has rows to place, or a time for which it vouches. With none declared, the first
-    // stands for true time.
-    for (size_t i = std::ranges::any_of(captures_, is_declared) ? 0 : 1; i < all.size(); ++i) {
+    // stands for true time, unless it is a hub's and an end can.
+    const bool may_place_first =
+        std::ranges::any_of(captures_, is_declared) ||
+        (!surveys_[0].passing.empty() && !std::ranges::all_of(all, std::ranges::empty, &Timeline::landmarks));
+    for (size_t i = may_place_first ? 0 : 1; i < all.size(); ++i) {
       if (!all[i].declared && all[i].landmarks.empty()) adrift.push_back(i);
     }
     return align(
@@ -137,6 +145,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
       again[i].leeway = leeways[i];
     }
     SOJOURN_TRY(add_landmarks_of_data());
+    for (const size_t index : adrift) add_landmarks(surveys_[index], std::exchange(surveys_[index].passing, {}));
     for (size_t i = 0; i < again.size(); ++i) again[i].landmarks = surveys_[i].landmarks;
     alignments = align_all(again);
     unmet = adrift;
@@ -273,11 +282,7 @@ Result<> Placement::read_all(const std::function<Result<>(size_t)>& read) const 
 Result<> Placement::add_landmarks_of_data() {
   return read_all([&](size_t i) {
     return survey_data(captures_[i], settings_for(captures_[i], sampling_), most_landmarks_in_all / captures_.size())
-        .map([&](const std::vector<Landmark>& more) {
-          std::vector<Landmark>& landmarks = surveys_[i].landmarks;
-          landmarks.insert(landmarks.end(), more.begin(), more.end());
-          std::ranges::stable_sort(landmarks, {}, &Landmark::frame);
-        });
+        .map([&](const std::vector<Landmark>& more) { add_landmarks(surveys_[i], more); });
   });
 }
 

@@ -135,6 +135,7 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   std::vector<Landmark> landmarks;
   SetbackFinder setbacks;
   uint64_t largest_digest = UINT64_MAX;
+  uint64_t largest_passing = UINT64_MAX;
   uint64_t frames_before = 0;
   std::optional<packet::Impairment> last_drops;
   packet::Layers layers;
@@ -150,12 +151,14 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
     size_t frame = 0;
     for (const packet::Sample& sample : sampled.samples) {
       while (frame + 1 < block.frames.size() && block.frames[frame].stamp != sample.stamp) ++frame;
-      // A packet in transit may be coming or going, so it does not tell which of two captures is ahead.
-      if (sample.digest > largest_digest || packet::source_in(sample.peer) != 0) continue;
+      const bool passes = packet::source_in(sample.peer) != 0;
+      if (sample.digest > (passes ? largest_passing : largest_digest)) continue;
       // Another frame may have the same stamp.
       const packet::IpPacket* seen = innermost_of(block.frames[frame], layers);
-      landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction),
-                           seen != nullptr && seen->flow() == sample.flow ? seen->hop_limit() : uint8_t{0}});
+      (passes ? found.passing : landmarks)
+          .push_back({sample.digest, frames_before + frame, sample.stamp,
+                      passes ? in_transit : stage_of(position, sample.direction),
+                      seen != nullptr && seen->flow() == sample.flow ? seen->hop_limit() : uint8_t{0}});
       // Packets that share a stamp keep their order.
       if (frame + 1 < block.frames.size() && block.frames[frame + 1].stamp == sample.stamp) ++frame;
     }
@@ -169,10 +172,12 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
       if (impairment.reason == Reason::capture_drops) forget_explained(found.breaks, last_drops.emplace(impairment));
     }
     thin_out(landmarks, most_landmarks, largest_digest);
+    thin_out(found.passing, most_landmarks, largest_passing);
     return lookout.check(capture, block, before, sampler.counts());
   }));
   found.recurring = drop_repeats(landmarks);
   found.landmarks = std::move(landmarks);
+  drop_repeats(found.passing);
   found.tick = std::max(found.tick, grain.tick());
   smooth_ticks(found);
   found.has_samples = sampler.counts().kept > 0;

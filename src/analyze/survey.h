@@ -5,12 +5,15 @@
 
 namespace sojourn::analyze {
 
+/// The stage of a landmark at a site that is neither the packet's source nor its destination.
+inline constexpr uint8_t in_transit = 4;
+
 /// A packet that the capture holds once.
 struct Landmark {
   uint64_t digest = 0;
   uint64_t frame = 0;  ///< Its place in the file, which unlike its stamp survives a step of the clock.
   Nanos stamp{};
-  uint8_t stage = 0;      ///< 0 to 3, along the packet's way.
+  uint8_t stage = 0;      ///< 0 to 3, along the packet's way, or `in_transit`.
   uint8_t hop_limit = 0;  ///< 0 if it is not known.
 };
 
@@ -35,6 +38,7 @@ struct Break {
 
 struct Survey {
   std::vector<Landmark> landmarks;  ///< In order of frame.
+  std::vector<Landmark> passing;    ///< The same, of packets in transit. They may be coming or going, and so say less.
   std::optional<Setback> setback;   ///< Unset if there are several: such a file is more likely out of order.
   std::vector<Break> breaks;        ///< In order.
   Nanos first{};                    ///< The first and last frames' stamps.
