@@ -31,7 +31,7 @@ Result<FILE*> open_tcp_stream(const Endpoint& endpoint) {
   boost::system::error_code error;
   const auto addresses = tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), error);
   if (!error) boost::asio::connect(socket, addresses, error);
-  if (!error) socket.set_option(tcp::socket::keep_alive(true), error);
+  if (!error) error = socket.set_option(tcp::socket::keep_alive(true), error);
   if (error) return fail("{}", error.message());
   for (const auto& [option, value] :
        {std::pair(TCP_KEEPIDLE, 1), {TCP_KEEPINTVL, 1}, {TCP_KEEPCNT, most_unanswered_probes}}) {
