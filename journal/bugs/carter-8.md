@@ -9,4 +9,6 @@ A model tester's record of clients found it.
 - **Shows:** nothing fails. Once a collector calls Blue's total for a second final, the others are asked at once. About 90 of 144 answers are `provisional`. One collector that is asked throughout never goes back.
 - **Cause:** `Job::ask_for_status` (src/reports/sla/report_job.cpp) takes the total's state from the status's `oldest_unfinished`. `Overview::status` (src/cluster/overview.cpp) builds that from the other collectors' digests, which are up to 500 ms old, while rows go by the newest heads.
 
+**Why it stays.** No fix was built. Going by the replicas' fresh answers alone would miss the open seconds that only a leader knows of, such as those that are to get blind rows, and could call a total final too soon. Waiting for the next digests would slow every provisional report, and still fail when one is late.
+
 **Test.** `tests/finds/carter/carter-8.py`.
