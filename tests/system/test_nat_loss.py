@@ -184,6 +184,19 @@ def test_a_heartbeat_through_an_untapped_circuit_and_a_hubs_nat_is_not_lost_besi
     assert not any(row["lost"] for row in analyze(world, tmp_path))
 
 
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("hub_sees_it_come", [False, True])
+def test_a_heartbeat_that_begins_to_take_a_hubs_nat_is_not_its_own_like(tmp_path, hub_sees_it_come, has_ids):
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    for n in range(100):
+        beat = world.packet("a", "b", src_port=5000, payload=b"alive", ip_id=(n + 1) * has_ids)
+        public = beat if n < 40 else replace(beat, src="198.51.3.1")
+        at_the_hub = [("c-h1", beat)] * (n < 40 or hub_sees_it_come)
+        world.carry(T0 + n * 100 * MS, ("a-h1", beat), *at_the_hub, ("c-h2", public), ("b-h1", public))
+    world.chatter(T0 - S, T0 + 14 * S)
+    assert not any(row["lost"] for row in analyze(world, tmp_path))
+
+
 def test_a_flow_that_fails_over_to_an_untapped_circuit_and_the_hubs_nat_is_not_lost(tmp_path):
     world = Translated(1, {"a": "h1", "b": "e1 h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
     way = ["a-h1", "c-h1", "c-h2", "b-h1", "b-e1"]

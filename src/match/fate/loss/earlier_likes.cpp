@@ -40,6 +40,14 @@ bool EarlierLikes::came_beside(const FlowKey& flow) {
   });
 }
 
+bool EarlierLikes::came_among(const Group& twins) {
+  if (!traces_) read();
+  if (!traces_) return false;
+  const auto seen = twins.within(window_.to, window_.deep_slots(window_.longest_memory()));
+  return !seen.empty() &&
+         traces_->find(*window_.route.track, twins, seen[0], {seen.front().slot + 1, seen.back().slot}).is_sure;
+}
+
 void EarlierLikes::read() {
   const Route& route = window_.route;
   const Time memory = window_.longest_memory();

@@ -13,6 +13,8 @@ class EarlierLikes {
   /// Whether the last packets that arrived from the flow's host to its server had a whole trace at the far stage too.
   /// It reads far back.
   [[nodiscard]] bool came_beside(const FlowKey& flow);
+  /// For identical packets: whether the far stage has a trace from between the first and the last that arrived.
+  [[nodiscard]] bool came_among(const Group& twins);
 
  private:
   void read();

@@ -27,7 +27,11 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
       const Sighting& seen = group.within(passing_stage, window.slots).front();
       if (!block.holds(seen)) return;
       sees_both_sides_ = sees_both_sides_ || came_and_went(group);
-      if (went_beside_its_like(group)) ++sent_twice_[through_.flow(group.flow)];
+      if (const StageTraces::Found like = like_beside(group); like.is_sure) {
+        Likes& likes = sent_twice_[through_.flow(group.flow)];
+        ++likes.all;
+        likes.whole += like.is_whole ? 1 : 0;
+      }
       if (!came_and_went(group) && traces_->find(through_, group, seen, window.slots).is_sure)
         moved_.insert(through_.flow(group.flow));
       const Group* own = route.track->groups().find(group.key);
@@ -41,11 +45,13 @@ bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool
   if (!traces_) return true;
   const auto is_sent_twice = [&](const FlowKey& flow) {
     const auto found = sent_twice_.find(flow);
-    return found != sent_twice_.end() && found->second > 1;
+    // A heartbeat that is moved is like those that were not in all but its IP ID.
+    return found != sent_twice_.end() && (has_another_id ? found->second.all : found->second.whole) > 1;
   };
   const FlowKey& flow = window_.route.track->flow(group.flow);
   if (is_sent_twice(flow)) return false;
-  if (const Group* passing = passing_of(group)) return !went_beside_its_like(*passing);
+  if (const Group* passing = passing_of(group))
+    return !like_beside(*passing).is_sure && !(came_and_went(*passing) && earlier_likes_.came_among(group));
   // A device before the hub may have changed it already.
   if (const Group* stranger = stranger_like(group, sent)) return !is_sent_twice(through_.flow(stranger->flow));
   // A tap may miss packets unawares, so its word needs a second sign.
@@ -98,9 +104,24 @@ bool HubSightings::came_and_went(const Group& passing) const {
   return std::ranges::any_of(seen, is_its_coming) || through_.fall_of(passing, passing_stage, last).copies > 0;
 }
 
-bool HubSightings::went_beside_its_like(const Group& passing) const {
+StageTraces::Found HubSightings::like_beside(const Group& passing) const {
   const Sighting& seen = passing.within(passing_stage, window_.slots).front();
-  return came_and_went(passing) && traces_->find(through_, passing, seen, window_.slots).is_sure;
+  return came_and_went(passing) ? traces_->find(through_, passing, seen, slots_of_likes(passing))
+                                : StageTraces::Found{};
+}
+
+SlotRange HubSightings::slots_of_likes(const Group& passing) const {
+  const Group* own = window_.route.track->groups().find(passing.key);
+  const auto sent = own != nullptr ? own->within(window_.from, window_.slots) : std::span<const Sighting>();
+  if (sent.empty() || sent.back().at() - sent.front().at() < slot_time) return window_.slots;
+  const auto seen = passing.within(passing_stage, window_.slots);
+  const auto lowest = hop_limit_of(*std::ranges::min_element(seen, {}, hop_limit_of));
+  SlotRange between{latest_slot, earliest_slot};
+  for (const Sighting& one : seen) {
+    if (hop_limit_of(one) == lowest)
+      between = {std::min<Slot>(between.begin, one.slot + 1), std::max<Slot>(between.end, one.slot)};
+  }
+  return between;
 }
 
 bool HubSightings::would_have_seen_it_come(const Group& group, const Sighting& sent) const {

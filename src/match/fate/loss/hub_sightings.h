@@ -23,8 +23,10 @@ class HubSightings {
 
  private:
   [[nodiscard]] bool came_and_went(const Group& passing) const;
-  /// Whether it left a hub under its own name, and the hub sent its like as well.
-  [[nodiscard]] bool went_beside_its_like(const Group& passing) const;
+  /// The trace of its like, if it left a hub under its own name and the hub sent that as well.
+  [[nodiscard]] StageTraces::Found like_beside(const Group& passing) const;
+  /// Where a trace cannot be that of a twin which the hub moved before or after the others went.
+  [[nodiscard]] SlotRange slots_of_likes(const Group& passing) const;
   [[nodiscard]] bool would_have_seen_it_come(const Group& group, const Sighting& sent) const;
   /// Whether the hubs saw nothing that left in that slot, and some of it left no trace either.
   [[nodiscard]] bool is_cut_off_in(Slot slot) const;
@@ -43,7 +45,11 @@ class HubSightings {
   std::vector<Slot> cut_off_;
   bool sees_both_sides_ = false;
   boost::unordered_flat_map<uint32_t, boost::container::small_vector<const Group*, 1>> by_core_;
-  boost::unordered_flat_map<FlowKey, size_t> sent_twice_;  // How many of each flow's packets went beside their like.
+  struct Likes {
+    size_t all = 0;
+    size_t whole = 0;  // With the same IP ID too.
+  };
+  boost::unordered_flat_map<FlowKey, Likes> sent_twice_;  // How many of each flow's packets went beside their like.
   boost::unordered_flat_set<FlowKey> moved_;  // The flows with a packet that came, and left only as a trace.
 };
 

@@ -169,15 +169,17 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   // If two of a flow's delivered packets have traces too, somebody else sends the same data, as test streams do.
   std::optional<GroupsByFlow> controls;
   GroupsByFlow missing;
-  boost::unordered_flat_map<FlowId, bool> lookalikes;
-  const auto is_traced = [&](const Group* group) {
-    const Sighting& sent = group->within(window.from, window.slots).front();
-    return traces.find(track, *group, sent, slots_due(window, wait, sent.at())).is_sure;
-  };
-  const auto has_lookalikes = [&](FlowId flow) {
+  boost::unordered_flat_map<std::pair<FlowId, bool>, bool> lookalikes;
+  // A heartbeat that is moved is like those that were not in all but its IP ID. So a whole trace needs whole controls.
+  const auto has_lookalikes = [&](FlowId flow, bool is_whole) {
     if (!controls) controls = controls_of(window, wait);
-    const auto [known, is_new] = lookalikes.try_emplace(flow);
+    const auto [known, is_new] = lookalikes.try_emplace({flow, is_whole});
     if (!is_new) return known->second;
+    const auto is_traced = [&](const Group* group) {
+      const Sighting& sent = group->within(window.from, window.slots).front();
+      const StageTraces::Found found = traces.find(track, *group, sent, slots_due(window, wait, sent.at()));
+      return is_whole ? found.is_whole : found.is_sure;
+    };
     const size_t alike = std::ranges::count_if((*controls)[flow], is_traced);
     if (alike < 2) return false;
     // Far more of its missing packets have traces if it has taken a NAT too.
@@ -202,7 +204,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
             ? StageTraces::Found{only(partner->node), is_tcp || partners.is_sure(*partner, *packet.group, *packet.sent)}
             : traces.find(track, *packet.group, *packet.sent,
                           packet.stands_in ? seen_in : slots_due(window, wait, sent));
-    if (seen != 0 && !is_in_time && has_lookalikes(packet.group->flow)) {
+    if (seen != 0 && !is_in_time && has_lookalikes(packet.group->flow, is_whole)) {
       with_lookalikes.push_back(&packet);
       continue;
     }
