@@ -123,6 +123,42 @@ GroupsByFlow controls_of(const Window& window, DelayRange wait) {
   return controls;
 }
 
+/// If two of a flow's delivered packets have traces too, somebody else sends the same data, as test streams do.
+class Lookalikes {
+ public:
+  Lookalikes(const Window& window, DelayRange wait, const StageTraces& traces, std::span<const Packet> packets)
+      : window_(window), wait_(wait), traces_(traces), packets_(packets) {}
+
+  /// A heartbeat that is moved is like those that were not in all but its IP ID. So a whole trace needs whole controls.
+  bool has(FlowId flow, bool is_whole) {
+    if (!controls_) controls_ = controls_of(window_, wait_);
+    const auto [known, is_new] = known_.try_emplace({flow, is_whole});
+    if (!is_new) return known->second;
+    const auto is_traced = [&](const Group* group) {
+      const Sighting& sent = group->within(window_.from, window_.slots).front();
+      const auto found = traces_.find(*window_.route.track, *group, sent, slots_due(window_, wait_, sent.at()));
+      return is_whole ? found.is_whole : found.is_sure;
+    };
+    const std::vector<const Group*>& controls = (*controls_)[flow];
+    const size_t alike = std::ranges::count_if(controls, is_traced);
+    if (alike < 2) return false;
+    // Far more of its missing packets have traces if it has taken a NAT too.
+    if (missing_.empty()) missing_ = missing_by_flow(window_, packets_);
+    const size_t traced = std::ranges::count_if(missing_[flow], is_traced);
+    const double expected = static_cast<double>(alike * missing_[flow].size()) / static_cast<double>(controls.size());
+    return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
+  }
+
+ private:
+  const Window& window_;
+  DelayRange wait_;
+  const StageTraces& traces_;
+  std::span<const Packet> packets_;
+  std::optional<GroupsByFlow> controls_;
+  GroupsByFlow missing_;
+  boost::unordered_flat_map<std::pair<FlowId, bool>, bool> known_;
+};
+
 /// The strangers that have the core of a packet which may be disguised.
 std::vector<Stranger> strangers_like(const Window& window, const Strangers& strangers,
                                      std::span<const Packet> packets) {
@@ -166,29 +202,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
   const StageTraces near_traces(window.route, window.from != source_edges ? window.route.stages[window.from] : 0,
                                 seen_in);
   const bool splits_datagrams = may_split_datagrams(window);
-  // If two of a flow's delivered packets have traces too, somebody else sends the same data, as test streams do.
-  std::optional<GroupsByFlow> controls;
-  GroupsByFlow missing;
-  boost::unordered_flat_map<std::pair<FlowId, bool>, bool> lookalikes;
-  // A heartbeat that is moved is like those that were not in all but its IP ID. So a whole trace needs whole controls.
-  const auto has_lookalikes = [&](FlowId flow, bool is_whole) {
-    if (!controls) controls = controls_of(window, wait);
-    const auto [known, is_new] = lookalikes.try_emplace({flow, is_whole});
-    if (!is_new) return known->second;
-    const auto is_traced = [&](const Group* group) {
-      const Sighting& sent = group->within(window.from, window.slots).front();
-      const StageTraces::Found found = traces.find(track, *group, sent, slots_due(window, wait, sent.at()));
-      return is_whole ? found.is_whole : found.is_sure;
-    };
-    const size_t alike = std::ranges::count_if((*controls)[flow], is_traced);
-    if (alike < 2) return false;
-    // Far more of its missing packets have traces if it has taken a NAT too.
-    if (missing.empty()) missing = missing_by_flow(window, packets);
-    const size_t traced = std::ranges::count_if(missing[flow], is_traced);
-    const double expected =
-        static_cast<double>(alike * missing[flow].size()) / static_cast<double>((*controls)[flow].size());
-    return known->second = traced < more_than_strays || !is_beyond_chance(traced, 2 * expected, 1e-6);
-  };
+  Lookalikes lookalikes(window, wait, traces, packets);
   std::optional<bool> is_rewriting;
   std::vector<Packet*> with_lookalikes;
   for (Packet& packet : packets) {
@@ -204,7 +218,7 @@ void excuse_rewritten(Window& window, DelayRange wait, const std::function<Ledge
             ? StageTraces::Found{only(partner->node), is_tcp || partners.is_sure(*partner, *packet.group, *packet.sent)}
             : traces.find(track, *packet.group, *packet.sent,
                           packet.stands_in ? seen_in : slots_due(window, wait, sent));
-    if (seen != 0 && !is_in_time && has_lookalikes(packet.group->flow, is_whole)) {
+    if (seen != 0 && !is_in_time && lookalikes.has(packet.group->flow, is_whole)) {
       with_lookalikes.push_back(&packet);
       continue;
     }
