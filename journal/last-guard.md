@@ -90,3 +90,16 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | 430000048 | The delay rose by exactly one beat of a heartbeat, which leaves a hole like a loss | Other flows' delays, and an arrival too many before it |
 | 214003472 | A free clock steps by 1.5 s inside an outage, and the lane then goes behind a public NAT. Only some of its packets' traces are found. | Those traces |
 | 553002660 | A hand-off leaks while the WAN is down | None (`test_cover_limits.py`) |
+
+### 1,880 more thin mixes with a detour
+
+From 663000000, 56 had a wrong row and 10 false loss. In two, a busy flow of a moved subnet made a tunnel seem too thin. The second weighing in `cover.cpp` now leaves out a flow that has over twice the tunnel's frames.
+That mended both. In 313 of those mixes, with all that have a moved subnet, it changed no owed loss. The other eight are in `tests/known/mixes`, and each holds a sign.
+
+| Mixes | Trace | Why it stays |
+|---|---|---|
+| 663000400, 663001565 | A new tunnel brings a frame or two, and the guard gives them to other missing packets | Excusing every candidate would let each keepalive hide several losses |
+| 663001003, 663001302 | A tunnel that is 600 ms slower carries packets past the end of an outage | It would hide the last second of every outage beside a tunnel |
+| 663001821, 663002642 | A steady outside tunnel, beside a moved subnet's busy flows | Leaving those flows out would let any VPN user hide a dead subnet's thin flows |
+| 663002592 | A steady outside tunnel has half of a thin lane, at 1 in 16 behind a public NAT | Two samples cannot show whose tunnel it is |
+| 663001690 | A datagram comes by two carriers while one hand-off is blind, and one copy is torn in `ingress` | No fix was tried |

@@ -135,7 +135,8 @@ class Weighing {
     return covered;
   }
 
-  /// All but the runs of flows that were gone while no cover came too, and the rest of the lane crossed.
+  /// All but the runs of flows that were gone while no cover came too, or are too busy for it, while the rest of the
+  /// lane crossed.
   [[nodiscard]] std::vector<Suspect> without_flows_gone_anyway() const {
     const auto run_of = [](const Suspect& one) {
       return std::pair(one.account, one.account->trail.matched_before(one.at));
@@ -145,7 +146,11 @@ class Weighing {
     };
     boost::unordered_flat_map<std::pair<const Account*, bool>, size_t> uncovered;
     for (const Suspect& one : suspects_) {
-      if (!one.is_unlisted && is_gone(one) && ledger_.gap_around(one.at) < slot_time && !came_in_time(one.at))
+      const bool is_too_busy =
+          one.account->trail.matched.empty() &&
+          static_cast<double>(one.account->trail.missing) * ledger_.weight_of(one) > 2 * cover_.total();
+      if (!one.is_unlisted && is_gone(one) && ledger_.gap_around(one.at) < slot_time &&
+          (is_too_busy || !came_in_time(one.at)))
         ++uncovered[run_of(one)];
     }
     std::vector<Suspect> rest;
