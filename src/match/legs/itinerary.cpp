@@ -496,6 +496,22 @@ bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {
   return since >= time_of(slots_.begin) && ends_blind()[0].find(since, seen.at() + slack_) == nullptr;
 }
 
+/// Whether the source sent some of the flow before that time, and some after, as no host that has moved does.
+bool Itinerary::leaves_the_source_around(FlowId flow, Time time) {
+  if (!departures_) {
+    departures_.emplace();
+    for (const Block& block : route_.track->blocks(route_.departure_stage(), slots_)) {
+      for (const Group* group : block.groups) {
+        const Time left = group->within(route_.departure_stage(), slots_).front().at();
+        DelayRange& span = departures_->try_emplace(group->flow, DelayRange{left, left}).first->second;
+        span = {std::min(span.least, left), std::max(span.most, left)};
+      }
+    }
+  }
+  const auto span = departures_->find(flow);
+  return span != departures_->end() && span->second.least < time && time < span->second.most;
+}
+
 /// For a packet that the source did not see: whether a hub did not see it come either, though both have sound taps.
 bool Itinerary::began_at_a_hub(const Burst& burst, const Journey& journey) {
   if (journey.empty() || !route_.on_the_way.contains(journey.front().node())) return false;
@@ -505,6 +521,8 @@ bool Itinerary::began_at_a_hub(const Burst& burst, const Journey& journey) {
   if (!crosses && lives_there(flow, first, Role::goes)) return true;
   if (burst.has_twins || !would_see_it_leave(*first.seen, usual_longest_delay + slack_)) return false;
   source_leaks_ |= crosses;
+  // A hub may have held it since before the window.
+  if (!crosses && leaves_the_source_around(flow, first.at())) return false;
   return !source_leaks_ && customs_.role_of(flow, first) != Role::comes;
 }
 

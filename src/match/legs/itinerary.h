@@ -91,6 +91,7 @@ class Itinerary {
   [[nodiscard]] bool learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
+  [[nodiscard]] bool leaves_the_source_around(FlowId flow, Time time);
   [[nodiscard]] bool began_at_a_hub(const Burst& burst, const Journey& journey);
   void note_gaps(const Journey& journey);
   void split(const Burst& all, const std::function<void(Burst&)>& visit);
@@ -117,6 +118,7 @@ class Itinerary {
   std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
   std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.
   std::optional<std::vector<Time>> direct_arrivals_;           // In order, once asked for.
+  std::optional<std::map<FlowId, DelayRange>> departures_;  // Each flow's first and last, once asked for.
   std::deque<Group> stand_ins_;
   std::optional<RenamedOnTheWay> renamed_;  // Once there is a sign of any.
   std::optional<Fragments> fragments_;

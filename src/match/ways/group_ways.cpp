@@ -67,6 +67,7 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   takers.absent = absent_among(*window_, taps);
   for_each_node(taps, [&](Node tap) {
     by_tap[tap] = signs_of_channel(*window_, group, source, tap);
+    takers.joins_for_all[tap] = signs_of_channel(*window_, group, 0, tap);
     takers.is_sure &= lists_every_channel(*window_, tap, window_->slots);
     if (!lists_every_channel(*window_, tap, {window_->slots.begin, window_->own_slots.begin}))
       takers.listed_late |= only(tap);
@@ -140,6 +141,7 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
   NodeSet own = 0;
   NodeSet former = 0;
   NodeSet others = 0;
+  NodeSet unrefused = 0;
   for_each_node(takers.took, [&](Node tap) {
     const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
     if (is_new) known->second = {signs_of_senders_channel(*window_, key, tap), signs_of_sender(*window_, key, tap)};
@@ -147,14 +149,21 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
     if (!signs) return;
     former |= signs->last_wanted() > 0 ? only(tap) : 0;
     // A prune from the shared tree shows only among the refusals.
-    const bool is_wanted =
-        signs->was_wanted(passed.sent, window_->slack) && !refusal.had_left(passed.sent, window_->slack);
+    const bool is_refused = refusal.had_left(passed.sent, window_->slack);
+    const bool is_wanted = signs->was_wanted(passed.sent, window_->slack) && !is_refused;
+    unrefused |= is_refused ? 0 : only(tap);
     if (is_wanted || signs->last_arrival() > passed.sent) {
       own |= only(tap);
     } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
       others |= only(tap);
     }
   });
+  // A sender that no hand-off wants by name comes by the shared tree.
+  if (own == 0) {
+    own = taps_where(takers.joins_for_all, unrefused,
+                     [&](const Signs& signs) { return signs.had_joined(passed.sent, window_->slack); });
+    others &= ~own;
+  }
   if (own == 0) own = former != 0 ? former : takers.absent;
   if (own == 0 || others == 0) return choice;
   const NodeSet likeliest = choice.likeliest & ~others;

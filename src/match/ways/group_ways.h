@@ -66,6 +66,7 @@ class GroupWays {
   /// What a site's hand-offs say of a group in the window.
   struct Takers {
     std::map<Node, Signs> signs;
+    std::map<Node, Signs> joins_for_all;  ///< Those that are about any source.
     NodeSet took = 0;         ///< Those that ever wanted it.
     NodeSet listed_late = 0;  ///< Their signs from before the second may be lacking.
     NodeSet absent = 0;       ///< They list none.
