@@ -1,6 +1,6 @@
 # thatcher-17: packets that outlast the loss wait inside a hub are in no row of the next leg
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** not traced in full. The hub's earlier sighting lies before the window, so `follow_stranger` (src/match/legs/steps.cpp) has one sighting at the hub, and seems to give it no step, though its circuit says that it is leaving.
 
 **Test.** `tests/finds/thatcher/thatcher-17.py`.
+
+**Fix.** `began_at_a_hub` took the lone going for a packet of the hub's own. It no longer does if the source sent the same flow both before and after, as no host that has moved does.
+
+**Cost.** The next leg counts such packets, but its drops of them are `inconclusive`, as after a slow first leg.

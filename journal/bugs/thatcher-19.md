@@ -1,6 +1,6 @@
 # thatcher-19: loss of a sender that has gone back to the shared tree is `inconclusive` (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** the fix for mason-12, `if (own == 0) own = former` in `GroupWays::receivers_choice` (src/match/ways/group_ways.cpp), keeps the hand-off that pruned a sender as its way. Red is then ruled out for having only other senders, though it has a standing join for all sources.
 
 **Test.** `tests/finds/thatcher/thatcher-19.py`.
+
+**Fix.** A sender that no hand-off wants by name is due at those with a standing join for all sources that have not refused it. Only then do its former hand-offs count.

@@ -90,18 +90,6 @@ def test_mason_9_a_hub_that_begins_a_tunnel_between_the_paths_ends_has_its_own_d
     check_a_hubs_drops_in_a_tunnel((None, None, 255, 252), (63, 63, 62, 62))
 
 
-def test_b40_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():
-    graph = ways.graph_of("a-red a-blue h-red h-blue b-red b-blue", b="h")
-    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
-    graph.network = lambda: text
-    for tap in graph.taps.values():
-        tap.rewrite = lambda packet: replace(packet, ttl=64)
-    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-red b-red", 2):
-        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
-    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
-    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
-
-
 def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_carriers():
     graph = ways.graph_of("a-red a-blue h-red h-blue b-red b-blue", b="h")
     drops = []

@@ -118,7 +118,7 @@ def test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub():
 
 
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
-@pytest.mark.parametrize("seed", ["131000539", "131000597"])
+@pytest.mark.parametrize("seed", ["131000539", "131000597", "7019"])
 def test_a_first_leg_counts_each_packet_that_wan_paired_behind_a_firewall(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
 
@@ -164,3 +164,15 @@ def test_a_hubs_nat_hides_no_outage_of_the_last_leg_while_the_source_is_blind(tm
     sent, lost, unknown = (counts(rows, name).get(("leg", "c-h2"), 0) for name in ("sent", "lost", "unknown"))
     assert sent == 1800 and lost + unknown == 400 and lost > 150
     assert ("transit", "c-h1") not in counts(rows, "lost")
+
+
+def test_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():
+    graph = graph_of("a-red a-blue h-red h-blue b-red b-blue", b="h")
+    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
+    graph.network = lambda: text
+    for tap in graph.taps.values():
+        tap.rewrite = lambda packet: replace(packet, ttl=64)
+    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-red b-red", 2):
+        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
+    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
+    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))

@@ -54,7 +54,8 @@ NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
 }
 
 /// Whether the counts show packets that crossed the site otherwise than its samples did: some had passed the router at
-/// a probe where samples only come, or more went than came.
+/// a probe where samples only come, or more went than came. A bridge leaves no such sign, so there it is enough that
+/// the source sent some by a carrier that leads only to a way out.
 bool PassingCounts::has_unsampled_ways(NodeSet site) const {
   const Customs& customs = itinerary_.customs();
   uint64_t came = 0;
@@ -63,8 +64,15 @@ bool PassingCounts::has_unsampled_ways(NodeSet site) const {
   for_each_node(site & carrying_, [&](Node node) {
     const bool goes = customs.role_of(node) == Role::goes;
     (goes ? went : came) += traffic_[node].packets;
+    const NodeSet mates = customs.mates_of(node);
+    if (goes && mates != 0 && customs.before_the_router(first_of(mates)) == 0) {
+      for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots)) {
+        leaves_by_an_entrance |= shows_packets(block) && affinity(route_, block.node, node) > 0 &&
+                                 best_affinity(route_, only(block.node), mates) < 0;
+      }
+    }
     if (!goes || hops_[node] == 0) return;  // With 0, they were not counted.
-    for_each_node(customs.mates_of(node) & carrying_, [&](Node entrance) {
+    for_each_node(mates & carrying_, [&](Node entrance) {
       const bool only_comes = customs.role_of(entrance) == Role::comes && customs.before_the_router(entrance) != 0;
       leaves_by_an_entrance |= only_comes && hops_[entrance] >= hops_[node];
     });

@@ -1,5 +1,6 @@
 #include "match/legs/crossed_copies.h"
 
+#include "match/fate/twins/habits.h"
 #include "match/legs/journey.h"
 
 namespace sojourn::match {
@@ -23,9 +24,21 @@ auto times_in_order(std::span<const Sighting> sightings) {
   return times;
 }
 
+int nodes_in(std::span<const Sighting> sightings) {
+  NodeSet nodes = 0;
+  for (const Sighting& seen : sightings) nodes |= only(seen.node);
+  return size_of(nodes);
+}
+
 /// A copy that outlasts the loss wait is lost, and may be either carrier's. What came before a copy left is a twin's,
 /// whose departure may lie before the window.
 bool all_came_in_time(const Window& window, std::span<const Sighting> sent, std::span<const Sighting> arrived) {
+  // A tap's copy of one arrival must not pass for another carrier's.
+  const auto is_a_taps_copy = [&](const Sighting& seen) {
+    return (doubles_other_lanes(window, seen.node) || copy_lag_of(window, seen.node) > 0) &&
+           std::any_of(arrived.data(), &seen, [&](const Sighting& earlier) { return earlier.node == seen.node; });
+  };
+  if (nodes_in(arrived) < nodes_in(sent) && std::ranges::any_of(arrived, is_a_taps_copy)) return false;
   const auto arrivals = times_in_order(arrived);
   auto came = arrivals.begin();
   for (const Time left : times_in_order(sent)) {
@@ -40,6 +53,8 @@ void doubt(Packet& packet, bool fare_alike) {
   packet.arrival = nullptr;
   packet.delay_us.reset();
   packet.to = 0;
+  // The far tap's copies may be of the other carrier's packet.
+  packet.duplicates = std::min<uint32_t>(packet.duplicates, packet.sent->copies);
   if (fare_alike || (packet.fate != Fate::delivered && packet.fate != Fate::lost)) return;
   packet.later_fragments = packet.lost_fragments = 0;
   packet.give_up(Reason::identical_packets, only(packet.sent->node));

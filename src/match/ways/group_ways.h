@@ -67,9 +67,9 @@ class GroupWays {
   struct Takers {
     std::map<Node, Signs> signs;
     std::map<Node, Signs> joins_for_all;  ///< Those that are about any source.
-    NodeSet took = 0;         ///< Those that ever wanted it.
-    NodeSet listed_late = 0;  ///< Their signs from before the second may be lacking.
-    NodeSet absent = 0;       ///< They list none.
+    NodeSet took = 0;                     ///< Those that ever wanted it.
+    NodeSet listed_late = 0;              ///< Their signs from before the second may be lacking.
+    NodeSet absent = 0;                   ///< They list none.
     bool is_hub = false;
     bool is_sure = false;          ///< The signs are of this source, and none was left out.
     bool goes_on = false;          ///< The group arrived after the second.
