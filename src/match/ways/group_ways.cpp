@@ -82,7 +82,11 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   };
   takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
   NodeSet took = wanted_since(takers.is_sure ? 0 : now - life_of_a_join);
-  if (took == 0) {
+  if (takers.absent != 0) {
+    // A hand-off whose probe is off may be the one that takes it.
+    if (took == 0) took = wanted_since(0);
+    if (came_by_a_forgotten_way(*window_, group, taps, by_tap)) took = 0;
+  } else if (took == 0) {
     takers.is_sure = false;
     for (auto& [tap, signs] : by_tap) signs = signs_of_group(*window_, group, only(tap));
     took = wanted_since(0);
@@ -120,7 +124,7 @@ GroupWays::Choice GroupWays::choose(const Takers& takers, Time sent) const {
   for (const NodeSet taps : {due, doubtful, ways_in(stay)}) {
     if (taps != 0) return {due, doubtful, taps};
   }
-  return {.likeliest = takers.is_sure ? ways_in(takers.took) : 0};
+  return {.likeliest = takers.is_sure ? ways_in(takers.took) : takers.absent};
 }
 
 /// An idle circuit's tap matters only once the group has stopped.
