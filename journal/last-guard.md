@@ -62,11 +62,11 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 
 ## A third pass
 
-3,000 more mixes, from 553000000, had 8 with false loss. With those, `tests/known/mixes` held 16. We printed each false verdict's slots again. Ten have no false loss now.
+3,000 more mixes, from 553000000, had 8 with false loss. With those, `tests/known/mixes` held 16. We printed each false verdict's slots again. Nine have no false loss now.
 
 | Mixes | The sign | Rule |
 |---|---|---|
-| 552000279, 553002320, 553002931, 214001137 | A thin outside tunnel went one for one with the flows that never cross | It excuses them, if over 14 s it brought no frame while nothing was missing |
+| 552000279, 553002931, 214001137 | A thin outside tunnel went one for one with the flows that never cross | It excuses them, if over 14 s it kept time with them beyond chance |
 | 551000443, 552001406 | A tunnel was there as the capture began, when no probe calls one new | Each counts as new then. Two carriers' copies of a packet take one frame's place, and not two. |
 | 553000998, 553001964 | The far tap counted ESP that sampling passed over | The guard weighs that count, and an earlier outage does not count against it |
 | 553001321 | Of two carriers' copies, the one in doubt arrived and the sure one did not | Either may be the copy |
@@ -77,6 +77,7 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | Tried, and not kept | Why |
 |---|---|
 | The first rule, on a lane where nothing crosses | After 14 s any VPN user fits, and one hid 2,600 of an outage's 6,000 losses |
+| The same, if in the 14 s each frame merely had a missing packet | On a lossy lane any VPN user fits. The mixes hid that, since their VPN begins before their 8 s of traffic, and CI found it under automatic rates. In 32 runs of 40 s beside a steady VPN, 1.3% of the loss was hidden, and 0.12% if only flows that stay away count. Now none is. It mended 553002320. |
 | The same, asking the 14 s for flows that never crossed in them | Flows that crossed before a failover left the tunnel's frames unexplained, in 661000891 |
 | Leaving out the flows that are `address_moved` | A moved subnet is often only `inconclusive`. Now a flow is left out if it has over twice the tunnel's frames. |
 
@@ -85,6 +86,7 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 | Mix | Trace | Sign of doubt |
 |---|---|---|
 | 551001982 | Fragments and two carriers give a new tunnel over four frames for a packet, and the flow had crossed before | The frames |
+| 553002320 | A thin, steady tunnel takes short flows on a lane that loses a tenth | Its frames, which fit no better than a VPN user's |
 | 553001237 | One frame and two missing packets. The guard excused the other, so the path's count is right and a flow's is not. | That frame |
 | 553001088 | The delay fell by 200 ms, between twins that left 198 ms apart. The one arrival fits either, so a true loss is put in the wrong second. | Other twins' arrivals |
 | 430000048 | The delay rose by exactly one beat of a heartbeat, which leaves a hole like a loss | Other flows' delays, and an arrival too many before it |

@@ -127,21 +127,25 @@ std::vector<Loose> absent_meanwhile(const Ledger& ledger, const Series& frames) 
   return absent;
 }
 
+/// The same as luck_of_slots(), at the delay that suits the frames best.
+double least_luck(const Window& window, const Ledger& ledger, const Series& frames, std::span<const Loose> packets) {
+  constexpr Time step = slot_time / 10;
+  double luck = 1;
+  for (Time delay = 0; delay < ledger.median_delay() + one_second; delay += step)
+    luck =
+        std::min(luck, luck_of_slots(ledger, frames, packets, {delay - window.slack, delay + 2 * step + window.slack}));
+  return luck;
+}
+
 /// Whether a tunnel that is mostly idle follows the lane's missing packets at some one delay, beyond chance.
 bool keeps_time(const Window& window, const Ledger& ledger, const Series& frames) {
-  constexpr Time step = slot_time / 10;
   constexpr double most_luck = 2e-3;
   if (!ledger.lists_all()) return false;
   const std::vector<Loose> absent = absent_meanwhile(ledger, frames);
   const bool holds_most_absent = 3 * static_cast<double>(frames.sum(ledger.slots())) >=
                                  2 * ledger.frames_for_each(1) * static_cast<double>(absent.size());
-  for (Time delay = 0; delay < ledger.median_delay() + one_second; delay += step) {
-    const DelayRange way{delay - window.slack, delay + 2 * step + window.slack};
-    if (luck_of_slots(ledger, frames, ledger.unarrived(), way) < most_luck ||
-        (holds_most_absent && luck_of_slots(ledger, frames, absent, way) < most_luck))
-      return true;
-  }
-  return false;
+  return least_luck(window, ledger, frames, ledger.unarrived()) < most_luck ||
+         (holds_most_absent && least_luck(window, ledger, frames, absent) < most_luck);
 }
 
 /// The packets of the flows that get none through.
@@ -198,13 +202,6 @@ std::map<uint32_t, batch::TunnelUser> other_users(const Window& window, const Le
     if (is_as_busy() && !may_have_had_a_flow(*deep, past.frames)) users.emplace(ends, user);
   }
   return users;
-}
-
-/// In how many slots it has frames, counting two in a row as one.
-int visits_of(const Series& frames, SlotRange slots) {
-  int visits = 0;
-  for (Slot slot = slots.begin; slot<slots.end; slot += frames[slot]> 0 ? 2 : 1) visits += frames[slot] > 0 ? 1 : 0;
-  return visits;
 }
 
 }  // namespace
@@ -294,6 +291,7 @@ size_t most_packets_for(const Series& frames, const Ledger& ledger) {
 
 std::vector<Series> tunnels_of_absent_flows(const Window& window, const Ledger& ledger) {
   constexpr double each_cut_in_two = 2;
+  constexpr double most_luck = 1e-4;
   if (!ledger.lists_all() || ledger.matched() == 0) return {};
   std::map<uint32_t, Tunnel> tunnels = tunnels_at(window, *window.route.track, window.to, ledger.slots());
   std::erase_if(tunnels, [&](const auto& tunnel) {
@@ -306,14 +304,20 @@ std::vector<Series> tunnels_of_absent_flows(const Window& window, const Ledger& 
            !fits(window, ledger, frames, room_for_frames(ledger, each_cut_in_two, is_candidate));
   });
   const std::unique_ptr<Ledger> deep = tunnels.empty() ? nullptr : ledger.far_back(false);
-  if (deep == nullptr) return {};
-  // Those flows may have crossed before they moved into it.
-  const Series room = room_for_frames(*deep, each_cut_in_two);
+  if (deep == nullptr || !deep->lists_all()) return {};
   std::vector<Series> fitting;
   for (const auto& [ends, past] : tunnels_at(window, *window.route.track, window.to, deep->slots())) {
-    // A keepalive or two fit by chance.
-    if (tunnels.contains(ends) && visits_of(past.frames, deep->slots()) > 2 && fits(window, *deep, past.frames, room))
-      fitting.push_back(tunnels.at(ends).frames);
+    if (!tunnels.contains(ends)) continue;
+    // Those flows may have crossed before they moved into it.
+    const size_t most = most_packets_for(past.frames, *deep);
+    std::vector<Loose> away;
+    std::ranges::copy_if(deep->unarrived(), std::back_inserter(away), [&](const Loose& one) {
+      return !one.account->trail.matched_after(one.at) && one.account->trail.missing <= most;
+    });
+    std::ranges::copy(deep->missing_repeats(), std::back_inserter(away));
+    std::ranges::stable_sort(away, {}, &Loose::at);
+    // On a lossy lane, any thin tunnel fits.
+    if (least_luck(window, *deep, past.frames, away) < most_luck) fitting.push_back(tunnels.at(ends).frames);
   }
   return fitting;
 }

@@ -44,8 +44,7 @@ struct SortedTunnels {
 [[nodiscard]] size_t most_packets_for(const Series& frames, const Ledger& ledger);
 
 /// The frames of each tunnel, new or old, that goes one for one with the packets of the flows that never cross while
-/// others do. A VPN user's would also have come when nothing was missing, some time in the last 14 s. None if the
-/// ledger is a sample.
+/// others do. Over the last 14 s it must have kept time with them beyond chance. None if the ledger is a sample.
 [[nodiscard]] std::vector<Series> tunnels_of_absent_flows(const Window& window, const Ledger& ledger);
 
 }  // namespace sojourn::match
