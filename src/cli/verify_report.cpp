@@ -1,5 +1,7 @@
 #include "cli/verify_report.h"
 
+#include <ranges>
+
 #include "reports/proof/claims.h"
 #include "reports/proof/report_evidence.h"
 
@@ -12,6 +14,7 @@ struct Attempt {
   SharedBytes evidence;
   reports::ProvenReport proven;
   std::vector<std::string> findings;
+  bool is_true_unfiltered = false;  ///< The cluster has also borne it out without the evidence's filters.
 };
 
 Attempt check(const reports::Claims& claims, const SharedBytes& evidence, reports::Rules rules) {
@@ -36,6 +39,15 @@ Attempt check_against_cluster(const reports::Claims& claims, const ApiOptions& a
     } catch (const std::runtime_error&) {
       // The cluster refuses a guess that names no probe, as where a line lists several.
       if (!request.contains("from")) throw;
+    }
+  }
+  if (!best.findings.empty() || !claims.has_an_unfiltered_total() || !best.proven.report.filters.empty()) return best;
+  // The hash is that of the fewest paths that give the report, as it was in 0.7.0. A carrier may already hold it.
+  for (const ApiParameters& request : std::span(requests).subspan(1) | std::views::reverse) {
+    if (request.contains("from")) continue;
+    if (Attempt narrow = ask(request); narrow.findings.empty()) {
+      narrow.is_true_unfiltered = true;
+      return narrow;
     }
   }
   return best;
@@ -79,13 +91,13 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
   const std::vector<std::string> differences = attempt.findings;
   if (!differences.empty())
     attempt = proof_as_of_0_7(*claims, attempt.evidence, saved ? nullptr : &api).value_or(attempt);
-  const auto& [evidence, proven, findings] = attempt;
+  const auto& [evidence, proven, findings, is_true_unfiltered] = attempt;
   show(findings);
   if (!findings.empty())
     refuse_claims(fmt::format("{} of {} lines", findings.size(), claims->lines()), "the sums",
                   proven.report.unavailable);
   // The same bytes come of putting one site's total in the carrier's report, so only saved evidence can vouch for them.
-  if (!saved && claims->has_an_unfiltered_total() && !proven.report.filters.empty()) {
+  if (!saved && claims->has_an_unfiltered_total() && !proven.report.filters.empty() && !is_true_unfiltered) {
     const auto& [filter, value] = *proven.report.filters.begin();
     throw std::runtime_error(
         fmt::format("the total is true only of the paths whose {} is {}, and the file does not say so; no report of "

@@ -100,7 +100,8 @@ def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path,
         assert page.errors() == []
 
         page.driver.get(collector["api"] + "/#/flows?host=<b>bold")
-        assert "<b>bold" in page.text(".notice")
+        # While a probe is late, the notice of that comes first.
+        wait_for(lambda: any("<b>bold" in notice for notice in page.texts(".notice")), 30)
 
         os.kill(collector["pid"], signal.SIGKILL)
         page.text(".pulse", "Stale")

@@ -90,3 +90,20 @@ def test_one_sites_total_does_not_pass_for_the_carriers(start_cluster):
     report.pop("only_src_site", None)
     refused = sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report), check=False)
     assert refused.returncode == 1 and "true only of the paths whose src_site is good-a" in refused.stderr, refused
+
+
+def test_a_carriers_report_with_one_source_has_the_hash_of_that_sources_sums(start_cluster):
+    """0.7.0 printed that one."""
+    cases = {"blue": CASES["idle"], "green": CASES["plain"]}
+    cluster, traffic = start_cluster(network_of(cases, ""), 1), Traffic(cases)
+    for tick in range(50):
+        for case in cases:
+            traffic.send(case, tick / 10 + 0.005)
+    traffic.play(cluster, 0, 5)
+
+    def proof(**sites):
+        report = cluster.get("report", carrier="Blue", start=START, end=START + 5, **sites)
+        report["lines"] = [line for line in report["lines"] if line["sent"]]
+        return sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report)).stdout
+
+    assert proof() == proof(src_site="blue-a", dst_site="blue-b")
