@@ -180,12 +180,15 @@ struct Slicer::State {
   bool count(std::span<const packet::LaneFrame> frames, size_t budget_bytes) {
     const size_t most_drafts = drafts.size() + budget_bytes / budget_bytes_per_empty_slice;
     bool counts_all = true;
+    // A large frame opens a slice whatever the room, and that must then count the frames before it too.
+    for (const packet::LaneFrame& frame : frames) {
+      if (frame.data_bytes > 0 || frame.is_datagram) draft_for(frame.peer, frame.direction);
+    }
     // A hub's own paths come first, since there may be no room for all that pass through.
     for (const bool own_turn : {true, false}) {
       for (const packet::LaneFrame& frame : frames) {
         if (own_turn == (frame.direction == Direction::through)) continue;
-        const bool is_large = frame.data_bytes > 0 || frame.is_datagram;
-        Draft* draft = find_draft(frame.peer, frame.direction, is_large ? SIZE_MAX : most_drafts);
+        Draft* draft = find_draft(frame.peer, frame.direction, most_drafts);
         counts_all &= draft != nullptr;
         if (draft == nullptr) continue;
         Slice& slice = draft->slice;

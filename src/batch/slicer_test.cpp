@@ -293,6 +293,14 @@ TEST_F(SlicerTest, LargeSegmentsAreReportedEvenIfNoneWasKept) {
   EXPECT_EQ(fill().at(4).largest_segment, 2896);
 }
 
+TEST_F(SlicerTest, APathThatOnlyALargeFrameGivesASliceCountsTheFramesBeforeIt) {
+  for (config::SiteId peer = 1; peer <= 40; ++peer)
+    lane_frames.push_back({.stamp = start, .peer = peer, .packets = 1, .bytes = 100});
+  lane_frames.push_back({start + 1ms, 40, Direction::outbound, 2896});
+  lane_frames.push_back({.stamp = start + 1ms, .peer = 40, .packets = 1, .bytes = 2948});
+  EXPECT_EQ(fill(1024).at(40).evidence.traffic, (Traffic{2, 3048}));
+}
+
 TEST_F(SlicerTest, PathsWithFramesButNoRecordsGetEmptySlicesAsFarAsTheBudgetAllows) {
   for (config::SiteId peer = 1; peer <= 40; ++peer) lane_frames.push_back({start, peer});
   const auto slices = fill(1024);

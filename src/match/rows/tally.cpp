@@ -6,6 +6,7 @@
 #include "base/scratch.h"
 #include "base/vectors.h"
 #include "match/rows/companions.h"
+#include "match/rows/group_counts.h"
 #include "match/rows/reordering.h"
 #include "match/rows/shortfall.h"
 
@@ -554,6 +555,7 @@ Entry tally_entry(const Window& window, Node from, const Followed& followed, con
   if (!entry) entry = tally(true);
   count_companions(window, from, followed.shedding, flows, *entry);
   own_up_to_shortfall(window, *window.route.track, window.from, from, followed.shedding.base_bits, *entry);
+  if (may_miscount_groups(window, from, followed.shedding)) entry->traffic.reset();
   flows.end();
   return std::move(*entry);
 }

@@ -1,0 +1,21 @@
+#!/usr/bin/python3 -B
+"""P218: a path row's `packets` and `bytes` count all that `from` saw, or are null.
+
+Sites on links of 20 Mb/s send unicast and multicast under `auto`. Nothing fails. --control sends no multicast."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "chaos"))
+from case import CONTROL, World, main  # noqa: E402
+from traffic import miscounted  # noqa: E402
+
+
+def play(case):
+    short = [one for one in miscounted(case, 20) if one[2] < one[3]]
+    return not short, f"{len(short)} final rows count too few packets, as (path, second, told, true): {short[:3]}"
+
+
+world = World(sites=["ops", "hub", "north", "south"], rate=150, flows=5, one_in="auto", link_mbps=20, tangle=1)
+world.groups = [] if CONTROL else world.groups
+main(play, world)
