@@ -28,6 +28,8 @@ KNOWN = [
     (r"P129 (a list lacks an outage|an outage that was over changed)", "'segment': 'wan'", "carter-4"),
     (r"P129 collectors list different incidents", r"^[^{]*\{'loss_percent'", "B65"),
     (r"P118 verify calls the truth false", 'the total, .*state is "final".*: 1 of ', "carter-8"),
+    (r"P218 packets or bytes", r"'one_in': \d\d+.*true sent [1-9]", "carter-9"),
+    (r"P218 packets or bytes", GROUP_AT_THE_HUB + ".*true sent 0", "carter-10"),
     # The manual gives these: docs/cluster.md#matching, and docs/routes.md#where-a-packet-was-lost.
     (r"P(32|47) settings_differ", "after an apply", None),
     (r"P3 short with no reason \(step\)", "beside two blind taps", None),

@@ -9,10 +9,10 @@ FIRST, SECOND, THIRD = (f"10.1.0.{host}" for host in (20, 21, 22))
 ANY = "172.16.9.9", 7
 
 
-def network(seconds=20):
+def network(seconds=20, edge=""):
     names = {f"{site}-h{hand}": name for site in "abc" for hand, name in ((1, "Blue"), (2, "Red"))}
     table = '[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["b", "c"]\n'
-    return Stopping(" ".join(names), seconds=seconds, carriers=names, circuits=names, more=table)
+    return Stopping(" ".join([*names, edge]), seconds=seconds, carriers=names, circuits=names, more=table)
 
 
 def named(sender):
