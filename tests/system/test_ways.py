@@ -51,8 +51,9 @@ def test_a_random_network_has_no_wrong_row(seed):
     assert outcome.faults == {} and places_enough([outcome]), outcome.story
 
 
-def test_a_receiver_that_restarts_in_an_outage_blames_no_carrier_that_does_not_reach_it():
-    outcome = outcome_of(1200037, "restart")
+@pytest.mark.parametrize("seed", [1200037, 1200056])
+def test_a_receiver_that_restarts_in_an_outage_counts_no_copy_that_was_not_for_it(seed):
+    outcome = outcome_of(seed, "restart")
     assert outcome.faults == {}, outcome.story
 
 

@@ -124,7 +124,7 @@ GroupWays::Choice GroupWays::choose(const Takers& takers, Time sent) const {
   for (const NodeSet taps : {due, doubtful, ways_in(stay)}) {
     if (taps != 0) return {due, doubtful, taps};
   }
-  return {.likeliest = takers.is_sure ? ways_in(takers.took) : takers.absent};
+  return {.likeliest = takers.is_sure ? ways_in(takers.took) : 0};
 }
 
 /// An idle circuit's tap matters only once the group has stopped.
@@ -262,6 +262,7 @@ NodeSet GroupWays::entries(FlowId flow, Passed passed) {
   NodeSet entries = choice.likeliest;
   // What entered a circuit to this receiver alone was for it, even if no tap saw the join.
   for_each_node(passed.went, [&](Node exit) { entries |= sole_ends(exit); });
+  if (entries == 0) entries = receivers_takers(flow, true).absent;
   return entries != 0 ? entries : route_->arrivals();
 }
 
