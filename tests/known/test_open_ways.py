@@ -2,9 +2,11 @@
 
 import time
 from dataclasses import replace
+from random import Random
 
 import pytest
 import test_ways as ways
+from frames import carried, ethernet
 from players import final_rows
 from random_ways import FAILS
 from taps import MS, S, T0
@@ -100,3 +102,44 @@ def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_c
 
     graph.flow("a", graph.host("b"), 100, branches_at)
     assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == sum(drops)
+
+
+def test_b40_a_thinned_way_that_turns_at_a_hubs_exit_has_a_row_in_each_second():
+    graph = ways.graph_of("a-red a-blue h-red h-blue b-blue", b="h")
+    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
+    graph.network = lambda: text
+    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-blue b-blue", 2):
+        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
+    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
+    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
+
+
+@pytest.mark.parametrize("taps_passed, step", [(2, ("transit", "h-red")), (3, ("leg", "h-blue"))])
+def test_outlets_8_a_blind_source_hides_no_outage_of_a_one_way_path_beyond_it(taps_passed, step):
+    graph = ways.graph_of("a-red h-red h-blue b-blue", b="h")
+    source, way = graph.taps["a-red"], "a-red h-red h-blue b-blue".split()
+    source.blind, source.declares_drops = lambda time: 5 * S < time - T0 < 25 * S, True
+    dropped = ways.send(graph, " ".join(way), " ".join(way[:taps_passed]), graph.host("b"))
+    assert ways.counts(graph.analyze()[0], "lost").get(step, 0) > 0.9 * dropped
+
+
+def test_public_3_a_sources_copies_for_other_receivers_are_no_duplicates():
+    graph = ways.graph_of("a-red b-red c-red", "bc")
+    graph.taps["a-red"].wire = lambda packet, wire=graph.taps["a-red"].wire: wire(packet) * (1 + (packet.dst == ways.GROUP))
+    for to in ways.GROUP, graph.host("b"):
+        graph.flow("a", to, 30, lambda _: [["a-red", "b-red"], ["a-red", "c-red"]][: 1 + (to == ways.GROUP)])
+    assert not any(row["duplicates"] for row in graph.analyze()[0])
+
+
+def test_mason_10_a_lane_that_takes_the_place_of_as_many_frames_in_a_tunnel_is_not_lost():
+    graph, cipher = ways.graph_of("a-red b-red"), Random(1)
+    graph.chatter(T0 + 32 * S, T0 + 60 * S)
+    for tick in range(5200):
+        now, second = T0 + tick * 10 * MS, tick / 100
+        packet = graph.packet("a", "b", src_port=20000 + tick % 20)
+        for tap, delay_ms in list({"a-red": 0, "b-red": 10}.items())[: 2 if second < 15 else 1]:
+            graph.taps[tap].hear(now + delay_ms * MS, graph.taps[tap].wire(packet))
+        if 10 < second < 18 or second > 33 or (second > 10 and tick % 20 == 0):
+            frame = ethernet(carried(ways.ENDS["outside"], 50, b"\0\0\x10\0" + cipher.randbytes(200)))
+            graph.taps["b-red"].hear(now + 30 * MS, [frame])
+    assert ways.counts([row for row in graph.analyze()[0] if row["time"] > T0 // S + 33], "lost") == {}

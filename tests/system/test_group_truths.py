@@ -44,3 +44,14 @@ def test_two_truths_only_the_hubs_taps_tell_a_blocked_flow_from_one_that_a_balan
         blocked.carry(T0 + n * 8 * S // 1600, ("a-h1", packet), ("c-h1", packet))
     one, other = captures_of(moved), captures_of(blocked)
     assert {name for name in one if one[name] != other[name]} == {"c-h2", "d-h1"}
+
+
+def test_two_truths_a_hub_drops_what_it_would_turn_round_or_an_untapped_exit_leads_to_a_dead_leg():
+    def play(has_an_untapped_exit):
+        graph = graph_of("a-red h-red h-red2 b-red", b="h")
+        graph.random.randrange = lambda *limits: limits[0] // 2  # No jitter, which would take other random numbers.
+        graph.flow("a", graph.host("b"), 30, lambda _: [["a-red", "h-red", "h-red2"][: 2 + has_an_untapped_exit]])
+        del graph.taps["h-red2"]
+        return captures_of(graph)
+
+    assert play(False) == play(True)
