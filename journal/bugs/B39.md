@@ -12,4 +12,4 @@ A model found it with the emulator.
 
 **Cost.** A hub with one tap, whose carrier has another name than the far site's, has its own outage unknown after the first 3 s.
 
-**No fix** for the rest. An untapped exit on the tapped carrier gives the captures of a hub that drops what it would have turned round. A silent host that moved is B148. A hub with no reports leaves only the ends' captures, which are those of a direct path.
+**No fix** for the rest. An untapped exit on the tapped carrier gives the captures of a hub that drops what it would have turned round (`test_group_truths.py`). A silent host that moved is B148. A hub with no reports leaves only the ends' captures, which are those of a direct path.

@@ -1,6 +1,6 @@
 # B40: a thin way back across a bridging hub has no row in seconds with no sample
 
-State: fixed for a hub that changes carriers.
+State: partly fixed.
 
 A model found it by reading the code, after [missing-rows-on-a-full-machine](missing-rows-on-a-full-machine.md).
 
@@ -11,3 +11,5 @@ A model found it by reading the code, after [missing-rows-on-a-full-machine](mis
 **Test.** `test_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second`.
 
 **Cost.** Under thinning, direct traffic on that carrier gives the hub's other taps rows with no packets.
+
+**Left.** A few packets that turn round at a routing hub's exit: `test_b40_*` in `tests/known/test_open_ways.py`.

@@ -13,4 +13,6 @@ A model tester found it, and read the cause in the code.
 
 **Why the change stays.** The hub sends that server 3,000 packets a second under its own address, and has shed nearly all their traces. Had its NAT added the quiet flow to them, the reports would show no more. That gave false loss ([flows-6](flows-6.md)), which is worse.
 
-**Rejected, by argument.** Sparing one trace for each flow would tell the two apart here. A real hub has thousands of flows and room for a few dozen, so the false loss would come back.
+No fix has been tried in code.
+
+**Rejected, by argument.** Sparing one trace for each flow would tell the two apart here. A real hub has thousands of flows and room for a few dozen, so the false loss would come back. A mark for batches that have a trace of every flow would be sound, but help only a hub with that few.

@@ -1,6 +1,6 @@
 # mason-8: one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION)
 
-State: open. A change that spares TCP was written, and not tested in time.
+State: no fix.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `excuse_redirected` (src/match/fate/loss/redirected.cpp) requires all the hub's hand-offs whenever a server's flows vanish whole, as any blocked port's do. docs/nat.md states the wait.
 
 **Test.** `tests/finds/mason/mason-8.py`.
+
+**Why there is no fix.** The row depends on the hub's batches. A blocked flow and one that a balancer moved ([assayer-6](assayer-6.md)) differ only at the hub and at a third site: `test_two_truths_only_the_hubs_taps_*` in `test_group_truths.py`. The rows are right once the probe returns or is retired. Not waiting would make them final, and perhaps false.
+
+**Rejected, and not run.** A change that spared TCP rested on a moved connection being answered. One that is not has the same two truths, and the find's own flow is UDP.

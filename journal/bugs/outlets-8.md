@@ -17,4 +17,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/outlets/outlets-8.py`.
 
-**Left.** Transits, earlier legs, and far taps with internet traffic still have unknown packets.
+**Left.** Transits, earlier legs, and far taps with internet traffic still have unknown packets: `test_outlets_8_*` in `tests/known/test_open_ways.py`.

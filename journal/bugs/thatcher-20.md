@@ -1,6 +1,6 @@
 # thatcher-20: while a receiver's probe is off, a group is lost on the carrier that it never took
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,9 @@ A model tester found it, and read the cause in the code.
 - **Cause:** a probe that is off shows no sign of the group, so no hand-off is known to take it, and `GroupWays::takers_among` (src/match/ways/group_ways.cpp) owes it to all. The named circuits keep Red's blindness from excusing Blue's copy. `Leaves::excuse` (src/match/fate/loss/left_group.cpp) asks for an `absentee` only if the group has stopped, and the edge shows that it goes on.
 
 **Test.** `tests/finds/thatcher/thatcher-20.py`.
+
+**Fix.** If no reporting hand-off has taken the group, or the edge has had it 5.5 s longer than they have, it is due at those whose probes are off.
+
+**Failed attempt.** The first version put those before a circuit that leads to the receiver alone. With all its probes off, other receivers' copies were then counted (`random_ways.py --twist restart`, 1200056).
+
+**Limit.** With no edge, a receiver that left the other carrier with no prune seen still has 3 s of loss there. That is a leave that no tap saw.

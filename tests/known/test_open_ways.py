@@ -125,7 +125,9 @@ def test_outlets_8_a_blind_source_hides_no_outage_of_a_one_way_path_beyond_it(ta
 
 def test_public_3_a_sources_copies_for_other_receivers_are_no_duplicates():
     graph = ways.graph_of("a-red b-red c-red", "bc")
-    graph.taps["a-red"].wire = lambda packet, wire=graph.taps["a-red"].wire: wire(packet) * (1 + (packet.dst == ways.GROUP))
+    graph.taps["a-red"].wire = lambda packet, wire=graph.taps["a-red"].wire: wire(packet) * (
+        1 + (packet.dst == ways.GROUP)
+    )
     for to in ways.GROUP, graph.host("b"):
         graph.flow("a", to, 30, lambda _: [["a-red", "b-red"], ["a-red", "c-red"]][: 1 + (to == ways.GROUP)])
     assert not any(row["duplicates"] for row in graph.analyze()[0])
