@@ -18,6 +18,10 @@ def test_roles_2_an_outage_counts_only_what_a_thin_path_sent_in_its_time():
     assert passes("reports_test", "Roles2")
 
 
+def test_b65_a_blind_spell_after_a_paths_last_burst_is_listed_before_its_next():
+    assert passes("reports_test", "B65")
+
+
 def test_outlets_2_a_path_that_leaves_its_pool_after_a_takeover_raises_no_false_alert():
     assert passes("api_test", "Outlets2")
 

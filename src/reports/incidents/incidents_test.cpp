@@ -40,6 +40,18 @@ TEST(Incidents, LaterLossOnANewPathLeavesAnEarlierBurstAsItWas) {
   for (const Second seconds : {100, 400, 3600, 20'000}) EXPECT_EQ(first_after(seconds), first_after(40)) << seconds;
 }
 
+TEST(Incidents, DISABLED_B65ABlindSpellAfterAPathsLastBurstIsListedBeforeItsNext) {
+  const auto episodes = [](bool sends_again) {
+    results::Trace trace;
+    for (Second time = 0; time < 20; ++time) trace.add_counts(time, 100, 0);
+    for (Second time = 25; time < 30; ++time) trace.add_fault(time, Reason::not_capturing, "b-h");
+    if (sends_again) trace.add_counts(70, 100, 0);
+    trace.settle();
+    return results::find_episodes(trace, {}).size();
+  };
+  EXPECT_EQ(episodes(false), episodes(true));
+}
+
 TEST(Incidents, ANewPathsSteadyLossIsNoneWhereverInAMinuteItBegins) {
   for (Second first = 0; first < 60; ++first) {
     results::Trace trace;
