@@ -96,7 +96,7 @@ We printed each false verdict's matches, missing packets and frames, slot by slo
 ### 1,880 more thin mixes with a detour
 
 From 663000000, 56 had a wrong row and 10 false loss. In two, a busy flow of a moved subnet made a tunnel seem too thin. The second weighing in `cover.cpp` now leaves out a flow that has over twice the tunnel's frames.
-That mended both. In 313 of those mixes, with all that have a moved subnet, it changed no owed loss. The other eight are in `tests/known/mixes`, and each holds a sign.
+That mended both. Only its packets outside outages count: with the rest, a flow that was in the tunnel was left out, and the tunnel's frames hid others' loss. The other eight are in `tests/known/mixes`, and each holds a sign.
 
 | Mixes | Trace | Why it stays |
 |---|---|---|

@@ -13,4 +13,6 @@ A model tester found it. 0.7.0 has it too.
 
 **Fix.** The last guard excuses a packet of a tunnel that never crosses, if a stranger came when it was due. The same false loss was in `wan`, for a tunnel that ends there. Both are in `tests/system/test_tunnel_signs.py`.
 
+**A wrong first try** did not ask for strangers in like numbers. At 1 in 16, a few strays then hid half of a busy tunnel's outage.
+
 **Why the checks missed it.** The emulator tunnels whole hosts, so no flow is on both ways at once.

@@ -42,6 +42,21 @@ def test_one_that_the_wan_drops_wholly_is_lost(tmp_path):
     assert totals(analyze(beside_a_plain_flow(lambda n: "tt"), tmp_path))["lost"] == 100
 
 
+@pytest.mark.parametrize("one_in", [1, 16])
+def test_strays_hide_no_outage_of_a_busy_one(tmp_path, one_in):
+    """The tunnel is down for 10 s, while another flow crosses and one stray a second arrives in it."""
+    world = World({"a": "h1", "b": "h1"}, one_in=one_in)
+    for n in range(16_000):
+        time, packet = T0 + n * MS, world.packet("a", "b", src_port=5000)
+        world.send(time, "a", "b", packet)
+        world.send(time, "a", "b", encrypted(n, ("10.1.0.200", "10.2.0.200")), reach=2 - (3000 <= n < 13_000))
+        if n % (1000 // one_in) == 0:
+            world.taps["b-h1"].hear(time, plain(world.packet("a", "b", src_port=5000)))
+    world.chatter(T0 - S, T0 + 20 * S)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > 99 * found["unknown"] and found["lost"] * one_in > 9000, found
+
+
 def with_short_flows(frames_at):
     """Long flows lose a tenth of their packets, and twice a second a short flow's only packet goes missing. The far
     tap sees an outside tunnel's frames, from before the lane begins."""

@@ -145,13 +145,11 @@ class Weighing {
       return !one.account->trail.matched_before(one.at) || !one.account->trail.matched_after(one.at);
     };
     boost::unordered_flat_map<std::pair<const Account*, bool>, size_t> uncovered;
+    boost::unordered_flat_map<const Account*, double> absent;
     for (const Suspect& one : suspects_) {
-      const bool is_too_busy =
-          one.account->trail.matched.empty() &&
-          static_cast<double>(one.account->trail.missing) * ledger_.weight_of(one) > 2 * cover_.total();
-      if (!one.is_unlisted && is_gone(one) && ledger_.gap_around(one.at) < slot_time &&
-          (is_too_busy || !came_in_time(one.at)))
-        ++uncovered[run_of(one)];
+      if (one.is_unlisted || !is_gone(one) || ledger_.gap_around(one.at) >= slot_time) continue;
+      if (one.account->trail.matched.empty()) absent[one.account] += ledger_.weight_of(one);
+      if (!came_in_time(one.at) || absent[one.account] > 2 * cover_.total()) ++uncovered[run_of(one)];
     }
     std::vector<Suspect> rest;
     std::ranges::copy_if(suspects_, std::back_inserter(rest), [&](const Suspect& one) {

@@ -167,10 +167,14 @@ class Carriage {
   /// that also crosses in the clear.
   void excuse_opened(std::span<Packet> packets) const {
     const auto came_out = [](const Loose& one) { return !one.account->is_tunnel && !one.is_traced; };
+    // A few strays say nothing of a busy tunnel that is down.
+    const size_t most = like_numbers * std::ranges::count_if(ledger_.strangers(), came_out) + more_than_strays;
     const Time blur = ledger_.has_witnesses() ? batch::witness_step_us : 0;
     const Time longest = (ledger_.matched() > 0 ? ledger_.delays().most + copy_spacing : usual_longest_delay) + blur;
     for (Packet& packet : packets) {
-      if (!is_of_an_absent_flow(packet) || !ledger_.account_of(packet.group->flow).is_tunnel) continue;
+      if (!is_of_an_absent_flow(packet)) continue;
+      const Account& flow = ledger_.account_of(packet.group->flow);
+      if (!flow.is_tunnel || flow.trail.missing > most) continue;
       const Time sent = packet.sent->at();
       const std::span due = ledger_.lists_all()
                                 ? between(ledger_.strangers(), sent - lead_ - blur, sent + longest + lead_)
