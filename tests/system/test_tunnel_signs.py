@@ -57,6 +57,20 @@ def test_strays_hide_no_outage_of_a_busy_one(tmp_path, one_in):
     assert found["lost"] > 99 * found["unknown"] and found["lost"] * one_in > 9000, found
 
 
+def test_a_new_tunnels_lone_frame_hides_no_whole_second_of_identical_packets(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(2000):
+        world.send(T0 + n * 10 * MS, "a", "b", of_four_flows(world, n))
+        if n % 5 == 0:
+            beat = world.packet("a", "b", src_port=6000, payload=b"alive")
+            world.send(T0 + n * 10 * MS + MS, "a", "b", beat, reach=2 - (n >= 300))
+    for second in range(4, 20, 3):
+        frame = encrypted(0, (f"198.51.100.{second}", "203.0.113.9"))
+        world.taps["b-h1"].hear(T0 + second * S + 300 * MS, plain(frame))
+    world.chatter(T0 - S, T0 + 24 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 2400, "lost": 328, "unknown": 12}
+
+
 def with_short_flows(frames_at):
     """Long flows lose a tenth of their packets, and twice a second a short flow's only packet goes missing. The far
     tap sees an outside tunnel's frames, from before the lane begins."""

@@ -224,11 +224,14 @@ class Carriage {
     // Sampling may keep more than its share of them.
     const double mean = most / window_.route.network->one_in;
     const auto room = static_cast<size_t>(std::ceil(std::min(most, mean + 4 * std::sqrt(mean) + 2)));
-    // Several carriers' copies of a packet take one place, as their frames count once.
-    boost::unordered_flat_set<uint64_t> held;
+    // Several carriers' copies of a packet take one place, as their frames count once. Twins each take their own.
+    boost::unordered_flat_map<std::pair<uint64_t, Node>, size_t> twins;
+    boost::unordered_flat_set<std::pair<uint64_t, size_t>> held;
     for (const auto& [absence, packet] : due) {
-      if (held.size() < room * claim.packets_for_each_frame) held.insert(packet->group->key);
-      if (held.contains(packet->group->key)) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      const uint64_t key = packet->group->key;
+      const std::pair place(key, twins[{key, +packet->sent->node}]++);
+      if (held.size() < room * claim.packets_for_each_frame) held.insert(place);
+      if (held.contains(place)) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
     }
   }
 
