@@ -118,8 +118,8 @@ def test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub():
 
 
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
-@pytest.mark.parametrize("seed", ["131000539", "131000597", "7019"])
-def test_a_first_leg_counts_each_packet_that_wan_paired_behind_a_firewall(seed):
+@pytest.mark.parametrize("seed", ["131000539", "131000597", "530000082", "152", "236", "7019", "131000148"])
+def test_legs_count_and_decide_the_packets_behind_a_firewall(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
 
 

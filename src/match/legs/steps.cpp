@@ -184,12 +184,23 @@ class StepFollower {
   }
 
   /// For a packet with no ruling and no arrival. `wan` then paired it with one under other headers, which this longer
-  /// window has left unpaired.
-  [[nodiscard]] bool arrived_translated(const Burst& burst) const {
+  /// window has left unpaired. That one has its core.
+  [[nodiscard]] bool arrived_translated(const Burst& burst) {
     const auto wan = outcomes_.find(window_.second);
-    return burst.sent.size() == 1 && book_.is_own(burst.sent.front()) && !burst.has_twins &&
-           route_.track->has_aliases() && !is_multicast(route_, burst.group->flow) && wan != outcomes_.end() &&
-           wan->second.horizon != earliest_slot && wan->second.on(*burst.group).empty();
+    if (burst.sent.size() != 1 || !book_.is_own(burst.sent.front()) || burst.has_twins ||
+        is_multicast(route_, burst.group->flow) || wan == outcomes_.end() || wan->second.horizon == earliest_slot ||
+        !wan->second.on(*burst.group).empty())
+      return false;
+    const auto core_of = [&](const Group& group, Stage stage) {
+      return packet::core_of(route_.track->groups().digest_of(group, group.within(stage, window_.slots).front()));
+    };
+    if (!arrived_cores_) {
+      arrived_cores_.emplace();
+      for (const Block& block : route_.track->blocks(route_.arrival_stage(), window_.slots)) {
+        for (const Group* group : block.groups) arrived_cores_->insert(core_of(*group, route_.arrival_stage()));
+      }
+    }
+    return arrived_cores_->contains(core_of(*burst.group, route_.departure_stage()));
   }
 
   /// If a twin went over two carriers, `wan` looked for this one only on its own. The hub shows that it changed them.
@@ -680,6 +691,7 @@ class StepFollower {
   const WanOutcomes& outcomes_;
   std::optional<Fragments> fragments_;          // Of the path's ends.
   std::map<std::pair<Node, Node>, bool> deaf_;  // What is_deaf_to() has said.
+  std::optional<std::set<uint32_t>> arrived_cores_;
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
 };
