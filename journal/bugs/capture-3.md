@@ -23,3 +23,5 @@ Pauses were first passed on under the reason `inconclusive`, which a mirror's re
 
 **Limits.** A lane with under three samples in the later halves of a window's pauses shows nothing. Where a tap's traffic runs one way, pauses under 100 ms are not listed ([B24](B24.md)).
 A model tester found that a carrier's protection switches were hidden too (mason-3). So a pause under a second counts only if another is within 2 s, and the lane's answers do not rule it out.
+
+**Left.** With twelve copies of the script on four busy cores, its sender stalls, and the fibre's frames lose their rhythm. The dark spells then read as loss in 8 of 12 runs, wholly or in part. We did not find out whether those captures still hold a sign.

@@ -1,6 +1,6 @@
 # farrier-1: `analyze` blames the wrong leg if only a hub's clocks are declared
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** only captures that are adrift get their `passing` landmarks (src/analyze/placement.cpp), and `Chart::add` (src/analyze/alignment.cpp) passes over those in transit. So a declared hub places nothing. The chart is empty, and the first end stands for true time as if no clock were declared. With two hubs, the undeclared one now follows the ends, away from the declared one.
 
 **Test.** `tests/finds/farrier/farrier-1.py`.
+
+**Fix.** Declared captures that have only packets in transit place the others by those.
+
+**Test in CI.** `tests/system/test_hubs_captures.py`.

@@ -1,6 +1,6 @@
 # farrier-3: `analyze` takes the joint of a joined first capture for a step of its clock
 
-State: open.
+State: fixed.
 
 A model tester read the cause in the code, and showed it. It came with the fix of [thatcher-10](thatcher-10.md): 0.7.0 gives the right rows.
 
@@ -10,3 +10,5 @@ A model tester read the cause in the code, and showed it. It came with the fix o
 - **Cause:** `as_true_time` (src/analyze/alignment.cpp) takes a file's only setback for a step, and moves all later frames on by its size. It does not ask whether the other captures bear that out. Here they have the frames of both parts at their own stamps.
 
 **Test.** `tests/finds/farrier/farrier-3.py`, also with `--fibres`.
+
+**Fix.** That fix of [thatcher-10](thatcher-10.md) is replaced: no step is taken out unless another capture shows it.

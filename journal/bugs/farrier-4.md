@@ -1,6 +1,6 @@
 # farrier-4: once the first capture's clock is put right, `analyze` puts all later rows in the wrong second
 
-State: open.
+State: fixed.
 
 A model tester read the cause in the code, and showed it. It came with the fix of [thatcher-10](thatcher-10.md): 0.7.0 has the right second.
 
@@ -10,3 +10,5 @@ A model tester read the cause in the code, and showed it. It came with the fix o
 - **Cause:** `as_true_time` (src/analyze/alignment.cpp) takes out the step back, but not the step forward that undoes it. It also always believes the time before the step, however short, and though every other capture agrees with the time after it.
 
 **Test.** `tests/finds/farrier/farrier-4.py`.
+
+**Fix.** That fix of [thatcher-10](thatcher-10.md) is replaced: no step is taken out unless another capture shows it.

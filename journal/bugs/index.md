@@ -55,30 +55,35 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 |---|---|
 | [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
 | [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
+| [carter-8](carter-8.md) | with six collectors, a carrier's total that one calls final is provisional on another |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
-| [chaos-17](chaos-17.md) | `inconclusive` names a restarted probe's healthy partner |
+| [chandler-1](chandler-1.md) | a few strangers hide the outage of a tunnel between the sites (REGRESSION) |
+| [chandler-2](chandler-2.md) | one frame of a new tunnel hides a whole second's loss of identical packets (REGRESSION) |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
 | [courier-6](courier-6.md) | a site that returns on a slower link begins its catch-up at the old link's rate |
+| [falconer-4](falconer-4.md) | a backup that turns up after the cluster was founded anew cannot be brought in |
+| [farrier-2](farrier-2.md) | `verify` calls a whole export of final roll-ups `INCOMPLETE` |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
 | [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
-| [lockman-10](lockman-10.md) | with identical packets, recent seconds of a leg are missing, and nothing is named |
 | [mason-5](mason-5.md) | under `auto`, a busy hub's drops of a quiet flow are `inconclusive`, with no NAT (REGRESSION) |
 | [mason-8](mason-8.md) | one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION) |
-| [mason-9](mason-9.md) | a hub that renews a tunnel's outer header has its drops charged to a leg (REGRESSION) |
-| [mason-11](mason-11.md) | under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
-| [rigger-1](rigger-1.md) | a watch with loss in a tunnel is still `met` if the edge taps name no clock |
-| [rigger-2](rigger-2.md) | `ingress` loses delivered packets if part of a flow takes a tunnel that the WAN drops from |
-| [rigger-3](rigger-3.md) | one carrier's incident takes a path that another carrier took down at the same time |
-| [wheeler-2](wheeler-2.md) | an edge's wrong clock gives a `bad_clock` incident that names only the good hand-off |
+| [sawyer-1](sawyer-1.md) | a hub that ends a tunnel has its drops charged to a leg if the packet's hop limit is high (REGRESSION) |
+| [sawyer-2](sawyer-2.md) | while one circuit's far probe is off, the other circuit's outage of a group is in no row of its carrier (REGRESSION) |
+| [sawyer-3](sawyer-3.md) | a hub's flapping mirror still moves loss to the first leg, for a group or for flows of one packet |
+| [sawyer-4](sawyer-4.md) | short flows that outlast the loss wait inside a hub are still in no row of the next leg |
+| [sawyer-5](sawyer-5.md) | a hub that renews a tunnel's header still has its drops charged to a leg if the sender is five routers away |
+| [thatcher-9](thatcher-9.md) | while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay |
+| [thatcher-21](thatcher-21.md) | a hand-off that has joined a silent sender is owed the other senders of its group |
 
 ## Finds fixed since 0.7.0
 
 | Bug | What |
 |---|---|
+| [alerts-3](alerts-3.md) | A blip of a tap silenced `SojournPathUnknown` |
 | [assayer-1](assayer-1.md) | a dead carrier is 100% available, and `met`, if another carries copies of its packets |
 | [assayer-3](assayer-3.md) | copies through two hubs give a leg the whole path's delay, unless the circuits are named |
 | [assayer-4](assayer-4.md) | scattered loss of copies through two hubs still blames healthy taps, unless the circuits are named |
@@ -113,6 +118,15 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [capture-12](capture-12.md) | a probe that was paused for over 50 s blames its tap |
 | [capture-13](capture-13.md) | One stray frame lets a dead port vouch for 30 s |
 | [capture-14](capture-14.md) | The probe stays on a renamed port while that is busy |
+| [carter-1](carter-1.md) | while a hub's way in is late, a group's `wan` is timed to the hub's exit, within 42 µs |
+| [carter-2](carter-2.md) | a flow collector counts a group once for each carrier, if its source has no edge probe |
+| [carter-3](carter-3.md) | `verify` fails on a true report whose only line is a silent watch's |
+| [carter-4](carter-4.md) | beside a dead edge probe, `incidents --segment wan` gives overdue time as no trouble |
+| [carter-5](carter-5.md) | a hub's restart puts a group on a carrier that it never took, and the path leaves its carrier's report |
+| [carter-6](carter-6.md) | on a quiet stream, an IPFIX receiver that loses power is not sent its last rows again |
+| [carter-7](carter-7.md) | with a NAT at a hub and the source's tap off, the later steps vanish, and a dead carrier is `met` |
+| [carter-9](carter-9.md) | on a thin link, a path with a group has too few `packets` and `bytes` |
+| [carter-10](carter-10.md) | on a thin link, a hub that receives a group and sends it on still counts it twice in `packets` |
 | [cases-1](cases-1.md) | a NAT that changes IP IDs gave false loss in busy flows |
 | [cases-3](cases-3.md) | drops at a firewall are reported as a tunnel round the hand-off |
 | [cases-4](cases-4.md) | edited TCP segments hide the loss of UDP datagrams |
@@ -137,6 +151,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [chaos-14](chaos-14.md) | A hub with a NAT that receives a group and sends it on has an endless false outage |
 | [chaos-15](chaos-15.md) | What a hub drops of a group is loss on the carrier that delivered it |
 | [chaos-16](chaos-16.md) | an answer about a hub's probe lacked seconds, and did not name them |
+| [chaos-17](chaos-17.md) | `inconclusive` names a restarted probe's healthy partner |
 | [cooper-1](cooper-1.md) | A probe that restarts with an expired certificate exits, and spools nothing |
 | [cooper-2](cooper-2.md) | If one probe was late at the backup, a restore hides final sums that the backup holds |
 | [cooper-3](cooper-3.md) | `recover` throws away all that was spooled while a surviving collector refused it |
@@ -189,6 +204,15 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [drayman-4](drayman-4.md) | during an upgrade, a report mixes both releases' rules, and can never be proved |
 | [drayman-5](drayman-5.md) | a carrier's outage of a group is lost in the hub, if the hub sends the receiver other traffic by a second carrier |
 | [drayman-6](drayman-6.md) | if etcd has survived and a probe is cut off, a restore writes off 20 s that no probe had sent |
+| [falconer-1](falconer-1.md) | after a restore, a carrier's total is final with nothing sent, and later final and breached |
+| [falconer-2](falconer-2.md) | if it hears no probe, `recover` says that one second is gone, or none, whatever was lost |
+| [falconer-3](falconer-3.md) | after a restore, the status has nothing unfinished while rows wait for probes that it has yet to hear |
+| [falconer-5](falconer-5.md) | a network file that 0.7.0 accepted keeps every upgraded collector from starting (REGRESSION since 0.7.0) |
+| [falconer-6](falconer-6.md) | one stray file makes a sound backup fail to restore, as "written by a later release" |
+| [falconer-7](falconer-7.md) | after the upgrade, `verify` prints another hash for the same report (REGRESSION since 0.7.0) |
+| [farrier-1](farrier-1.md) | `analyze` blames the wrong leg if only a hub's clocks are declared |
+| [farrier-3](farrier-3.md) | `analyze` takes the joint of a joined first capture for a step of its clock |
+| [farrier-4](farrier-4.md) | once the first capture's clock is put right, `analyze` puts all later rows in the wrong second |
 | [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
 | [flows-3](flows-3.md) | Flows leaves out flows with no note, lossy ones too |
 | [flows-4](flows-4.md) | behind a NAT, a flow's page marks the wrong carrier, and says "no samples" of measured segments |
@@ -239,6 +263,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [lockman-7](lockman-7.md) | with two collectors cut off from etcd, the third is said to be spare |
 | [lockman-8](lockman-8.md) | under overload a healthy tap is called leaky, and a carrier's loss turns unknown |
 | [lockman-9](lockman-9.md) | under thinning, a hub's way in gets a leg of its own, and a sound carrier is never `met` |
+| [lockman-10](lockman-10.md) | with identical packets, recent seconds of a leg are missing, and nothing is named |
 | [margin-1](margin-1.md) | an etcd member with a stalled disk counts as spare |
 | [mason-1](mason-1.md) | one frame of a tunnel hides a whole second of an outage (REGRESSION) |
 | [mason-2](mason-2.md) | a dead flow is not lost if its sender sends the hub the same datagrams (REGRESSION) |
@@ -246,7 +271,9 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-4](mason-4.md) | datagrams with no IP ID are lost through a hub's NAT, if the hub does not see them come (REGRESSION) |
 | [mason-6](mason-6.md) | drops of packets with a TTL of 20 to 30 are `ttl_expired` on a path of four hops (REGRESSION) |
 | [mason-7](mason-7.md) | under sampling, a hub's drops of a group are loss on a sound carrier's leg (REGRESSION) |
+| [mason-9](mason-9.md) | a hub that renews a tunnel's outer header has its drops charged to a leg (REGRESSION) |
 | [mason-10](mason-10.md) | a late failover into a tunnel that was busier before the outage is loss (REGRESSION) |
+| [mason-11](mason-11.md) | under sampling, a few strangers to a server hide all the loss of other hosts' flows to it (REGRESSION) |
 | [mason-12](mason-12.md) | after a receiver prunes one sender, another receiver's copies of it are lost on its other carrier |
 | [mason-13](mason-13.md) | a packet sent over two circuits is lost in `end_to_end` while the delivering one's far tap is blind |
 | [mason-14](mason-14.md) | bursts on one of a probe's interfaces hide the loss of a lane on another (REGRESSION) |
@@ -325,6 +352,11 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [rates-9](rates-9.md) | under `auto`, what a NAT's helper edits was lost |
 | [rates-10](rates-10.md) | a whole datagram took another's torn fragments |
 | [rates-11](rates-11.md) | under `auto`, a translated flow beside a scan was lost as the traffic ended |
+| [readers-7](readers-7.md) | one old window widened the recent ones |
+| [readers-8](readers-8.md) | `--limit` with a cursor file never moved on |
+| [rigger-1](rigger-1.md) | a watch with loss in a tunnel is still `met` if the edge taps name no clock |
+| [rigger-2](rigger-2.md) | `ingress` loses delivered packets if part of a flow takes a tunnel that the WAN drops from |
+| [rigger-3](rigger-3.md) | one carrier's incident takes a path that another carrier took down at the same time |
 | [roles-1](roles-1.md) | A valid file with several hubs stalled the cluster |
 | [roles-2](roles-2.md) | a one-way outage is listed as "both ways", with counts from outside its time |
 | [roles-3](roles-3.md) | A backup into an existing empty folder was not private |
@@ -391,6 +423,25 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [tanner-5](tanner-5.md) | A second restore names the first outage's measured seconds as lost |
 | [tanner-6](tanner-6.md) | Once a newer backup turns up, the sum at its end is served short |
 | [tanner-7](tanner-7.md) | A probe that was cut off before the retirements counts as their witness, and final rows change |
+| [thatcher-1](thatcher-1.md) | what a flapping mirror misses is lost if the flow is sprayed over two circuits (REGRESSION) |
+| [thatcher-2](thatcher-2.md) | a carrier's copies that its flapping mirror misses are lost |
+| [thatcher-3](thatcher-3.md) | what a flapping mirror misses of a slower flow is lost |
+| [thatcher-4](thatcher-4.md) | `analyze` calls lost what one dark interface of a capture misses |
+| [thatcher-5](thatcher-5.md) | what a flapping fibre misses is lost if the other fibre has the lane's answers |
+| [thatcher-6](thatcher-6.md) | `ingress` loses every packet while the probe of the faster of two carriers is off |
+| [thatcher-7](thatcher-7.md) | while one carrier's far tap is blind, its row delivers the other's queued copies |
+| [thatcher-8](thatcher-8.md) | while a source's hand-off is off, `end_to_end` and `egress` time the wrong copy |
+| [thatcher-10](thatcher-10.md) | `analyze` loses one-way traffic when the first capture's clock steps back |
+| [thatcher-11](thatcher-11.md) | a sender that a receiver has pruned is lost by its other carrier |
+| [thatcher-12](thatcher-12.md) | while one of a receiver's probes is off, another receiver's copies are lost on its other carrier |
+| [thatcher-13](thatcher-13.md) | a group that comes over two circuits is lost in `end_to_end` while the delivering one's far probe is off |
+| [thatcher-14](thatcher-14.md) | after PIM's switch to the shortest path, a sender is lost on the shared tree's carrier |
+| [thatcher-15](thatcher-15.md) | an outage that begins within 5.5 s of another sender's prune is `left_group` |
+| [thatcher-16](thatcher-16.md) | what a hub's only hand-off misses as it flaps is taken to go direct |
+| [thatcher-17](thatcher-17.md) | packets that outlast the loss wait inside a hub are in no row of the next leg |
+| [thatcher-18](thatcher-18.md) | `analyze` never lines up a hub's captures by the packets that pass through it |
+| [thatcher-19](thatcher-19.md) | loss of a sender that has gone back to the shared tree is `inconclusive` (REGRESSION) |
+| [thatcher-20](thatcher-20.md) | while a receiver's probe is off, a group is lost on the carrier that it never took |
 | [upkeep-1](upkeep-1.md) | While shards spread over new zones, one crash stopped all saving |
 | [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
 | [upkeep-3](upkeep-3.md) | A restore threw away all that 0.6.0's probes had spooled |
@@ -412,6 +463,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [warden-10](warden-10.md) | Rows that come back from a newer backup are never rolled up, and are still called lost |
 | [warden-11](warden-11.md) | `recover` ignores today's file if an earlier version had the same text |
 | [wheeler-1](wheeler-1.md) | with six collectors, a replay into closed time neither warns nor fails |
+| [wheeler-2](wheeler-2.md) | an edge's wrong clock gives a `bad_clock` incident that names only the good hand-off |
 | [witness-1](witness-1.md) | A collector that wakes answers `last=` and the matrix with an old window, and names nothing |
 | [witness-2](witness-2.md) | after an edit of a watch, its earlier rows read as no traffic |
 | [witness-3](witness-3.md) | A cut-off collector refuses a new name with 400, which ends a follower |

@@ -11,6 +11,8 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/thatcher/thatcher-10.py`.
 
-**Fix.** The capture that stands for true time has its own step back taken out first, so the others need not follow it. The warning now names it.
+**Fix.** A capture whose stamps run back does not stand for true time while another can. It is then placed like any other, and the warning names it.
 
-**Left.** A capture with several steps back is not straightened, since it is more likely to be out of order.
+**Failed attempt.** Taking the step out of the first capture, unchecked, gave [farrier-3](farrier-3.md) and [farrier-4](farrier-4.md).
+
+**Left.** If every capture runs back, or the first does so several times, the first still stands for true time.

@@ -337,12 +337,6 @@ Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meeti
   return stretches;
 }
 
-/// True time does not run backwards. The others would follow it, and each would have some seconds twice.
-Alignment as_true_time(const Timeline& timeline) {
-  if (!timeline.setback) return {Stretch{}};
-  return {{0, timeline.setback->frame, 0ns}, {timeline.setback->frame, UINT64_MAX, timeline.setback->size}};
-}
-
 /// Packets that left just before a step forward look late, and are set aside if faster ones overtook them. At the
 /// capture's start that may be all of them, but then every one is late by just the size of the hole that follows.
 Alignment with_early_step(Alignment stretches, std::span<const Meeting> meetings, const Breaks& breaks) {
@@ -497,7 +491,7 @@ class Chart {
     auto stretch = alignment.begin();
     for (const Landmark& mark : timeline.landmarks) {
       while (mark.frame >= stretch->end_frame) ++stretch;
-      if (mark.frame < stretch->first_frame || mark.stage == in_transit) continue;
+      if (mark.frame < stretch->first_frame) continue;
       const Entry entry{mark.stamp + stretch->shift, leeway, timeline.site, mark.stage};
       // Of copies that took two carriers, the faster one says more of the sender's clock.
       Entry& known = marks_[site_of(mark)].try_emplace(mark.digest, entry).first->second;
@@ -505,7 +499,7 @@ class Chart {
     }
   }
 
-  [[nodiscard]] bool empty() const { return marks_[0].empty() && marks_[1].empty(); }
+  [[nodiscard]] bool empty() const { return std::ranges::all_of(marks_, std::ranges::empty); }
 
   [[nodiscard]] std::vector<Meeting> meet(const Timeline& timeline) const {
     std::vector<Meeting> meetings;
@@ -514,15 +508,15 @@ class Chart {
         meet_in_transit(mark, meetings);
         continue;
       }
-      for (const size_t site : {site_of(mark), 1 - site_of(mark)}) {
+      for (const size_t site : {site_of(mark), 1 - site_of(mark), on_the_way}) {
         const auto found = marks_[site].find(mark.digest);
         if (found == marks_[site].end() || found->second.stage == mark.stage) continue;
         const Entry& other = found->second;
         const bool is_hop = site == site_of(mark);
         // Two sites may both get the same data, and neither has it from the other.
         if (is_hop && other.site != timeline.site) continue;
-        meetings.push_back(
-            {mark.frame, mark.stamp - other.stamp, other.stamp, mark.stage > other.stage, is_hop, other.leeway});
+        const bool downstream = site == on_the_way ? site_of(mark) == 1 : mark.stage > other.stage;
+        meetings.push_back({mark.frame, mark.stamp - other.stamp, other.stamp, downstream, is_hop, other.leeway});
         break;
       }
     }
@@ -537,12 +531,14 @@ class Chart {
     uint8_t stage = 0;
   };
 
-  /// 0 for the packet's source, 1 for its destination.
+  static constexpr size_t on_the_way = in_transit / 2;
+
+  /// 0 for the packet's source, 1 for its destination, or `on_the_way`.
   static size_t site_of(const Landmark& mark) { return mark.stage / 2; }
 
   /// It passed after it left its source, and before it came to its destination.
   void meet_in_transit(const Landmark& mark, std::vector<Meeting>& meetings) const {
-    for (size_t end = 0; end < marks_.size(); ++end) {
+    for (size_t end = 0; end < on_the_way; ++end) {
       const auto found = marks_.at(end).find(mark.digest);
       if (found == marks_.at(end).end()) continue;
       const Entry& other = found->second;
@@ -550,8 +546,16 @@ class Chart {
     }
   }
 
-  std::array<boost::unordered_flat_map<uint64_t, Entry>, 2> marks_;
+  std::array<boost::unordered_flat_map<uint64_t, Entry>, on_the_way + 1> marks_;
 };
+
+/// For the first of `waiting`, which is to stand for true time. If its stamps run back, the others would follow it, and
+/// each would have some seconds twice. Only their meetings can tell such a step from two files that were joined.
+void prefer_a_steady_one(std::vector<size_t>& waiting, std::span<const Timeline> timelines) {
+  const auto is_steady = [&](size_t index) { return !timelines[index].setback && !timelines[index].landmarks.empty(); };
+  const auto steady = std::ranges::find_if(waiting, is_steady);
+  if (timelines[waiting.front()].setback && steady != waiting.end()) std::rotate(waiting.begin(), steady, steady + 1);
+}
 
 /// Tries out the guessed capture and those of `waiting` that it ties. `met` has their meetings with those placed.
 Nanos correction_of_guess(size_t guessed, std::vector<size_t> waiting, std::span<const Timeline> timelines,
@@ -640,10 +644,11 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   while (!waiting.empty()) {
     if (std::erase_if(waiting, place_if_tied) == 0 && !place_by_a_guess()) {
       is_adrift = !chart.empty();
+      if (!is_adrift) prefer_a_steady_one(waiting, timelines);
       if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
       const Breaks& breaks = timelines[waiting.front()].breaks;
       chart_may_step |= !breaks || !breaks->empty();
-      settle(waiting.front(), as_true_time(timelines[waiting.front()]));
+      settle(waiting.front(), {Stretch{}});
       waiting.erase(waiting.begin());
     }
   }

@@ -111,6 +111,12 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   SOJOURN_TRY(refuse_swaps());
   SOJOURN_TRY(survey_unsampled_if_thin());
   for (const std::string& warning : lookout_.take_warnings()) listener_.on_warning(warning);
+  // Declared clocks that have only others' packets must place the rest by those.
+  if (std::ranges::none_of(timelines(), [](const Timeline& one) { return one.declared && !one.landmarks.empty(); })) {
+    for (size_t i = 0; i < captures_.size(); ++i) {
+      if (is_declared(captures_[i])) add_landmarks(surveys_[i], std::exchange(surveys_[i].passing, {}));
+    }
+  }
   std::vector<size_t> adrift;
   std::vector<size_t> unmet;  // No shared packet ties them, though their rhythm may.
   std::map<size_t, Nanos> guessed;

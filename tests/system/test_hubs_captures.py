@@ -14,15 +14,16 @@ ERRORS = {
 }
 
 
-@pytest.mark.parametrize("first", ["a-blue", "h-blue"])
+@pytest.mark.parametrize("first, declared", [("a-blue", ""), ("h-blue", ""), ("a-blue", "h")])
 @pytest.mark.parametrize("has_answers", [False, True])
 @pytest.mark.parametrize("error", ERRORS)
-def test_only_the_leg_that_drops_has_loss(error, has_answers, first):
+def test_only_the_leg_that_drops_has_loss(error, has_answers, first, declared):
+    """The error is the hub's, or both ends' if the hub's clocks are declared."""
     taps = [first, *(tap for tap in WAY if tap != first)]
     world = Graph({"a": ["h"], "b": [], "h": []}, dict.fromkeys(taps, ""), ["b"])
     for tap in world.taps.values():
-        tap.clock = ""
-        tap.stamp = ERRORS[error if tap.site == "h" else "none"]
+        tap.clock = tap.clock * (tap.site == declared)
+        tap.stamp = ERRORS[error if (tap.site == "h") != bool(declared) else "none"]
     world.flow("a", world.host("b"), 90, lambda _: [WAY])
     world.flow("a", world.host("b"), 10, lambda _: [WAY[:-1]])
     if has_answers:
