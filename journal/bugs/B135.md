@@ -12,6 +12,6 @@ Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
 **Rejected.** Counts by subnet could prove that nothing is lacking, but reports round them to powers of two.
 
-**Left.** A batch with over 46 quiet services traces none of them, and nor does one with under 32 samples, as at a second hand-off that carries little. Only the first fix then applies. Nor is a datagram recognised whose data is one repeated byte, since its core holds its ID.
+**Left.** A batch with over 46 quiet services traces none of them, and nor does one with under 32 samples, as at a second hand-off that carries little. Only the first fix then applies. So it is if the port is busy on another path of either probe. Nor is a datagram recognised whose data is one repeated byte, since its core holds its ID.
 
 **Tests.** `test_redrawn.py`, and for what is left the `b135` cases in `tests/known/test_nat.py`.

@@ -10,7 +10,7 @@ from random_sources import Net
 from taps import MS, S, T0, US
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
-from test_redirected import TAILS, balance, through_hub_c
+from test_redirected import TAILS, balance, dead_beside_a_later_copy, through_hub_c
 from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
 
@@ -74,6 +74,10 @@ def test_assayer_6_a_lone_datagram_that_a_balancer_sends_to_another_site_is_not_
     world = through_hub_c()
     balance(world, "b", "d", packets=2)
     assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_mason_2_a_dead_flow_is_lost_beside_others_though_its_sender_gives_the_hub_the_same_bytes_later(tmp_path):
+    assert fates(analyze(dead_beside_a_later_copy(through_hub_c()), tmp_path))["lost"] == 400
 
 
 def test_public_6_packets_that_arrive_in_one_microsecond_have_an_order(tmp_path):

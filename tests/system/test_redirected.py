@@ -68,6 +68,20 @@ def test_a_path_whose_only_flow_is_dead_is_lost_though_a_busy_hub_sheds_its_trac
     assert fates(analyze(world, tmp_path)) == {"lost": 400}
 
 
+def dead_beside_a_later_copy(world):
+    """The hub drops a flow whose sender gives the hub the same bytes 0.3 s later."""
+    for n in range(400):
+        packet = world.packet("a", "b", v6=True, src_port=20000, dst_port=514)
+        for delay, one in (0, packet), (300, replace(packet, dst=world.host("c", v6=True))):
+            world.carry(T0 + (20 * n + delay) * MS, ("a-h1", one), ("c-h1", one))
+    return world
+
+
+def test_a_paths_only_flow_is_lost_though_its_sender_gives_the_hub_the_same_bytes_later(tmp_path):
+    world = dead_beside_a_later_copy(through_hub_c(per_second=0))
+    assert fates(analyze(world, tmp_path)) == {"lost": 400}
+
+
 @pytest.mark.parametrize("has_a_like", [False, True], ids=["alone", "beside the same bytes for another site"])
 @pytest.mark.parametrize("taps_passed", [1, 2, 3])
 def test_a_dead_flow_through_a_hub_is_lost(tmp_path, taps_passed, has_a_like):

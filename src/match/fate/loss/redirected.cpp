@@ -141,7 +141,7 @@ class HubTraces {
     NodeSet redirected = 0;
     NodeSet renamed = 0;
     for (const auto& [node, traces] : taps_) {
-      const Sightings seen = sightings_of(digest, node);
+      const Sightings seen = sightings_of(digest, node, window_.slots);
       came |= seen.came ? only(node) : 0;
       redirected |= seen.is_redirected ? only(node) : 0;
       if (traces.find(track, group, sent, window_.slots).is_whole) renamed |= only(node);
@@ -154,6 +154,23 @@ class HubTraces {
     return seems_so && !fans_out(track.flow(group.flow));
   }
 
+  /// Whether the hub has it for both sites in one slot. Its source would then have listed a copy that it sent itself.
+  [[nodiscard]] bool show_it_moved_at_once(const Group& group, const Sighting& sent) const {
+    if (!show_it_moved(group, sent)) return false;
+    const uint64_t digest = batch::marked_for_source(window_.route.track->groups().digest_of(group, sent), source_);
+    NodeSet nodes = decoded_;
+    for (const auto& [node, traces] : taps_) nodes |= only(node);
+    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
+      Sightings all;
+      for_each_node(nodes, [&](Node node) {
+        const Sightings seen = sightings_of(digest, node, {slot, slot + 1});
+        all = {all.came || seen.came, all.is_redirected || seen.is_redirected};
+      });
+      if (all.came && all.is_redirected) return true;
+    }
+    return false;
+  }
+
  private:
   /// Only a hub's edges see a packet go to one of its own servers. They are awaited only for one that came and never
   /// left.
@@ -163,7 +180,8 @@ class HubTraces {
     if (edges == 0 || !window_.require(edges, window_.slots)) return 0;
     // This decodes them.
     if ((std::exchange(decoded_, decoded_ | edges) & edges) == 0) StageTraces(window_.route, edges, window_.slots);
-    for_each_node(edges, [&](Node node) { took |= sightings_of(digest, node).is_redirected ? only(node) : 0; });
+    for_each_node(edges,
+                  [&](Node node) { took |= sightings_of(digest, node, window_.slots).is_redirected ? only(node) : 0; });
     return took;
   }
 
@@ -171,9 +189,9 @@ class HubTraces {
     bool came = false;
     bool is_redirected = false;
   };
-  [[nodiscard]] Sightings sightings_of(uint64_t digest, Node node) const {
+  [[nodiscard]] Sightings sightings_of(uint64_t digest, Node node, SlotRange slots) const {
     Sightings found;
-    for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots)) {
+    for (const Held& held : window_.route.taps[node].holdings->batches(slots)) {
       if (!held.traces) continue;
       for (const uint16_t tag : held.traces->tags_with(digest))
         (tag == own_tag_ ? found.came : found.is_redirected) = true;
@@ -217,6 +235,16 @@ bool note_signs(const Window& window, Ledger& ledger, const HubTraces& traces, S
   return has_drops;
 }
 
+/// Whether any of the window's packets was plainly moved.
+bool shows_a_balancer(const Window& window, const HubTraces& traces) {
+  bool is_found = false;
+  window.route.track->groups().find_irregular(window.slots, any_scatter, [&](const Group& group) {
+    const auto sent = group.within(window.from, window.slots);
+    return is_found = !sent.empty() && traces.show_it_moved_at_once(group, sent[0]);
+  });
+  return is_found;
+}
+
 }  // namespace
 
 void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
@@ -226,6 +254,8 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   Servers servers = singled_out(window, ledger(), packets);
   if (servers.empty() || !window.require(taps | source_taps_of(window), window.slots)) return;
   const HubTraces traces(window, taps);
+  // With nothing crossing, an outage is the likelier truth.
+  if (ledger().matched() == 0 && !shows_a_balancer(window, traces)) return;
   const bool has_drops = note_signs(window, ledger(), traces, servers);
   std::optional<HubSightings> sightings;
   // With no trace either way. A hub that drops a share of all packets takes whole flows only if they are short.
