@@ -214,7 +214,7 @@ bool is_written_off(const results::Omission& gap) { return gap.kind == results::
 
 /// A selection of rows is the same file as an export that was thinned to hide something, so this refuses neither.
 void tell_what_is_left_out(const Audit& audit, Audit::Source source) {
-  const Audit::LeftOut left_out = or_throw(audit.left_out(most_findings_shown));
+  const Audit::LeftOut left_out = or_throw(audit.left_out(source, most_findings_shown));
   const char* const those = "of the same paths, segments, probes and flows in this period";
   if (left_out.rows > 0) {
     write_out(fmt::format("INCOMPLETE: the export leaves out {} of the rows {}:\n", left_out.rows, those));

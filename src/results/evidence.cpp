@@ -298,7 +298,7 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
   return {};
 }
 
-Result<Audit::LeftOut> Audit::left_out(size_t most) const {
+Result<Audit::LeftOut> Audit::left_out(Source source, size_t most) const {
   const auto timeless = [](Position position) {
     position.time = 0;
     return position;
@@ -326,7 +326,12 @@ Result<Audit::LeftOut> Audit::left_out(size_t most) const {
         const auto note = [&, &given = given, &path = path](const Row& row, const Figures&) {
           const Position position = position_of(row);
           if (claims != path.intervals.end() && claims->second.contains(position)) return;
-          if (given.contains(timeless(position)) && ++found.rows <= most) found.first.push_back(row);
+          const bool is_final =
+              row.seconds == 1 ||
+              (source == Source::gave_all
+                   ? !unfinished_.contains({time, row.seconds, row.src_site, row.dst_site, row.segment})
+                   : row.active_seconds == row.seconds);
+          if (is_final && given.contains(timeless(position)) && ++found.rows <= most) found.first.push_back(row);
         };
         SOJOURN_TRY(for_each_row(key, path, {time, seconds, has_classes}, note));
       }

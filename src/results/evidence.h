@@ -87,8 +87,8 @@ class Audit {
     size_t rows = 0;
     std::vector<Row> first;
   };
-  /// Lists at most `most` of them.
-  [[nodiscard]] Result<LeftOut> left_out(size_t most) const;
+  /// Lists at most `most` of them. A sum counts only if it is known to be final.
+  [[nodiscard]] Result<LeftOut> left_out(Source source, size_t most) const;
 
  private:
   struct Claim {

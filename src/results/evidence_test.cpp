@@ -47,7 +47,8 @@ class Auditing : public testing::Test {
       for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
     }
     if (has_expired) audit.note_expiry();
-    left_out = or_throw(audit.left_out(1));
+    for (const Row& row : unfinished) audit.note_unfinished(row);
+    left_out = or_throw(audit.left_out(source, 1));
     return audit.findings(source);
   }
 
@@ -56,6 +57,7 @@ class Auditing : public testing::Test {
   std::vector<std::string> lines;
   Audit::Source source = Audit::Source::gave_all;
   bool has_expired = false;
+  std::vector<Row> unfinished;
   Audit::LeftOut left_out;
 };
 
@@ -98,6 +100,18 @@ TEST_F(Auditing, RowsThatAreLeftOutAreFoundAmongEveryKind) {
       EXPECT_EQ(left_out.first.at(0).time, samples::midnight + 14);
     }
   }
+}
+
+TEST_F(Auditing, ASumThatIsNotFinalIsNotLeftOut) {
+  export_rows(RowKind::path, 5, 10, 15);
+  export_rows(RowKind::path, 5, 20, 25);
+  EXPECT_THAT(or_throw(audit()), IsEmpty());
+  ASSERT_GT(left_out.rows, 0);
+  while (left_out.rows > 0 && unfinished.size() < lines.size()) {
+    unfinished.push_back(left_out.first.at(0));
+    EXPECT_THAT(or_throw(audit()), IsEmpty());
+  }
+  EXPECT_EQ(left_out.rows, 0);
 }
 
 TEST_F(Auditing, EvidenceShowsOnlyThePathAskedFor) {
