@@ -19,3 +19,5 @@ A model found it with `scenarios/group_mix.py`: 31 of 800 mixes had false loss o
 **The opposite case.** Of 336,743 drops in 1,000 fresh random networks, 323,705 were on their own step before, and 323,764 part of the way through these changes.
 
 **Failed attempts.** Never borrowing left 14% of a hub's drops unknown where each sender has one packet. Letting other senders' ways break ties brought back false loss in one mix and mended none. Never clearing a carrier by a hub's frame made 12 more mixes unknown, and mended none.
+
+**A regression, which a model found with the backbone load.** Where a hub also turned the group round for another receiver, its way in passed for a new exit, and every drop from the hub on was unknown. A shown way now keeps its own exits apart from its entrances, and a packet that left by the known exit has no other (`test_a_groups_drops_keep_their_step_*`). The group mixes and random networks had not shown it.

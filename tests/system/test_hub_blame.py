@@ -176,3 +176,16 @@ def test_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():
         graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
     seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
     assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
+
+
+@pytest.mark.parametrize("taps_passed, step", [(2, ("transit", "h-red")), (3, ("leg", "h-blue"))])
+def test_a_groups_drops_keep_their_step_though_the_hub_turns_it_round_for_another_receiver(taps_passed, step):
+    graph, drops = graph_of("a-red h-red h-blue b-blue b-red c-red", "bc", b="h", c="h"), []
+    way = "a-red h-red h-blue b-blue".split()
+
+    def branches_at(second):
+        drops.append(2 < second < 24 and graph.random.random() < 0.05)
+        return [way[: taps_passed if drops[-1] else 4], "a-red h-red h-red c-red".split()]
+
+    graph.flow("a", GROUP, 30, branches_at)
+    assert lost_on_steps(graph) == {step: sum(drops)}

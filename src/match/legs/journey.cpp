@@ -219,7 +219,11 @@ void Customs::learn(const Route& route, FlowId flow, const Journey& journey, Nod
   if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
     const Node first = journey.front().node();
     ShownWay way{route.departures() & only(first)};
-    for (const Visit& visit : journey) way.taken |= visit.nodes & route.on_the_way;
+    for (const Visit& visit : journey) {
+      way.taken |= visit.nodes & route.on_the_way;
+      way.own_exits |= visit.role == Role::goes ? visit.nodes & route.on_the_way : 0;
+    }
+    way.others_exits = others & ~way.own_exits;
     way.seen = way.taken | others;
     way.reached = way.seen | seers;
     // It may only seem to have gone direct.
@@ -303,7 +307,7 @@ ShownWay Customs::others_copies(const Tree& tree) const {
   const auto known = trees_ways_.find(tree);
   if (known == trees_ways_.end()) return all;
   for (const ShownWay& way : known->second) {
-    all.seen |= way.seen & ~way.taken;
+    all.seen |= way.others_exits;
     all.reached |= way.reached & ~way.taken;
   }
   return all;

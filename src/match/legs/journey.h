@@ -59,9 +59,11 @@ void sort_by_hops(Journey& on_the_way);
 
 /// The way of a multicast packet that arrived.
 struct ShownWay {
-  NodeSet taken = 0;    ///< The hand-offs of the source and of hubs that saw its own copy.
-  NodeSet seen = 0;     ///< With the hubs' that saw others leave.
-  NodeSet reached = 0;  ///< With the hubs' that saw any.
+  NodeSet taken = 0;      ///< The hand-offs of the source and of hubs that saw its own copy.
+  NodeSet seen = 0;       ///< With the hubs' that saw others leave.
+  NodeSet reached = 0;    ///< With the hubs' that saw any.
+  NodeSet own_exits = 0;  ///< Those by which its own copy left hubs. One tap may be its way in, and another's way out.
+  NodeSet others_exits = 0;
 
   bool operator==(const ShownWay&) const = default;
 };

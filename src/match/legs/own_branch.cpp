@@ -376,6 +376,7 @@ class BranchFinder {
     const std::vector<ShownWay> shown = ways_shown();
     NodeSet exits = 0;
     for (const Stop& stop : stops_) {
+      if ((nodes_of(stop.went) & ways_.feeders(entries)) != 0) continue;  // It did leave by the known way.
       // A hub that sent it on is blamed only if it remembers another exit to this receiver.
       const bool is_accused = std::ranges::all_of(
           ends, [&](const DeadEnd& end) { return end.is_in_a_hub && stop.site.contains(end.node); });
@@ -384,7 +385,7 @@ class BranchFinder {
           (!is_accused || (ways_.exits_of_hub(packet_.flow, stop.site, left_at_) & ways_.feeders(entries)) != 0);
       NodeSet for_others = shown.empty() && may_be_for_others ? leading_elsewhere(route_, nodes_of(stop.went))
                                                               : customs_.others_copies(tree()).seen;
-      for (const ShownWay& way : shown) for_others &= ~way.taken;
+      for (const ShownWay& way : shown) for_others &= ~way.own_exits;
       exits |= nodes_of(stop.went) & ~for_others & ~ways_.feeders(entries);
     }
     NodeSet others = 0;
