@@ -14,7 +14,7 @@ A model tester found it, and read the cause in the code.
 **Fix.** A file's frames keep their interface, and each is watched as a live one is. Files that overlap in time count as interfaces too.
 
 **Not chosen.** A live tap is blind while any interface is silent. But a file may have a management port, a standby, or one interface for each of the files that were merged into it, and each would hide all loss.
-So a silence counts only while that interface was the last to bring a direction of the lanes. `tests/system/test_captured_interfaces.py` has both sides.
+So a silence counts only until another interface takes over one of its lanes. `tests/system/test_captured_interfaces.py` has both sides.
 
 **A wrong first try** did not ask for a hello. An interface with nothing but the lane's arrivals then seemed dark when the traffic ended, and `unread-interface.pcapng` lost two of its three losses.
 

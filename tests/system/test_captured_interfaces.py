@@ -102,3 +102,22 @@ def test_what_a_flapping_member_of_a_bundle_misses_of_short_flows_is_not_lost(tm
     flapping = [one for one in arriving[1::2] + world.taps["b-h1"].frames if (one[0] - T0) // MS % 1200 < 600]
     rows = analyze_interfaces(world, tmp_path, [arriving[::2], [*flapping, HELLO]])
     assert totals([row for row in rows if 8 <= row["time"] - T0 // S < 12])["lost"] <= 80
+
+
+def test_an_old_outbound_packet_keeps_no_dead_interface_in_charge_after_a_failover(tmp_path):
+    world, arriving, leaving = fibres(lambda n: n % 100 == 50 and n > 1500)
+    before, after = ([one for one in arriving if (one[0] < T0 + 4 * S) == is_first] for is_first in (True, False))
+    assert totals(analyze_interfaces(world, tmp_path, [before + leaving[100:101], [HELLO, *after]]))["lost"] == 25
+
+
+def test_another_sites_lane_on_another_interface_vouches_for_no_dark_one(tmp_path):
+    world = World({"a": "h1", "c": "h1", "b": "h1"})
+    far, lanes = world.taps["b-h1"], []
+    for site, later in ("a", 0), ("c", MS):
+        for n in range(3000):
+            world.send(T0 + n * 4 * MS + later, site, "b", world.packet(site, "b", src_port=7000))
+        lanes.append([*far.frames, (HELLO[0] + later, HELLO[1])])
+        far.frames = []
+    world.chatter(T0 - S, T0 + 16 * S)
+    lanes[0] = [one for one in lanes[0] if not T0 + 4 * S < one[0] < T0 + 9 * S]
+    assert totals(analyze_interfaces(world, tmp_path, lanes))["lost"] == 0

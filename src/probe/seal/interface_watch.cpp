@@ -11,7 +11,7 @@ namespace sojourn::probe {
 namespace {
 
 constexpr Nanos warning_period = 1min;
-/// What lies further back has been sealed.
+/// What lies further back has been sealed, and a lane that has been idle for so long may be gone.
 constexpr Nanos memory_of_turns = 1min;
 
 }  // namespace
@@ -63,32 +63,31 @@ void InterfaceWatch::note_samples(std::span<const packet::Frame> frames, std::sp
   for (const packet::Sample& sample : samples) {
     const uint32_t some = heard_by[sample.stamp.count()];
     if (is_own(sample.direction) && std::has_single_bit(some))
-      samples_.tail().push_back({sample.stamp, static_cast<uint8_t>(std::countr_zero(some)), sample.direction});
+      samples_.tail().push_back(
+          {sample.stamp, static_cast<uint8_t>(std::countr_zero(some)), {sample.peer, sample.direction}});
   }
 }
 
 void InterfaceWatch::take_turns(Nanos through) {
-  for (const Turn& sample : samples_.take_before(through)) {
-    std::deque<Turn>& turns = turns_[static_cast<size_t>(sample.direction)];
-    if (turns.empty() || turns.back().interface != sample.interface) turns.push_back(sample);
-    while (turns.size() > 1 && turns[1].stamp < sample.stamp - memory_of_turns) turns.pop_front();
+  for (const auto& [stamp, index, way] : samples_.take_before(through)) {
+    const uint8_t before = std::exchange(last_to_bring_.try_emplace(way, index).first->second, index);
+    if (before != index) interfaces_[before].end_turn(stamp);
+    interfaces_[index].last_sample = stamp;
+    auto& turns = interfaces_[index].turns;
+    if (turns.empty() || turns.back().second != Nanos::max()) turns.emplace_back(stamp, Nanos::max());
+    while (turns.front().second < stamp - memory_of_turns) turns.pop_front();
   }
 }
 
-void InterfaceWatch::keep_within_turns(size_t interface, size_t known,
-                                       std::vector<packet::Impairment>& silences) const {
+void InterfaceWatch::keep_within_turns(const Interface& interface, size_t known,
+                                       std::vector<packet::Impairment>& silences) {
   const std::vector whole(silences.begin() + static_cast<ptrdiff_t>(known), silences.end());
   silences.resize(known);
-  for (const packet::Impairment& silence : whole) {
-    if (silence.begin < interfaces_[interface].first_hello) continue;
-    for (const std::deque<Turn>& turns : turns_) {
-      // Only the turn in which it fell silent matters, since it can begin no other meanwhile.
-      const auto next = std::ranges::upper_bound(turns, silence.begin, {}, &Turn::stamp);
-      if (next == turns.begin() || std::prev(next)->interface != interface) continue;
-      silences.push_back(
-          {silence.begin, next == turns.end() ? silence.end : std::min(silence.end, next->stamp), silence.reason});
-      if (silences.back().end == silence.end) break;
-    }
+  for (const auto& [begin, end, reason] : whole) {
+    // Only the turn in which it fell silent matters, since it can begin no other meanwhile.
+    const auto next = std::ranges::upper_bound(interface.turns, begin, {}, &std::pair<Nanos, Nanos>::first);
+    if (begin >= interface.first_hello && next != interface.turns.begin() && begin < std::prev(next)->second)
+      silences.push_back({begin, std::min(end, std::prev(next)->second), reason});
   }
 }
 
@@ -109,7 +108,9 @@ Nanos InterfaceWatch::advance(Nanos through, Nanos harmless, std::vector<packet:
     const size_t found = out.size();
     const std::span<const Tick> ticks = *own++;
     known = std::min(known, interface.silence.advance(ticks, through, std::nullopt, harmless, out));
-    if (!is_live_) keep_within_turns(&interface - interfaces_.data(), found, out);
+    if (!is_live_) keep_within_turns(interface, found, out);
+    if (!ticks.empty() && ticks.back().last > interface.last_sample + memory_of_turns)
+      interface.end_turn(ticks.back().last);
     if (!ticks.empty()) interface.state.is_silent = false;
     if (std::ranges::count(std::span(out).subspan(found), Reason::tap_silent, &packet::Impairment::reason) == 0)
       continue;

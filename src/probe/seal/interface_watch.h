@@ -2,6 +2,8 @@
 // (docs/capture-health.md, "Several interfaces"). All times are on the probe's own clock.
 #pragma once
 
+#include <map>
+
 #include "packet/sampler.h"
 #include "probe/seal/silence.h"
 #include "probe/seal/stamp_queue.h"
@@ -33,26 +35,34 @@ class InterfaceWatch {
     SilenceWatch silence{{.is_fibre = true}};
     StampQueue<Tick> ticks;
     Nanos next_warning = Nanos::min();
-    Nanos first_hello = Nanos::max();  ///< Only of a file's.
+    // The rest is only for a file's.
+    Nanos first_hello = Nanos::max();
+    Nanos last_sample{};
+    /// A turn begins with a lane's sample. It ends when another interface takes over any of this one's lanes, or this
+    /// one has long had only other frames.
+    std::deque<std::pair<Nanos, Nanos>> turns;
+
+    void end_turn(Nanos time) {
+      if (!turns.empty()) turns.back().second = std::min(turns.back().second, time);
+    }
   };
 
-  /// Nobody chose a file's interfaces for a tap, so some may be idle, a standby's, or have nothing but the lanes. One's
-  /// silence counts only if it has had a hello, and while it was the last to bring a direction of the lanes. It has
-  /// done so from this stamp on.
-  struct Turn {
+  using Way = std::pair<packet::Peer, packet::Direction>;
+  struct Heard {
     Nanos stamp{};
     uint8_t interface = 0;
-    packet::Direction direction = packet::Direction::outbound;
+    Way way;
   };
 
   void take_turns(Nanos through);
-  /// Cuts the silences after the first `known` to the interface's turns.
-  void keep_within_turns(size_t interface, size_t known, std::vector<packet::Impairment>& silences) const;
+  /// Nobody chose a file's interfaces for a tap, so some may be idle, a standby's, or have nothing but the lanes. This
+  /// cuts the silences after the first `known` to the interface's turns, and drops those before its first hello.
+  static void keep_within_turns(const Interface& interface, size_t known, std::vector<packet::Impairment>& silences);
 
   bool is_stream_;
   bool is_live_ = false;
-  StampQueue<Turn> samples_;
-  std::array<std::deque<Turn>, 2> turns_;  // By direction.
+  StampQueue<Heard> samples_;
+  std::map<Way, uint8_t> last_to_bring_;
   std::vector<Interface> interfaces_;
   std::optional<Nanos> watching_since_;
 };
