@@ -1,6 +1,6 @@
 # chandler-1: a few strangers hide the outage of a tunnel between the sites (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Carriage::excuse_opened` (src/match/fate/loss/last_guard.cpp) lets one stranger excuse every frame of an absent tunnel that was due then, and counts nothing. With no match, that is 0.4 s of frames. In a sampled ledger it is the whole window's.
 
 **Test.** `tests/finds/chandler/chandler-1.py`, also with `--sampled`.
+
+**Fix.** A tunnel that lacks over four packets for each stranger, and six more, is not excused. The test in CI is in `tests/system/test_tunnel_signs.py`. A tunnel that is as thin as the strangers still is.

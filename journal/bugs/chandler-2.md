@@ -1,6 +1,6 @@
 # chandler-2: one frame of a new tunnel hides a whole second's loss of identical packets (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Carriage::excuse_some` (src/match/fate/loss/last_guard.cpp) now gives one place to each `group->key`, so that two carriers' copies share one. But all of a flow's twins have one key too.
 
 **Test.** `tests/finds/chandler/chandler-2.py`.
+
+**Fix.** Twins at one probe each take a place of their own. The test in CI is in `tests/system/test_tunnel_signs.py`.
