@@ -11,8 +11,8 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/mason/mason-9.py`.
 
-**Fix.** A hub's probe tells one number for both hop limits, in which an inner hop outweighs 31 outer ones (`rank_of_hops`). `test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel` has five kinds of hub, of which two failed. It changes what a record means at level 2.
+**Fix.** A hub's probe tells one number for both hop limits, in which an inner hop outweighs 18 outer ones (`rank_of_hops`). It does so only for a tunnel that began at 255, around a packet that began at 64 or 128. `test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel` has seven kinds of hub. It changes what a record means at level 2.
 
 **Rejected.** Using the inner limit wherever the outer one is fresh: a tunnel that comes over a plain line is fresh at the way in.
 
-**Left.** A hub that itself begins a tunnel under the two ends' addresses, since no number can lie both below a plain coming and above a plain going (`test_mason_9_*` in tests/known/test_open_ways.py).
+**Left.** A hub that begins a tunnel under the two ends' addresses with a higher limit than the packet's, or ends one with a lower, since no number can lie both below a plain coming and above a plain going (`test_mason_9_*` in tests/known/test_open_ways.py).

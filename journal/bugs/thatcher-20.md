@@ -11,7 +11,7 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/thatcher/thatcher-20.py`.
 
-**Fix.** If no reporting hand-off has taken the group, or the edge has had it 5.5 s longer than they have, it is due at those whose probes are off.
+**Fix.** If no reporting hand-off has taken the group, it is due at those whose probes are off.
 
 **Failed attempt.** The first version put those before a circuit that leads to the receiver alone. With all its probes off, other receivers' copies were then counted (`random_ways.py --twist restart`, 1200056).
 

@@ -46,12 +46,15 @@ void add_large(std::vector<LaneFrame>& frames, const LaneFrame& large) {
 /// One number that falls at a hub, whether it routes the tunnel or routes the packet inside and renews the tunnel's
 /// header. So an inner hop outweighs many outer ones. It is stored (docs/formats/batch.md).
 uint8_t rank_of_hops(uint8_t inner_limit, uint8_t outer_limit) {
-  if (outer_limit <= low_hop_limit) return std::max<uint8_t>(outer_limit, 1);
-  constexpr int inner_weight = 32;
-  constexpr int most_inner_hops = 5;
-  // Senders begin with 64, 128 or 255.
-  const auto hops = [](uint8_t limit) { return (256 - limit) % 64; };
-  return UINT8_MAX - inner_weight * std::min(hops(inner_limit), most_inner_hops) - hops(outer_limit);
+  // A hub may also begin or end the tunnel. So a rank, like the limit that it replaces, must lie above any inner one.
+  constexpr int highest_inner = 128;
+  const std::optional<uint8_t> outer_hops = hops_taken(outer_limit);
+  if (!outer_hops || outer_limit <= highest_inner || inner_limit > highest_inner)
+    return std::max<uint8_t>(outer_limit, 1);
+  constexpr int inner_weight = 19;
+  constexpr uint8_t most_inner_hops = 5;
+  static_assert(UINT8_MAX - inner_weight * most_inner_hops - low_hop_limit > highest_inner);
+  return outer_limit - inner_weight * std::min(hops_taken(inner_limit).value_or(most_inner_hops), most_inner_hops);
 }
 
 Fate skip(uint64_t& count) {

@@ -88,8 +88,9 @@ def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}
 
 
-def test_mason_9_a_hub_that_begins_a_tunnel_between_the_paths_ends_has_its_own_drops():
-    check_a_hubs_drops_in_a_tunnel((None, None, 255, 252), (63, 63, 62, 62))
+@pytest.mark.parametrize("outer_ttls", [(None, None, 255, 252), (60, 57, None, None)], ids=["begins", "ends"])
+def test_mason_9_a_hub_at_one_end_of_a_tunnel_between_the_paths_ends_has_its_own_drops(outer_ttls):
+    check_a_hubs_drops_in_a_tunnel(outer_ttls, (127, 127, 126, 126))
 
 
 def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_carriers():

@@ -57,9 +57,11 @@ def check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls):
         ((255, 255, 254, 254), (127, 127, 127, 127)),
         ((255, 252, 255, 252), (63, 63, 62, 62)),
         ((64, 64, 64, 64), (64, 64, 63, 63)),
-        ((60, 57, None, None), (127, 127, 126, 126)),
+        ((255, 255, None, None), (254, 254, 253, 253)),
+        ((255, 252, None, None), (123, 123, 122, 122)),
+        ((None, None, 64, 61), (127, 127, 126, 126)),
     ],
-    ids=["routes-it", "routes-it-between-plain-lines", "renews-it", "renews-it-between-plain-lines", "ends-it"],
+    ids=["routes", "routes-on-plain-lines", "renews", "renews-on-plain-lines", "ends", "ends-far-away", "begins"],
 )
 def test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel(outer_ttls, inner_ttls):
     check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls)

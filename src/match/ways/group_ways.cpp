@@ -83,9 +83,8 @@ const GroupWays::Takers& GroupWays::takers_among(FlowId flow, NodeSet taps) {
   takers.goes_on = taps_where(by_tap, taps, [&](const Signs& signs) { return signs.last_arrival() > now; }) != 0;
   NodeSet took = wanted_since(takers.is_sure ? 0 : now - life_of_a_join);
   if (takers.absent != 0) {
-    // A hand-off whose probe is off may be the one that takes it.
+    // A hand-off whose probe is off may be the one that takes it, so another source's signs are no guide.
     if (took == 0) took = wanted_since(0);
-    if (came_by_a_forgotten_way(*window_, group, taps, by_tap)) took = 0;
   } else if (took == 0) {
     takers.is_sure = false;
     for (auto& [tap, signs] : by_tap) signs = signs_of_group(*window_, group, only(tap));
