@@ -241,6 +241,8 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
     const Pairing* pairing = nullptr;
     if (!is_flood(sightings)) {
       origins_.find_passages(group, stage, kind, arrivals_);
+      // It saw one of the two, as the far stage did. Its wider range of delays is no sign that this was the other.
+      if (at_far_stage == 1 && is_one_rows_only_arrival(senders_, arrivals_)) continue;
       pairing = &survey_.leg(window_.from, stage).pair(group, senders_, arrivals_, window_.own_slots);
     }
     // With no more packets than the far stage saw, it may only be pairing the same ones differently.
