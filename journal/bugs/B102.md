@@ -18,7 +18,8 @@ and a tap that was in touch waits only for those. What a shard sheds, or finds u
 **Left.**
 
 - A shard that is 8 s behind still moves its seconds to the backlog unscouted, and losses near them wait for it.
-- A row that waits only for a review has nobody in `waiting_for`. Reports take a name there for a probe whose records are missing, so it needs a field of its own.
+- A row that waits only for a review has nobody in `waiting_for`. Reports take a name there for a probe whose records are missing, so it needs a field of its own (`test_b102_*` in `tests/known/test_lateness.py`).
+  The status does say `a review for leaky taps is open`, where it used to blame the backlog (`OpenReview.IsNamedInTheStatus`).
 - The backlog itself is no quicker.
 
 **Test.** `ReturningSites.HoldUpNoLossOnAPathThatStayedInTouch`. No earlier test had late scouts and a backlog at once.

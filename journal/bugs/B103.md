@@ -1,6 +1,7 @@
 # B103: losing one collector of three makes results late
 
-State: open. The causes below are mended, and `kill` [kept the 10 s in three runs](../../docs/performance.md#what-the-fixes-since-070-cost). But two of them decided only 91 to 92% of packets, and the survivors still pass their budget ([K82](K82.md)).
+State: fixed on 4 cores a collector. `kill` [keeps the 10 s, its samples and its memory](../../docs/performance.md#what-the-fixes-since-070-cost), though with only about 20 MiB to spare. It was not timed again on 2 cores.
+The one path that still fell short was [another bug](a-later-stage-hides-a-lost-twin.md).
 
 Found by the project's own runs, and repeated by a model tester: 24 to 35 s to final at the reference load, where 0.6.0 took about 3.
 

@@ -1,0 +1,12 @@
+# B93: a slow collector makes losses wait, and then hides them
+
+State: open. No fix has been tried.
+
+Recorded from the project's own reading, with [the decision](../late-scouts.md).
+
+**Shows.** One collector of three takes up to 9 s for each job, for 330 s, and no tap leaks. Then it recovers. 35 packets of the first 30 s stay unknown, with one of the three choices of collector.
+
+**Cause.** A loss waits until every shard has been searched for a leak at its tap. After 5 minutes the review closes without that, so that one stuck shard does not stop all rows.
+Closing it as sound would risk false loss, and waiting for good would stop every lossy path.
+
+**Test.** `test_b93_*` in `tests/known/test_lateness.py`.
