@@ -5,7 +5,9 @@ import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 from harness import ROOT, SOJOURN, sojourn
@@ -104,11 +106,13 @@ def test_b114_greedy_readers_keep_a_collector_within_the_least_budget(start_clus
     collector = cluster.run("c1", "--memory-gib", 0.25)
     for probe in [cluster.run(file.stem, "--read", file) for file in captures.glob("*.pcap")]:
         probe.wait(120)
+    url = f"{cluster.collectors[0]['api']}/api/v1/flows?start=0&end={2**32 - 1}&limit=50000"
 
     def read_flows(_):
-        with suppress(OSError):  # It may turn a reader away.
-            cluster.rows("flows", limit=50_000)
+        with suppress(OSError, HTTPException), urlopen(url, timeout=30) as reply:  # It may turn a reader away.
+            reply.read()
 
-    with ThreadPoolExecutor(16) as readers:
-        list(readers.map(read_flows, range(16)))
-    assert int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{collector.pid}/status").read_text())[1]) <= 256 * 1024
+    with ThreadPoolExecutor(8) as readers:
+        list(readers.map(read_flows, range(40)))
+    peak_kib = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{collector.pid}/status").read_text())[1])
+    assert peak_kib <= 256 * 1024
