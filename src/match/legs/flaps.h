@@ -7,8 +7,8 @@
 
 namespace sojourn::match {
 
-/// The pauses of each tap on the way whose flows went on crossing in some of them. Both of the route's tracks must be
-/// joined. `way` is on the probes on the way.
+/// The pauses of each tap on the way whose hosts' packets went on crossing in some of them. Both of the route's tracks
+/// must be joined. `way` is on the probes on the way.
 [[nodiscard]] std::vector<Blindness> flaps_at_hubs(const Route& route, const Window& way, const Shedding& shedding);
 
 }  // namespace sojourn::match

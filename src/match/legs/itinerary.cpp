@@ -496,19 +496,20 @@ bool Itinerary::would_see_it_leave(const Sighting& seen, Time trip) {
   return since >= time_of(slots_.begin) && ends_blind()[0].find(since, seen.at() + slack_) == nullptr;
 }
 
-/// Whether the source sent some of the flow before that time, and some after, as no host that has moved does.
+/// Whether the flow's host sent from the source before that time, and after, as no host that has moved does.
 bool Itinerary::leaves_the_source_around(FlowId flow, Time time) {
   if (!departures_) {
     departures_.emplace();
     for (const Block& block : route_.track->blocks(route_.departure_stage(), slots_)) {
       for (const Group* group : block.groups) {
         const Time left = group->within(route_.departure_stage(), slots_).front().at();
-        DelayRange& span = departures_->try_emplace(group->flow, DelayRange{left, left}).first->second;
+        DelayRange& span =
+            departures_->try_emplace(route_.track->flow(group->flow).src, DelayRange{left, left}).first->second;
         span = {std::min(span.least, left), std::max(span.most, left)};
       }
     }
   }
-  const auto span = departures_->find(flow);
+  const auto span = departures_->find(route_.track->flow(flow).src);
   return span != departures_->end() && span->second.least < time && time < span->second.most;
 }
 

@@ -118,7 +118,7 @@ class Itinerary {
   std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
   std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.
   std::optional<std::vector<Time>> direct_arrivals_;           // In order, once asked for.
-  std::optional<std::map<FlowId, DelayRange>> departures_;     // Each flow's first and last, once asked for.
+  std::optional<std::map<Address, DelayRange>> departures_;    // Each host's first and last, once asked for.
   std::deque<Group> stand_ins_;
   std::optional<RenamedOnTheWay> renamed_;  // Once there is a sign of any.
   std::optional<Fragments> fragments_;
