@@ -83,6 +83,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Legs at the cost of plain packets](legs-cost.md)
 - [A path through a third site is no one carrier's](third-sites.md)
 - [Pairing packets across a NAT](pairing-across-nat.md)
+- [Tracing quiet services](tracing-quiet-services.md)
 - [Multicast: one report, many receivers](multicast.md)
 - [Copies at hubs](copies-at-hubs.md)
 - [Changing the hash of ICMP errors without blinding an upgrade](hashing-errors-by-level.md)

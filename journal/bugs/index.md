@@ -485,6 +485,11 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [first-leg-of-another-copy](first-leg-of-another-copy.md) | A group's first leg is credited to another receiver's carrier |
 | [health-read](health-read.md) | The check of an etcd member's health made a plain read |
 | [late-accounts](late-accounts.md) | After a restore with etcd surviving, some rows stayed provisional with a clean status |
+| [moved-groups](moved-groups.md) | A group that moves to a hub has its loss in the hub, or on its old carrier |
+| [nat-beside-multicast](nat-beside-multicast.md) | a source that a hub contradicts is still trusted on `wan` |
+| [own-like](own-like.md) | a heartbeat that begins to take a hub's NAT is lost for 3 s |
+| [same-data-alibi](same-data-alibi.md) | an edited flow is lost while another carrier's tap misses the same data |
+| [witness-of-a-swap](witness-of-a-swap.md) | the simulation took probes for witnesses that knew no more than the copy |
 | [prune-beside-an-idle-circuit](prune-beside-an-idle-circuit.md) | An outage before a hub reads as a leave, after the receiver has changed circuits |
 | [routes-310000021](routes-310000021.md) | A served leg differs from the one that the saved batches give |
 | [routes-310000033](routes-310000033.md) | Beside a blind hub, the next hub's steps are turned round |

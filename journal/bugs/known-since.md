@@ -16,42 +16,42 @@
 | [B10](B10.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | B11 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B12](B12.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| B13 | Open | Fewer since the last guard; the mixes in `tests/known/mixes` |
-| B14 | Open | Fewer since the last guard; the mixes in `tests/known/mixes` |
-| B15 | Open | Fewer since the last guard; the mixes in `tests/known/mixes` |
-| [B16](B16.md) | Open | Fewer since the last guard; the mixes in `tests/known/mixes` |
-| B17 | Open | Fewer since the last guard; the mixes in `tests/known/mixes` |
-| B18 | Open | known mix hub-twins-or-copies-242001871; still 2 false losses |
-| [B19](B19.md) | Open | test\_overruled\_signs.py::test\_b19\_\*; a verdict does not wait for an absent third site |
-| B20 | No fix | test\_two\_truths\_what\_a\_tap\_lacks\_long\_before\_\*; second half (short loss wait) is B19's choice, and has no test |
+| B13 | Open | mixes fresh-false-loss-\* (13, all traced in journal/last-guard.md), standby-false-loss-\* |
+| B14 | Open | mixes fresh-false-loss-{663001003,663001302,551001982}; a slower tunnel meets an outage |
+| B15 | Open | mix nat-false-loss-and-double-counts-214003472; clock step inside an outage |
+| [B16](B16.md) | Open | mix fresh-false-loss-553002660; the known mixes pass, this one holds no sign |
+| B17 | Open | mixes fresh-false-loss-{553001237,663000400,663001565}; much narrower; one frame, several candidates |
+| [B18](B18.md) | Fixed | (false loss): test\_a\_mirrors\_copy\_puts\_no\_loss\_on\_the\_leg\_after\_a\_hub; its mix keeps extra repeats (B33) |
+| [B19](B19.md) | Open | test\_overruled\_signs.py::test\_b19\_\*; no attempt, waiting would hide all loss |
+| B20 | Open | test\_left\_at\_taps.py::test\_b20\_\* (second half; live, so marked by chance); first half no fix |
 | B21 | No fix | SecondTruth.ALastTapThatMissesOnlyArrivals\*; no capture shows anything |
-| [B22](B22.md) | Open | test\_overruled\_signs.py::test\_b22\_\*; rare edits; the rest is two truths |
-| B23 | No fix | (never joined; same captures as cut off, and has no test); blocked-source half fixed earlier: test\_one\_of\_a\_groups\_senders\_is\_lost\_only\_if\_it\_is\_wanted |
+| [B22](B22.md) | Open | test\_overruled\_signs.py::test\_b22\_\*; considered, not built: would hide sparse loss |
+| B23 | No fix | test\_two\_truths\_a\_receiver\_never\_joined\_or\_is\_cut\_off\_with\_its\_joins |
 | [B24](B24.md) | No fix | The tests that the list names; not examined again |
-| [B25](B25.md) | Open | test\_overruled\_signs.py::test\_b25\_\*; web polls; the rest is two truths |
-| B26 | Open | test\_b26\_a\_late\_hand\_off\_that\_the\_file\_misplaces\_causes\_no\_loss |
+| [B25](B25.md) | Open | test\_overruled\_signs.py::test\_b25\_\*; considered, not built: needs web answers counted by host |
+| [B26](B26.md) | Open | test\_b26\_\*; no attempt in code, options rejected in journal/bugs/B26.md |
 | B27 | No fix | TwoTruths.ASampleThatIsMergedWithNoSign\*; same reports |
 | B28 | No fix | Stream.SoDoAnIdleTapsStallAndALostPacket; same input |
 | B29 | No fix | The tests that the list names; not examined again |
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
 | B31 | No fix | test\_a\_few\_packets\_that\_pass\_the\_first\_tap\_again\_\*; older test, not re-examined |
-| B32 | Open | tests/known/test\_seeds.py; 131000282 422 599 606 pass now, the other eight fail |
-| B33 | Open | known mixes hub-twins-or-copies-\*; all eight still wrong |
-| B34 | Open | known mix hub-repeats-at-the-way-out-of-one-of-two-hubs; the two-in-a-row mix is fixed |
-| B35 | Open | known mix hub-seems-to-feed-a-thin-group-that-goes-direct, routes 7007 7025; unchanged |
+| [B32](B32.md) | Open | tests/known/test\_seeds.py; 539 597 fixed; 066 147 387 396 459 488 fail |
+| [B33](B33.md) | Open | known mixes hub-twins-\*; four of eight mended; new one 470001061 has one false loss |
+| [B34](B34.md) | Open | known mix hub-repeats-at-the-way-out-of-one-of-two-hubs; no attempt in code; no false loss |
+| [B35](B35.md) | Open | known mixes group-\*, hub-seems-to-feed-\*, routes 7007 7025; group mixes with false loss 31 to 8 of 800; one attempt failed |
 | B36 | No fix | Legs.ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing; routes 252, 294 still fail |
-| B37 | Open | test\_b37\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
+| [B37](B37.md) | Fixed | test\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
 | B38 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
-| B39 | Open | test\_b39\_a\_hub\_whose\_way\_out\_is\_untapped\_is\_not\_blamed\_for\_the\_next\_leg; its first case only |
-| B40 | Open | test\_b40\_a\_thinned\_way\_back\_across\_a\_bridging\_hub\_has\_a\_row\_in\_each\_second |
-| B41 | Open | mixes detour-{double-count,false-duplicates,short-count}-\*; rerun, still wrong, not traced |
+| [B39](B39.md) | Fixed | (exit on another carrier): test\_a\_hub\_whose\_way\_out\_is\_untapped\_\*; the rest no fix: test\_group\_truths.py, B148 |
+| [B40](B40.md) | Open | bridging hub fixed (test\_hub\_blame.py); a turn at the exit is test\_b40\_\* |
+| [B41](B41.md) | Open | mixes detour-{double-count,false-duplicates,short-count}-\*; read from their rows, no fix tried |
 | B42 | No fix | SecondTruth.\*; the unheeded notice of mix 52005775 has no test |
 | B43 | No fix | SecondTruth.\*; older tests, not re-examined |
 | B44 | No fix | test\_two\_truths.py, test\_repeats.py; older tests, not re-examined |
-| [B45](B45.md) | Open | test\_overruled\_signs.py::test\_b45\_\*; records do not say that they were mirrored |
+| [B45](B45.md) | Open | test\_overruled\_signs.py::test\_b45\_\*; not retried, needs a mark in records |
 | B46 | No fix | SecondTruth.PacketsThatAFirstTapMisses\*; nothing saw them |
-| B47 | Open | no test; needs a patched build, not tried |
-| B48 | Open | test\_k62\_\*; no own draw, but the path's row now says so |
+| [B47](B47.md) | Fixed in part | Leaks.WhileSettingsDifferAnArrivalTooManyIsNoDuplicate. Left: test\_left\_at\_taps.py::test\_b47\_\* |
+| B48 | Open | test\_k62\_\*; not tried again; earlier attempt gave false loss |
 | [B49](B49.md) | Open | `tests/known/test_clocks.py` |
 | B50 | No fix | The tests that the list names; not examined again |
 | B51 | No fix | Its second half is [fixed](../disputed-sources.md) |
@@ -60,43 +60,43 @@
 | B54 | No fix | The tests that the list names; not examined again |
 | B55 | No fix | The tests that the list names; not examined again |
 | B56 | No fix | The tests that the list names; not examined again |
-| B57 | Open | mixes tunnel-untrue-reason-\*, k16-\*, outage-\*; not tried |
+| B57 | Open | mixes tunnel-untrue-reason-\*; six more looked at; needs a new notice, not built |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
-| [B59](B59.md) | Open | tests/known/test\_many\_sites.py; rerun: 4 of 3,840 paths hide one loss each; not traced |
-| B60 | Open | no test; its seed has shifted, not tried |
-| B61 | Open | no test; its record is gone, and no stream skipped a row in load.py runs |
+| [B59](B59.md) | Open | test\_many\_sites.py; likely cause traced, no fix built |
+| [B60](B60.md) | Open | test\_seeds.py mixed 131000733 (passes now, not strict); not reproduced, no strict test |
+| [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
 | B62 | Fixed |  |
 | [B63](B63.md) | No fix | tests/system/test\_silent\_circuits.py; an untried dead circuit gives a sound one's captures |
 | [B64](B64.md) | Open | tests/known/test\_incident\_grouping.py; misses on thin paths, not worked on |
-| [B65](B65.md) | Open | test\_b65\_an\_incident\_that\_is\_over\_stays\_as\_it\_was; later loss can make a finished incident vanish |
-| [B66](B66.md) | Open | test\_b66\_\* (2 cases); the other three are no fix: test\_silent\_circuits.py, test\_no\_capture\_shows\_which\_way\_a\_lost\_packet\_was\_sent |
+| [B65](B65.md) | Open | test\_b65\_an\_incident\_in\_a\_paths\_first\_3000\_samples\_stays\_as\_it\_was; the recorded case is fixed (tests/system/test\_lasting\_incidents.py) |
+| [B66](B66.md) | Open | test\_b66\_\* (2 cases); each needs more in stored rows; inconclusive, never met |
 | [B67](B67.md) | Fixed | Routes.ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference; up to about 1,000 files; old sums no fix |
-| [B68](B68.md) | Open | test\_b68\_\*; counters lack a crashed collector's last counts; the disk alert is fixed (rules\_test.yml) |
-| [B69](B69.md) | Open | test\_b69\_\*; a stream with no window lacks the waiting backlog; tunnel's first 10 s untested |
+| [B68](B68.md) | No fix | tests/system/test\_lost\_counters.py; two scrapers ask alike, and one would count twice |
+| [B69](B69.md) | Open | test\_b69\_\* (2: test\_open\_reports.py, test\_readers\_left.py); backlog with no window, a tunnel's first seconds |
 | B70 | No fix | Silences.TimeThatIsSpooledAfterAllStreamsHaveEndedLooksLikeAMeasurementThatIsOver; as before |
-| [B71](B71.md) | No fix | TwoTruths.ALaneThatWasIdleLooksLikeABusyOneOnceItsFoldersAndAllDisksAreLost; the first-50-ms part has no test |
-| B72 | Open | mix k30-hidden-loss-207, scenarios/failing-mixes.txt; not tried |
+| [B71](B71.md) | No fix | TwoTruths.ALaneThatWasIdle...; the first 50 ms does not show (Founding.DisksAreNotTakenForReplacedOnesFromTheFirstCommitOn) |
+| B72 | Open | mix k30-hidden-loss-207, failing-mixes.txt; 190 and 207 traced, no fix built |
 | [B73](B73.md) | Fixed | test\_vpn\_users.py; 6,000 of 6,000 found. Its traceroute case is open: mix background-hidden-loss-7001338 |
-| B74 | Open | test\_disguises.py::test\_fresh4\_3\_\*, test\_captures.py::test\_lanes\_21\_\*; not retried |
-| B75 | Open | known mix group-never-joined-beside-a-vpn-430000010; not attempted |
+| B74 | Open | test\_fresh4\_3\_\*, test\_lanes\_21\_\*; not retried, earlier attempts gave false loss |
+| [B75](B75.md) | No fix | test\_two\_truths\_a\_group\_that\_no\_tap\_saw\_joined\_\*; its mix stays in tests/known |
 | B76 | No fix | test\_strays\_and\_a\_leak\_of\_both\_taps\_\*; same captures |
-| B77 | Open | mixes/auto-\*; thinned-outage's Left: 0.2% of loss hidden behind NAT |
-| B78 | Open | tests/known/test\_seeds.py; 152 passes now, 73 83 236 7019 131000148 fail |
+| B77 | Open | mixes/auto-\*; attempt found no more loss (thinned-outage.md) |
+| B78 | Open | routes 73 83 fail (firewall in egress, not hubs); 152 236 7019 131000148 pass |
 | B79 | Fixed | (level 2): test\_missed\_applies.py. Open for a probe that never reached a collector: test\_taps.py::test\_ledger\_5\_\* |
-| B80 | Open | test\_field\_5\_\*, test\_probes\_15\_\*; not retried |
-| B81 | Open | test\_taps\_9\_\*, test\_lanes\_13\_\*; not retried |
+| B80 | Open | test\_field\_5\_\*, test\_probes\_15\_\*; not retried, needs a format change |
+| B81 | Open | test\_taps\_9\_\*, test\_lanes\_13\_\*; not retried, earlier attempts gave false loss |
 | B82 | Open | test\_judge\_8\_\*; not retried |
 | B83 | No fix | test\_two\_truths.py "an idle standby"; same captures |
 | B84 | No fix | test\_a\_lost\_ping\_to\_a\_silent\_subnet\_\*; the far edge's count in one old seed was not followed up |
-| B85 | Open | no test in CI (bench/machines/upgrade.py stored-data); not tried |
-| B86 | Open | mixes 279 and 283 in test\_mixes.py (expected to fail); not tried |
-| [B87](B87.md) | Open | test\_overruled\_signs.py::test\_b87\_\* (GRE); the added-collector half has no test |
-| [B88](B88.md) | Open | test\_b88\_\*; renumbered bursts of IPv6 ACKs stay unknown |
+| [B85](B85.md) | Open | test\_left\_at\_taps.py::test\_b85\_\*; old batches lack traces, no fix built |
+| B86 | Open | test\_mixes.py mix 283 (1 of 51 copies); no fix tried |
+| [B87](B87.md) | Fixed in part | test\_one\_direction\_of\_a\_wans\_numbered\_gre\_\*. Open, added collector: test\_left\_at\_taps.py::test\_b87\_\* |
+| [B88](B88.md) | Open | test\_b88\_\*; pairing by order gave wrong delays |
 | B89 | Open | Seed 83221943 in `tests/known/test_seeds.py`; the rest has no test |
 | [B90](B90.md) | Fixed | WaitingRoom.ASlowFindingThatLackedInputDoesNotTakeThePlaceOfALaterTry, tests/finds/disks/B90.py (4 min: not quick); a slow job's finding hid a later try |
 | B91 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B92](B92.md) | No fix | tests/system/test\_unplaced\_captures.py; a fast clock and a later recording are the same bytes |
-| B93 | Open | Not tried, and has no expected-to-fail test |
+| [B93](B93.md) | Open | test\_b93\_\* (CI); 35 packets unknown for good. |
 | B94 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B95](B95.md) | Fixed | Retention.ANewcomerDoesNotWaitForTheCollectorThatItReplaces, Keeping.AReportWhoseShardsMoveAsItIsSavedIsAnsweredSoon; seed 131003760 was the simulated operator's fault |
 | B96 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
@@ -104,27 +104,27 @@
 | [B98](B98.md) | Fixed | test\_a\_backlog\_elsewhere\_keeps\_no\_sum\_from\_being\_proved; the drill's folder is no fix as before |
 | [B99](B99.md) | Fixed |  |
 | B100 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B101](B101.md) | Open | test\_b101\_\*; verify does not notice a row left out |
-| [B102](B102.md) | Open | test\_k75\_to\_k82\_\* [ten-sites] (REHEARSE=1); four more causes mended. |
-| [B103](B103.md) | Open | [The entry](B103.md) |
-| B104 | Open | test\_k75\_to\_k82\_\* [blackout]; one instrumented run of b0be846a's code: live in 12.6 s, backlog 51.5 s, 48 late, no never\_final, 1,308 MiB, sampling halved. |
-| B105 | Open | test\_k75\_to\_k82\_\* |
-| B106 | Open | Not tried, and has no expected-to-fail test |
-| B107 | Open | Not tried, and has no expected-to-fail test |
-| B108 | Open | Not tried, and has no expected-to-fail test |
-| B109 | Open | Not tried, and has no expected-to-fail test |
-| B110 | Open | Not tried, and has no expected-to-fail test |
-| B111 | Open | test\_held\_reviews\_\* (REHEARSE=1) |
-| B112 | Open | Not tried, and has no expected-to-fail test |
-| B113 | Open | The tests that the list names; not tried |
+| [B101](B101.md) | Fixed in part | `verify` lists the rows that an export leaves out between its own, but exits 0, and cannot know of those before or after them: `tests/system/test_left_out.py` |
+| [B102](B102.md) | Open | test\_k75\_to\_k82\_\*[ten-sites], test\_b102\_\*; see docs/performance.md. |
+| [B103](B103.md) | Fixed | on 4 cores (not timed on 2): the tests in its entry; 10 s, samples and memory kept. |
+| [B104](B104.md) | Open | test\_k75\_to\_k82\_\*[blackout]; right answers, live 8.3 s, backlog 46.8 s, 1,127 MiB. |
+| [B105](B105.md) | Open | test\_k75\_to\_k82\_\*; right answers; second-fault served\_late 21,256; no-etcd 1,411 MiB; overload seeds 228, 293, 131000044. |
+| [B106](B106.md) | Open | test\_a\_load\_beyond\_\*[b106] (REHEARSE); answers now checked and right; 87 s, 1,860 MiB. |
+| [B107](B107.md) | Open | test\_b107\_\* (REHEARSE); still never final in time, so answers STILL unchecked. |
+| [B108](B108.md) | Open | test\_a\_load\_beyond\_\*[b108], test\_seeds; p99 28 s; ONE FALSE LOSS in a transit (inferred to be B35). |
+| [B109](B109.md) | Open | test\_a\_load\_beyond\_\*[b109]; p99 23 s; 3 DELAYS OUTSIDE THEIR BOUND in one run, not traced. |
+| [B110](B110.md) | Open | test\_b110\_\* (REHEARSE); right answers; 10 late groups, live in 6.1 s. |
+| B111 | Open | test\_held\_reviews\_\* (REHEARSE); not run. |
+| [B112](B112.md) | Open | test\_b112\_\* (CI); reports held 11 to 25 s. |
+| B113 | Open | their existing tests; not attempted or run. |
 | B114 | Open | Not tried, and has no expected-to-fail test |
-| B115 | Open | The tests that the list names; not tried |
-| B116 | Open | The tests that the list names; not tried |
-| B117 | Open | The tests that the list names; not tried |
+| B115 | Open | their existing tests; not attempted or run. |
+| B116 | Open | their existing tests; not attempted or run. |
+| B117 | Open | their existing tests; not attempted or run. |
 | B118 | Open | Not tried, and has no expected-to-fail test |
-| B119 | Open | The tests that the list names; not tried |
-| B120 | Open | Not tried, and has no expected-to-fail test |
-| B121 | Open | Not tried, and has no expected-to-fail test |
+| B119 | Open | their existing tests; not attempted or run. |
+| [B120](B120.md) | Open | test\_b120\_\* (REHEARSE); 5 cases right with 2 or 3 short paths; probes-in-turn unfinished. |
+| B121 | Fixed | Its fix was in 0.7.0, and the test has passed in the three runs of CI since. The rest is B20. |
 | B122 | No bug | [The review](../eased-checkers.md) |
 | B123 | No bug | [The review](../eased-checkers.md) |
 | B124 | No bug | [The review](../eased-checkers.md) |
@@ -133,32 +133,32 @@
 | B127 | No bug | [The review](../eased-checkers.md) |
 | [B128](B128.md) | Fixed |  |
 | B129 | Fixed | Tests in `tests/known` are strict, unless they are marked as showing by chance |
-| B130 | Open | Not tried, and has no expected-to-fail test |
-| B131 | Open | Not tried, and has no expected-to-fail test |
-| B132 | Open | Not tried, and has no expected-to-fail test |
+| B130 | Open | The listener's test is [mended](stalled-slow-reader.md). The two tests of thin links show B117 by chance, and are marked so. |
+| B131 | Open | A gap in the checks, which no test can show. Generators that share no model with the checker now cover hubs, groups, copies, NAT and clocks. The rest was not reviewed. |
+| B132 | Open | A gap in the checks: there were no separate machines or real NICs. A rolling upgrade from the real 0.7.0 has been run: `tests/finds/falconer/upgrade.py`. |
 | [B133](B133.md) | Fixed | UnpooledMinutes.ArePooledBeforeTheyGiveWayToTheCap; a nearly full disk still gives way |
 | B134 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B135](B135.md) | Open | test\_nat.py b135; narrowed, false loss remains before a quiet server's first stranger |
-| [B136](B136.md) | Open | test\_nat.py b136; narrowed the same way |
-| [B137](B137.md) | Open | test\_overruled\_signs.py::test\_b137\_\*; one attempt hid real loss, and was undone |
+| [B135](B135.md) | Open | test\_redrawn.py passes, test\_nat.py b135; recorded case mended, many quiet services left |
+| [B136](B136.md) | Open | test\_redrawn.py passes, test\_nat.py b136; the same |
+| [B137](B137.md) | Open | test\_overruled\_signs.py::test\_b137\_\*; considered, no sign beyond chance |
 | B138 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
-| [B139](B139.md) | Open | test\_b139\_\*; identical flow under a quarter of its path is missed |
+| [B139](B139.md) | Open | test\_b139\_\*; a lower threshold cannot show it |
 | [B140](B140.md) | No fix | test\_short\_cores.py; two truths for empty segments; ACK collisions measured, no wrong count |
-| B141 | Open | `tests/known/test_clocks.py` |
-| [B142](B142.md) | Open | test\_b142\_\*; [[sla]] given after the change; the come-back and tunnel parts are fixed (tests/system/test\_tunnelled\_watch.py) |
+| [B141](B141.md) | Open | `tests/known/test_clocks.py`; two fixes were measured and undone |
+| [B142](B142.md) | Open | test\_b142\_\*; the only fix without a new format would break `apply` in 3 s (P141) |
 | [B143](B143.md) | Fixed | Incidents.ACarriersOutageThatAlsoHitsASharedPathIsOne; outages only, loss and delay stay two incidents |
 | [B144](B144.md) | Fixed |  |
-| [B145](B145.md) | Open | test\_b145\_\*; loss before a UDP proxy is unknown under sampling |
+| [B145](B145.md) | Open | test\_b145\_\*; more traces gave false loss at 4,000 a second |
 | [B146](B146.md) | No fix | SeveralInterfaces.TwoTruthsAnOutageOfAllThatAFibreCarries\*; same reports |
-| B147 | Open | test\_b147\_wan\_has\_the\_loss\_of\_a\_copy\_that\_goes\_direct\_beside\_a\_hub\_on\_both\_carriers |
+| [B147](B147.md) | Open | test\_b147\_\*; no attempt in code, rejected by argument |
 | B148 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
-| B149 | Open | Not tried, and has no expected-to-fail test |
+| [B149](B149.md) | Open | Not tried, and has no expected-to-fail test |
 | B150 | Fixed |  |
-| B151 | Open | Not tried, and has no expected-to-fail test |
-| B152 | Open | Not tried, and has no expected-to-fail test |
-| B153 | Open | Not tried, and has no expected-to-fail test |
+| [B151](B151.md) | Open | test\_a\_load\_beyond\_\*[b149-b151]; right answers; p99 17.1 s. |
+| [B152](B152.md) | Open | test\_b152\_\* (REHEARSE); live again in 27.9 s. |
+| [B153](B153.md) | Open | test\_b153\_\* (CI). |
 | B154 | Open | Not tried, and has no expected-to-fail test |
-| B155 | Open | Not tried, and has no expected-to-fail test |
+| [B155](B155.md) | Open | Not tried, and has no expected-to-fail test |
 | B156 | No bug | [The review](../eased-checkers.md) |
-| B157 | Open | Not tried, and has no expected-to-fail test |
-| B158 | Open | Not tried, and has no expected-to-fail test |
+| B157 | Open | It is [B19](B19.md) and [B141](B141.md), and has their tests. |
+| B158 | Fixed | The three scripts are replaced in `tests/finds/outlets`, and hold. |
