@@ -15,4 +15,5 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** A source that remembered earlier slots would mend `--busy` too. But it would list every heartbeat that goes to two sites, and those would be lost behind a balancer.
 
-**Left.** `--busy` is as before: `test_mason_2_*` in `tests/known/test_nat.py`. By reading, copies that leave at once by two probes of the source now hide such a path's long outage too.
+**Left.** While the source's probe is of 0.7.0, it lists no such flow, so 552 are hidden even if both copies leave at once (`--old --live`). A balancer then gives the same reports. Asking for a newer source would make that false loss during an upgrade, so they stay unknown.
+`--busy` is as before: `test_mason_2_*` in `tests/known/test_nat.py`. By reading, copies that leave at once by two probes of the source now hide such a path's long outage too.
