@@ -21,3 +21,7 @@ A model found it with `scenarios/group_mix.py`: 31 of 800 mixes had false loss o
 **Failed attempts.** Never borrowing left 14% of a hub's drops unknown where each sender has one packet. Letting other senders' ways break ties brought back false loss in one mix and mended none. Never clearing a carrier by a hub's frame made 12 more mixes unknown, and mended none.
 
 **A regression, which a model found with the backbone load.** Where a hub also turned the group round for another receiver, its way in passed for a new exit, and every drop from the hub on was unknown. A shown way now keeps its own exits apart from its entrances, and a packet that left by the known exit has no other (`test_a_groups_drops_keep_their_step_*`). The group mixes and random networks had not shown it.
+
+**Another, from 2,000 fresh random networks (2300733).** On the way to a receiving hub, a second hub's exits were dropped from the packets that arrived before they were noted. In an outage they then seemed new, and 92 drops went to their carrier. There any tap that saw those packets now counts as known. Noting the exits first mended the seed too, but left more unknown in five of 800 mixes.
+
+**Left.** Seed 2301949 has 277 drops in the transit of a hub that the group no longer turns round at, though a second hub is seen to send it on. It and five lesser ones are in `tests/known/test_open_ways.py`.

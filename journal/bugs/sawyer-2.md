@@ -1,6 +1,6 @@
 # sawyer-2: while one circuit's far probe is off, the other circuit's outage of a group is in no row of its carrier (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupWays::takers_among` (src/match/ways/group_ways.cpp) clears `took` if a probe is off and `came_by_a_forgotten_way`. That goes by the group, so the other sender's packets at the edge satisfy it. The group is then due only at the probe that is off, and Red's copy is left out as another receiver's.
 
 **Test.** `tests/finds/sawyer/sawyer-2.py`.
+
+**Fix.** The edge's word no longer clears the hand-offs that report. It had mended none of 96 cases of a probe that is off.

@@ -1,6 +1,6 @@
 # sawyer-3: a hub's flapping mirror still moves loss to the first leg, for a group or for flows of one packet
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `missed_in` (src/match/legs/flaps.cpp) counts only unicast, and only packets whose very flow the tap saw at another time.
 
 **Test.** `tests/finds/sawyer/sawyer-3.py`.
+
+**Fix.** `misses_in` goes by pairs of hosts, and counts groups too. Since two hosts may use both ways, it also asks that few of their packets go unseen at other times.

@@ -1,6 +1,6 @@
 # sawyer-4: short flows that outlast the loss wait inside a hub are still in no row of the next leg
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Itinerary::leaves_the_source_around` (src/match/legs/itinerary.cpp) asks that the source sent the same flow after the packet left the hub. A flow that ended meanwhile is taken for the hub's own, though the source's address goes on sending.
 
 **Test.** `tests/finds/sawyer/sawyer-4.py`.
+
+**Fix.** `leaves_the_source_around` goes by the sending host.

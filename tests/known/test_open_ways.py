@@ -83,7 +83,7 @@ def test_sifter_10_a_routers_prune_of_one_sender_outlasts_a_restart(start_cluste
     assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
 
 
-@pytest.mark.parametrize("seed", [901647, 1100218])
+@pytest.mark.parametrize("seed", [901647, 1100218, 2300025, 2300597, 2300984, 2301949])
 def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}
 

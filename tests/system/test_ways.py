@@ -13,7 +13,7 @@ from taps import MS, S, T0
 # The later ones each showed a fault that the first twelve do not.
 CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
 CHECKED_SEEDS += [50330, 50357, 50483, 50498, 50539, 50688, 60017, 70044, 70079, 70104, 70236, 70420, 70471, 70494]
-CHECKED_SEEDS += [900612, 900742, 900873, 901659, 920147, 1100777]
+CHECKED_SEEDS += [900612, 900742, 900873, 901659, 920147, 1100777, 2300733]
 TWO_HUBS = "a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4"
 
 

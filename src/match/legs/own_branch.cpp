@@ -332,6 +332,13 @@ class BranchFinder {
 
   [[nodiscard]] std::vector<ShownWay> ways_shown() const { return customs_.ways_shown(tree(), packet_.flow, left_at_); }
 
+  /// On the way to a hub, the exits of the hubs beyond it are known only as having seen the packets that arrived.
+  [[nodiscard]] ShownWay others_copies() const {
+    ShownWay others = customs_.others_copies(tree());
+    if (may_pass_on(route_, packet_.flow)) others.seen |= others.reached;
+    return others;
+  }
+
   /// False if no packet that arrived shows the way.
   bool narrow_to_shown_ways(std::vector<DeadEnd>& ends) const {
     const auto [before, after] = customs_.ways_around(packet_.flow, left_at_);
@@ -343,7 +350,7 @@ class BranchFinder {
     };
     // The way may have changed since the last packet that arrived, or before the next. A hub that sends this one
     // towards the receiver, and did not send those, shows so. So does one that those did not reach.
-    const ShownWay others = customs_.others_copies(tree());
+    const ShownWay others = others_copies();
     const auto is_a_new_way = [&](const DeadEnd& end) {
       const auto passed_there = [&](const ShownWay& way) {
         return (end.is_in_a_hub ? way.reached : way.seen).contains(end.node);
@@ -383,8 +390,8 @@ class BranchFinder {
       const bool may_be_for_others =
           has_other_receivers(route_, packet_.flow) &&
           (!is_accused || (ways_.exits_of_hub(packet_.flow, stop.site, left_at_) & ways_.feeders(entries)) != 0);
-      NodeSet for_others = shown.empty() && may_be_for_others ? leading_elsewhere(route_, nodes_of(stop.went))
-                                                              : customs_.others_copies(tree()).seen;
+      NodeSet for_others =
+          shown.empty() && may_be_for_others ? leading_elsewhere(route_, nodes_of(stop.went)) : others_copies().seen;
       for (const ShownWay& way : shown) for_others &= ~way.own_exits;
       exits |= nodes_of(stop.went) & ~for_others & ~ways_.feeders(entries);
     }
