@@ -80,6 +80,19 @@ def test_mason_2_a_dead_flow_is_lost_beside_others_though_its_sender_gives_the_h
     assert fates(analyze(dead_beside_a_later_copy(through_hub_c()), tmp_path))["lost"] == 400
 
 
+def test_chandler_8_a_dead_flow_is_lost_beside_others_though_a_hub_with_one_tap_sends_the_same_data(tmp_path):
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1"}, dict.fromkeys("ab", 'via = ["c"]'))
+    way = ["a-h1", "c-h1", "c-h1", "b-h1"]
+    for n in range(400):
+        time, other = T0 + n * 20 * MS, world.packet("a", "b", src_port=6000)
+        world.carry(time, *[(tap, other) for tap in way])
+        dead = world.packet("a", "b", v6=True, src_port=20000, dst_port=514)
+        world.carry(time, *[(tap, dead) for tap in way[:3]])
+        world.carry(time + 200 * MS, ("c-h1", replace(dead, src=world.host("c", v6=True))))
+    world.chatter(T0 - S, T0 + 12 * S)
+    assert fates(analyze(world, tmp_path), dst_port=514)["lost"] == 400
+
+
 def test_public_6_packets_that_arrive_in_one_microsecond_have_an_order(tmp_path):
     assert reordered(tmp_path, (0, 1, 2, 4, 3, 5, 6, 7), 107)[0] == BURSTS
 
