@@ -1,13 +1,15 @@
 """What is left of mended bugs in reports, exports, streams and the console. journal/bugs has an entry for each."""
 
 import json
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from browser import Page, chromium
 from harness import SOJOURN, sojourn, wait_for
 from known_traffic import START
-from players import final_rows, replay
+from players import final_rows, replay, stream_all
 from taps import MS, S, World
 from test_api import decode_ipfix
 from test_disabled_units import passes
@@ -30,11 +32,11 @@ def group_and_unicast(sites, begin, end, has_a_group=True):
     world = World({site: "h1" for site in sites}, wait_ms=500)
     world.serial = 1000 * begin
     for tick in range(10 * begin, 10 * end):
-        time = START * S + tick * 100 * MS + MS
-        world.send(time, "a", "b")
+        now = START * S + tick * 100 * MS + MS
+        world.send(now, "a", "b")
         packet = replace(world.packet("a", "b", src_port=7000), dst="239.1.1.1")
         for tap in world.taps.values() if has_a_group else ():
-            tap.hear(time + 10 * MS * (tap.site != "a"), tap.wire(packet))
+            tap.hear(now + 10 * MS * (tap.site != "a"), tap.wire(packet))
     world.chatter((START + begin - 3) * S, (START + end + 3) * S)
     return world
 
@@ -111,3 +113,23 @@ def test_screens_10_a_flow_behind_a_nat_is_listed_once(start_cluster):
         page = Page(driver)
         page.open(cluster.collectors[0]["api"], "flows", range=10, end=START + 10, src_site="a", dst_site="b")
         assert len(page.column("#flows", "Flow")) == 1
+
+
+def test_chaos_18_word_of_a_probe_that_was_held_up_does_not_shorten_its_silence(start_cluster):
+    world = World({"a": "h1", "b": "h1"})
+    cluster = start_cluster(world.network())
+    world.chatter(time.time_ns(), time.time_ns() + 60 * S)
+    stream = stream_all(cluster, world)["a-h1"]
+
+    def probe(collector):
+        return next(one for one in cluster.get("status", collector)["probes"] if one["name"] == "a-h1")
+
+    heard_by = wait_for(lambda: probe(0)["collector"])
+    other = next(place for place, one in enumerate(cluster.collectors) if one["name"] != heard_by)
+    cluster.signal(cluster.collectors[other]["name"], signal.SIGSTOP)
+    time.sleep(1)
+    stream.process.kill()
+    time.sleep(6)
+    cluster.signal(cluster.collectors[other]["name"], signal.SIGCONT)
+    time.sleep(1)
+    assert probe(other)["silent_seconds"] >= 6
