@@ -14,3 +14,5 @@ A model tester found it, and read the cause in the code.
 **Fix.** From level 2, a leave is not the whole group's while it spares a sender that is joined and has arrived in the last second (`keeps_a_sender`). The list of refusals excuses the pruned one. `tests/finds/thatcher/sender_sweep.py` has the opposite cases: 25 of its 270 had false or hidden loss before the fixes of thatcher-11 to -15, and none has now.
 
 **Rejected.** Sparing any sender that was joined by name: one that has fallen silent would keep the group wanted for minutes after a true leave.
+
+**Left.** An outage that began over a second before the prune is still `left_group` from then on: `test_thatcher_15_*` in `tests/known/test_open_ways.py`.

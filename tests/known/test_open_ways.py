@@ -146,3 +146,12 @@ def test_mason_10_a_lane_that_takes_the_place_of_as_many_frames_in_a_tunnel_is_n
             frame = ethernet(carried(ways.ENDS["outside"], 50, b"\0\0\x10\0" + cipher.randbytes(200)))
             graph.taps["b-red"].hear(now + 30 * MS, [frame])
     assert ways.counts([row for row in graph.analyze()[0] if row["time"] > T0 // S + 33], "lost") == {}
+
+
+def test_thatcher_15_one_senders_leave_hides_no_outage_of_another_that_began_before_it():
+    graph = ways.graph_of("a-red c-red b-red b-edge")
+    graph.hosts_report(-1, "b", 1, "ac")
+    dropped = ways.send(graph, "a-red b-red b-edge", "a-red", until=99)
+    graph.flow("c", ways.GROUP, 30, lambda second: [["c-red", "b-red", "b-edge"][: 3 if second < FAILS + 3 else 1]])
+    graph.hosts_report(FAILS + 3, "b", 6, "c")
+    assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red"), 0) > 0.9 * dropped

@@ -145,6 +145,7 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
   NodeSet former = 0;
   NodeSet others = 0;
   NodeSet unrefused = 0;
+  NodeSet unasked = 0;  // They have pruned it, or join only other senders by name.
   for_each_node(takers.took, [&](Node tap) {
     const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
     if (is_new) known->second = {signs_of_senders_channel(*window_, key, tap), signs_of_sender(*window_, key, tap)};
@@ -159,8 +160,12 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
       own |= only(tap);
     } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
       others |= only(tap);
+    } else if (is_refused || (!takers.signs.at(tap).joins.empty() && takers.joins_for_all.at(tap).joins.empty())) {
+      unasked |= only(tap);
     }
   });
+  // Nothing may arrive there to show that, since the circuit is dead or its senders are silent.
+  if (own != 0) others |= unasked;
   // A sender that no hand-off wants by name comes by the shared tree.
   if (own == 0) {
     own = taps_where(takers.joins_for_all, unrefused,
