@@ -1,6 +1,6 @@
 # sawyer-7: a sender that moves off a dead circuit is still lost on it
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupWays::receivers_choice` (src/match/ways/group_ways.cpp) rules a hand-off out for a sender only if the group arrived there later than that sender did. On a dead circuit nothing does, so the prune is not heeded.
 
 **Test.** `tests/finds/sawyer/sawyer-7.py`.
+
+**Fix.** While another hand-off wants the sender, one that has refused it is ruled out, whether or not anything arrives there.
