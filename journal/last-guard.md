@@ -105,3 +105,15 @@ That mended both. Only its packets outside outages count: with the rest, a flow 
 | 663001821, 663002642 | A steady outside tunnel, beside a moved subnet's busy flows | Leaving those flows out would let any VPN user hide a dead subnet's thin flows |
 | 663002592 | A steady outside tunnel has half of a thin lane, at 1 in 16 behind a public NAT | Two samples cannot show whose tunnel it is |
 | 663001690 | A datagram comes by two carriers while one hand-off is blind, and one copy is torn in `ingress` | No fix was tried |
+
+### 3,000 mixes that nobody tuned to
+
+`scenarios/mix.py m 3000 --first 664000000 --detours 0.3`, in one run of df119730. 32 had a wrong row: 3 false loss, and 26 an untrue reason. All 32 are wrong at b2c32a82 too, which was not run on the rest.
+99.57% of the owed losses were found, and 564 of 62,616 paths fell short. Of the 634 mixes with no rewriting, tap fault or cut frames, 7 have a path that hides over 1% of its losses.
+
+Each of the three holds a sign, and is in `tests/known/mixes`.
+
+| Mix | Trace |
+|---|---|
+| 664000046, 664002917 | A new tunnel brings one frame just before or after an outage, and its packet counts as part of the outage |
+| 664001137 | As the capture begins, the whole lane is in a tunnel that is 600 ms slower, for 0.6 s. A public NAT and an outage follow. It has 295 false rows, where it had 457. The rule that overrules the frames was not found. |

@@ -1,6 +1,6 @@
 # chandler-4: after a failover between a file's interfaces, one old packet hides all later loss (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `keep_within_turns` (src/probe/seal/interface_watch.cpp) keeps a silence while the interface has the turn of either direction. A turn ends only at the next sample in that direction, however old it is. So an outbound turn blinds the tap to arrivals that another interface plainly brings.
 
 **Test.** `tests/finds/chandler/chandler-4.py`.
+
+**Fix.** An interface's turn ends when another takes over any of its lanes, or after a minute in which it has only other frames. The test in CI is in `tests/system/test_captured_interfaces.py`.
