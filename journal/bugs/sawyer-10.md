@@ -1,6 +1,6 @@
 # sawyer-10: after a restart in an outage, a receiver's legs hold another receiver's copies (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it.
 
@@ -10,3 +10,5 @@ A model tester found it.
 - **Cause:** not traced. The new last resort of `GroupWays::way` (src/match/ways/group_ways.cpp), or `other_entries` (src/match/legs/own_branch.cpp), may add the hub's branch.
 
 **Test.** `tests/finds/sawyer/sawyer-10.py`.
+
+**Fix.** Its seeds pass since a circuit to the receiver alone comes before hand-offs whose probes are off ([thatcher-20](thatcher-20.md)), which showed the same way.

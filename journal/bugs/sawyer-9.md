@@ -1,6 +1,6 @@
 # sawyer-9: a join for a silent sender makes a hand-off owed all the site's other senders
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,7 @@ A model tester found it, and read the cause in the code.
 - **Cause:** as in [sawyer-7](sawyer-7.md), `GroupWays::receivers_choice` (src/match/ways/group_ways.cpp) rules a hand-off out for a sender only if the group has arrived there since. A hand-off that lists its senders, and not this one, stays due if nothing arrives there.
 
 **Test.** `tests/finds/sawyer/sawyer-9.py`.
+
+**Fix.** While another hand-off wants the sender, one whose only joins name other senders is ruled out.
+
+**Rejected.** Ruling out every hand-off that lacks the sender would hide the outage of one that has the group with no joins.
