@@ -71,6 +71,19 @@ def test_a_new_tunnels_lone_frame_hides_no_whole_second_of_identical_packets(tmp
     assert totals(analyze(world, tmp_path)) == {"sent": 2400, "lost": 328, "unknown": 12}
 
 
+def test_a_standby_tunnels_keepalives_hide_no_long_outage(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(3000):
+        # The lane is quiet just as each keepalive comes.
+        time = T0 + n * 10 * MS + 60 * MS * (25 < n % 200 < 32 and n % 200 != 28)
+        world.send(time, "a", "b", world.packet("a", "b", src_port=7000), reach=2 - (800 <= n < 2400))
+    for n in range(15):
+        world.taps["b-h1"].hear(T0 + 2 * n * S + 300 * MS, plain(encrypted(n, ("10.1.9.1", "10.2.9.1"))))
+    world.chatter(T0 - S, T0 + 34 * S)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] + found["unknown"] == 1600 and found["unknown"] <= 9 * 16, found
+
+
 def with_short_flows(frames_at):
     """Long flows lose a tenth of their packets, and twice a second a short flow's only packet goes missing. The far
     tap sees an outside tunnel's frames, from before the lane begins."""

@@ -86,8 +86,8 @@ class Weighing {
                            spare >= 2 * noise_in(cover_.total()) + more_than_strays * cover_.grain() &&
                            std::abs(spare - others.packets) <= 2 * noise_in(spare) + spare / like_numbers;
     // In an outage any few frames pass for the lane's tunnel, since it lacks a packet for each.
-    const bool are_strays = cover_.blur > 0 && cover_.total() < more_than_strays && open_in_outage.count > 0 &&
-                            !could_hold(cover_.total(), open_in_outage);
+    const bool are_strays = (cover_.blur > 0 || ledger_.matched() == 0) && cover_.total() < more_than_strays &&
+                            open_in_outage.count > 0 && !could_hold(cover_.total(), open_in_outage);
     // Repeats are in no sum, and may be all that the lane's tunnel took.
     const bool is_enough =
         open.count == 0 ? kind_ == Kind::lane_tunnel && !are_strays : could_hold(cover_.total(), open);
@@ -124,6 +124,8 @@ class Weighing {
     std::vector<Suspect*> covered;
     for (Suspect& one : suspects_) {
       const size_t run = run_of(*one.account);
+      // Where nothing crosses, every flow may seem to be one that the lane's tunnel had.
+      if (one.outnumbers_cover && are_strays && cover_.blur == 0 && ledger_.matched() == 0) continue;
       // In an outage that it is too thin to hold, it keeps only the flows that it had, or short ones if it had many.
       if (one.outnumbers_cover && (run == 0 || !is_needed) && (!had_many || !one.account->trail.matched.empty()))
         continue;
