@@ -104,6 +104,16 @@ def test_a_lost_query_whose_repeat_takes_an_untapped_way_is_not_delivered(tmp_pa
     assert found["unknown"] == 8
 
 
+def test_queries_that_crossed_a_nat_hide_no_later_outage_of_their_server(tmp_path):
+    world = Translated(4)
+    world.background(20, 300)
+    for n in range(2000):
+        query = world.packet("a", "b", src_port=20000 + n, dst_port=53, ip_id=n + 1)
+        world.carry(T0 + n * 10 * MS, *[("a-h1", query), ("b-h1", replace(query, src="198.51.1.1"))][: 1 + (n < 1000)])
+    found = fates(analyze(world, tmp_path), dst_port=53)
+    assert found["lost"] > 200 and found["unknown"] == 0
+
+
 def test_a_few_strangers_hide_no_outage_of_their_servers_other_clients(tmp_path):
     world = busy_path()
     for n in range(10_000):

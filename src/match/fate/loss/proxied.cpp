@@ -168,12 +168,22 @@ class RedrawnNames {
     if (open_.empty()) return;
     const Shedding near_rates(track_, {window_.from}, known);
     const Shedding far_rates(track_, {window_.to}, known);
+    const auto portable_part = [&](const Group& group, const Sighting& seen) {
+      return packet::portable_part_of(track_.groups().digest_of(group, seen));
+    };
+    // What a NAT renamed before the window is not paired. But it kept its draw, so it is no such stranger.
+    boost::unordered_flat_set<uint64_t> unpaired;
+    track_.groups().for_each_irregular(known, any_scatter, [&](const Group& group) {
+      const auto sent = group.within(window_.from, known);
+      if (!sent.empty() && group.within(window_.to, known).empty()) unpaired.insert(portable_part(group, sent[0]));
+    });
     track_.groups().for_each_irregular(counted, any_scatter, [&](const Group& group) {
       const bool is_missing = group.within(window_.to, known).empty();
       if (!is_missing && !group.within(window_.from, known).empty()) return;
       const auto seen = group.within(is_missing ? window_.from : window_.to, counted);
       if (seen.empty() || !may_be_drawn_anew(track_, group, seen[0]) ||
-          !(is_missing ? far_rates : near_rates).keeps(group, seen[0]))
+          !(is_missing ? far_rates : near_rates).keeps(group, seen[0]) ||
+          (!is_missing && unpaired.contains(portable_part(group, seen[0]))))
         return;
       for (const uint64_t name : names_of(track_, group.flow)) {
         const auto found = open_.find(name);
