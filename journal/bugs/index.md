@@ -58,12 +58,13 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [carter-8](carter-8.md) | with six collectors, a carrier's total that one calls final is provisional on another |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
 | [cases-7](cases-7.md) | more flows are sampled whole or not at all |
-| [chandler-1](chandler-1.md) | a few strangers hide the outage of a tunnel between the sites (REGRESSION) |
-| [chandler-2](chandler-2.md) | one frame of a new tunnel hides a whole second's loss of identical packets (REGRESSION) |
+| [chandler-6](chandler-6.md) | a quiet flow whose IP IDs change is still lost if its port is busy on any other path |
+| [chandler-7](chandler-7.md) | a flow that a hub's balancer moves is lost while one of the hub's taps is dark |
+| [chandler-9](chandler-9.md) | a hub that sends the same unchanging heartbeat still hides its spoke's outage after 2 s |
+| [chandler-12](chandler-12.md) | under sampling, a tunnel's keepalives hide a third of a dead flow's loss (REGRESSION since 0.7.0) |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
 | [courier-6](courier-6.md) | a site that returns on a slower link begins its catch-up at the old link's rate |
 | [falconer-4](falconer-4.md) | a backup that turns up after the cluster was founded anew cannot be brought in |
-| [farrier-2](farrier-2.md) | `verify` calls a whole export of final roll-ups `INCOMPLETE` |
 | [flows-7](flows-7.md) | answered traffic through a hub's NAT was never measured |
 | [glazier-4](glazier-4.md) | `verify` refuses 0.7.0's report for one carrier and one site (REGRESSION since 0.7.0, 41417f1a) |
 | [gleaner-4](gleaner-4.md) | true clock files with a line a second are degraded (P71) |
@@ -71,11 +72,13 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-8](mason-8.md) | one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
-| [sawyer-1](sawyer-1.md) | a hub that ends a tunnel has its drops charged to a leg if the packet's hop limit is high (REGRESSION) |
-| [sawyer-2](sawyer-2.md) | while one circuit's far probe is off, the other circuit's outage of a group is in no row of its carrier (REGRESSION) |
-| [sawyer-3](sawyer-3.md) | a hub's flapping mirror still moves loss to the first leg, for a group or for flows of one packet |
-| [sawyer-4](sawyer-4.md) | short flows that outlast the loss wait inside a hub are still in no row of the next leg |
 | [sawyer-5](sawyer-5.md) | a hub that renews a tunnel's header still has its drops charged to a leg if the sender is five routers away |
+| [sawyer-6](sawyer-6.md) | while the source is blind, two flows with the same content pass for a hub's NAT (REGRESSION) |
+| [sawyer-8](sawyer-8.md) | a move of one sender during an outage makes the other's loss `left_group` (REGRESSION) |
+| [sawyer-11](sawyer-11.md) | a mirror's routed copies put a hub's outage on a leg |
+| [sawyer-12](sawyer-12.md) | a sender that was pruned at a probe that is off is lost on a carrier that never took it |
+| [sawyer-13](sawyer-13.md) | while a receiver's mirror is dead, a group that it joined there is lost on the carrier that it never took |
+| [sawyer-14](sawyer-14.md) | as a receiver's probe stops, one second of its sender is lost on the other carrier |
 | [thatcher-9](thatcher-9.md) | while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay |
 | [thatcher-21](thatcher-21.md) | a hand-off that has joined a silent sender is owed the other senders of its group |
 
@@ -135,6 +138,14 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [cases-8](cases-8.md) | A far tap that samples, and sees only arrivals, gives false loss |
 | [cellar-1](cellar-1.md) | Removing a foreign file from the data folder restarts the collector and distrusts its disk |
 | [cellar-2](cellar-2.md) | a clock that was behind brought an old disk cap back |
+| [chandler-1](chandler-1.md) | a few strangers hide the outage of a tunnel between the sites (REGRESSION) |
+| [chandler-2](chandler-2.md) | one frame of a new tunnel hides a whole second's loss of identical packets (REGRESSION) |
+| [chandler-3](chandler-3.md) | a path's long outage is hidden if its sender gives the hub the same datagrams a little later (REGRESSION) |
+| [chandler-4](chandler-4.md) | after a failover between a file's interfaces, one old packet hides all later loss (REGRESSION) |
+| [chandler-5](chandler-5.md) | what a file's dark interface misses is lost if another interface brings another site's lane |
+| [chandler-8](chandler-8.md) | a hub with one tap that sends the same data as its spoke hides the next leg's long outage (REGRESSION) |
+| [chandler-10](chandler-10.md) | a tunnel's keepalives hide all the middle of a long outage |
+| [chandler-11](chandler-11.md) | under sampling, the outage of a service behind a NAT is hidden for 7 s (REGRESSION since 0.7.0) |
 | [chaos-1](chaos-1.md) | the stream gave whole paths to a live reader of classes |
 | [chaos-2](chaos-2.md) | an outage towards a site behind a NAT was `address_moved` |
 | [chaos-3](chaos-3.md) | While a hub's probes are late, a leg shows the whole path's delay |
@@ -211,6 +222,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [falconer-6](falconer-6.md) | one stray file makes a sound backup fail to restore, as "written by a later release" |
 | [falconer-7](falconer-7.md) | after the upgrade, `verify` prints another hash for the same report (REGRESSION since 0.7.0) |
 | [farrier-1](farrier-1.md) | `analyze` blames the wrong leg if only a hub's clocks are declared |
+| [farrier-2](farrier-2.md) | `verify` calls a whole export of final roll-ups `INCOMPLETE` |
 | [farrier-3](farrier-3.md) | `analyze` takes the joint of a joined first capture for a step of its clock |
 | [farrier-4](farrier-4.md) | once the first capture's clock is put right, `analyze` puts all later rows in the wrong second |
 | [flows-1](flows-1.md) | a flow with an undecided segment reads "0%" and "final" |
@@ -362,6 +374,13 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [roles-3](roles-3.md) | A backup into an existing empty folder was not private |
 | [roles-4](roles-4.md) | Nested dotted keys crashed the reader of network files |
 | [roles-5](roles-5.md) | `verify` refuses the true CSV report of a carrier named `'-Blue, Inc` |
+| [sawyer-1](sawyer-1.md) | a hub that ends a tunnel has its drops charged to a leg if the packet's hop limit is high (REGRESSION) |
+| [sawyer-2](sawyer-2.md) | while one circuit's far probe is off, the other circuit's outage of a group is in no row of its carrier (REGRESSION) |
+| [sawyer-3](sawyer-3.md) | a hub's flapping mirror still moves loss to the first leg, for a group or for flows of one packet |
+| [sawyer-4](sawyer-4.md) | short flows that outlast the loss wait inside a hub are still in no row of the next leg |
+| [sawyer-7](sawyer-7.md) | a sender that moves off a dead circuit is still lost on it |
+| [sawyer-9](sawyer-9.md) | a join for a silent sender makes a hand-off owed all the site's other senders |
+| [sawyer-10](sawyer-10.md) | after a restart in an outage, a receiver's legs hold another receiver's copies (REGRESSION) |
 | [screens-1](screens-1.md) | a green 0% for a period that a probe did not wholly measure |
 | [screens-2](screens-2.md) | no traffic is shown as "not known" while an unrelated probe is down |
 | [screens-3](screens-3.md) | an incident's label names the wrong place, or none |
