@@ -15,3 +15,5 @@ Models found them with the simulation.
 | 131000066 | A leg has a twin delivered that was lost, while the source misses half its packets. Not traced. | Open |
 
 The open ones are in `tests/known/test_seeds.py`. 300 mixes with a firewall or NAT through `analyze` did not show the first cause.
+
+**Fresh seeds.** Of 1,000 from 550000000, 26 fail. Two have false loss in the transit of a hub that turns packets round (526, 909), one has a served row that differs from the saved batches' (244), and 13 have another wrong row. The other ten only leave packets or losses unknown. None is traced. Of 2,000 random networks from 2500000, two count too many packets on a carrier at a move, and none has false loss.

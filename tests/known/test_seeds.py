@@ -29,6 +29,7 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("routes", "7025"),
         ("routes", "530000167"),
         ("routes", "530000233"),
+        ("routes", "550000526"),
         ("routes", "131000066"),
         ("routes", "131000147"),
         *(("routes", f"131000{end}") for end in (282, 396, 422, 459, 488, 599, 606)),
