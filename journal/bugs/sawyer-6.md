@@ -1,6 +1,6 @@
 # sawyer-6: while the source is blind, two flows with the same content pass for a hub's NAT (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `renamed_in_hubs` (src/match/legs/renamed.cpp) pairs two groups of like content if all hop limits of one are below the other's. It does not ask whether each was itself seen on both sides of the hub, or arrived as it is.
 
 **Test.** `tests/finds/sawyer/sawyer-6.py`.
+
+**Fix.** Two groups are paired only if each has one hop limit at that hub. One that was seen on both sides crossed under its own name.

@@ -1,6 +1,6 @@
 # sawyer-8: a move of one sender during an outage makes the other's loss `left_group` (REGRESSION)
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `Refusal` (src/match/fate/loss/left_group.cpp) now reads the whole group's signs for a sender that the hand-off once took (`sender = group`). A prune of another sender is a leave of the group there, unless this one is arriving. So it stands as this sender's refusal, though the sender's own channel has a join and no prune.
 
 **Test.** `tests/finds/sawyer/sawyer-8.py`.
+
+**Fix.** The group's signs speak for a sender only after a leave of all sources. Otherwise its own channel does, which has its own prunes alone.

@@ -28,6 +28,13 @@ std::vector<std::pair<const Group*, const Group*>> renamed_in_hubs(const Route& 
     const Group* went = alike[alike[0] == came ? 1 : 0];
     const Sighting& coming = *std::ranges::min_element(came->within(passing_stage, slots), {}, hop_limit_of);
     const Sighting& going = *std::ranges::max_element(went->within(passing_stage, slots), {}, hop_limit_of);
+    // One that crossed the hub under its own name is a packet by itself.
+    const auto has_one_side = [&](const Group* group, const Sighting& side) {
+      return std::ranges::none_of(group->within(passing_stage, slots), [&](const Sighting& one) {
+        return route.taps[side.node].site.contains(one.node) && hop_limit_of(one) != hop_limit_of(side);
+      });
+    };
+    if (!has_one_side(came, coming) || !has_one_side(went, going)) continue;
     if (came->flow != went->flow && route.taps[coming.node].site.contains(going.node) &&
         hop_limit_of(going) < hop_limit_of(coming) && std::abs(going.at() - coming.at()) <= usual_longest_delay)
       pairs.emplace_back(came, went);

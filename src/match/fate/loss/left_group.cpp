@@ -133,7 +133,9 @@ class Refusal {
       // A hand-off that takes only the group's other senders has no reason to refuse this one.
       if (own && own->last_wanted() == 0 && signs_of_channel(window, flow.dst, 0, tap).joins.empty()) return;
       // One that has left the whole group lists no refusal, though it took this sender.
-      if (own && own->last_wanted() > 0) sender = group;
+      // Another sender's prune is a leave of the group too, but none of this one's.
+      if (own && own->last_wanted() > 0)
+        sender = signs_of_channel(window, flow.dst, 0, tap).leaves.empty() ? *own : group;
       signs_.emplace_back(std::move(sender), std::move(group));
     });
   }
