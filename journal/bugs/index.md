@@ -9,8 +9,10 @@ The tests are in `tests/known`.
 | Bug | What | Test |
 |---|---|---|
 | [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
-| [B102](B102.md), [B103](B103.md) | Time and memory when sites return or a collector dies | `test_k75_to_k82_…`, only with `REHEARSE=1` |
+| [B102](B102.md) | Time and memory when sites return | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [B135](B135.md), [B136](B136.md), [thinned-outage](thinned-outage.md) | False or hidden loss beside devices that rewrite packets | `test_nat.py` |
+| [chaos-18](chaos-18.md) | A dead probe is `ok` for a moment | `test_readers_left.py` |
+| [farrier-5](farrier-5.md) | A queued copy is a second packet in `end_to_end` | `test_queued_copies.py` |
 | [twisted-ways](twisted-ways.md) | Some random networks have a wrong row | `test_open_ways.py` |
 | [calm-lateness](calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
 | [auto-untrue-reason-behind-a-nat](auto-untrue-reason-behind-a-nat.md) | `ingress` is `inconclusive` with no cause | `mixes` |
@@ -500,6 +502,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | Bug | What |
 |---|---|
 | [a-hubs-group-seems-to-expire](a-hubs-group-seems-to-expire.md) | A group's loss inside a hub reads as an expired TTL |
+| [a-later-stage-hides-a-lost-twin](a-later-stage-hides-a-lost-twin.md) | A later stage hides the loss of one of two identical packets |
 | [another-sites-group-hides-a-standby](another-sites-group-hides-a-standby.md) | Another receiver's copy is lost, where a second site sends to the group |
 | [first-leg-of-another-copy](first-leg-of-another-copy.md) | A group's first leg is credited to another receiver's carrier |
 | [health-read](health-read.md) | The check of an etcd member's health made a plain read |

@@ -16,7 +16,7 @@
 | [B10](B10.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | B11 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B12](B12.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| B13 | Open | mixes fresh-false-loss-\* (13, all traced in journal/last-guard.md), standby-false-loss-\* |
+| B13 | Open | mixes fresh-false-loss-\* (16, all traced in journal/last-guard.md), standby-false-loss-\* |
 | B14 | Open | mixes fresh-false-loss-{663001003,663001302,551001982}; a slower tunnel meets an outage |
 | B15 | Open | mix nat-false-loss-and-double-counts-214003472; clock step inside an outage |
 | [B16](B16.md) | Open | mix fresh-false-loss-553002660; the known mixes pass, this one holds no sign |
@@ -63,7 +63,7 @@
 | B57 | Open | mixes tunnel-untrue-reason-\*; six more looked at; needs a new notice, not built |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
 | [B59](B59.md) | Open | test\_many\_sites.py; likely cause traced, no fix built |
-| [B60](B60.md) | Open | test\_seeds.py mixed 131000733 (passes now, not strict); not reproduced, no strict test |
+| [B60](B60.md) | Open | `routes` seed 550000244 in test\_seeds.py |
 | [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
 | B62 | Fixed |  |
 | [B63](B63.md) | No fix | tests/system/test\_silent\_circuits.py; an untried dead circuit gives a sound one's captures |
@@ -152,13 +152,13 @@
 | [B146](B146.md) | No fix | SeveralInterfaces.TwoTruthsAnOutageOfAllThatAFibreCarries\*; same reports |
 | [B147](B147.md) | Open | test\_b147\_\*; no attempt in code, rejected by argument |
 | B148 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
-| [B149](B149.md) | Open | Not tried, and has no expected-to-fail test |
+| [B149](B149.md) | Fixed | It no longer shows; its entry has the runs. |
 | B150 | Fixed |  |
 | [B151](B151.md) | Open | test\_a\_load\_beyond\_\*[b149-b151]; right answers; p99 17.1 s. |
 | [B152](B152.md) | Open | test\_b152\_\* (REHEARSE); live again in 27.9 s. |
 | [B153](B153.md) | Open | test\_b153\_\* (CI). |
 | B154 | Open | Not tried, and has no expected-to-fail test |
-| [B155](B155.md) | Open | Not tried, and has no expected-to-fail test |
+| [B155](B155.md) | Fixed | It no longer shows; its entry has the runs. |
 | B156 | No bug | [The review](../eased-checkers.md) |
 | B157 | Open | It is [B19](B19.md) and [B141](B141.md), and has their tests. |
 | B158 | Fixed | The three scripts are replaced in `tests/finds/outlets`, and hold. |

@@ -1,6 +1,6 @@
 # thatcher-21: a hand-off that has joined a silent sender is owed the other senders of its group
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `GroupWays::receivers_choice` (src/match/ways/group_ways.cpp) rules a hand-off out only if other senders have arrived there. Its joins by name are not enough.
 
 **Test.** `tests/finds/thatcher/thatcher-21.py`.
+
+**Fix.** That of [sawyer-9](sawyer-9.md).
