@@ -75,14 +75,11 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
 | [sawyer-5](sawyer-5.md) | a hub that renews a tunnel's header still has its drops charged to a leg if the sender is five routers away |
-| [sawyer-6](sawyer-6.md) | while the source is blind, two flows with the same content pass for a hub's NAT (REGRESSION) |
-| [sawyer-8](sawyer-8.md) | a move of one sender during an outage makes the other's loss `left_group` (REGRESSION) |
 | [sawyer-11](sawyer-11.md) | a mirror's routed copies put a hub's outage on a leg |
 | [sawyer-12](sawyer-12.md) | a sender that was pruned at a probe that is off is lost on a carrier that never took it |
 | [sawyer-13](sawyer-13.md) | while a receiver's mirror is dead, a group that it joined there is lost on the carrier that it never took |
 | [sawyer-14](sawyer-14.md) | as a receiver's probe stops, one second of its sender is lost on the other carrier |
 | [thatcher-9](thatcher-9.md) | while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay |
-| [thatcher-21](thatcher-21.md) | a hand-off that has joined a silent sender is owed the other senders of its group |
 
 ## Finds fixed since 0.7.0
 
@@ -380,7 +377,9 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [sawyer-2](sawyer-2.md) | while one circuit's far probe is off, the other circuit's outage of a group is in no row of its carrier (REGRESSION) |
 | [sawyer-3](sawyer-3.md) | a hub's flapping mirror still moves loss to the first leg, for a group or for flows of one packet |
 | [sawyer-4](sawyer-4.md) | short flows that outlast the loss wait inside a hub are still in no row of the next leg |
+| [sawyer-6](sawyer-6.md) | while the source is blind, two flows with the same content pass for a hub's NAT (REGRESSION) |
 | [sawyer-7](sawyer-7.md) | a sender that moves off a dead circuit is still lost on it |
+| [sawyer-8](sawyer-8.md) | a move of one sender during an outage makes the other's loss `left_group` (REGRESSION) |
 | [sawyer-9](sawyer-9.md) | a join for a silent sender makes a hand-off owed all the site's other senders |
 | [sawyer-10](sawyer-10.md) | after a restart in an outage, a receiver's legs hold another receiver's copies (REGRESSION) |
 | [screens-1](screens-1.md) | a green 0% for a period that a probe did not wholly measure |
@@ -463,6 +462,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [thatcher-18](thatcher-18.md) | `analyze` never lines up a hub's captures by the packets that pass through it |
 | [thatcher-19](thatcher-19.md) | loss of a sender that has gone back to the shared tree is `inconclusive` (REGRESSION) |
 | [thatcher-20](thatcher-20.md) | while a receiver's probe is off, a group is lost on the carrier that it never took |
+| [thatcher-21](thatcher-21.md) | a hand-off that has joined a silent sender is owed the other senders of its group |
 | [upkeep-1](upkeep-1.md) | While shards spread over new zones, one crash stopped all saving |
 | [upkeep-2](upkeep-2.md) | A probe that missed a multicast `apply` gives short final rows with no reason, and the report says `met` |
 | [upkeep-3](upkeep-3.md) | A restore threw away all that 0.6.0's probes had spooled |
