@@ -80,7 +80,7 @@ Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t ve
 bool contradict_each_other(Node one, Node other, const config::Network& network, std::span<const Timeline> timelines,
                            const Traffic& traffic) {
   NodeSet bystanders;
-  for (Node node = 0; node < timelines.size(); ++node) bystanders[node] = node != one && node != other;
+  for (size_t node = 0; node < timelines.size(); ++node) bystanders[node] = node != one && node != other;
   return Graph(network, timelines, traffic, {.anchors = bystanders}).contradiction() > 0;
 }
 
