@@ -4,6 +4,8 @@
 Traffic of known fate runs throughout, over a hub, a NAT and multicast. Three probes have a spool when they restart.
 After each step, every final row, report and proof must be as before. This takes about five minutes.
 Give `0.7` or `0.6` to run that half alone. Exits 1 if anything differs, and 2 if the harness failed.
+On a busy machine 0.6.0 may leave over 5% of the replayed time undecided. Its `availability_percent` is then null in
+later releases, as the changelog of 0.7.0 says, and this counts that as a difference.
 """
 
 import os
