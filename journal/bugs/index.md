@@ -80,6 +80,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [sawyer-12](sawyer-12.md) | a sender that was pruned at a probe that is off is lost on a carrier that never took it |
 | [sawyer-13](sawyer-13.md) | while a receiver's mirror is dead, a group that it joined there is lost on the carrier that it never took |
 | [sawyer-14](sawyer-14.md) | as a receiver's probe stops, one second of its sender is lost on the other carrier |
+| [sawyer-15](sawyer-15.md) | a leg whose far probe is off has loss, if a second copy goes direct |
 | [thatcher-9](thatcher-9.md) | while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay |
 
 ## Finds fixed since 0.7.0
