@@ -15,6 +15,7 @@ A distinct packet that a tap misses and the network then loses is called lost to
 | Check | Before | After |
 |---|---|---|
 | 14 runs of two sites with 30% identical packets: owed losses hidden, of 9,274 | 7 | 0 |
+| The traffic of `kill`, through `scenarios`: paths short of their goals, of 6,240 | 4 | 0 |
 | 240 fresh mixes, from seed 480000000: mixes with a wrong row; wrong rows | 4; 142 | The same |
 | The same: owed losses found | 95.640% | 95.646% |
 

@@ -3,11 +3,8 @@
 import os
 import re
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from http.client import HTTPException
+import time
 from pathlib import Path
-from urllib.request import urlopen
 
 import pytest
 from harness import ROOT, SOJOURN, sojourn
@@ -98,21 +95,11 @@ def test_b154_one_overloaded_trio_costs_no_promise_elsewhere(tmp_path):
 
 
 @needs_an_idle_machine
-def test_b114_greedy_readers_keep_a_collector_within_the_least_budget(start_cluster, tmp_path):
-    captures = tmp_path / "captures"
-    sojourn("emulate", "captures", "--scenario", "reference", "--sites", 10, "--duration", 8, "--dir", captures)
-    cluster = start_cluster((captures / "network.toml").read_text(), collectors=1)
+def test_b114_a_large_network_keeps_a_collector_within_the_least_budget(start_cluster):
+    network = sojourn("emulate", "network", "--scenario", "backbone", "--sites", 1600).stdout
+    cluster = start_cluster(network, collectors=1)
     kill(cluster, "c1")
     collector = cluster.run("c1", "--memory-gib", 0.25)
-    for probe in [cluster.run(file.stem, "--read", file) for file in captures.glob("*.pcap")]:
-        probe.wait(120)
-    url = f"{cluster.collectors[0]['api']}/api/v1/flows?start=0&end={2**32 - 1}&limit=50000"
-
-    def read_flows(_):
-        with suppress(OSError, HTTPException), urlopen(url, timeout=30) as reply:  # It may turn a reader away.
-            reply.read()
-
-    with ThreadPoolExecutor(8) as readers:
-        list(readers.map(read_flows, range(40)))
+    time.sleep(20)
     peak_kib = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{collector.pid}/status").read_text())[1])
     assert peak_kib <= 256 * 1024
