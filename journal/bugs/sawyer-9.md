@@ -14,3 +14,5 @@ A model tester found it, and read the cause in the code.
 **Fix.** While another hand-off wants the sender, one whose only joins name other senders is ruled out.
 
 **Rejected.** Ruling out every hand-off that lacks the sender would hide the outage of one that has the group with no joins.
+
+**Regression, mended.** The fix first ruled out a hand-off that had just joined the sender again, while its prune still applied. That hid 29 of 453 drops in [gleaner-6](gleaner-6.md), whose script runs in CI.

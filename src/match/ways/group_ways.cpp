@@ -160,7 +160,9 @@ GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
       own |= only(tap);
     } else if (takers.signs.at(tap).last_arrival() > signs->last_arrival() + slot_time) {
       others |= only(tap);
-    } else if (is_refused || (!takers.signs.at(tap).joins.empty() && takers.joins_for_all.at(tap).joins.empty())) {
+    } else if (!signs->was_wanted(passed.sent, window_->slack) &&
+               (is_refused || (!takers.signs.at(tap).joins.empty() && takers.joins_for_all.at(tap).joins.empty()))) {
+      // Not one that has just joined it again, though its prune may still apply.
       unasked |= only(tap);
     }
   });
