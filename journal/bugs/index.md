@@ -11,6 +11,7 @@ The tests are in `tests/known`.
 | [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md) | Time and memory when sites return | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [B135](B135.md), [B136](B136.md), [thinned-outage](thinned-outage.md) | False or hidden loss beside devices that rewrite packets | `test_nat.py` |
+| [busy-nat-lane](busy-nat-lane.md) | A busy lane behind a NAT takes over twice 0.7.0's CPU | None |
 | [carter-11](carter-11.md) | A final line gains its `other_carriers` later | `test_records.py`, only with `REHEARSE=1` |
 | [chaos-18](chaos-18.md) | A dead probe is `ok` for a moment | `test_readers_left.py` |
 | [farrier-5](farrier-5.md) | A queued copy is a second packet in `end_to_end` | `test_queued_copies.py` |
