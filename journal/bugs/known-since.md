@@ -117,7 +117,7 @@
 | B111 | Open | test\_held\_reviews\_\* (REHEARSE); not run. |
 | [B112](B112.md) | Open | test\_b112\_\* (CI); reports held 11 to 25 s. |
 | B113 | Open | their existing tests; not attempted or run. |
-| B114 | Open | Not tried, and has no expected-to-fail test |
+| [B114](B114.md) | Open | test\_lateness.py, with REHEARSE=1; 304 MiB of 256 at 1,600 sites |
 | B115 | Open | their existing tests; not attempted or run. |
 | B116 | Open | their existing tests; not attempted or run. |
 | B117 | Open | their existing tests; not attempted or run. |
@@ -157,7 +157,7 @@
 | [B151](B151.md) | Open | test\_a\_load\_beyond\_\*[b149-b151]; right answers; p99 17.1 s. |
 | [B152](B152.md) | Open | test\_b152\_\* (REHEARSE); live again in 27.9 s. |
 | [B153](B153.md) | Open | test\_b153\_\* (CI). |
-| B154 | Open | Not tried, and has no expected-to-fail test |
+| [B154](B154.md) | Open | test\_lateness.py, with REHEARSE=1; that test has not been run |
 | [B155](B155.md) | Fixed | It no longer shows; its entry has the runs. |
 | B156 | No bug | [The review](../eased-checkers.md) |
 | B157 | Open | It is [B19](B19.md) and [B141](B141.md), and has their tests. |
