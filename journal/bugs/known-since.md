@@ -121,7 +121,7 @@
 | B115 | Open | their existing tests; not attempted or run. |
 | B116 | Open | their existing tests; not attempted or run. |
 | B117 | Open | their existing tests; not attempted or run. |
-| B118 | Open | Not tried, and has no expected-to-fail test |
+| [B118](B118.md) | Fixed | It no longer shows; its entry has the runs. |
 | B119 | Open | their existing tests; not attempted or run. |
 | [B120](B120.md) | Open | test\_b120\_\* (REHEARSE); 5 cases right with 2 or 3 short paths; probes-in-turn unfinished. |
 | B121 | Fixed | Its fix was in 0.7.0, and the test has passed in the three runs of CI since. The rest is B20. |
