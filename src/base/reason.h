@@ -29,7 +29,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t,
     ttl_expired,        // It left with so few hops to live that it may have expired on the way, as in a traceroute.
     address_moved,      // Its destination answers from somewhere other than its site in the network file.
     inconclusive,       // It may have passed in disguise or ended at a router, and too little was seen to say.
-    left_group)         // Its receiver had left the multicast group.
+    left_group,         // Its receiver had left the multicast group.
+    unlisted_tunnel,    // A tunnel to an address of no site could have carried it.
+    way_unknown)        // More than one way through the hubs fits it.
 // clang-format on
 
 inline const char* name_of(Reason reason) { return boost::describe::enum_to_string(reason, "unknown"); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/flow.h"
+#include "base/level.h"
 #include "base/time.h"
 #include "base/transport.h"
 
@@ -73,6 +74,10 @@ struct Probe {
   return one.id != other.id && one.site == other.site && one.position == other.position;
 }
 
+/// What the operator says of tunnels to addresses of no site. `unrelated`: they carry no traffic between sites.
+enum class OutsideTunnels : uint8_t { unknown, unrelated };
+inline constexpr std::array<std::string_view, 2> outside_tunnels_names{"unknown", "unrelated"};
+
 struct Site {
   std::string name;
   SiteId id = 0;
@@ -82,12 +87,21 @@ struct Site {
   std::string link_declared_at;  ///< File and line, for errors that only later checks find.
   bool link_assumed = false;     ///< The file does not give `link_mbps`.
   std::vector<SiteId> via;       ///< The other sites that its traffic may pass through, in order of id.
+  OutsideTunnels outside_tunnels = OutsideTunnels::unknown;  ///< Its own, or else that of [matching].
 };
 
 /// Each receiver is owed what any other site sends to these groups. Among tables, the longest prefix wins.
 struct Multicast {
   std::vector<Prefix> groups;
   std::vector<SiteId> receivers;  ///< In order of id.
+
+  /// Where one receiver takes these groups from.
+  struct Feed {
+    SiteId receiver = 0;
+    bool by_source = false;    ///< It may take them direct.
+    std::vector<SiteId> hubs;  ///< In order of id.
+  };
+  std::vector<Feed> fed_by;  ///< A receiver that is not here may take them from anywhere.
 };
 
 /// Both ends belong to it.
@@ -176,6 +190,9 @@ struct Network {
   bool is_auto = false;
   uint32_t key_epoch = 0;  ///< Changing it rotates both hash keys.
   Nanos loss_wait = 2s;
+  /// The first level whose releases can all read this file, and the key that needs it.
+  Level needed_level = first_level;
+  std::string newest_key;
   std::vector<Site> sites;    ///< In order of id.
   std::vector<Probe> probes;  ///< In order of id.
   std::vector<Watch> watches;

@@ -184,13 +184,27 @@ class NetworkReader {
       sampling.refuse("one_in", R"(one_in must be "auto", or a power of two with no quotes)");
     network_.one_in = network_.is_auto ? 1 : read_one_in(sampling).value_or(network_.one_in);
     network_.key_epoch = sampling.integer<uint32_t>("key_epoch").value_or(network_.key_epoch);
-    if (const auto wait = top_.table("matching", {"loss_wait_ms"}).integer<uint32_t>("loss_wait_ms", 1, 60'000)) {
-      network_.loss_wait = *wait * 1ms;
+    const Section matching = top_.table("matching", {"loss_wait_ms", "outside_tunnels"});
+    if (const auto wait = matching.integer<uint32_t>("loss_wait_ms", 1, 60'000)) network_.loss_wait = *wait * 1ms;
+    outside_tunnels_ = read_outside_tunnels(matching);
+  }
+
+  /// Whether the section has a key that releases below `level` would refuse.
+  bool has_newer_key(const Section& section, std::string_view key, Level level) {
+    if (section.has(key) && level > network_.needed_level) {
+      network_.needed_level = level;
+      network_.newest_key = key;
     }
+    return section.has(key);
+  }
+
+  OutsideTunnels read_outside_tunnels(const Section& section) {
+    if (!has_newer_key(section, "outside_tunnels", 3)) return outside_tunnels_;
+    return static_cast<OutsideTunnels>(*section.choice("outside_tunnels", outside_tunnels_names));
   }
 
   [[nodiscard]] std::vector<Section> site_tables() const {
-    return top_.tables("site", most_sites, {"name", "prefixes", "link_mbps", "via"});
+    return top_.tables("site", most_sites, {"name", "prefixes", "link_mbps", "via", "outside_tunnels"});
   }
   Site& site_with(SiteId id) { return *std::ranges::lower_bound(network_.sites, id, {}, &Site::id); }
 
@@ -211,6 +225,7 @@ class NetworkReader {
       site.link_mbps = section.number("link_mbps", 0.1, 10e6).value_or(site.link_mbps);
       site.link_assumed = !section.has("link_mbps");
       site.link_declared_at = std::to_string(section.line("link_mbps"));
+      site.outside_tunnels = read_outside_tunnels(section);
     }
     if (network_.sites.empty()) top_.refuse("site", "the file has no site; add a [[site]] with a name and prefixes");
     std::ranges::sort(network_.sites, {}, &Site::id);
@@ -284,7 +299,7 @@ class NetworkReader {
 
   void read_multicast() {
     std::map<Prefix, size_t> lines;
-    for (const Section& section : top_.tables("multicast", most_multicast_tables, {"groups", "receivers"})) {
+    for (const Section& section : top_.tables("multicast", most_multicast_tables, {"groups", "receivers", "fed_by"})) {
       section.require("groups", R"(["239.1.0.0/16"])");
       section.require("receivers", fmt::format("[\"{}\"]", network_.sites.front().name));
       Multicast& multicast = network_.multicast.emplace_back();
@@ -304,6 +319,34 @@ class NetworkReader {
         multicast.receivers.push_back(sites_.refer(named));
       if (multicast.receivers.empty()) section.refuse("receivers", "receivers is empty; list at least one site");
       std::ranges::sort(multicast.receivers);
+      if (has_newer_key(section, "fed_by", 3)) read_feeds(section, multicast);
+    }
+  }
+
+  void read_feeds(const Section& section, Multicast& multicast) {
+    std::vector<std::string_view> receivers;
+    for (const SiteId receiver : multicast.receivers) receivers.emplace_back(site_with(receiver).name);
+    const Section feeds = section.table_with("fed_by", receivers);
+    for (const SiteId receiver : multicast.receivers) {
+      const std::string& name = site_with(receiver).name;
+      if (!feeds.has(name)) continue;
+      Multicast::Feed& feed = multicast.fed_by.emplace_back(Multicast::Feed{.receiver = receiver});
+      for (const Section::NameAt& named : feeds.names(name)) {
+        if (named.name == "source") {
+          feed.by_source = true;
+          continue;
+        }
+        const SiteId hub = sites_.refer(named);
+        const auto lists_it = [&](const Site& site) { return std::ranges::binary_search(site.via, hub); };
+        if (hub == receiver) feeds.refuse(name, R"("{}" cannot feed itself; name a hub, or "source")", name);
+        if (std::ranges::none_of(network_.sites, lists_it))
+          feeds.refuse(name, R"("{}" is in no site's via, so no traffic passes it; add it there, or write "source")",
+                       named.name);
+        feed.hubs.push_back(hub);
+      }
+      if (!feed.by_source && feed.hubs.empty())
+        feeds.refuse(name, R"(fed_by names nothing for "{}"; name a hub, or "source")", name);
+      std::ranges::sort(feed.hubs);
     }
   }
 
@@ -404,6 +447,7 @@ class NetworkReader {
   Names probes_{"probe"};
   Names watches_{"watch"};
   Network network_;
+  OutsideTunnels outside_tunnels_ = OutsideTunnels::unknown;  // For the sites that do not say.
 };
 
 /// Where the comment or string that starts at `at` has its last character, or `at` if none starts there.

@@ -45,6 +45,24 @@ TEST(Routes, ALaneUsesOnlyTheCircuitsBetweenItsSites) {
   EXPECT_THAT(probes_of(*network, lane("hub", "east"), id_of("hub")), SizeIs(3));
 }
 
+Result<NetworkPtr> parse_fed_by(std::string_view feeds) {
+  return parse("'hub'",
+               fmt::format("[[multicast]]\ngroups = '239.1.1.1'\nreceivers = ['ops', 'hub']\nfed_by = {}", feeds));
+}
+
+TEST(Routes, AReceiverMaySayWhoFeedsIt) {
+  const auto network = or_throw(parse_fed_by("{ ops = ['source', 'hub'] }"));
+  EXPECT_THAT(network->multicast.at(0).fed_by, ElementsAre(FieldsAre(id_of("ops"), true, ElementsAre(id_of("hub")))));
+  EXPECT_EQ(network->needed_level, 3);
+}
+
+TEST(Routes, ASitesWordOnOutsideTunnelsBeatsTheNetworks) {
+  EXPECT_EQ(or_throw(parse("[]"))->site(id_of("ops"))->outside_tunnels, OutsideTunnels::unknown);
+  const auto network = or_throw(parse("[], outside_tunnels = 'unknown'", "[matching]\noutside_tunnels = 'unrelated'"));
+  EXPECT_EQ(network->site(id_of("north"))->outside_tunnels, OutsideTunnels::unknown);
+  EXPECT_EQ(network->site(id_of("ops"))->outside_tunnels, OutsideTunnels::unrelated);
+}
+
 TEST(Routes, EachMistakeIsRefusedWithItsLineAndRemedy) {
   const auto multicast = [](std::string_view groups, std::string_view receivers) {
     return parse("[]", fmt::format("[[multicast]]\ngroups = {}\nreceivers = {}", groups, receivers));
@@ -65,6 +83,12 @@ TEST(Routes, EachMistakeIsRefusedWithItsLineAndRemedy) {
       {multicast("'10.0.0.0/8'", "'ops'"), 14, "224.0.0.0/4 or ff00::/8"},
       {multicast("'ff02::1'", "'ops'"), 14, "never leaves its link"},
       {multicast("['239.1.1.1', '239.1.1.1']", "'ops'"), 14, "already listed on line 14"},
+      {parse_fed_by("{ opz = 'hub' }"), 16, R"(did you mean "ops"?)"},
+      {parse_fed_by("{ hub = 'hub' }"), 16, "cannot feed itself"},
+      {parse_fed_by("{ ops = 'east' }"), 16, "is in no site's via"},
+      {parse_fed_by("{ ops = [] }"), 16, "names nothing"},
+      {parse_fed_by("['hub']"), 16, "must be a table"},
+      {parse("[], outside_tunnels = 'none'"), 2, "unrelated"},
   };
   for (const auto& [network, line, remedy] : cases) {
     ASSERT_FALSE(network) << remedy;

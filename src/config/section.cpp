@@ -39,7 +39,8 @@ std::string suggest(std::string_view word, std::span<const std::string_view> kno
                      known.size() > most_listed ? ", ..." : "");
 }
 
-Section::Section(const toml::table& table, std::string title, Keys keys) : table_(&table), title_(std::move(title)) {
+Section::Section(const toml::table& table, std::string title, std::span<const std::string_view> keys)
+    : table_(&table), title_(std::move(title)) {
   for (const auto& [key, value] : table) {
     if (std::ranges::find(keys, key.str()) != keys.end()) continue;
     throw Mistake{key.source().begin.line,
@@ -47,7 +48,7 @@ Section::Section(const toml::table& table, std::string title, Keys keys) : table
   }
 }
 
-Section Section::table(std::string_view key, Keys keys) const {
+Section Section::table_with(std::string_view key, std::span<const std::string_view> keys) const {
   static const toml::table absent;
   if (has(key) && !(*table_)[key].is_table()) {
     refuse(key, "{0} must be a table: write {0} = {{ {1} = ... }}, or [{0}] above its keys", key, *keys.begin());

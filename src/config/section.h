@@ -28,10 +28,12 @@ class Section {
   using Keys = std::initializer_list<std::string_view>;
 
   /// Refuses any key but `keys`. `title` is the table as users write it, such as "[[site]]".
-  Section(const toml::table& table, std::string title, Keys keys);
+  Section(const toml::table& table, std::string title, Keys keys) : Section(table, std::move(title), std::span(keys)) {}
 
   /// Empty if the key is absent.
-  [[nodiscard]] Section table(std::string_view key, Keys keys) const;
+  [[nodiscard]] Section table(std::string_view key, Keys keys) const { return table_with(key, keys); }
+  /// The same, for keys that depend on the file. There must be one.
+  [[nodiscard]] Section table_with(std::string_view key, std::span<const std::string_view> keys) const;
   [[nodiscard]] std::vector<Section> tables(std::string_view key, size_t most, Keys keys) const;
 
   [[nodiscard]] bool has(std::string_view key) const { return table_->contains(key); }
@@ -88,6 +90,8 @@ class Section {
   }
 
  private:
+  Section(const toml::table& table, std::string title, std::span<const std::string_view> keys);
+
   /// With their lines. An item that is neither text nor a whole number is empty.
   [[nodiscard]] std::vector<std::pair<std::string, size_t>> items_as_text(std::string_view key) const;
   [[nodiscard]] std::optional<int64_t> wide_integer(std::string_view key, int64_t least, int64_t most) const;

@@ -33,7 +33,8 @@ struct Block {
 [[nodiscard]] std::string to_hex(const Hash& hash);
 
 /// Keeps the settled segments and leaves out the others.
-[[nodiscard]] Bytes encode_body(std::span<const match::Verdict* const> verdicts, Level level = first_level);
+[[nodiscard]] Bytes encode_body(std::span<const match::Verdict* const> verdicts,
+                                Level level = levels_of_this_release().newest);
 [[nodiscard]] Bytes encode_body(std::span<const match::Verdict> verdicts);
 [[nodiscard]] Bytes body_of(const std::vector<Sheet>& sheets);
 /// The sheets share `body`.

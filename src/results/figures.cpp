@@ -9,6 +9,11 @@
 namespace sojourn::results {
 namespace {
 
+/// An earlier release may still read these results, and has no name for the reasons of level 3.
+Reason stored_as(Reason reason, Level level) {
+  return level < 3 && reason > Reason::left_group ? Reason::inconclusive : reason;
+}
+
 constexpr size_t most_buckets(RowKind kind) {
   return kind == RowKind::path ? most_sketch_buckets : most_sketch_buckets / 2;
 }
@@ -367,7 +372,7 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
     label.unknown_because.clear();
     for (const std::string& probe : given.to) label.to.push_back(labels_.number_of(probe));
     for (const auto& [reason, probe] : given.unknown_because)
-      label.unknown_because.emplace_back(reason, labels_.number_of(probe));
+      label.unknown_because.emplace_back(stored_as(reason, level_), labels_.number_of(probe));
     terms.push_back({.label = labels_.intern(label),
                      .one_in = given.one_in,
                      .loss_wait_ms = verdict.loss_wait_ms,

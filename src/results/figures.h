@@ -118,7 +118,7 @@ struct Figures {
 class Summariser {
  public:
   /// It leaves out what `level` cannot store.
-  explicit Summariser(Labels& labels, Level level = first_level) : labels_(labels), level_(level) {}
+  explicit Summariser(Labels& labels, Level level = levels_of_this_release().newest) : labels_(labels), level_(level) {}
 
   /// The terms of each of the entry's circumstances, for summarise().
   [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);

@@ -32,7 +32,7 @@ class Upgrader {
   Probes& probes_;
   Administrator& administrator_;
   const Levels newer_ = levels_of_this_release();
-  const Levels older_{newer_.oldest, newer_.oldest};
+  const Levels older_{newer_.oldest, newer_.newest - 1};
   std::deque<Step> steps_;
   Nanos next_step_ = stage_.plan.faults_begin;
 };

@@ -68,4 +68,19 @@ Result<Level> Fleet::level_to_raise_to(bool leaves_probes) const {
   return next;
 }
 
+Result<> Fleet::check_all_can_read(const config::Network& network) const {
+  if (in_force_ < network.needed_level) {
+    return fail("{} needs level {}, and level {} is in force; finish the upgrade, and run `sojourn raise-level`",
+                network.newest_key, network.needed_level, in_force_);
+  }
+  std::vector<std::string> behind;
+  for (const auto& [name, levels] : probes_) {
+    if (levels && levels->newest < network.needed_level && network.probe(config::id_of(name)) != nullptr)
+      behind.push_back(name);
+  }
+  if (behind.empty()) return {};
+  return fail("{} needs level {}, which these probes lack: {}; upgrade them first", network.newest_key,
+              network.needed_level, some_of(behind));
+}
+
 }  // namespace sojourn::cluster

@@ -15,6 +15,8 @@ class Fleet {
   void describe(Status& status) const;
   /// The level that `raise-level` may put in force: the next, or the present one if no collector has another.
   [[nodiscard]] Result<Level> level_to_raise_to(bool leaves_probes) const;
+  /// Fails if the file has a key that a collector or probe of an earlier release would refuse.
+  [[nodiscard]] Result<> check_all_can_read(const config::Network& network) const;
 
  private:
   /// By name. Unset for a collector that is out of reach, which may come back with any release, and for a probe that

@@ -68,6 +68,17 @@ TEST_F(Upgrade, NamesThoseWhoLagAndRaisesTheLevelOnlyWithNone) {
   EXPECT_LT(rig.worst_time_to_final, 10s);
 }
 
+TEST_F(Upgrade, RefusesAFileThatAProbeOfTheLastReleaseCouldNotRead) {
+  const order::Apply order{"next.toml", network_text(2) + "[matching]\noutside_tunnels = 'unrelated'\n"};
+  rig.probes["s1-h"].levels = {present - 1, present - 1};
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.order(order).error().message,
+              HasSubstr("outside_tunnels needs level 3, which these probes lack: s1-h"));
+  rig.probes["s1-h"].levels = older;
+  rig.world.run_for(2s);
+  EXPECT_TRUE(rig.order(order));
+}
+
 TEST_F(Upgrade, WaitsForACollectorThatIsDownSinceItMayComeBackOlder) {
   upgrade_all();
   rig.crash("c3", false);

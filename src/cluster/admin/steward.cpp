@@ -178,6 +178,8 @@ Second Steward::first_second_of_revision(const config::Network& network, Second 
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   const auto parsed = config::parse_network(order.text, order.file_name);
   if (!parsed) return reply({Kind::refused, parsed.error().message});
+  if (const auto read = Fleet(agreement_, peers_, roll_).check_all_can_read(**parsed); !read)
+    return reply({Kind::refused, read.error().message});
   // Its number may have been given to another file, in time that this cluster has forgotten.
   if (agreement_.awaits_witnesses()) return reply({Kind::under_way, "Waiting a moment for the probes."});
   // The others may be at work without it, and its clock alone could date the version before seconds that are final.

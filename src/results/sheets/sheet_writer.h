@@ -17,7 +17,7 @@ struct Measured {
 class SheetWriter {
  public:
   /// Both must outlive it. Adds its sheets to `out`, for flows those of `losses` too.
-  SheetWriter(Labels& labels, std::vector<Sheet>& out, Level level = first_level);
+  SheetWriter(Labels& labels, std::vector<Sheet>& out, Level level = levels_of_this_release().newest);
 
   [[nodiscard]] Summariser& summariser() { return summariser_; }
   /// Starts on the rows of one kind, direction and interval. `name.table` is ignored.

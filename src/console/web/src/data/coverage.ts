@@ -75,6 +75,8 @@ const ofSinglePackets = [
   "identical_packets",
   "ttl_expired",
   "inconclusive",
+  "unlisted_tunnel",
+  "way_unknown",
   "packets_rewritten",
   "address_moved",
   "left_group",

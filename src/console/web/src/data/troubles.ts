@@ -33,6 +33,8 @@ const remedies = new Map(
     ttl_expired: "Packets left with few hops to live, as in a traceroute. Nothing is broken.",
     address_moved: "Check the sites' prefixes in the network file.",
     inconclusive: "Too little was seen to tell loss from a NAT or a router. Watch the flow at 1 in 1.",
+    unlisted_tunnel: "A tunnel to an address of no site could have carried them. List it, or set outside_tunnels.",
+    way_unknown: "More than one way through the hubs fits them. Name the circuits, or set fed_by.",
     left_group: "The receiver had left the multicast group. Nothing is broken.",
     identical_packets: "Packets with the same bytes cannot be told apart. Nothing is broken.",
   }),
