@@ -53,7 +53,7 @@ NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) 
 }
 
 /// `signs` are in order.
-std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
+std::vector<const Loose*> in_bursts(std::span<const LeakSigns::Sign> signs) {
   std::vector<const Loose*> caught;
   for (size_t index = 0; index < signs.size(); ++index) {
     const Time at = signs[index].stranger->at;
@@ -352,7 +352,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
                              unexplained.size() >= unedited.size() + long_run;
   const std::vector<const Loose*>& strangers = may_both_leak ? unexplained : unedited;
   if (strangers.empty()) return {};
-  const Signs signs(ledger, strangers);
+  const LeakSigns signs(ledger, strangers);
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   if (signs.all().empty())
     return opposite != nullptr ? misses_among_lone_flows(ledger, strangers, stage, *opposite)
@@ -363,7 +363,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
   std::vector<const Loose*> missed;
-  std::ranges::transform(signs.all(), std::back_inserter(missed), &Signs::Sign::stranger);
+  std::ranges::transform(signs.all(), std::back_inserter(missed), &LeakSigns::Sign::stranger);
 
   // Each one that sampling kept stands for many.
   const bool few = missed.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);

@@ -12,12 +12,12 @@ constexpr size_t stragglers_one_in = 8;
 
 }  // namespace
 
-void Signs::for_kin_of(const Account& account, auto visit) {
+void LeakSigns::for_kin_of(const Account& account, auto visit) {
   if (const auto flow = flows_.find(&account); flow != flows_.end()) visit(flow->second);
   if (const auto host = hosts_.find(account.host()); host != hosts_.end()) visit(host->second);
 }
 
-Signs::Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
+LeakSigns::LeakSigns(const Ledger& ledger, std::span<const Loose* const> unexplained)
     : ledger_(ledger), unexplained_(unexplained.size()) {
   for (const Loose* stranger : unexplained) {
     const Loose& one = *stranger;
@@ -47,7 +47,7 @@ Signs::Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
   if (spare_known_flows()) std::erase_if(signs_, [](const Sign& sign) { return !sign.is_of_flow; });
 }
 
-bool Signs::spare_known_flows() const {
+bool LeakSigns::spare_known_flows() const {
   const size_t found = std::ranges::count(signs_, true, &Sign::is_of_flow);
   if (found == signs_.size()) return false;
   // Of the packets that crossed meanwhile, those that would have been signs of their flows.
@@ -64,7 +64,7 @@ bool Signs::spare_known_flows() const {
   return spares_known_flows(signs_.size(), found, static_cast<double>(followed) / static_cast<double>(crossed + 1));
 }
 
-void Signs::mark_moved() {
+void LeakSigns::mark_moved() {
   const auto has_left = [](const Account* account, const Kin& flow) {
     return flow.strangers > more_than_strays &&
            account->trail.matched_within(flow.first_stranger, INT64_MAX) * stragglers_one_in < flow.strangers;
@@ -85,7 +85,7 @@ void Signs::mark_moved() {
   for (auto& [account, flow] : flows_) flow.has_moved = other_matches > other_strangers && has_left(account, flow);
 }
 
-void Signs::add(const Loose& stranger) {
+void LeakSigns::add(const Loose& stranger) {
   // If little else crosses, the few that do are as likely all that a bad tap sees.
   if (stranger.is_elsewhere && like_numbers * ledger_.matched() > unexplained_) return;
   const Kin& flow = flows_.at(stranger.account);
@@ -102,7 +102,7 @@ void Signs::add(const Loose& stranger) {
 }
 
 /// Whether a run of them takes the place of all matches, at about their rate. Other traffic would come beside those.
-bool Signs::fill_a_hole() const {
+bool LeakSigns::fill_a_hole() const {
   const Trails all(ledger_, all_together);
   const std::vector<Time>& matched = all.at(0).matched;
   const auto left = [&](const Sign& sign) { return sign.stranger->at - ledger_.median_delay(); };
@@ -122,7 +122,7 @@ bool Signs::fill_a_hole() const {
   return false;
 }
 
-bool Signs::are_proof() const {
+bool LeakSigns::are_proof() const {
   if (fill_a_hole()) return true;
   boost::unordered_flat_set<uint64_t> subnets;
   for (const auto& [stranger, kin, is_of_flow] : signs_) {

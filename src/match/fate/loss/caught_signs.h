@@ -10,7 +10,7 @@ inline constexpr size_t steady_matches = 16;
 /// Misses that come at random leave a gap of this many times their mean less than once in a million times.
 inline constexpr Time gaps_that_end_a_spell = 14;
 
-class Signs {
+class LeakSigns {
  public:
   /// What the first stage saw of a flow or a host.
   struct Kin {
@@ -39,7 +39,7 @@ class Signs {
   };
 
   /// `unexplained` are some of the ledger's strangers, in order.
-  Signs(const Ledger& ledger, std::span<const Loose* const> unexplained);
+  LeakSigns(const Ledger& ledger, std::span<const Loose* const> unexplained);
 
   /// In order.
   [[nodiscard]] std::span<const Sign> all() const { return signs_; }

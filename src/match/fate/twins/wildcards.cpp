@@ -99,7 +99,7 @@ Wildcards::Wildcards(Window& window, Survey& survey, Stage from, Stage to)
 }
 
 std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
-                                     const PairingRules& rules, const Customs& customs) {
+                                     const PairingRules& rules, const UsualDelays& customs) {
   const Custom& custom = customs.own;
   const Custom& by_any_way = customs.by_any_way;
   bool gross = custom.empty() ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at

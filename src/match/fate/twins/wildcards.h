@@ -20,7 +20,7 @@ struct Doubt {
   NodeSet blamed = 0;
 };
 
-struct Customs {
+struct UsualDelays {
   const Custom& own;  ///< Between a group's probes.
   const Custom& by_any_way;
   bool is_an_odd_way = false;  ///< Hardly any neighbour took it, which is as odd as a delay that none had.
@@ -43,7 +43,7 @@ class Wildcards {
   /// Sets each arrival's `odd`, `shaded` and `contested`. Both lists are in order of time, and there is a sender.
   /// Returns the blind spell to blame, if any is.
   std::optional<Doubt> mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
-                            const PairingRules& rules, const Customs& customs);
+                            const PairingRules& rules, const UsualDelays& customs);
 
   /// Packets have been seen to take this long, which is past the loss wait.
   std::optional<DelayRange> overdue;
