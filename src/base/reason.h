@@ -31,7 +31,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t,
     inconclusive,       // It may have passed in disguise or ended at a router, and too little was seen to say.
     left_group,         // Its receiver had left the multicast group.
     unlisted_tunnel,    // A tunnel to an address of no site could have carried it.
-    way_unknown)        // More than one way through the hubs fits it.
+    way_unknown,        // More than one way through the hubs fits it.
+    never_joined,       // No tap of its receiver has seen it join the multicast group, or get it.
+    default_route)      // Only a default route among the prefixes puts its destination at that site.
 // clang-format on
 
 inline const char* name_of(Reason reason) { return boost::describe::enum_to_string(reason, "unknown"); }

@@ -67,6 +67,8 @@ struct Probe {
   ClockSettings clock;
   std::string carrier;  ///< A label for reports; may be empty.
   std::string circuit;  ///< Hand-offs with the same are the ends of one circuit. Empty if it may reach any.
+  /// The senders of any mirror between sites that feeds this tap. Unset if the file does not say.
+  std::optional<std::vector<Prefix>> mirror_from;
 };
 
 /// Two taps of one stage, either of which may be the other's standby.

@@ -77,6 +77,8 @@ const ofSinglePackets = [
   "inconclusive",
   "unlisted_tunnel",
   "way_unknown",
+  "never_joined",
+  "default_route",
   "packets_rewritten",
   "address_moved",
   "left_group",

@@ -35,6 +35,8 @@ const remedies = new Map(
     inconclusive: "Too little was seen to tell loss from a NAT or a router. Watch the flow at 1 in 1.",
     unlisted_tunnel: "A tunnel to an address of no site could have carried them. List it, or set outside_tunnels.",
     way_unknown: "More than one way through the hubs fits them. Name the circuits, or set fed_by.",
+    never_joined: "The receiver was never seen to join the group. If it does not want it, take it out of receivers.",
+    default_route: "Only a default route puts the destination at that site. List the destination's own prefix.",
     left_group: "The receiver had left the multicast group. Nothing is broken.",
     identical_packets: "Packets with the same bytes cannot be told apart. Nothing is broken.",
   }),
