@@ -25,7 +25,9 @@ if(SOJOURN_FUZZ)
 endif()
 
 include(cmake/libraries.cmake)
+include(cmake/units.cmake)
 include(cmake/modules.cmake)
+sojourn_limit_jobs(1800)
 enable_testing()
 file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake
      "set(CTEST_CUSTOM_POST_TEST [[\"${PROJECT_SOURCE_DIR}/scripts/list-skipped\" \"${CMAKE_BINARY_DIR}\"]])\n")

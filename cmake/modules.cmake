@@ -1,4 +1,4 @@
-# sojourn_module(NAME [USES libraries...] [TESTS_USE libraries...] [TEST_PARTS count])
+# sojourn_module(NAME [USES libraries...] [TESTS_USE libraries...] [TEST_PARTS count] [CUTS paths...] [TEST_CUTS paths...])
 #
 # Builds the current folder and its subfolders. A file's ending gives its role:
 #   *_test.cpp   goes into the test program NAME_test
@@ -6,8 +6,9 @@
 #   *_fuzz.cpp   is a libFuzzer program of its own
 #   *_main.cpp   is left for the caller
 #   other *.cpp  goes into the library NAME
+# The cuts divide the library and the tests into units (units.cmake). Add one where a unit outgrows about 16 files.
 function(sojourn_module name)
-  cmake_parse_arguments(arg "" "TEST_PARTS" "USES;TESTS_USE" TEST_PARTS 4 ${ARGN})
+  cmake_parse_arguments(arg "" "TEST_PARTS" "USES;TESTS_USE;CUTS;TEST_CUTS" TEST_PARTS 4 ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   foreach(role test bench fuzz)
     set(${role}_sources ${sources})
@@ -16,7 +17,8 @@ function(sojourn_module name)
   list(FILTER sources EXCLUDE REGEX "_(test|bench|fuzz|main)\\.cpp$")
 
   if(sources)
-    add_library(${name} STATIC ${sources})
+    add_library(${name} STATIC)
+    sojourn_add_units(${name} "${sources}" "${arg_CUTS}")
     target_link_libraries(${name} PUBLIC ${arg_USES})
   else()
     add_library(${name} INTERFACE)
@@ -24,7 +26,8 @@ function(sojourn_module name)
   endif()
 
   if(test_sources)
-    add_executable(${name}_test ${test_sources})
+    add_executable(${name}_test)
+    sojourn_add_units(${name}_test "${test_sources}" "${arg_TEST_CUTS}")
     target_link_libraries(${name}_test PRIVATE ${name} ${arg_TESTS_USE} GTest::gmock_main rapidcheck)
     target_compile_options(${name}_test PRIVATE -O1)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
@@ -54,6 +57,7 @@ function(sojourn_module name)
 endfunction()
 
 # For files whose loops must become vector code (src/base/vectors.h). At -O2 alone, g++ leaves most such loops as they are.
+# Call it before sojourn_module, which then keeps them out of units.
 function(sojourn_vector_code)
   set_source_files_properties(${ARGN} PROPERTIES COMPILE_OPTIONS "-ftree-vectorize;-fopenmp-simd")
 endfunction()

@@ -1,1 +1,2 @@
-sojourn_module(analyze USES probe results)
+sojourn_module(analyze USES probe results
+               CUTS placement)

@@ -7,7 +7,8 @@ foreach(file ${command_files})
 endforeach()
 file(CONFIGURE OUTPUT commands.h CONTENT "#define SOJOURN_COMMANDS(X)${commands}\n")
 
-sojourn_module(cli USES analyze api demo etcd launch probe CLI11::CLI11)
+sojourn_module(cli USES analyze api demo etcd launch probe CLI11::CLI11
+               CUTS named)
 add_executable(sojourn sojourn_main.cpp)
 target_include_directories(sojourn PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(sojourn PRIVATE cli)

@@ -14,7 +14,7 @@ namespace order = cluster::order;
 
 constexpr Nanos patience = 15s;
 
-struct Options {
+struct AdminOptions {
   Administrator administrator;
   std::vector<std::string> probes;
   std::string added;
@@ -26,7 +26,7 @@ struct Options {
   bool leaves_probes = false;
 };
 
-void give(const Options& options, const cluster::Order& order) {
+void give(const AdminOptions& options, const cluster::Order& order) {
   const Administrator& administrator = options.administrator;
   std::vector<Member> members = administrator.members();
   // One that is leaving does not see its own removal through, and may be the only one that was named.
@@ -36,26 +36,26 @@ void give(const Options& options, const cluster::Order& order) {
   fmt::print("{}\n", or_throw(administrator.give(members, order, patience)));
 }
 
-void apply(const Options& options) {
+void apply(const AdminOptions& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.administrator.config));
   or_throw(probe::check_budgets(*network));
   give(options, order::Apply{options.administrator.config.string(), network->text});
 }
 
-void retire(const Options& options) {
+void retire(const AdminOptions& options) {
   for (const std::string& probe : options.probes) give(options, order::Retire{probe});
 }
 
-void change_members(const Options& options) {
+void change_members(const AdminOptions& options) {
   order::ChangeMembers change{.zone = options.zone};
   if (!options.added.empty()) change.add = or_throw(parse_member(options.added));
   if (!options.removed.empty()) change.remove = options.removed;
   give(options, change);
 }
 
-void raise_level(const Options& options) { give(options, order::RaiseLevel{options.leaves_probes}); }
+void raise_level(const AdminOptions& options) { give(options, order::RaiseLevel{options.leaves_probes}); }
 
-void recover(const Options& options) {
+void recover(const AdminOptions& options) {
   const Administrator& administrator = options.administrator;
   order::Recover order{
       .without_one = options.without_one, .accepts_network = options.accepts_config, .without = options.without};
@@ -72,8 +72,8 @@ void recover(const Options& options) {
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
-  const auto add = [&](const std::string& name, const std::string& description, void (*run)(const Options&)) {
+  const auto options = std::make_shared<AdminOptions>();
+  const auto add = [&](const std::string& name, const std::string& description, void (*run)(const AdminOptions&)) {
     CLI::App* command = app.add_subcommand(name, description);
     options->administrator.add_options(*command);
     command->callback([options, run] { run(*options); });

@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Options {
+struct BackupOptions {
   Administrator administrator;
   fs::path backup;
   bool rereads = false;
@@ -45,7 +45,7 @@ cluster::BackupSummary in_folder(const fs::path& folder, const Result<cluster::B
   return *summary;
 }
 
-void back_up(const Options& options) {
+void back_up(const BackupOptions& options) {
   const std::vector<Member> collectors = options.administrator.members();
   const auto ask = [&](const cluster::Orders& orders) {
     io::EventLoop loop(1);
@@ -64,7 +64,7 @@ void back_up(const Options& options) {
              options.backup.string(), describe(summary));
 }
 
-void restore(const Options& options) {
+void restore(const BackupOptions& options) {
   std::vector<fs::path> folders;
   if (!options.data_dir.empty()) folders.push_back(options.data_dir);
   for (int number = 1; !options.up_dir.empty() && number <= options.collectors; ++number)
@@ -86,7 +86,7 @@ void restore(const Options& options) {
 }  // namespace
 
 void add_backup_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<BackupOptions>();
   CLI::App& backup =
       *app.add_subcommand("backup", "Copy a running cluster's new final results and its settings to a folder");
   backup.add_option("--to", options->backup, "An empty folder, or this cluster's earlier backup")->required();

@@ -5,13 +5,13 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct BenchOptions {
   demo::Load load{.scenario = "reference"};
   demo::RunSettings run;
   std::optional<size_t> readers;
 };
 
-void run(Options& options) {
+void run(BenchOptions& options) {
   demo::RunSettings& run = options.run;
   run.scenario = or_throw(demo::fit_to_machine(options.load, io::core_count()).and_then(demo::make_scenario));
   run.readers = options.readers.value_or(std::min<size_t>(run.readers, (run.scenario.site_count() * 5 + 3) / 4));
@@ -21,7 +21,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_bench_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<BenchOptions>();
   demo::Load& load = options->load;
   CLI::App* command = app.add_subcommand("bench", "Measure a cluster under an emulated load, and check every answer");
   command->footer("On too few cores for the load, it is scaled down, unless --sites or --fraction is given.");

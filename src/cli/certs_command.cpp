@@ -11,7 +11,7 @@ namespace fs = std::filesystem;
 
 const Identity administrator{Role::admin, "admin"};
 
-struct Options {
+struct CertsOptions {
   std::string config;
   fs::path secrets;
   fs::path bundles;
@@ -21,7 +21,7 @@ struct Options {
 };
 
 /// Everyone who needs a certificate, and the hosts that it must name.
-io::Holders holders_in(const Options& options) {
+io::Holders holders_in(const CertsOptions& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.config));
   io::Holders holders{{administrator, {}}};
   const auto add_server = [&](Role role, const Member& member) {
@@ -52,11 +52,11 @@ io::Holders holders_in(const Options& options) {
   return holders;
 }
 
-fs::path bundle_of(const Options& options, const Identity& holder) {
+fs::path bundle_of(const CertsOptions& options, const Identity& holder) {
   return options.bundles / fmt::format("{}-{}", io::name_of(holder.role), holder.name);
 }
 
-void write_bundle(const Options& options, const Identity& holder) {
+void write_bundle(const CertsOptions& options, const Identity& holder) {
   const fs::path bundle = bundle_of(options, holder);
   fs::create_directories(bundle);
   fs::permissions(bundle, fs::perms::owner_all);
@@ -67,7 +67,7 @@ void write_bundle(const Options& options, const Identity& holder) {
   }
 }
 
-void run(const Options& options) {
+void run(const CertsOptions& options) {
   const auto holders = holders_in(options);
   const bool founding = !exists(io::credentials_of(options.secrets, administrator).authority);
   if (founding && !options.bundles.empty() && exists(bundle_of(options, administrator))) {
@@ -110,7 +110,7 @@ void run(const Options& options) {
 }  // namespace
 
 void add_certs_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CertsOptions>();
   CLI::App* command = app.add_subcommand("certs", "Issue or renew the keys and certificates of a deployment");
   command->add_option("--config", options->config, "The network file, for its probes and collectors")->required();
   command->add_option("--secrets", options->secrets, "The folder of the authorities; made if absent")->required();

@@ -24,7 +24,7 @@ namespace {
 
 constexpr double gibi = 1 << 30;
 
-struct Options {
+struct CollectorOptions {
   std::filesystem::path config;
   std::filesystem::path data_dir;
   std::string listen;
@@ -48,7 +48,7 @@ std::map<std::string, std::string> zones_in(std::span<const std::string> texts, 
   return zones;
 }
 
-cluster::CollectorSettings settings_of(const Options& options) {
+cluster::CollectorSettings settings_of(const CollectorOptions& options) {
   cluster::CollectorSettings settings{{options.api.collector, {}}, {}, or_throw(config::load_network(options.config))};
   or_throw(probe::check_budgets(*settings.network));
   settings.cores = io::core_count();
@@ -90,7 +90,7 @@ void watch_files(Loop& loop, io::WatchedDisk& disk, const Task& on_vanished) {
 
 enum class Ending : uint8_t { asked_to_stop, files_vanished };
 
-Ending serve(Options options, cluster::CollectorSettings settings, io::WatchedDisk& disk) {
+Ending serve(CollectorOptions options, cluster::CollectorSettings settings, io::WatchedDisk& disk) {
   const auto gauge = or_throw(io::open_memory_gauge(cluster::memory_ceiling(cluster::Work::queries, settings.memory)));
   api::Settings& api = options.api;
   api.memory = settings.memory;
@@ -142,7 +142,7 @@ void allow_for_lost_folders(Disk& disk) {
 }
 
 /// What a collector vouches for rests on what it read at its start, so it starts again if files vanish.
-void run(const Options& options) {
+void run(const CollectorOptions& options) {
   const cluster::CollectorSettings settings = settings_of(options);
   for (;;) {
     std::unique_ptr<Disk> folder = or_throw(io::open_folder(options.data_dir));
@@ -156,7 +156,7 @@ void run(const Options& options) {
 }  // namespace
 
 void add_collector_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CollectorOptions>();
   CLI::App* command = app.add_subcommand("collector", "Run one collector");
   command->add_option("--config", options->config, "The network file that founds the cluster; `apply` changes it later")
       ->required();

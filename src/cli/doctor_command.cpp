@@ -6,13 +6,13 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct DoctorOptions {
   probe::Examination examination;
   std::string config;
   std::vector<std::string> collectors;
 };
 
-void run(Options& options) {
+void run(DoctorOptions& options) {
   probe::Examination& examination = options.examination;
   if (!options.config.empty()) examination.network = or_throw(config::load_network(options.config));
   examination.collectors = collectors_in(options.collectors, examination.network);
@@ -30,7 +30,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_doctor_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DoctorOptions>();
   probe::Examination& examination = options->examination;
   CLI::App* command = app.add_subcommand("doctor", "Check a probe's tap, clock and collectors, and print the fixes");
   CLI::Option* interface = command

@@ -17,7 +17,7 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct EtcdOptions {
   etcd::MemberSettings settings;
   std::vector<std::string> members;
   bool remove = false;
@@ -74,7 +74,7 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
 }
 
 /// This process becomes etcd, so that its pid can be signalled as etcd's.
-void run(Options& options) {
+void run(EtcdOptions& options) {
   options.settings.members = members_in(options.members);
   if (options.remove) return or_throw(etcd::remove_member(options.settings));
   etcd::CheckedKey key = or_throw(
@@ -91,7 +91,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_etcd_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<EtcdOptions>();
   CLI::App* command = app.add_subcommand("etcd", "Run one etcd member; with an empty disk it rejoins as a learner");
   command->add_option("--name", options->settings.name, "This member's name")->required();
   command->add_option("--data-dir", options->settings.data_dir, "Its data folder")->required();

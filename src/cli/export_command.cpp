@@ -16,7 +16,7 @@ namespace {
 /// TCP does not say when its bytes have been read, but a receiver that dies with some unread resets the connection.
 constexpr Nanos time_to_read = 3s;
 
-struct Options {
+struct ExportOptions {
   RowOptions rows;
   std::string kind = "flow";
   api::IpfixSettings ipfix;
@@ -42,7 +42,7 @@ std::unique_ptr<api::IpfixExporter> reconnect(const api::IpfixSettings& settings
 }
 
 /// A receiver adds up a flow's records and knows no segments, so it would count a packet once for each.
-void choose_segment(Options& options) {
+void choose_segment(ExportOptions& options) {
   ApiParameters& parameters = options.rows.parameters;
   const auto chosen = parameters.try_emplace("segment", options.kind == "flow" ? "end_to_end" : "all").first;
   if (chosen->second == "all") parameters.erase(chosen);
@@ -67,7 +67,7 @@ Progress ask_for_progress(const ApiOptions& api) {
   return progress;
 }
 
-void run(Options& options) {
+void run(ExportOptions& options) {
   // This comes first, so that the rows have all that it calls finished.
   const Progress progress = options.rows.follow ? Progress() : ask_for_progress(options.rows.api);
   // Provisional rows are fetched too, or a late probe's paths would pass for idle.
@@ -126,7 +126,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_export_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ExportOptions>();
   CLI::App& command = *app.add_subcommand("export", "Send final rows as IPFIX");
   command.add_option("--to", options->ipfix.destination, "tcp://HOST:PORT, udp://HOST:PORT, a file, or -")
       ->required()

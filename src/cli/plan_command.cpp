@@ -8,7 +8,7 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct PlanOptions {
   std::string config;
   probe::Load load;
   int outage_seconds = probe::Load().outage / 1s;
@@ -33,7 +33,7 @@ void print_table(const std::vector<probe::LinkPlan>& plans, bool is_auto) {
   }
 }
 
-void print_collectors(const config::Network& network, const Options& options, double records) {
+void print_collectors(const config::Network& network, const PlanOptions& options, double records) {
   const size_t listed = network.collectors.empty() ? 3 : network.collectors.size();
   const size_t count = options.collectors > 0 ? options.collectors : listed;
   const cluster::Sizing each = cluster::size_collectors(network, records, count);
@@ -47,7 +47,7 @@ void print_collectors(const config::Network& network, const Options& options, do
       each.hour_bytes / 1e9);
 }
 
-Result<> run(Options& options) {
+Result<> run(PlanOptions& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.config));
   SOJOURN_TRY(probe::check_budgets(*network));
   options.load.outage = std::chrono::seconds(options.outage_seconds);
@@ -71,7 +71,7 @@ Result<> run(Options& options) {
 }  // namespace
 
 void add_plan_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<PlanOptions>();
   probe::Load& load = options->load;
   CLI::App* command = app.add_subcommand("plan", "Size the reports and the collectors, and refuse what cannot fit");
   command->option_defaults()->always_capture_default();

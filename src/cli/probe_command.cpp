@@ -8,7 +8,7 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct ProbeOptions {
   probe::DaemonSettings settings;
   std::string config;
   std::vector<std::string> collectors;
@@ -27,7 +27,7 @@ api::Response answer(const api::Request& request, const probe::Probe& running) {
   return response;
 }
 
-void run(Options& options) {
+void run(ProbeOptions& options) {
   probe::ProbeSettings& probe = options.settings.probe;
   probe.network = or_throw(config::load_network(options.config));
   probe.collectors = collectors_in(options.collectors, nullptr);
@@ -46,7 +46,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_probe_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ProbeOptions>();
   probe::DaemonSettings& settings = options->settings;
   CLI::App* command = app.add_subcommand("probe", "Run one probe");
   command->add_option("--config", options->config, "The network file, in force until the cluster sends its own")

@@ -7,14 +7,14 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct ScenariosOptions {
   std::vector<std::string> names;
   bool list = false;
   std::optional<double> link_mbps;
   demo::TrialTable table{.threads = io::core_count()};
 };
 
-void run(Options& options) {
+void run(ScenariosOptions& options) {
   if (options.names.empty()) {
     for (const emulator::BuiltInScenario& scenario : emulator::built_in_scenarios()) {
       if (options.list || scenario.group == "cases") options.names.emplace_back(scenario.name);
@@ -32,7 +32,7 @@ void run(Options& options) {
 }  // namespace
 
 void add_scenarios_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ScenariosOptions>();
   demo::TrialTable& table = options->table;
   CLI::App* command = app.add_subcommand("scenarios", "Score the matcher on emulated hostile traffic and bad clocks");
   command->add_option("scenario", options->names, "Built-in names or scenario files (default: every built-in case)");

@@ -13,7 +13,7 @@ namespace {
 
 namespace json = boost::json;
 
-struct Options {
+struct StatusOptions {
   ApiOptions api;
   results::TextFormat format = results::TextFormat::table;
   bool follow = false;
@@ -53,7 +53,7 @@ constexpr std::array<Column, 11> probe_columns{{{"PROBE", "/name"},
                                                 {"CAPTURE", "/unhealthy"},
                                                 {"CLOCK PROBLEM", "/clock/problem"}}};
 
-std::string text_of(const json::value& value, double unit = 0) {
+std::string cell_text(const json::value& value, double unit = 0) {
   if (value.is_null()) return "-";
   if (value.is_bool()) return value.get_bool() ? "yes" : "no";
   if (value.is_string()) return std::string(value.get_string());
@@ -69,7 +69,7 @@ std::string table_of(const json::value& items, std::span<const Column> columns) 
   for (const Column& column : columns) {
     std::vector<std::string> cells{column.heading};
     for (const json::value& item : items.as_array())
-      cells.push_back(text_of(item.at_pointer(column.pointer), column.unit));
+      cells.push_back(cell_text(item.at_pointer(column.pointer), column.unit));
     const size_t width = &column == &columns.back() ? 0 : std::ranges::max(cells, {}, &std::string::size).size() + 2;
     for (size_t i = 0; i < lines.size(); ++i) lines[i] += fmt::format("{:<{}}", cells[i], width);
   }
@@ -87,9 +87,9 @@ std::string upgrade_lines(const json::value& level) {
   if (next.is_null() && lagging.empty()) return {};
   const std::string outlook = next.is_null() ? "some probes lack it"
                               : lagging.empty()
-                                  ? fmt::format("all have level {}; run `sojourn raise-level`", text_of(next))
-                                  : fmt::format("not all are known to have level {}", text_of(next));
-  return fmt::format("Upgrade: level {} is in force, and {}\n{}", text_of(level.at("in_force")), outlook, lagging);
+                                  ? fmt::format("all have level {}; run `sojourn raise-level`", cell_text(next))
+                                  : fmt::format("not all are known to have level {}", cell_text(next));
+  return fmt::format("Upgrade: level {} is in force, and {}\n{}", cell_text(level.at("in_force")), outlook, lagging);
 }
 
 /// What most needs reading comes last, where a terminal leaves it in sight.
@@ -98,18 +98,18 @@ std::string status_table(const json::value& status) {
       table_of(status.at("probes"), probe_columns) + table_of(status.at("collectors"), collector_columns);
   if (const json::value* margin = status.as_object().if_contains("margin")) {
     text += table_of(status.at("etcd_members"), etcd_columns);
-    text += fmt::format("Failures to spare: collectors {}, etcd members {}\n", text_of(margin->at("collectors")),
-                        text_of(margin->at("etcd_members")));
+    text += fmt::format("Failures to spare: collectors {}, etcd members {}\n", cell_text(margin->at("collectors")),
+                        cell_text(margin->at("etcd_members")));
   }
   if (const json::value* level = status.as_object().if_contains("level")) text += upgrade_lines(*level);
   for (const json::value& path : status.at("degraded").as_array()) {
-    text += fmt::format("Degraded: {} > {}: {}\n", text_of(path.at("src_site")), text_of(path.at("dst_site")),
-                        text_of(path.at("blame")));
+    text += fmt::format("Degraded: {} > {}: {}\n", cell_text(path.at("src_site")), cell_text(path.at("dst_site")),
+                        cell_text(path.at("blame")));
   }
   for (const json::value& holdup : status.at("holdups").as_array()) {
     const auto probes = json::value_to<std::vector<std::string>>(holdup.at("waiting_for"));
-    text += fmt::format("Not final: {} and {}, since {}: {}{}\n", text_of(holdup.at("site")),
-                        text_of(holdup.at("other_site")), utc(holdup.at("since")), text_of(holdup.at("why")),
+    text += fmt::format("Not final: {} and {}, since {}: {}{}\n", cell_text(holdup.at("site")),
+                        cell_text(holdup.at("other_site")), utc(holdup.at("since")), cell_text(holdup.at("why")),
                         probes.empty() ? "" : fmt::format(" ({})", fmt::join(probes, ", ")));
   }
   for (const auto& [field, heading] : {std::pair("unlisted_degraded", "Degraded"), {"unlisted_holdups", "Not final"}}) {
@@ -119,13 +119,13 @@ std::string status_table(const json::value& status) {
   for (const json::value& probe : status.at("probes").as_array()) {
     const json::value* warnings = probe.as_object().if_contains("warnings");
     for (const json::value& warning : warnings != nullptr ? warnings->as_array() : json::array())
-      text += fmt::format("Warning: {}: {}\n", text_of(probe.at("name")), text_of(warning));
+      text += fmt::format("Warning: {}: {}\n", cell_text(probe.at("name")), cell_text(warning));
   }
-  for (const json::value& problem : status.at("problems").as_array()) text += "Problem: " + text_of(problem) + '\n';
+  for (const json::value& problem : status.at("problems").as_array()) text += "Problem: " + cell_text(problem) + '\n';
   return text +
          fmt::format("Newest final second: {}. Oldest unfinished: {}. Network file version {}. Answered by {}.\n",
                      utc(status.at("newest_final")), utc(status.at("oldest_unfinished")),
-                     text_of(status.at("network_version")), text_of(status.at("answered_by")));
+                     cell_text(status.at("network_version")), cell_text(status.at("answered_by")));
 }
 
 std::string csv_heading() {
@@ -138,17 +138,17 @@ std::string csv_heading() {
 std::string probes_csv(const json::value& status) {
   std::string text;
   for (const json::value& probe : status.at("probes").as_array()) {
-    text += text_of(status.at("time"));
+    text += cell_text(status.at("time"));
     for (const Column& column : probe_columns) {
       const json::value& value = probe.at_pointer(column.pointer);
-      text += ',' + (value.is_null() ? "" : results::csv_cell(text_of(value)));
+      text += ',' + (value.is_null() ? "" : results::csv_cell(cell_text(value)));
     }
     text += '\n';
   }
   return text;
 }
 
-void run(const Options& options) {
+void run(const StatusOptions& options) {
   using enum results::TextFormat;
   Collectors collectors(options.api, options.follow);
   std::string heading = options.format == csv ? csv_heading() : "";
@@ -167,7 +167,7 @@ void run(const Options& options) {
 }  // namespace
 
 void add_status_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<StatusOptions>();
   CLI::App& command = *app.add_subcommand("status", "Show probes, collectors, and why anything is not final");
   add_api_options(command, options->api);
   add_format_option(command, options->format);

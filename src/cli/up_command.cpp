@@ -10,14 +10,14 @@
 namespace sojourn::cli {
 namespace {
 
-struct Options {
+struct UpOptions {
   std::filesystem::path config;
   std::filesystem::path dir;
   std::optional<int> collectors;
   std::optional<int> zones;
 };
 
-void run(const Options& options) {
+void run(const UpOptions& options) {
   // Blocked from the start, so that a signal during start-up still ends in an orderly stop.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -50,7 +50,7 @@ void run(const Options& options) {
 }  // namespace
 
 void add_up_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<UpOptions>();
   CLI::App* command = app.add_subcommand("up", "Run etcd and the collectors on this machine, until stopped");
   command->add_option("--config", options->config, "The network file")->required();
   command->add_option("--dir", options->dir, "The folder for keys, data and logs; a used one is resumed")->required();

@@ -34,7 +34,7 @@ struct Pages {
   Audit::Source source = Audit::Source::gave_all;
 };
 
-struct Options {
+struct VerifyOptions {
   ApiOptions api;
   std::string rows;
   std::filesystem::path evidence;
@@ -229,7 +229,7 @@ void tell_what_is_left_out(const Audit& audit, Audit::Source source) {
   }
 }
 
-void run_for_report(const Options& options, const std::string& report) {
+void run_for_report(const VerifyOptions& options, const std::string& report) {
   if (!options.backup.empty()) {
     throw std::runtime_error(
         "a report cannot be verified against a backup's folder: restore the backup, and verify against that cluster");
@@ -239,7 +239,7 @@ void run_for_report(const Options& options, const std::string& report) {
   if (!options.save_evidence.empty()) save_evidence(options.save_evidence, evidence.view());
 }
 
-void run(const Options& options) {
+void run(const VerifyOptions& options) {
   Audit audit;
   const bool is_piped = options.rows == "-";
   std::ifstream file = is_piped ? std::ifstream() : open_input(options.rows);
@@ -291,7 +291,7 @@ void run(const Options& options) {
 }  // namespace
 
 void add_verify_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<VerifyOptions>();
   CLI::App& command = *app.add_subcommand(
       "verify", "Check exported final rows against the chain of result blocks, or a report against its sums");
   command.add_option("rows", options->rows, "Rows as JSON Lines, a report as JSON or CSV, or - for standard input")

@@ -8,7 +8,7 @@
 namespace sojourn::cli {
 namespace {
 
-constexpr size_t most_findings_shown = 20;
+constexpr size_t most_report_findings_shown = 20;
 
 struct Attempt {
   SharedBytes evidence;
@@ -54,7 +54,7 @@ Attempt check_against_cluster(const reports::Claims& claims, const ApiOptions& a
 }
 
 void show(std::span<const std::string> findings) {
-  for (const std::string& finding : findings.first(std::min(findings.size(), most_findings_shown)))
+  for (const std::string& finding : findings.first(std::min(findings.size(), most_report_findings_shown)))
     write_out(finding + "\n");
 }
 

@@ -18,7 +18,7 @@ bool is_synchronized() {
   return state.maxerror * 1us < 16s;
 }
 
-void run(int timeout_s) {
+void run_wait_for_clock(int timeout_s) {
   const auto deadline = std::chrono::steady_clock::now() + timeout_s * 1s;
   while (!is_synchronized()) {
     if (std::chrono::steady_clock::now() >= deadline) {
@@ -37,7 +37,7 @@ void add_wait_for_clock_command(CLI::App& app) {
   command->add_option("--timeout", *timeout_s, "Seconds after which to fail")
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
-  command->callback([timeout_s] { run(*timeout_s); });
+  command->callback([timeout_s] { run_wait_for_clock(*timeout_s); });
 }
 
 }  // namespace sojourn::cli

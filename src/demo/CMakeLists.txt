@@ -1,1 +1,2 @@
-sojourn_module(demo USES analyze emulator launch)
+sojourn_module(demo USES analyze emulator launch
+               CUTS load)

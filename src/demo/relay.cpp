@@ -54,7 +54,7 @@ struct Link {
 };
 
 /// One direction of a connection. An empty chunk stands for the end of the stream.
-struct Line {
+struct RelayLine {
   tcp::socket& from;
   tcp::socket& to;
   asio::steady_timer doorbell{from.get_executor(), SteadyClock::time_point::max()};
@@ -65,8 +65,8 @@ struct Line {
 struct Connection {
   tcp::socket probe;
   tcp::socket collector{probe.get_executor()};
-  Line up{probe, collector};
-  Line down{collector, probe};
+  RelayLine up{probe, collector};
+  RelayLine down{collector, probe};
   uint32_t segments_metered = 0;
   bool severed = false;
 
@@ -101,7 +101,7 @@ uint32_t new_segments(Connection& connection) {
   return info[data_segments_in] - std::exchange(connection.segments_metered, info[data_segments_in]);
 }
 
-void meter(Link& link, Connection& connection, const Line& line, size_t bytes) {
+void meter(Link& link, Connection& connection, const RelayLine& line, size_t bytes) {
   const std::scoped_lock lock(link.mutex);
   const Nanos now = SteadyClock::now().time_since_epoch();
   // What a collector sends costs the link a bare TCP acknowledgement.
@@ -109,7 +109,7 @@ void meter(Link& link, Connection& connection, const Line& line, size_t bytes) {
   link.meter.add(link.worker.drained_at, now, from_probe ? bytes : 0, from_probe ? new_segments(connection) : 1);
 }
 
-awaitable<void> take_in(ConnectionPtr connection, Line& line, Link& link) {
+awaitable<void> take_in(ConnectionPtr connection, RelayLine& line, Link& link) {
   thread_local std::array<uint8_t, 256 << 10> buffer;
   asio::steady_timer pause(line.from.get_executor());
   line.from.non_blocking(true);
@@ -132,7 +132,7 @@ awaitable<void> take_in(ConnectionPtr connection, Line& line, Link& link) {
   }
 }
 
-awaitable<void> let_out(ConnectionPtr connection, Line& line) {
+awaitable<void> let_out(ConnectionPtr connection, RelayLine& line) {
   asio::steady_timer wait(line.from.get_executor());
   boost::system::error_code error;
   while (line.to.is_open()) {
@@ -160,7 +160,7 @@ awaitable<void> carry(ConnectionPtr connection, Uplink& uplink, tcp::endpoint co
   co_await connection->collector.async_connect(collector, asio::redirect_error(use_awaitable, error));
   if (error || !connection->probe.is_open()) co_return;
   connection->probe.cancel();
-  for (Line* line : {&connection->up, &connection->down}) {
+  for (RelayLine* line : {&connection->up, &connection->down}) {
     asio::co_spawn(uplink.context, take_in(connection, *line, uplink.link), asio::detached);
     asio::co_spawn(uplink.context, let_out(connection, *line), asio::detached);
   }

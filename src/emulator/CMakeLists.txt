@@ -11,5 +11,6 @@ foreach(file ${scenario_files})
 endforeach()
 file(CONFIGURE OUTPUT built_in_scenarios.inc CONTENT "@entries@" @ONLY)
 
-sojourn_module(emulator USES packet results tomlplusplus::tomlplusplus)
+sojourn_module(emulator USES packet results tomlplusplus::tomlplusplus
+               CUTS traffic)
 target_include_directories(emulator PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,4 +1,6 @@
-sojourn_module(packet USES config OpenSSL::Crypto ZLIB::ZLIB PkgConfig::bpf)
+sojourn_module(packet USES config OpenSSL::Crypto ZLIB::ZLIB PkgConfig::bpf
+               CUTS interface ring_merge
+               TEST_CUTS merge_signs)
 
 # The XDP program is compiled for the kernel's virtual machine, and built into the binary. libbpf needs the -g.
 set(xdp ${CMAKE_CURRENT_SOURCE_DIR}/xdp)

@@ -1,1 +1,2 @@
-sojourn_module(reports USES cluster TESTS_USE fakes)
+sojourn_module(reports USES cluster TESTS_USE fakes
+               CUTS sla/)

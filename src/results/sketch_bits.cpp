@@ -13,7 +13,7 @@ namespace {
 
 using Rising = std::array<uint64_t, most_flow_buckets + 1>;
 
-constexpr unsigned widest_shift = 24;
+constexpr unsigned widest_bit_shift = 24;
 constexpr unsigned shift_order = 1;
 constexpr unsigned buckets_order = 2;
 
@@ -89,7 +89,7 @@ Sketch::Sum Sketch::sum_within_buckets() const {
 
 bool Sketch::fits_in_bits() const {
   return count_ <= UINT32_MAX && values_.size() + buckets_.size() <= most_flow_buckets && min_ >= INT32_MIN &&
-         max_ <= INT32_MAX && shift_ <= widest_shift &&
+         max_ <= INT32_MAX && shift_ <= widest_bit_shift &&
          sum_within_buckets() >> (shift_ > 0 ? shift_ + std::bit_width(count_) : 0) == 0;
 }
 
@@ -146,7 +146,7 @@ void Sketch::read_bits(BitReader& in, const Frame& frame) {
     for (size_t at = 0; at <= frame.others; ++at) values_[at] += static_cast<int64_t>(numbers[at]);
     return;
   }
-  shift_ = std::min<uint64_t>(in.code(shift_order), widest_shift);
+  shift_ = std::min<uint64_t>(in.code(shift_order), widest_bit_shift);
   const int64_t first = min_ >> shift_;
   const auto places = static_cast<uint64_t>((max_ >> shift_) - first + 1);
   const uint64_t most = std::min<uint64_t>(places, most_flow_buckets);

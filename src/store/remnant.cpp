@@ -4,7 +4,7 @@ namespace sojourn::store {
 namespace {
 
 /// Each is synced, so that live input never queues behind much of a copy.
-constexpr size_t piece_bytes = 4 << 20;
+constexpr size_t remnant_piece_bytes = 4 << 20;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ Result<std::vector<SegmentEntry>> Remnant::copy_to(File& file) {
   std::vector<SegmentEntry> entries;
   for (auto next = parts_.begin(); next != parts_.end();) {
     std::vector<Parcel> piece;
-    for (size_t bytes = 0; next != parts_.end() && bytes < piece_bytes; ++next) {
+    for (size_t bytes = 0; next != parts_.end() && bytes < remnant_piece_bytes; ++next) {
       Part part;
       SOJOURN_TRY(read_part(file_, next->first, next->second, part).or_else([this](const Error&) { whole_ = false; }));
       batch::Batch batch = part.batch();

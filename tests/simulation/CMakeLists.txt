@@ -1,4 +1,5 @@
-sojourn_module(simulation USES cluster probe emulator fakes)
+sojourn_module(simulation USES cluster probe emulator fakes
+               CUTS plan)
 if(SOJOURN_SANITIZE)
   target_compile_definitions(simulation_test PRIVATE SOJOURN_SANITIZED)
 else()

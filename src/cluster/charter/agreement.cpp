@@ -11,7 +11,7 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Format format{"a value in etcd", 1};
+constexpr Format etcd_value_format{"a value in etcd", 1};
 constexpr Nanos poll_period = 500ms;
 constexpr Nanos retry_period = 50ms;
 /// etcd takes 128 operations in a request.
@@ -40,7 +40,7 @@ struct Stamp {
 
 template <typename T>
 std::string value_of(const T& value) {
-  return std::string(text_of(pack(format, value)));
+  return std::string(text_of(pack(etcd_value_format, value)));
 }
 
 std::string value_of_span(const RangeSet& span) {
@@ -50,7 +50,7 @@ std::string value_of_span(const RangeSet& span) {
 template <typename T>
 T find_value(const Registry::Entries& entries, const std::string& key) {
   const auto found = entries.find(key);
-  return found == entries.end() ? T{} : unpack<T>(format, bytes_of(found->second)).value_or(T{});
+  return found == entries.end() ? T{} : unpack<T>(etcd_value_format, bytes_of(found->second)).value_or(T{});
 }
 
 uint64_t newest_generation(const Registry::Entries& entries) {

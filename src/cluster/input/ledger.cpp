@@ -9,7 +9,7 @@ namespace {
 constexpr Format format{"the ledger of gaps", 2};
 /// One that failed to read is kept under this name, out of the way of the next, until it has been taken in.
 const std::string unread_name = "unread-ledger";
-constexpr Nanos retry_period = 2s;
+constexpr Nanos ledger_retry_period = 2s;
 
 Result<Book> unpack_book(const SharedBytes& bytes) {
   struct FirstRun {
@@ -81,7 +81,7 @@ void Ledger::retry_unread() {
       [this](const Result<Book>& unread) {
         if (unread) merge(*unread, true);
         if (unread ? saving_ || !unsaved_.empty() : !unread.error().is_damage)
-          return loop_.schedule(retry_period, [this] { retry_unread(); });
+          return loop_.schedule(ledger_retry_period, [this] { retry_unread(); });
         loop_.compute(
             Pool::disk, [this] { return disk_.remove(unread_name); }, [](const Result<>&) {});
       });

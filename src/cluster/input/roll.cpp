@@ -5,7 +5,7 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Nanos longest_wait = 6h;
+constexpr Nanos longest_absence = 6h;
 constexpr Nanos wait_granularity = 1min;
 /// Longer than a status takes to come round, so that retiring a live probe by mistake costs nothing.
 constexpr Nanos retired_silence = 2500ms;
@@ -191,7 +191,7 @@ void Roll::note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSe
   overdue_ = {};
   for (Wait& wait : waits) {
     fresh -= wait.slots &= needed;
-    if (running_for - wait.since >= longest_wait) overdue_ |= wait.slots;
+    if (running_for - wait.since >= longest_absence) overdue_ |= wait.slots;
   }
   std::erase_if(waits, [](const Wait& wait) { return wait.slots.empty(); });
   // Rounding the start up lets neighbours share an entry, and never shortens a wait.

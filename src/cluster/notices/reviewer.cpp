@@ -7,7 +7,7 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Format format{"a tap's review", 1};
+constexpr Format review_format{"a tap's review", 1};
 const std::string key_prefix = "review/";
 
 constexpr Nanos look_period = 100ms;
@@ -23,7 +23,7 @@ constexpr Nanos young_age = 13s;
 constexpr Nanos lull = 5s;
 constexpr Nanos patience_with_silence = 30s;
 /// For the backlog of a probe that is heard, and for collectors to read it.
-constexpr Nanos patience = 5min;
+constexpr Nanos review_patience = 5min;
 /// A short outage is to be final within a minute of its end, however long another site takes to catch up.
 constexpr Nanos recent_age = 10min;
 constexpr Nanos patience_of_recent = 30s;
@@ -56,7 +56,7 @@ constexpr Nanos kept_after_removal = 7 * 24h;
 std::string key_of(config::ProbeId probe) { return fmt::format("{}{}", key_prefix, probe); }
 
 std::optional<std::pair<config::ProbeId, match::Review>> review_in(const std::string& value) {
-  auto entry = unpack<std::pair<config::ProbeId, match::Review>>(format, Bytes(value.begin(), value.end()));
+  auto entry = unpack<std::pair<config::ProbeId, match::Review>>(review_format, Bytes(value.begin(), value.end()));
   if (entry) return std::move(*entry);
   spdlog::warn("{}; it will be made again", entry.error().message);
   return std::nullopt;
@@ -161,7 +161,7 @@ void Reviewer::note_scouts() {
   const auto include = [&](const Condition& condition) {
     // A calm collector scouts young seconds ahead of its backlog. One that was overloaded leaves what it shed for
     // later.
-    const SlotRange owed = younger_than(condition.load.thinning.steps > 0 ? patience : longest_live_lag);
+    const SlotRange owed = younger_than(condition.load.thinning.steps > 0 ? review_patience : longest_live_lag);
     const Unscouted unscouted = Unscouted::from_a_beat(condition.unscouted);
     unscouted_ |= unscouted.all;
     for (const SlotRange seconds : unscouted.all) {
@@ -240,7 +240,7 @@ void Reviewer::tick() {
   // Input is deleted only once it is final, so full disks cannot wait for more. Scouting takes no room.
   const RangeSet tired =
       parts_.intake.is_short_of_disks() ? wanted_for(0ns) : wanted_for(patience_of_recent) & younger_than(recent_age);
-  closable_ |= (tired - awaiting_scouts_) | wanted_for(patience);
+  closable_ |= (tired - awaiting_scouts_) | wanted_for(review_patience);
   if (calling_ || now < next_call_ || !parts_.agreement.can_commit()) return;
   const auto must_wait = [this](const auto& entry) { return closable_for(entry.first).empty(); };
   if (has_upkeep || !unfiled_.empty() || !std::ranges::all_of(wanted_, must_wait)) read(next_turns());
@@ -315,7 +315,7 @@ match::Review Reviewer::updated(config::ProbeId probe, match::Review review, con
   }
   if (const RangeSet closing = closable_for(probe); !closing.empty()) {
     // Saved input that nobody has read may show a leak, so these seconds give no loss.
-    review.add({batch::Notice::Kind::seems_to_miss}, closing & awaiting_scouts_ & wanted_for(patience));
+    review.add({batch::Notice::Kind::seems_to_miss}, closing & awaiting_scouts_ & wanted_for(review_patience));
     review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
   }
   if (review != before && !lost_.contains(probe))
@@ -351,7 +351,7 @@ void Reviewer::write(const Registry::Entries& entries, std::span<const config::P
     if (review == known[probe] && !lost_.contains(probe)) continue;
     const std::string key = key_of(probe);
     const auto before = entries.contains(key) ? std::optional(entries.at(key)) : std::nullopt;
-    const Bytes value = pack(format, written.emplace_back(probe, std::move(review)));
+    const Bytes value = pack(review_format, written.emplace_back(probe, std::move(review)));
     swaps.push_back({{{key, before}}, {{key, std::string(text_of(value))}}});
     bytes += value.size() + (before ? before->size() : 0);
   }

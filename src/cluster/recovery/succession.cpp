@@ -9,8 +9,8 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Nanos period = 250ms;
-constexpr Nanos status_lasts = 3s;
+constexpr Nanos succession_period = 250ms;
+constexpr Nanos peer_status_lasts = 3s;
 /// When a link is back, its probes are heard within this time. One of them may know that another had been retired.
 constexpr Nanos returning_together = 2s;
 
@@ -72,7 +72,7 @@ Succession::Succession(const Parts& parts, bool is_veteran)
   follow();
   the_.agreement.on_charter.listen(follow);
   the_.agreement.has_witnesses = [this] { return has_witnesses(); };
-  repeat(the_.loop, period, [this] {
+  repeat(the_.loop, succession_period, [this] {
     const bool has_waited = the_.loop.steady_now() - started_ >= witnesses_awaited;
     if (has_waited && !the_.agreement.synced() && !has_witnesses()) the_.agreement.note_succeeded();
     set_floors_unasked();
@@ -85,7 +85,7 @@ std::vector<Claimant> Succession::heard() const {
   const Nanos steady_to_wall = the_.peers.wall_now() - the_.loop.steady_now();
   for (const auto& [site, probes] : the_.agreement.atlas()->sites()) {
     for (const config::ProbeId probe : probes) {
-      for (const Roll::Heard* copy : the_.roll.copies_heard(probe, status_lasts)) {
+      for (const Roll::Heard* copy : the_.roll.copies_heard(probe, peer_status_lasts)) {
         const Nanos began = copy->at + steady_to_wall - std::chrono::seconds(copy->status.running_seconds);
         claimants.push_back({probe, &copy->status, slot_at(began)});
       }
@@ -95,7 +95,7 @@ std::vector<Claimant> Succession::heard() const {
 }
 
 std::vector<Claimant> Succession::strangers() const {
-  if (!the_.roll.may_hear_strangers(status_lasts)) return {};
+  if (!the_.roll.may_hear_strangers(peer_status_lasts)) return {};
   std::vector<Claimant> strangers = heard();
   std::erase_if(strangers, [this](const Claimant& one) { return the_.agreement.charter().reign.takes(*one.status); });
   return strangers;

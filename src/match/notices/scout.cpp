@@ -185,10 +185,10 @@ std::vector<Find> clear_tunnels(Window& window, const Stretch& stretch) {
   return finds;
 }
 
-enum class Look : uint8_t { lacks_input, cheap, dear };
+enum class LookCost : uint8_t { lacks_input, cheap, dear };
 
 /// No tap is doubted until the longest look back has shown that the packets it lacks were not merely slow.
-Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horizon, Scouting& found) {
+LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot horizon, Scouting& found) {
   std::array<Time, 2> joined{};
   for (bool looks_far_back = false;;) {
     Window window(route, from, to, second, horizon);
@@ -213,7 +213,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     for_each_node(window.lacking(), [&](Node node) {
       found.awaited.emplace_back(route.taps[node].probe->id, window.first_lacking(node));
     });
-    if (window.lacking() != 0) return Look::lacks_input;
+    if (window.lacking() != 0) return LookCost::lacks_input;
     for (const size_t track : {0, 1}) joined[track] = std::max(joined[track], window.memory_required[track]);
     if (window.must_join_deep || (!finds.empty() && !std::exchange(looks_far_back, true))) continue;
     for (const Find& find : finds) address(route, find, found);
@@ -224,7 +224,7 @@ Look look_at(const Route& route, Stage from, Stage to, Second second, Slot horiz
     found.clocks_agree |= !leads.empty() && std::ranges::max(leads) == 0 &&
                           keeps_step(route, site_at(route, from) | site_at(route, to), second);
     const bool is_busy = records_in(route.track->blocks(to, window.slots)) > records_of_a_busy_stage;
-    return may_have_strangers && is_busy ? Look::dear : Look::cheap;
+    return may_have_strangers && is_busy ? LookCost::dear : LookCost::cheap;
   }
 }
 
@@ -264,9 +264,9 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
     });
     const bool is_dear = ((dear_before | scouted.dear) >> stage & 1) != 0;
     if (horizon <= std::max(scouted.until[stage], whole.begin) || (is_dear && horizon < whole.end)) continue;
-    const Look look = look_at(route, stage, to, second, horizon, found);
-    if (look != Look::lacks_input) scouted.until[stage] = horizon;
-    if (look == Look::dear) scouted.dear |= 1U << stage;
+    const LookCost look = look_at(route, stage, to, second, horizon, found);
+    if (look != LookCost::lacks_input) scouted.until[stage] = horizon;
+    if (look == LookCost::dear) scouted.dear |= 1U << stage;
   }
 }
 

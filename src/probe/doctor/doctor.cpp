@@ -13,14 +13,14 @@
 namespace sojourn::probe {
 namespace {
 
-using Report = std::function<void(const Finding&)>;
+using OnFinding = std::function<void(const Finding&)>;
 
 constexpr Nanos listening_time = 2s;
 constexpr Nanos connecting_time = 5s;
 /// Two probes whose errors sum to no more than twice this are never degraded.
 constexpr Nanos good_clock_error = 90us;
 
-void check_link(const packet::Interface& interface, const Report& report) {
+void check_link(const packet::Interface& interface, const OnFinding& report) {
   const std::string& name = interface.name();
   if (const auto link = interface.link_state(); link && link->up) {
     report({Grade::ok, "link", fmt::format("{} is up, with an MTU of {}", name, link->mtu)});
@@ -68,7 +68,7 @@ void watch_silence(InterfaceWatch& watch, const packet::CaptureBlock& block, std
 }
 
 /// If all are silent, the tap as a whole has been blamed already.
-void check_each(std::span<const packet::InterfaceState> interfaces, const Report& report) {
+void check_each(std::span<const packet::InterfaceState> interfaces, const OnFinding& report) {
   if (interfaces.size() < 2 || std::ranges::all_of(interfaces, &packet::InterfaceState::is_silent)) return;
   for (const packet::InterfaceState& one : interfaces) {
     if (one.is_silent) {
@@ -104,7 +104,7 @@ Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
   return heard;
 }
 
-void check_traffic(const Examination& examination, const config::Probe* probe, const Report& report) {
+void check_traffic(const Examination& examination, const config::Probe* probe, const OnFinding& report) {
   const auto capture = packet::open_tap(examination.tap);
   if (!capture) return report({Grade::failure, "capture", capture.error().message});
   for (const std::string& method : capture->methods) report({Grade::ok, "method", method});
@@ -186,7 +186,7 @@ Finding judge(const Member& collector, const Visit& visit) {
           "`sojourn apply` the file"};
 }
 
-void check_collectors(const Examination& examination, const Report& report) {
+void check_collectors(const Examination& examination, const OnFinding& report) {
   io::EventLoop loop(1);
   const auto transport = io::open_tls_transport(loop, examination.secrets, {Role::probe, examination.name});
   if (!transport) return report({Grade::failure, "secrets", transport.error().message});
@@ -233,7 +233,7 @@ void check_collectors(const Examination& examination, const Report& report) {
 
 }  // namespace
 
-void examine(const Examination& examination, const Report& report) {
+void examine(const Examination& examination, const OnFinding& report) {
   const config::Probe* probe =
       examination.network ? examination.network->probe(config::id_of(examination.name)) : nullptr;
   if (examination.network && probe == nullptr) {

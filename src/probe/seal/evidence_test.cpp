@@ -15,14 +15,14 @@ using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr Nanos t0 = 1767225600s;
+constexpr Nanos new_year = 1767225600s;
 
 class EvidenceTest : public testing::Test {
  protected:
   void send(Nanos time, const Ip& ip = ipv4, size_t padding = 0, uint8_t ttl = 64) {
     Bytes& bytes = packets.emplace_back(ethernet(ip(17, udp(be32(packets.size()) + Bytes(padding)))));
     bytes[22] = ttl;
-    frames.emplace_back(frame_of(bytes)).stamp = t0 + time;
+    frames.emplace_back(frame_of(bytes)).stamp = new_year + time;
   }
 
   /// Each slot's only slice.
@@ -38,7 +38,7 @@ class EvidenceTest : public testing::Test {
       const auto* batch = std::get_if<batch::Batch>(&sealed.report);
       if (batch == nullptr || batch->slices.empty()) continue;
       EXPECT_TRUE(batch->header.counts_every_direction);
-      or_throw(batch::decode_slice(batch->slices.at(0).bytes.view(), slices[batch->header.slot - slot_at(t0)]));
+      or_throw(batch::decode_slice(batch->slices.at(0).bytes.view(), slices[batch->header.slot - slot_at(new_year)]));
     }
     return slices;
   }

@@ -10,9 +10,9 @@ namespace sojourn::reports {
 namespace {
 
 /// Routers at a circuit's two ends do not switch in the same second.
-constexpr Second slack = 5;
+constexpr Second move_slack = 5;
 
-bool is_near(Second one, Second other) { return std::abs(one - other) <= slack; }
+bool is_near(Second one, Second other) { return std::abs(one - other) <= move_slack; }
 
 struct Move {
   const results::Row* left = nullptr;

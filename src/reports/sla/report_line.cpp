@@ -8,7 +8,7 @@
 namespace sojourn::reports {
 namespace {
 
-using Rows = std::span<const results::Row* const>;
+using RowSpan = std::span<const results::Row* const>;
 
 /// An outage that blinds the far tap is unknown and not lost, so a threshold with no floor on coverage would pass it.
 constexpr double usual_min_coverage_percent = 95;
@@ -17,7 +17,7 @@ constexpr double slow_percent = 1;
 
 double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
 
-void add_counts(ReportLine& line, Rows rows, results::Missed missed) {
+void add_counts(ReportLine& line, RowSpan rows, results::Missed missed) {
   for (const results::Row* row : rows) {
     if (std::ranges::count(line.from, row->from) == 0) line.from.push_back(row->from);
     line.provisional |= row->state == results::State::provisional;
@@ -53,7 +53,7 @@ results::Availability availability_of(const results::Row& row) {
   return time;
 }
 
-void add_time(ReportLine& line, Rows rows) {
+void add_time(ReportLine& line, RowSpan rows) {
   results::Availability& time = line.time;
   for (const results::Row* row : rows) {
     time += availability_of(*row);
@@ -106,7 +106,7 @@ double least_p99_ms(const ReportLine& line, const results::Row& row, const auto&
 }
 
 /// For packets that a percentile does not allow for.
-void allow_for_untimed(ReportLine& line, uint64_t packets, Rows rows) {
+void allow_for_untimed(ReportLine& line, uint64_t packets, RowSpan rows) {
   if (packets == 0 || percent(packets, line.sum.packets.timed + packets) <= slow_percent) return;
   double longest_ms = 0;
   for (const results::Row* row : rows) longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
@@ -115,7 +115,7 @@ void allow_for_untimed(ReportLine& line, uint64_t packets, Rows rows) {
   }
 }
 
-void add_delays(ReportLine& line, Rows rows) {
+void add_delays(ReportLine& line, RowSpan rows) {
   double sum_ms = 0;
   uint64_t unplaced = line.sum.missed;  // Open packets that no row's range allows for.
   bool all_bounded = true;
@@ -133,7 +133,7 @@ void add_delays(ReportLine& line, Rows rows) {
     line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);
     take_in(line.p99_delay_ms, line.p99_delay_range_ms, delay, *delay.error_bound);
   }
-  for (const results::Row* row : rows.size() > 1 ? rows : Rows()) {
+  for (const results::Row* row : rows.size() > 1 ? rows : RowSpan()) {
     if (auto& range = line.p99_delay_range_ms; range && row->delay && row->delay->error_bound)
       range->low = std::max(range->low, least_p99_ms(line, *row, *row->delay, *row->delay->error_bound));
     if (auto& range = line.p99_variation_range_ms; range && row->variation)
@@ -178,7 +178,7 @@ void add_unwatched(ReportLine& line, uint64_t seconds) {
     *sum += seconds;
 }
 
-void add_figures(ReportLine& line, Rows rows, results::Missed missed) {
+void add_figures(ReportLine& line, RowSpan rows, results::Missed missed) {
   std::vector<const results::Row*> counted;
   for (const results::Row* row : rows) {
     if (row->is_in_doubt) {
@@ -195,7 +195,7 @@ void add_figures(ReportLine& line, Rows rows, results::Missed missed) {
   allow_for_doubtful_packets(line);
 }
 
-void allow_for_thinning(ReportLine& line, Rows rows, uint32_t one_in) {
+void allow_for_thinning(ReportLine& line, RowSpan rows, uint32_t one_in) {
   // So many times `one_in` packets leave no sample once in twenty times.
   constexpr uint64_t unseen_samples = 3;
   if (!line.loss_range_percent || one_in <= line.sum.coarsest) return;

@@ -337,7 +337,7 @@ results::Row troubled(const std::string& site, results::Episode episode) {
   return row;
 }
 
-results::Episode outage(Second start, Second end) {
+results::Episode outage_between(Second start, Second end) {
   return {.trouble = Trouble::outage,
           .start = start,
           .end = end,
@@ -354,8 +354,8 @@ SlaReport report_with_incidents(const ReportRequest& request, const std::vector<
 TEST(SlaReport, APathIsDownOnlyForItsOwnTimeWithinAnIncident) {
   ReportRequest request = request_for("Blue");
   request.maintenance = {{.start = 100, .end = 700, .site = "north"}};
-  const SlaReport report =
-      report_with_incidents(request, {troubled("north", outage(100, 700)), troubled("south", outage(400, 405))});
+  const SlaReport report = report_with_incidents(
+      request, {troubled("north", outage_between(100, 700)), troubled("south", outage_between(400, 405))});
   EXPECT_EQ(report.incidents.size(), 1);
   EXPECT_EQ(report.outage_seconds, 5);
 }
@@ -365,13 +365,14 @@ TEST(SlaReport, MildLossOnABusyPathHidesNoOutageOfAThinOne) {
     const results::Episode loss{.start = 200, .end = 920, .sent = 144'000, .lost = 1440, .loss_share = share};
     return report_with_incidents(request_for("Blue"), {troubled("north", loss), troubled("south", thin)});
   };
-  EXPECT_EQ(beside_loss_of(0.01, outage(400, 640)).outage_seconds, 240);
-  EXPECT_EQ(beside_loss_of(0.5, outage(400, 404)).incidents.size(), 1) << "such loss takes four in a row by chance";
+  EXPECT_EQ(beside_loss_of(0.01, outage_between(400, 640)).outage_seconds, 240);
+  EXPECT_EQ(beside_loss_of(0.5, outage_between(400, 404)).incidents.size(), 1)
+      << "such loss takes four in a row by chance";
 }
 
 TEST(SlaReport, NorDoesItHideOneOfSevenSamplesInThreeMinutes) {
   const results::Episode loss{.start = 200, .end = 480, .sent = 56'000, .lost = 1700, .loss_share = 0.03};
-  results::Episode thin = outage(240, 421);
+  results::Episode thin = outage_between(240, 421);
   thin.sent = thin.lost = 7;
   EXPECT_EQ(
       report_with_incidents(request_for("Blue"), {troubled("north", loss), troubled("south", thin)}).outage_seconds,
@@ -382,11 +383,11 @@ TEST(SlaReport, AnOutageThatTwoTapsOfOneCircuitSawIsOne) {
   results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
   for (results::Row& row : answer.rows) {
     row.availability = {.available = 900, .unavailable = 100, .outages = 1};
-    row.episodes = {outage(100, 200)};
+    row.episodes = {outage_between(100, 200)};
   }
   EXPECT_THAT(report_json(report_of(answer)),
               HasSubstr(R"("unavailable_seconds":100,"suspect_seconds":0,"outages":1)"));
-  answer.rows[1].episodes = {outage(600, 700)};
+  answer.rows[1].episodes = {outage_between(600, 700)};
   EXPECT_THAT(report_json(report_of(answer)),
               HasSubstr(R"("unavailable_seconds":200,"suspect_seconds":0,"outages":2)"));
 }
@@ -395,9 +396,9 @@ TEST(SlaReport, ItIsOneWhicheverTapSawItInTwoParts) {
   for (const size_t torn : {0, 1}) {
     results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
     answer.rows[torn].availability = {.available = 920, .unavailable = 80, .outages = 2};
-    answer.rows[torn].episodes = {outage(100, 140), outage(160, 200)};
+    answer.rows[torn].episodes = {outage_between(100, 140), outage_between(160, 200)};
     answer.rows[1 - torn].availability = {.available = 900, .unavailable = 100, .outages = 1};
-    answer.rows[1 - torn].episodes = {outage(100, 200)};
+    answer.rows[1 - torn].episodes = {outage_between(100, 200)};
     EXPECT_THAT(report_json(report_of(answer)),
                 HasSubstr(R"("unavailable_seconds":100,"suspect_seconds":0,"outages":1)"));
   }
@@ -533,7 +534,7 @@ TEST(SlaReport, AWatchWhoseRowsAreWithheldDoesNotClearItsCarrier) {
 }
 
 TEST(SlaReport, APathIsTheCarriersByThePeriodAloneAndASharedOneDoesNotClearIt) {
-  results::Row own = troubled("north", outage(200, 320));
+  results::Row own = troubled("north", outage_between(200, 320));
   own.lost = 5000;
   results::Row crossing = own;
   crossing.other_carriers = {"Red"};
@@ -616,7 +617,7 @@ TEST(SlaReport, TimeInDoubtIsInTheRangesAlone) {
   doubtful.delivered = 1000;
   doubtful.lost = 250;
   doubtful.availability = {.available = 60, .unavailable = 100};
-  doubtful.episodes = {outage(100, 200)};
+  doubtful.episodes = {outage_between(100, 200)};
   const SlaReport report = make_report(request_for("Blue"), {{{doubtful, counted}}});
   ASSERT_EQ(report.lines.size(), 1);
   for (const ReportLine& line : {report.lines[0], report.total.value()}) {
@@ -653,8 +654,9 @@ TEST(SlaReport, ATotalIsProvisionalWhileAnySecondOfItsPeriodMayBeUnfinished) {
 }
 
 TEST(SlaReport, ItsOutageMinutesNeedNoIncident) {
-  const ReportInput input{.paths = {{troubled("north", outage(100, 103)), troubled("south", outage(102, 106))}},
-                          .incidents_unavailable = {{"no time"}}};
+  const ReportInput input{
+      .paths = {{troubled("north", outage_between(100, 103)), troubled("south", outage_between(102, 106))}},
+      .incidents_unavailable = {{"no time"}}};
   EXPECT_THAT(report_json(make_report(request_for("Blue"), input)),
               HasSubstr(R"("outage_minutes":0.1,"outage_high_minutes":0.1)"));
 }

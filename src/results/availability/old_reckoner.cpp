@@ -9,7 +9,7 @@
 namespace sojourn::results {
 namespace {
 
-constexpr Second minute = Minutes::length;
+constexpr Second minute_length = Minutes::length;
 
 /// A path is busy if at least half of its last 64 seconds, and this many, had samples.
 constexpr int least_busy_seconds = 5;
@@ -18,9 +18,9 @@ constexpr int surely_busy_seconds = 16;
 /// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
 constexpr double chance_of_a_gap = 1e-6;
 /// Chance leaves a dead path unsampled for so many of its usual intervals once in 20,000.
-constexpr Second most_missed_tries = 10;
+constexpr Second old_most_missed_tries = 10;
 /// Polls that are further apart say nothing of the time between them.
-constexpr Second longest_poll = 1200;
+constexpr Second old_longest_poll = 1200;
 
 /// Seconds with samples, beside a run of failed ones.
 struct Scatter {
@@ -50,9 +50,9 @@ struct Scatter {
 }
 
 /// Is shown the seconds that are not silent, in order.
-class Reckoner {
+class OldReckoner {
  public:
-  explicit Reckoner(bool sampled) : sampled_(sampled) {}
+  explicit OldReckoner(bool sampled) : sampled_(sampled) {}
 
   [[nodiscard]] const Availability& sum() const { return sum_; }
   [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
@@ -161,14 +161,14 @@ class Reckoner {
     const auto [shorter, longer] = std::minmax({silence_before(time), pause_before_run_});
     // A thin path that works and has slight loss makes some vanish too.
     const bool is_dense = vanished_seconds_ * vanishing_span >= silence_before(time);
-    return (is_still_vanishing(time) && is_dense) || (longer <= 2 * shorter && longer <= longest_poll);
+    return (is_still_vanishing(time) && is_dense) || (longer <= 2 * shorter && longer <= old_longest_poll);
   }
 
   void add_part(const Run& run, bool is_proven) {
     const Part part{outages_.size() - 1, run.begin, outages_.back().end, static_cast<Second>(place_ - run.first_place)};
     Part* const last = !parts_.empty() && parts_.back().outage == part.outage ? &parts_.back() : nullptr;
-    if (last != nullptr && (run.carries_on == last->end ||
-                            (part.begin - last->end) * last->failed <= most_missed_tries * (last->end - last->begin))) {
+    if (last != nullptr && (run.carries_on == last->end || (part.begin - last->end) * last->failed <=
+                                                               old_most_missed_tries * (last->end - last->begin))) {
       *last = {part.outage, last->begin, part.end, last->failed + part.failed};
     } else if (is_proven) {
       parts_.push_back(part);
@@ -277,15 +277,15 @@ class Reckoner {
   bool counted_ = false;
 };
 
-Reckoner reckon(const SecondStates& seconds, Second end, const RangeSet& cut, uint32_t one_in) {
-  Reckoner reckoner(one_in > 1);
+OldReckoner reckon(const SecondStates& seconds, Second end, const RangeSet& cut, uint32_t one_in) {
+  OldReckoner reckoner(one_in > 1);
   const auto at = [&](Second time) {
     return cut.empty() ? time : time - (cut & SlotRange{earliest_slot, time}).size();
   };
   for (const Minutes& run : seconds.minutes()) {
-    const Second start = run.first * minute;
+    const Second start = run.first * minute_length;
     if (run.good == Minutes::whole) {
-      reckoner.good(at(start), at(start + run.count * minute), UINT64_MAX);
+      reckoner.good(at(start), at(start + run.count * minute_length), UINT64_MAX);
       continue;
     }
     if (run.troubled() == 0) {
@@ -324,7 +324,7 @@ std::vector<SlotRange> vanishings_in(const SecondStates& seconds) {
     const uint64_t missing = run.failed | run.vanished;
     if (missing == 0 && run.good != 0) recent.clear();
     for (uint64_t left = missing == 0 ? 0 : run.good | missing; left != 0; left &= left - 1) {
-      const Second time = run.first * minute + std::countr_zero(left);
+      const Second time = run.first * minute_length + std::countr_zero(left);
       const uint64_t bit = left & -left;
       while (!recent.empty() && ((missing & bit) == 0 || time - recent.front() >= vanishing_span)) recent.pop_front();
       is_open &= !recent.empty();
@@ -350,7 +350,7 @@ Second uncut(Second time, const RangeSet& cut) {
 }  // namespace
 
 Reckoning reckon_old_seconds(const SecondStates& seconds, Second end, const RangeSet& cut, OldRules rules) {
-  const Reckoner reckoner = reckon(seconds, end, cut, rules.one_in);
+  const OldReckoner reckoner = reckon(seconds, end, cut, rules.one_in);
   Reckoning all{.sum = reckoner.sum(),
                 .outages = reckoner.outages(),
                 .shown = reckoner.shown_outages(),

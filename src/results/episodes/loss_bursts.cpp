@@ -20,7 +20,7 @@ constexpr double most_slight_loss = 0.005;
 /// How much of a path's usual loss a few clean samples are taken to hide. They could hide more, but heavy loss that
 /// nothing shows to be usual is better listed than missed.
 constexpr double most_unseen_loss = 0.015;
-constexpr double least_rise = 2.5;
+constexpr double least_rise_in_loss = 2.5;
 /// Loss that stops for this long, while this many losses were due, has ended.
 constexpr Second least_pause = 3;
 constexpr double losses_due_in_a_pause = 10;
@@ -137,7 +137,7 @@ class Scales {
 
   double weigh(double lost, double delivered, double background) {
     if (std::exchange(background_, background) != background) {
-      const double rate = std::min(std::max(rate_, least_rise * background), 0.9);
+      const double rate = std::min(std::max(rate_, least_rise_in_loss * background), 0.9);
       for_lost_ = std::log(rate / background);
       for_delivered_ = std::log((1 - rate) / (1 - background));
     }
@@ -200,8 +200,8 @@ std::vector<double> rates_around(Steps steps) {
   for (size_t first = 0, at = 1; at <= steps.size(); ++at) {
     if (at < steps.size() && steps[at].loss.time - steps[at - 1].loss.time <= least_pause) continue;
     const Steps run = steps.subspan(first, at - first);
-    const bool stands_out =
-        static_cast<double>(episode_of(run).lost) >= losses_due_in_a_pause && rate_of(run) >= least_rise * whole;
+    const bool stands_out = static_cast<double>(episode_of(run).lost) >= losses_due_in_a_pause &&
+                            rate_of(run) >= least_rise_in_loss * whole;
     rates.resize(first = at, stands_out ? rate_of(run) : whole);
   }
   return rates;

@@ -10,7 +10,7 @@ constexpr unsigned masked = 3;
 
 // Both directions touch up to eight bytes beyond what they use.
 constexpr size_t longest_delta = 1 + 2 * (2 + sizeof(Address)) + 6;
-using Buffer = std::array<uint8_t, longest_delta + sizeof(uint64_t)>;
+using DeltaBuffer = std::array<uint8_t, longest_delta + sizeof(uint64_t)>;
 
 /// Returns the address's code.
 unsigned write_address(uint8_t*& at, const Address& previous, const Address& address) {
@@ -56,7 +56,7 @@ void read_field(const uint8_t*& at, unsigned differs, T& value) {
 }  // namespace
 
 void write_flow_delta(ByteWriter& out, const FlowKey& previous, const FlowKey& flow) {
-  Buffer buffer;
+  DeltaBuffer buffer;
   uint8_t* at = &buffer[1];
   unsigned changes = write_address(at, previous.src, flow.src);
   changes |= write_address(at, previous.dst, flow.dst) << 2;
@@ -69,7 +69,7 @@ void write_flow_delta(ByteWriter& out, const FlowKey& previous, const FlowKey& f
 }
 
 void read_flow_delta(ByteReader& in, FlowKey& flow) {
-  Buffer padded;
+  DeltaBuffer padded;
   const uint8_t* const start = with_slack(in.rest(), padded);
   const uint8_t* at = start;
   const unsigned changes = *at++;

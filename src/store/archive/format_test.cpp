@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
                                          "tests/fixtures/archive-v3", "tests/fixtures/archive-v4",
                                          "tests/fixtures/archive-v6", "tests/fixtures/archive-v7"));
 
-const config::FlowFilter watched{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
+const config::FlowFilter watched_host{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
 
 /// The rows of a report on paths and a watch, over a day and a week.
 std::string long_sums(const samples::Replica& replica) {
@@ -87,7 +87,7 @@ std::string long_sums(const samples::Replica& replica) {
         .start = samples::midnight, .end = samples::midnight + length, .step = 0, .by_carrier = true};
     results::Query watch = paths;
     watch.kind = RowKind::flow;
-    watch.flows = {watched};
+    watch.flows = {watched_host};
     watch.pools = true;
     for (const results::Query& query : {paths, watch}) {
       const results::Answer answer = replica.read(query);
@@ -102,7 +102,7 @@ std::string long_sums(const samples::Replica& replica) {
 TEST(ArchiveFixture, DISABLED_WriteFixture) {
   samples::Replica replica;
   replica.archive->set_watches(
-      {{0, std::make_shared<const config::Network>(config::Network{.watches = {{"voice", watched}}})}});
+      {{0, std::make_shared<const config::Network>(config::Network{.watches = {{"voice", watched_host}}})}});
   replica.retention = {.flow_seconds = 5h, .flow_minutes = 20h};
   std::mt19937_64 random(2);
   samples::ChainMaker maker(0);

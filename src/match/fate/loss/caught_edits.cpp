@@ -12,7 +12,7 @@ namespace {
 constexpr Time time_to_edit = 1000;
 
 /// What a gateway picks its flows by.
-constexpr std::array<Trails::Key, 5> policies{
+constexpr std::array<Trails::Key, 5> caught_policies{
     [](const Account& one) { return uint64_t{one.server}; },
     [](const Account& one) { return uint64_t{one.flow.dst_port} << 8 | one.flow.proto; },
     [](const Account& one) { return uint64_t{one.flow.src_port} << 8 | one.flow.proto; },
@@ -76,7 +76,7 @@ std::vector<const Loose*> unedited_strangers(const Ledger& ledger, std::vector<c
   std::ranges::copy_if(strangers, std::back_inserter(in_crossing_flows), is_in_crossing_flow);
   if (in_crossing_flows.empty() || ledger.missing().empty()) return strangers;
   const auto shows_them = [&](Trails::Key policy) { return keep_to_lossy_flows(ledger, in_crossing_flows, policy); };
-  if (ledger.lists_all() ? pair_off(ledger, in_crossing_flows) : std::ranges::any_of(policies, shows_them))
+  if (ledger.lists_all() ? pair_off(ledger, in_crossing_flows) : std::ranges::any_of(caught_policies, shows_them))
     std::erase_if(strangers, is_in_crossing_flow);
   return strangers;
 }

@@ -45,7 +45,7 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
   }
 }
 
-struct Excuse {
+struct CutOffExcuse {
   Reason reason = Reason::inconclusive;
   bool is_for_blindness = false;  ///< Its only signs are answers that a blind far probe may have missed.
 };
@@ -58,7 +58,7 @@ class Inquiry {
       : window_(window), back_(back), heeded_(heeded) {}
 
   /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
-  [[nodiscard]] std::optional<Excuse> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
+  [[nodiscard]] std::optional<CutOffExcuse> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
     const Silence silence = usual().silence_of(host, unmatched, to_the_end);
     // Packets that expire make a subnet look singled out.
     if (silence.asked_alone >= least_run && !signs().questions_to(host).may_expire)
@@ -66,7 +66,7 @@ class Inquiry {
     return silence.asked >= least_answers ? about_outage(host, silence) : std::nullopt;
   }
 
-  [[nodiscard]] std::optional<Excuse> about_ping(const Address& host) {
+  [[nodiscard]] std::optional<CutOffExcuse> about_ping(const Address& host) {
     const packet::Place answerer = packet::place_of(host, packet::host_place);
     if (usual().left(answerer) > 0) return std::nullopt;
     // A router's answer that is lost on its way back has still passed its site's hand-offs.
@@ -76,24 +76,26 @@ class Inquiry {
     const Whereabouts* counts = deep();
     if (counts == nullptr || counts->left(answerer) > 0) return std::nullopt;
     if (counts->strangers(answerer, window_.deep_slots()) > 0 && counts->sees_the_way_back(host))
-      return Excuse{Reason::address_moved};
+      return CutOffExcuse{Reason::address_moved};
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
     return inconclusive_if(!counts->is_behind(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
                                                         signs().askers_hearing_outside(host, window_.slots, 0) > 0));
   }
 
  private:
-  static std::optional<Excuse> inconclusive_if(bool doubt) { return doubt ? std::optional(Excuse()) : std::nullopt; }
+  static std::optional<CutOffExcuse> inconclusive_if(bool doubt) {
+    return doubt ? std::optional(CutOffExcuse()) : std::nullopt;
+  }
 
   /// The path works, so the subnet is down or elsewhere. Any sign of an answer will do.
-  [[nodiscard]] std::optional<Excuse> about_singled_out(const Address& host, const Silence& silence,
-                                                        SlotRange unmatched, bool to_the_end) {
-    const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<Excuse> {
+  [[nodiscard]] std::optional<CutOffExcuse> about_singled_out(const Address& host, const Silence& silence,
+                                                              SlotRange unmatched, bool to_the_end) {
+    const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<CutOffExcuse> {
       const int64_t answers = counts.strangers(from_subnet(host), silent);
       if (answers < least_answers) return std::nullopt;
       const bool may_be_strays = trickle * trickle * answers < silence.asked;
-      return Excuse{may_be_strays || counts.answers_another_way(host, silent) ? Reason::inconclusive
-                                                                              : Reason::address_moved};
+      return CutOffExcuse{may_be_strays || counts.answers_another_way(host, silent) ? Reason::inconclusive
+                                                                                    : Reason::address_moved};
     };
     if (const auto excuse = proof(usual(), silence.slots)) return excuse;
     const Whereabouts* counts = deep();
@@ -103,35 +105,35 @@ class Inquiry {
     const auto hears_strangers = [&](bool sure) {
       return counts->strangers(from_subnet(host), silent, sure) > 0 || counts->hears_a_gateway(host, silent, sure);
     };
-    if (hears_strangers(false)) return Excuse{.is_for_blindness = !hears_strangers(true)};
-    if (counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence)) return Excuse();
+    if (hears_strangers(false)) return CutOffExcuse{.is_for_blindness = !hears_strangers(true)};
+    if (counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence)) return CutOffExcuse();
     return about_disguises(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked);
   }
 
   /// Nothing gets through. Strays and slow packets come in an outage too, so it takes more to doubt one.
-  [[nodiscard]] std::optional<Excuse> about_outage(const Address& host, const Silence& silence) {
+  [[nodiscard]] std::optional<CutOffExcuse> about_outage(const Address& host, const Silence& silence) {
     const SlotRange silent = silence.slots;
     if (usual().answers_another_way(host, silent)) return std::nullopt;
     const int64_t answers = usual().strangers(from_subnet(host), silent);
     if (answers >= least_answers + usual().left(from_subnet(host)) / (2 * trickle)) {
       const bool is_clear = usual().is_most_of_the_traffic(silence) && trickle * answers > 2 * silence.asked;
-      return Excuse{is_clear ? Reason::address_moved : Reason::inconclusive};
+      return CutOffExcuse{is_clear ? Reason::address_moved : Reason::inconclusive};
     }
     // The subnet may have moved just before the outage, and then only the answers to this second's packets come.
     const bool is_fresh = silent.begin >= window_.own_slots.begin;
     const SlotRange answering{silent.begin + (is_fresh ? 0 : usual().trip()), silent.end};
     const Questions& questions = signs().questions_to(host);
     if (2 * signs().askers_hearing_outside(host, answering, is_fresh ? 0 : silence.asked) > questions.askers.size())
-      return Excuse();
+      return CutOffExcuse();
     if (!is_fresh || std::cmp_less(questions.overtaken, least_answers) || questions.may_expire) return std::nullopt;
     return about_disguises(host, answering, silent,
                            static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in);
   }
 
-  [[nodiscard]] std::optional<Excuse> about_disguises(const Address& host, SlotRange answering, SlotRange silent,
-                                                      int64_t asked) {
+  [[nodiscard]] std::optional<CutOffExcuse> about_disguises(const Address& host, SlotRange answering, SlotRange silent,
+                                                            int64_t asked) {
     if (signs().are_strangers_enough(silent, asked, false))
-      return Excuse{.is_for_blindness = !signs().are_strangers_enough(silent, asked, true)};
+      return CutOffExcuse{.is_for_blindness = !signs().are_strangers_enough(silent, asked, true)};
     return inconclusive_if(signs().askers_hearing_outside(host, answering, asked) > 0 ||
                            signs().hears_a_tunnel(host, answering, asked));
   }
@@ -240,8 +242,8 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
   }
   Inquiry inquiry(window, back, heeded);
   const NodeSet blind = blind_far_probes(window);
-  boost::unordered_flat_map<Address, std::optional<Excuse>> routers;
-  std::array<boost::unordered_flat_map<packet::Place, std::optional<Excuse>>, 2> silences;
+  boost::unordered_flat_map<Address, std::optional<CutOffExcuse>> routers;
+  std::array<boost::unordered_flat_map<packet::Place, std::optional<CutOffExcuse>>, 2> silences;
   for (Packet& packet : packets) {
     if (!is_suspect(packet)) continue;
     const FlowKey& flow = flow_of(packet);
@@ -250,7 +252,7 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
       if (is_new) known->second = inquiry.about_subnet(flow.dst, unmatched, to_the_end);
       return known->second;
     };
-    std::optional<Excuse> excuse;
+    std::optional<CutOffExcuse> excuse;
     if (packet::is_icmp(flow)) {
       const auto [router, is_new] = routers.try_emplace(flow.dst);
       if (is_new) router->second = inquiry.about_ping(flow.dst);

@@ -18,7 +18,7 @@ constexpr size_t most_unmatched = 32768;
 constexpr size_t stragglers_one_in = 8;
 constexpr uint64_t first_untagged_name = uint64_t{1} << 32;
 
-uint64_t name_of(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{server_tag} << 16 | flow_tag; }
+uint64_t name_from_tags(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{server_tag} << 16 | flow_tag; }
 
 bool is_quiet(const Stretch& stretch) {
   const auto far = stretch.track.blocks(stretch.to, stretch.slots);
@@ -198,7 +198,8 @@ std::unique_ptr<Ledger> Ledger::far_back(bool needs_strangers) const {
 
 Account& Ledger::open(FlowId flow) {
   const FlowKey& key = stretch_.track.flow(flow);
-  const uint64_t name = quiet_ ? name_of(batch::flow_tag(key), batch::server_tag(key)) : first_untagged_name + flow;
+  const uint64_t name =
+      quiet_ ? name_from_tags(batch::flow_tag(key), batch::server_tag(key)) : first_untagged_name + flow;
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const uint32_t server = quiet_ ? batch::server_tag(key) : end_of(key, packet::Side::destination);
@@ -206,7 +207,7 @@ Account& Ledger::open(FlowId flow) {
 }
 
 Account& Ledger::open(const batch::Witness& witness) {
-  const uint64_t name = name_of(witness.flow, witness.server);
+  const uint64_t name = name_from_tags(witness.flow, witness.server);
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const FlowKey key{.proto = witness.is_tcp ? tcp : witness.is_icmp ? icmp : udp};

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t most_votes = 96;
 /// So many packets that all fare alike are no coincidence of twins.
-constexpr size_t convincing_votes = 8;
+constexpr size_t votes_for_carrier = 8;
 /// Two taps' views of one frame keep their distance this well, from one frame to the next.
 constexpr Time steady_lag = 100;
 /// One or two may be twins that were held up, and changed carriers.
@@ -27,7 +27,7 @@ Time lag_of(std::span<const Sighting> sightings) {
 /// Whether a probe has more frames side by side than its tap makes of one packet.
 bool has_a_run(const Window& window, std::span<const Sighting> sightings) {
   return std::ranges::any_of(sightings, [&](const Sighting& seen) {
-    if (seen.copies > 1) return !copies_every_frame(window, only(seen.node), convincing_votes);
+    if (seen.copies > 1) return !copies_every_frame(window, only(seen.node), votes_for_carrier);
     return seen.copies > 0 && !doubles_other_lanes(window, seen.node);
   });
 }
@@ -81,7 +81,7 @@ std::vector<Blindness> missed_departures(const Window& window, const Stretch& st
   boost::unordered_flat_map<FlowId, size_t> halved;
   for (const auto& [flow, miss] : close_misses) ++halved[flow];
   for (const auto& [flow, miss] : close_misses) {
-    if (whole[flow] >= convincing_votes + 2 * halved[flow]) misses.push_back(miss);
+    if (whole[flow] >= votes_for_carrier + 2 * halved[flow]) misses.push_back(miss);
   }
   return misses;
 }
@@ -122,7 +122,7 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
     if (halved[edge].empty()) return;
     // Two taps' views of one frame, which the edge's tap then doubled, are no copies.
     if (!doubles_other_lanes(window, edge) && copy_lag_of(window, edge) == 0) whole[edge] += whole_at_once[edge];
-    if (whole[edge] >= convincing_votes + 2 * halved[edge].size())
+    if (whole[edge] >= votes_for_carrier + 2 * halved[edge].size())
       misses.insert(misses.end(), halved[edge].begin(), halved[edge].end());
   });
   return misses;
@@ -304,21 +304,21 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   if (votes.apart == 0 && (votes.shared[0] == 0 || none_arrive)) votes.astray += votes.crossed;
   hub_crosses_ = votes.crossed > 0;
   // A few packets may take the same delay on two carriers by chance.
-  if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)
+  if (votes.unseen >= votes_for_carrier && votes.unseen > votes_for_carrier * votes.apart / 2)
     votes.astray += votes.unseen;
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   // Other flows may change carriers on their way.
-  const bool many_come_apart = votes.apart >= convincing_votes * (votes.alike + 1) && votes.shared[0] >= votes.apart;
+  const bool many_come_apart = votes.apart >= votes_for_carrier * (votes.alike + 1) && votes.shared[0] >= votes.apart;
   if (many_come_apart || votes.round_trips_differ()) return Taps::separate;
-  if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
-  if (votes.alike > convincing_votes * votes.apart / 2) {
+  if (votes.astray * votes_for_carrier > votes.all) return Taps::overlapping;
+  if (votes.alike > votes_for_carrier * votes.apart / 2) {
     if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
     // Two carriers may have the same delay, and a few packets may meet the same jitter on both.
-    return votes.alike + votes.astray < convincing_votes ? Taps::unclear : Taps::overlapping;
+    return votes.alike + votes.astray < votes_for_carrier ? Taps::unclear : Taps::overlapping;
   }
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
-  if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
+  if (votes.halved < votes_for_carrier || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
   // A carrier that works would have delivered some copies. One that delivers nothing this way may be down, or idle.
   return is_single(at_one_hub_ == 0 ? votes.delivering : votes.working) ? Taps::unclear : Taps::overlapping;
 }
@@ -496,7 +496,7 @@ bool Carriers::arrivals_pass_one_tap() {
                   [&](const Group& other, const Block&) {
                     ++votes[is_single(carriers_of(other.within(stage, window_.slots))) ? 1 : 0];
                   });
-  return arrivals_pass_one_tap_.emplace(votes[1] >= convincing_votes && votes[0] == 0);
+  return arrivals_pass_one_tap_.emplace(votes[1] >= votes_for_carrier && votes[0] == 0);
 }
 
 /// Where the far probes do not name the carriers, no arrival is known for one carrier's, and only their number tells.
@@ -523,7 +523,7 @@ bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
                     most_votes, [&](const Group& other, const Block&) {
                       if (left_once_by_each(other)) ++votes[all_arrived(other) ? 1 : 0];
                     });
-    copies_arrive_ = votes[1] >= convincing_votes && 3 * votes[1] >= votes[0];
+    copies_arrive_ = votes[1] >= votes_for_carrier && 3 * votes[1] >= votes[0];
   }
   const Set left = carriers_of(group.within(window_.from, window_.slots));
   const bool may_lack_a_copy = !*copies_arrive_ && left_once_by_each(group) && arrivals_pass_one_tap();

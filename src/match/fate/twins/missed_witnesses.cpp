@@ -7,16 +7,16 @@
 namespace sojourn::match {
 namespace {
 
-constexpr size_t convincing_flows = 8;
+constexpr size_t convincing_witnesses = 8;
 
-struct Passage {
+struct WitnessedPassage {
   Time left = 0;
   NodeSet near = 0;
   NodeSet far = 0;
   bool has_twins = false;
 };
 /// By id and flow tag.
-using Passages = boost::unordered_flat_map<std::pair<uint32_t, uint16_t>, Passage>;
+using WitnessedPassages = boost::unordered_flat_map<std::pair<uint32_t, uint16_t>, WitnessedPassage>;
 
 /// A flow's witnesses that arrived by several carriers: those that were seen to leave by all of them, and the others.
 struct FlowCopies {
@@ -25,12 +25,12 @@ struct FlowCopies {
 };
 using CopiesByFlow = boost::unordered_flat_map<uint16_t, FlowCopies>;
 
-Passages passages_of(const Stretch& stretch) {
-  Passages passages;
+WitnessedPassages passages_of(const Stretch& stretch) {
+  WitnessedPassages passages;
   for (const Stage stage : {stretch.from, stretch.to}) {
     for (const Block& block : stretch.track.blocks(stage, stretch.slots)) {
       for (const batch::Witness& witness : block.evidence.witnesses) {
-        Passage& passage = passages[{witness.id, witness.flow}];
+        WitnessedPassage& passage = passages[{witness.id, witness.flow}];
         NodeSet& nodes = stage == stretch.from ? passage.near : passage.far;
         passage.has_twins |= (nodes & only(block.node)) != 0;
         nodes |= only(block.node);
@@ -95,14 +95,14 @@ bool are_exceptions(const CopiesByFlow& flows) {
     with_kin += flow.whole > 1 ? flow.whole : 0;
     halved_in_whole_flows += flow.halved.size();
   }
-  return whole_flows >= convincing_flows + 2 * (flows.size() - whole_flows) && whole >= 2 * halved &&
+  return whole_flows >= convincing_witnesses + 2 * (flows.size() - whole_flows) && whole >= 2 * halved &&
          !spares_known_flows(halved, halved_in_whole_flows, static_cast<double>(with_kin) / static_cast<double>(whole));
 }
 
 }  // namespace
 
 std::vector<Blindness> missed_witnesses(const Window& window, const Stretch& stretch) {
-  if (arrivals_by_several(stretch) < convincing_flows) return {};
+  if (arrivals_by_several(stretch) < convincing_witnesses) return {};
   const Route& route = window.route;
   const NodeSet stage = route.stages[window.stage_of(stretch.track, stretch.from)];
   CopiesByFlow flows;

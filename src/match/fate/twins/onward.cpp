@@ -12,7 +12,7 @@ constexpr Stage handoffs = destination_handoffs;
 
 bool is_multicast(const Window& window, const Group& group) { return match::is_multicast(window.route, group.flow); }
 
-NodeSet nodes_of(std::span<const Sighting> sightings) {
+NodeSet nodes_sighted(std::span<const Sighting> sightings) {
   NodeSet nodes = 0;
   for (const Sighting& seen : sightings) nodes |= only(seen.node);
   return nodes;
@@ -173,7 +173,7 @@ bool OnwardCopies::ends_at_a_hub(const Window& window) {
 }
 
 const Group* OnwardCopies::with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes) {
-  if ((nodes_of(group.within(stage, window.slots)) & ~nodes) == 0) return &group;
+  if ((nodes_sighted(group.within(stage, window.slots)) & ~nodes) == 0) return &group;
   auto& [trimmed, crowd] = trimmed_.emplace_back(group, Crowd());
   std::ranges::copy_if(group.within(stage, window.deep_slots()), std::back_inserter(crowd),
                        [&](const Sighting& seen) { return nodes.contains(seen.node); });
@@ -205,8 +205,8 @@ NodeSet OnwardCopies::off_the_way(const Window& window) const {
 const Group* OnwardCopies::leave_out(Window& window, const Group& whole) {
   if (!is_multicast(window, whole)) return &whole;
   const Group* own = trim(window, whole);
-  const NodeSet kept = own != nullptr ? nodes_of(own->within(window.from, window.slots)) : 0;
-  note_left_out(whole.flow, nodes_of(whole.within(window.from, window.own_slots)) & ~kept);
+  const NodeSet kept = own != nullptr ? nodes_sighted(own->within(window.from, window.slots)) : 0;
+  note_left_out(whole.flow, nodes_sighted(whole.within(window.from, window.own_slots)) & ~kept);
   return own;
 }
 
@@ -216,11 +216,11 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   if (window.from != source_handoffs || is_single(route.departures())) return group;
 
   const auto own = group->within(window.from, window.own_slots);
-  Passed passed{.went = nodes_of(group->within(window.from, window.slots)),
+  Passed passed{.went = nodes_sighted(group->within(window.from, window.slots)),
                 .sent = own.empty() ? time_of(window.own_slots.begin) : own.front().at()};
   const bool is_wan = window.segment == Segment::wan;
   if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
-  passed.came = nodes_of(group->within(route.arrival_stage(), window.slots));
+  passed.came = nodes_sighted(group->within(route.arrival_stage(), window.slots));
   if (!group_ways_) group_ways_.emplace(route, window);
   if (is_wan && own_copy_left_unseen(window, *group_ways_, group->flow, passed)) return nullptr;
   if (passed.came != 0 && is_single(passed.went)) return group;

@@ -7,7 +7,7 @@ namespace {
 
 /// A group with more than this at one stage is a flood, and is counted without being paired. So many records can only
 /// be telemetry whose checks differ, at some 50,000 packets a second.
-constexpr size_t most_records = 1 << 18;
+constexpr size_t most_passage_records = 1 << 18;
 constexpr size_t most_copies = 1 << 15;
 /// A copy's original is looked for among this many passages, which bounds the work on a flood.
 constexpr size_t most_passages_back = 32;
@@ -284,7 +284,7 @@ bool is_flood(std::span<const Sighting> sightings) {
     if (sighting.flooded) return true;
     copies += sighting.copies;
   }
-  return sightings.size() > most_records || copies > most_copies;
+  return sightings.size() > most_passage_records || copies > most_copies;
 }
 
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
