@@ -50,6 +50,7 @@ enum class Keep : uint8_t { no, for_watch, at_base_rate };
 struct Packet {
   Datagram sent;
   uint64_t key = 0;                                  ///< Differs even between identical packets.
+  uint64_t flow_key = 0;                             ///< Chooses its taps and hubs.
   std::array<Nanos, stage_count_with_hubs> at{};     ///< When it passes each stage, or `never`.
   std::array<uint8_t, stage_count_with_hubs> via{};  ///< The ordinal of the tap that it passes there.
   std::array<uint16_t, most_hubs> hubs{};            ///< The sites that it is bound to pass, in order.

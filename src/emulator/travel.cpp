@@ -26,6 +26,7 @@ class Journey {
       : scenario_(scenario), route_(route), packet_(packet), chance_(packet.key) {}
 
   void travel(Nanos departure, uint64_t flow_key) {
+    packet_.flow_key = flow_key;
     choose_taps(departure, flow_key);
     packet_.at.fill(never);
     packet_.at[0] = departure;

@@ -27,7 +27,7 @@ SECONDS = 26
 CHANGE, FAILS, MENDS = 6, 10, 22
 
 # One may be laid over any seed's network. Those that withhold evidence are checked only for what rows wrongly claim.
-TWISTS = {"low-ttl": False, "gre": False, "1-in-16": True, "blind-tap": True, "restart": True}
+TWISTS = {"low-ttl": False, "gre": False, "1-in-16": True, "blind-tap": True, "restart": True, "no-pim": False}
 
 
 def site_of(tap):
@@ -245,6 +245,8 @@ class Trial:
             {tap for to, way in tree.items() if not self.is_left_out(source, to) for tap in way}
             for tree in (first, later)
         )
+        if self.twist == "no-pim" and self.fault != "leave":
+            before = after = set()
         graph.router_says(-1, before, source, joins=True)
         graph.router_says(CHANGE - 0.02, after - before, source, joins=True)
         graph.router_says(CHANGE - 0.01, before - after, source, joins=False)
@@ -271,6 +273,7 @@ class Trial:
         is_in_doubt = any(leg["unknown"] for leg in on_path(shown, "leg"))
         # Where circuits do not prove the way, a packet may be unknown on another than its own.
         # Nor do captures show which of two hubs on one carrier it passed.
+        is_plain = self.is_provable and self.fault == "none" and not TWISTS.get(self.twist)
         counted = row["sent"] if self.is_provable else (row["sent"] - row["unknown"]) * (len(self.hubs) < 2)
         checks = {
             "false_loss": row["lost"] > (self.lost[key] if is_inner else dropped * (segment == "end_to_end")),
@@ -279,6 +282,7 @@ class Trial:
             and not is_in_doubt
             and row["lost"] + row["unknown"] + row["repeats"] < self.lost[key],
             "wan_hides_loss": segment == "wan" and sum(one["lost"] for one in on_path(shown, "wan")) < 0.99 * dropped,
+            "doubts_a_plain_way": is_plain and is_inner and row["unknown"] + row["repeats"] > 0,
             "blames_a_tap": row["tap_missed_packets"] > 0,
         }
         return [name for name, failed in checks.items() if failed and not (TWISTS.get(self.twist) and "hides" in name)]

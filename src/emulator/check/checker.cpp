@@ -31,6 +31,8 @@ Doubts doubts_among(std::span<const Passage> passages) {
     doubts.near_a_leave = doubts.near_a_leave || passage.is_near_a_leave;
     doubts.multicast = doubts.multicast || config::is_multicast({passage.flow.dst, 128});
     doubts.bypassed = doubts.bypassed || passage.bypassed;
+    doubts.several_ways = doubts.several_ways || passage.has_several_ways;
+    doubts.unjoined = doubts.unjoined || passage.is_unjoined;
   }
   return doubts;
 }
@@ -118,7 +120,7 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
   if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
   totals.evenness[0].count(passage);
   if (with_flows) totals.evenness[1].count(passage);
-  if (passage.expired) return;
+  if (passage.expired || passage.is_spare) return;
   if (passage.measurable && passage.is_beside_strays) ++totals.losses_beside_strays;
   const bool is_sample = !emulation_.scenario().is_auto;
   if (is_sample && with_flows && !passage.identical) ++score_.distinct;

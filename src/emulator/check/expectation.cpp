@@ -56,6 +56,10 @@ void Claim::add(const results::Row& row) {
 }
 
 void Expectation::count(const Passage& passage, bool sure) {
+  if (passage.is_spare) {
+    spare_frames_ += 1 + passage.near_copies;
+    return;
+  }
   ++(passage.expired ? expired_ : passage.delivered ? possible_delivered_ : possible_lost_);
   if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
   seeming_lost_ += passage.seems_lost ? 1 : 0;
@@ -70,6 +74,7 @@ void Expectation::count(const Passage& passage, bool sure) {
 
 void Expectation::add(const Passage& passage, bool sure) {
   count(passage, sure);
+  if (passage.is_spare) return;
   if (passage.delay) delays_us_.push_back(in_seconds(*passage.delay) * 1e6);
   if ((!passage.delivered && !passage.expired) || passage.seems_lost)
     halvings_of_losses_.push_back(passage.halvings_survived);
@@ -83,11 +88,11 @@ std::optional<Fault> Expectation::judge_thinned_loss(const results::Row& row) co
 
 std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall_short) const {
   const uint64_t possible = possible_delivered_ + possible_lost_;
-  if (claim.sent() + claim.repeats > 0 && possible + expired_ == 0) return Fault::extra_row;
+  if (claim.sent() + claim.repeats > 0 && possible + expired_ + spare_frames_ == 0) return Fault::extra_row;
   if (claim.lost > possible_lost_ + seeming_lost_) return Fault::false_loss;
   // A copy that cannot be told from a second packet is a repeat, and never in `sent`.
   if (claim.delivered + claim.lost > possible || claim.sent() > possible + expired_ ||
-      claim.sent() + claim.repeats > possible + expired_ + near_copies_)
+      claim.sent() + claim.repeats > possible + expired_ + near_copies_ + spare_frames_)
     return Fault::double_count;
   if (claim.delivered > possible_delivered_) return Fault::missed_loss;
   if (claim.duplicates > near_copies_ + far_copies_) return Fault::false_duplicates;
@@ -131,8 +136,8 @@ Dues Expectation::dues(const Claim& claim) const {
           .losses = measurable_lost_,
           .hidden_losses = excess(measurable_lost_, claim.lost),
           .copies = near_copies_ - moot_copies_,
-          .doubted_copies =
-              excess(claim.sent() + claim.repeats, possible_delivered_ + possible_lost_ + expired_ + moot_copies_)};
+          .doubted_copies = excess(claim.sent() + claim.repeats,
+                                   possible_delivered_ + possible_lost_ + expired_ + moot_copies_ + spare_frames_)};
 }
 
 Dues Expectation::dues_of_sample(const Claim& claim) const {
@@ -141,11 +146,13 @@ Dues Expectation::dues_of_sample(const Claim& claim) const {
 }
 
 void Evenness::count(const Passage& passage) {
+  if (passage.is_spare) return;
   ++packets_;
   lost_ += !passage.delivered || passage.seems_lost ? 1 : 0;
   owed_lost_ += !passage.delivered && passage.measurable && !passage.same_hash && !passage.expired ? 1 : 0;
   bunched_ += passage.same_hash ? 1 : 0;
-  optional_ += passage.identical || passage.same_hash || passage.may_be_absent || passage.expired ? 1 : 0;
+  const bool may_be_a_repeat = passage.identical || passage.same_hash || passage.has_several_ways;
+  optional_ += may_be_a_repeat || passage.may_be_absent || passage.expired ? 1 : 0;
 }
 
 void Evenness::add(const results::Row& row) {
@@ -179,6 +186,7 @@ std::string Expectation::describe() const {
                                  range(sure_delivered_, possible_delivered_), range(sure_lost_, possible_lost_),
                                  identical_, near_copies_, far_copies_);
   if (expired_ > 0) text += fmt::format(", {} expired", expired_);
+  if (spare_frames_ > 0) text += fmt::format(", {} frames that may be repeats", spare_frames_);
   if (delays_us_.empty()) return text;
   const auto [least, most] = std::ranges::minmax(delays_us_);
   return text + fmt::format(", {} delays of {:.1f} to {:.1f} us", delays_us_.size(), least, most);

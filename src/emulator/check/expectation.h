@@ -58,6 +58,7 @@ class Expectation {
   uint64_t measurable_ = 0;
   uint64_t measurable_lost_ = 0;
   uint64_t moot_copies_ = 0;
+  uint64_t spare_frames_ = 0;
   bool witnessed_ = false;
   boost::container::small_vector<double, 2> delays_us_;
   std::vector<uint8_t> halvings_of_losses_;

@@ -115,6 +115,15 @@ Troubles::Span Troubles::around(Second second, double before_s, double after_s) 
   return {from_s - before_s - axis_error_s_, from_s + 1 + after_s + axis_error_s_};
 }
 
+Troubles::Span Troubles::reach_from(Nanos time) const {
+  return around(emulation_.start() + time / 1s, loss_wait_s_ + longest_look_back_s, loss_wait_s_ + distrust_s);
+}
+
+bool Troubles::names_a_tap_of(const match::Cause& cause, std::initializer_list<int> stages) const {
+  const auto is_named = [&](size_t tap) { return emulation_.taps()[tap].name == cause.probe; };
+  return std::ranges::any_of(stages, [&](int stage) { return std::ranges::any_of(route_.stages[stage], is_named); });
+}
+
 bool Troubles::has(size_t tap, std::initializer_list<Kind> kinds, Span span) const {
   return std::ranges::any_of(spells_.at(tap), [&](const Spell& spell) {
     return std::ranges::count(kinds, spell.kind) > 0 && spell.window.overlaps(span.from_s, span.until_s);
@@ -198,6 +207,9 @@ double Troubles::stated_slack_s(const SegmentEnds& ends, Span span) const {
 
 bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
                         Doubts doubts) const {
+  if (cause.reason == Reason::way_unknown)
+    return doubts.several_ways && names_a_tap_of(cause, {1, 2, stage_into_hub(0)});
+  if (cause.reason == Reason::never_joined) return doubts.unjoined && names_a_tap_of(cause, {2, 3});
   // Either stage of a receiver may be the one that knows of a leave.
   const auto is_named_and_absent = [&](size_t tap) {
     return emulation_.taps()[tap].name == cause.probe && has(tap, {Kind::absence}, around(row.time, 0, 0));
@@ -292,6 +304,19 @@ bool Troubles::may_withhold(size_t tap, Second second) const {
 
 bool Troubles::is_absent(size_t tap, Nanos time) const {
   return has(tap, {Kind::absence}, around(emulation_.start() + time / 1s, 1, 1));
+}
+
+bool Troubles::runs_throughout(size_t tap, Nanos since, Nanos until) const {
+  return !has(tap, {Kind::absence}, {in_seconds(since), in_seconds(until) + loss_wait_s_});
+}
+
+bool Troubles::is_within_reach(const Window& window, Nanos time) const {
+  const Span span = reach_from(time);
+  return window.overlaps(span.from_s, span.until_s);
+}
+
+bool Troubles::has_trouble_within_reach(std::span<const size_t> taps, Nanos time) const {
+  return any_spell_ && std::ranges::any_of(taps, [&](size_t tap) { return has_any(tap, reach_from(time)); });
 }
 
 bool Troubles::is_thinned(Second second) const {

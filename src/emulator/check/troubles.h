@@ -57,6 +57,8 @@ struct Doubts {
   bool bypassed = false;
   bool multicast = false;
   bool near_a_leave = false;
+  bool several_ways = false;
+  bool unjoined = false;  ///< One is of a group that its receiver has not been seen to get.
 };
 
 class Troubles {
@@ -70,6 +72,11 @@ class Troubles {
   /// Whether the tap's probe may have no record of some frames that the tap captured in `second`.
   [[nodiscard]] bool may_withhold(size_t tap, Second second) const;
   [[nodiscard]] bool is_absent(size_t tap, Nanos time) const;
+  /// Whether its probe never stopped between those times, and so remembers what it saw at the first.
+  [[nodiscard]] bool runs_throughout(size_t tap, Nanos since, Nanos until) const;
+  /// Whether a verdict on a packet of that time may read some of the window, or a time when those taps had trouble.
+  [[nodiscard]] bool is_within_reach(const Window& window, Nanos time) const;
+  [[nodiscard]] bool has_trouble_within_reach(std::span<const size_t> taps, Nanos time) const;
   [[nodiscard]] bool is_thinned(Second second) const;
   /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
   /// Far taps that merely miss frames are no hindrance if one of them `saw_it`.
@@ -110,6 +117,8 @@ class Troubles {
                                       Doubts doubts) const;
   [[nodiscard]] std::vector<Spell> spells_of(const Tap& tap) const;
   [[nodiscard]] Span around(Second second, double before_s, double after_s) const;
+  [[nodiscard]] Span reach_from(Nanos time) const;
+  [[nodiscard]] bool names_a_tap_of(const match::Cause& cause, std::initializer_list<int> stages) const;
   [[nodiscard]] bool has(size_t tap, std::initializer_list<Kind> kinds, Span span) const;
   [[nodiscard]] bool has_any(size_t tap, Span span) const;
   [[nodiscard]] bool rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const;

@@ -82,6 +82,7 @@ RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mis
     : emulation_(emulation),
       route_(route),
       troubles_(emulation, route, mishaps),
+      ways_(emulation, route),
       has_absences_(!mishaps.absences.empty()),
       time_errors_(emulation.taps().size()),
       widest_shift_(widest_shift(emulation, mishaps)),
@@ -112,6 +113,8 @@ Passages RouteTruth::take(Second second) {
       strays_ += packet.stray ? 1 : 0;
       kept_strays_ += packet.stray && packet.keep_at(2) != Keep::no ? 1 : 0;
       const bool is_copied = index + 1 < packets_.size() && packets_[index + 1].is_second_copy;
+      way_doubts_ = ways_.doubts_of(packet, troubles_);
+      for (const SpareFrame& frame : way_doubts_.spares) file_spare(frame, packet);
       for (const SegmentEnds& ends : segments_) {
         // Each carrier answers for its own copy.
         if (ends.segment == Segment::wan) {
@@ -135,6 +138,36 @@ void RouteTruth::file_steps(const Packet& packet, Segment segment) {
     if (enters_a_hub == (segment == Segment::transit))
       file({&packet, 1}, {segment, stage, packet.stage_after(stage).value()});
   }
+}
+
+void RouteTruth::file_spare(const SpareFrame& frame, const Packet& packet) {
+  const std::vector<size_t>& taps = entrances(frame.segment);
+  const auto place = std::ranges::find(taps, frame.tap);
+  if (place == taps.end()) return;
+  Passage spare{.flow = frame.flow,
+                .from = uint64_t{1} << (place - taps.begin()),
+                .near_copies = static_cast<uint8_t>(frame.copies - 1),
+                .watch_only = packet.keep == Keep::for_watch,
+                .has_several_ways = true,
+                .is_spare = true};
+  std::tie(spare.first, spare.last) =
+      possible_seconds(emulation_, emulation_.taps()[frame.tap], frame.at, time_errors_[frame.tap].allowed_ms);
+  for (Second second = spare.first; second <= spare.last; ++second)
+    seconds_[second][static_cast<size_t>(frame.segment)].push_back(spare);
+}
+
+/// A packet is owed a fate only where all the ways that fit agree on it, and only if its receiver is seen to want it.
+void RouteTruth::doubt_its_way(const Packet& packet, const SegmentEnds& ends, Nanos entered, Passage& passage) const {
+  const WayDoubts& doubts = way_doubts_;
+  const bool is_a_step = is_step(ends.segment);
+  passage.has_several_ways = is_a_step ? doubts.of_steps : doubts.of_wan && ends.near_stage == 1;
+  passage.is_unjoined = doubts.is_unjoined && !passage.delivered;
+  // Whichever way it took, a packet that arrived got across its first leg.
+  const bool ways_may_differ = is_a_step && doubts.is_shared && (ends.near_stage != 1 || packet.at[2] == never);
+  const bool is_owed = ways_may_differ
+                           ? !doubts.is_lasting && troubles_.leave_measurable(packet.sent.flow, entered, ends, false)
+                           : !doubts.is_unclaimed || ends.segment != Segment::wan;
+  passage.measurable = passage.measurable && is_owed && !passage.is_unjoined;
 }
 
 Nanos RouteTruth::enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const {
@@ -218,6 +251,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&
                        (passage.delivered || !(passage.short_lived || passage.is_near_a_leave)) &&
                        troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
+  doubt_its_way(packet, ends, entered, passage);
   passage.is_beside_strays = !passage.delivered && troubles_.has_strays_around(entered, ends);
   passage.witnessed = !has_absences_ || is_witnessed(packet);
   for (Second second = passage.first; second <= passage.last; ++second) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "emulator/check/telltales.h"
-#include "emulator/check/troubles.h"
+#include "emulator/check/ways.h"
 #include "emulator/selection.h"
 
 namespace sojourn::emulator {
@@ -38,6 +38,9 @@ struct Passage {
   bool measurable = false;        ///< Nothing keeps a right answer from deciding it.
   bool borderline = false;        ///< The clocks cannot tell whether it was in time.
   bool is_beside_strays = false;  ///< It was lost, while strays came that it may have been taken for.
+  bool has_several_ways = false;  ///< The captures do not show that it took this one.
+  bool is_unjoined = false;       ///< It is multicast, and its receiver has not been seen to get the group.
+  bool is_spare = false;          ///< It is no passage but a SpareFrame, which a row may have among its repeats.
   bool witnessed = true;          ///< A probe that was not absent saw it, at any stage.
   /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
   Second first = 0;
@@ -78,6 +81,8 @@ class RouteTruth {
   void file(std::span<const Packet> copies, const SegmentEnds& ends);
   /// Each of its legs, or its way across each hub.
   void file_steps(const Packet& packet, Segment segment);
+  void file_spare(const SpareFrame& frame, const Packet& packet);
+  void doubt_its_way(const Packet& packet, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
   /// Fills in what the near stage saw. Returns when it first did, or `never`.
   [[nodiscard]] Nanos enter(std::span<const Packet> copies, const SegmentEnds& ends, Passage& passage) const;
   void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
@@ -88,6 +93,8 @@ class RouteTruth {
   const Emulation& emulation_;
   const Route& route_;
   Troubles troubles_;
+  RouteWays ways_;
+  WayDoubts way_doubts_;  // Of the packet that is being filed.
   bool has_absences_;
   std::vector<TimeError> time_errors_;  // For each tap.
   Nanos widest_shift_;
