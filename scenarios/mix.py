@@ -214,6 +214,7 @@ def mix(
     detour_share: float = 0,
     route_share: float = 0,
     nat_share: float = 0,
+    undeclared_share: float = 0,
 ) -> str:
     chance = Random(number)
     pick = chance.choice
@@ -235,6 +236,7 @@ def mix(
     )
     if background and chatter:
         traffic += f"browsing_per_second = {[300, 8000][number % 2]}\nvpn_per_second = {rate / 200}\n"
+        traffic += "vpn_declared = false\n" if Random(f"vpn {number}").random() < undeclared_share else ""
     # At 2.5 sampled packets a second, too few follow a step to place it, and steps still give wrong rows.
     faults = path_faults(chance) + tap_faults(chance, may_step=rate > 10 * one_in) + stream_faults(chance)
     probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
@@ -294,8 +296,11 @@ def main() -> None:
     parser.add_argument(
         "--nats", type=float, default=0, metavar="SHARE", help="give this share a NAT or a renumbering firewall too"
     )
+    parser.add_argument(
+        "--undeclared", type=float, default=0, metavar="SHARE", help="in this share, do not declare the VPN users"
+    )
     arguments = parser.parse_args()
-    shares = arguments.detours, arguments.routes, arguments.nats
+    shares = arguments.detours, arguments.routes, arguments.nats, arguments.undeclared
     arguments.folder.mkdir(parents=True, exist_ok=True)
     for number in range(arguments.first, arguments.first + arguments.count):
         (arguments.folder / f"{number}.toml").write_text(

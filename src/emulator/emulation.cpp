@@ -271,6 +271,7 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
   lay_out_detours(scenario_, sites_, routes_);
   for (Route& route : routes_) lay_out_stages(scenario_, sites_, taps_, route);
   link_routes();
+  declare_tunnels();
 }
 
 void Emulation::link_routes() {
@@ -290,6 +291,30 @@ void Emulation::link_routes() {
   }
 }
 
+std::vector<const Route*> Emulation::routes_past(size_t site) const {
+  std::vector<const Route*> past;
+  const auto add = [&](const auto& indices) {
+    for (const size_t index : indices) past.push_back(&routes_[index]);
+  };
+  add(sites_[site].routes);
+  add(sites_[site].guest_routes);
+  add(sites_[site].transit_routes);
+  return past;
+}
+
+void Emulation::declare_tunnels() {
+  const auto has_rewrite = [](std::span<const PathRule> rules, Rewrite kind) {
+    return std::ranges::count(rules, kind, &PathRule::rewrite) > 0;
+  };
+  // A NAT may give a flow a port that tunnels use.
+  const bool may_show_one = scenario_.traffic.vpn_per_second > 0 || has_rewrite(scenario_.path, Rewrite::public_nat);
+  if (!scenario_.traffic.vpn_declared || !may_show_one) return;
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    sites_[site].has_unrelated_tunnels = std::ranges::none_of(
+        routes_past(site), [&](const Route* route) { return has_rewrite(route->rules, Rewrite::public_ipsec); });
+  }
+}
+
 Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock_folder) const {
   std::string text =
       fmt::format("[sampling]\none_in = {}\n\n[matching]\nloss_wait_ms = {}\n",
@@ -301,6 +326,7 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
     std::vector<std::string> hubs;
     std::ranges::transform(sites_[site].via, std::back_inserter(hubs), site_name);
     if (!hubs.empty()) text += fmt::format("via = [\"{}\"]\n", fmt::join(hubs, "\", \""));
+    if (declares_tunnels_unrelated(site)) text += "outside_tunnels = \"unrelated\"\n";
   }
   for (const Tap& tap : taps_) {
     const bool edge = tap.position == Position::edge;

@@ -57,6 +57,7 @@ struct Site {
   Nanos report_round_trip{};
   std::set<size_t> via;             ///< The hubs that it lists in the network file.
   std::set<size_t> transit_routes;  ///< Those that may pass through it.
+  bool has_unrelated_tunnels = false;
 };
 
 struct Route;
@@ -105,6 +106,10 @@ class Emulation {
   [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
   [[nodiscard]] const std::vector<Tap>& taps() const { return taps_; }
   [[nodiscard]] const std::vector<Route>& routes() const { return routes_; }
+  /// Those whose packets may pass the site's taps.
+  [[nodiscard]] std::vector<const Route*> routes_past(size_t site) const;
+  /// Whether the network file says that no tunnel with an outside address carries the site's traffic.
+  [[nodiscard]] bool declares_tunnels_unrelated(size_t site) const { return sites_[site].has_unrelated_tunnels; }
   /// Its `text` is the network file. A `file` clock source is named NAME.clock, in `clock_folder`.
   [[nodiscard]] Result<config::NetworkPtr> network(const std::filesystem::path& clock_folder = ".") const;
 
@@ -127,6 +132,7 @@ class Emulation {
  private:
   Emulation(Scenario scenario, uint64_t seed, Second start);
   void link_routes();
+  void declare_tunnels();
 
   Scenario scenario_;
   Second start_;

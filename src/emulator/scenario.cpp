@@ -22,7 +22,8 @@ BOOST_DESCRIBE_STRUCT(Sites, (SiteGroup),
 BOOST_DESCRIBE_STRUCT(Traffic, (),
                       (packets_per_second, flows, ipv6_share, replaced_share, hot_lane_share, watched_share, loss_share,
                        identical_share, retransmitted_share, least_repeat_ms, most_repeat_ms, one_way, every_frame,
-                       unkept_apart, chatter, chatter_gap_ms, jitter, browsing_per_second, vpn_per_second, vpn_from_s))
+                       unkept_apart, chatter, chatter_gap_ms, jitter, browsing_per_second, vpn_per_second, vpn_from_s,
+                       vpn_declared))
 BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                       (src, dst, hop, carrier, leg, multicast_only, share, loss_share, burst_ms, delay_ms, jitter_ms,
                        queue_ms, duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share,

@@ -107,6 +107,8 @@ struct Traffic {
   double browsing_per_second = 0;
   double vpn_per_second = 0;
   double vpn_from_s = -forever;
+  /// The network file says `outside_tunnels = "unrelated"` of each site of which that is true.
+  bool vpn_declared = true;
 };
 
 /// Names in rules are shell patterns.

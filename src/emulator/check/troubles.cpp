@@ -17,6 +17,8 @@ constexpr Nanos unanchored_doubt = 700ms;
 /// Closer ones may be taken for a packet and its copy.
 constexpr Nanos twins_apart = 50ms;
 constexpr double ample_samples_per_second = 50;
+/// A tunnel's frames are counted by the slot, and declared clocks may differ a little.
+constexpr double tunnel_blur_s = 0.26;
 
 Window around_step(const ClockRule& rule) {
   const double size_s = std::abs(rule.step_ms) / 1e3;
@@ -156,6 +158,30 @@ bool Troubles::has_strays(const SegmentEnds& ends, Span span) const {
          });
 }
 
+/// If the packets `came_in` by the far site's hand-offs, they are in no tunnel that those saw too.
+bool Troubles::has_unlisted_tunnel(const SegmentEnds& ends, bool came_in, Span span) const {
+  const bool may_be_joined =
+      !came_in || std::ranges::any_of(route_.stages[2], [&](size_t tap) { return has_any(tap, span); });
+  return tunnels_.has_unlisted(ends.far_stage, may_be_joined, span.from_s, span.until_s);
+}
+
+bool Troubles::may_be_in_a_tunnel(const Packet& packet, Nanos entered, const SegmentEnds& step) const {
+  // A step has the losses of `wan`.
+  const SegmentEnds ends = is_step(step.segment) ? SegmentEnds{results::Segment::wan, 1, 2} : step;
+  const double entered_s = in_seconds(is_step(step.segment) ? packet.at[1] : entered);
+  // Any of its twins in the second may be the missing one.
+  const double blur_s = tunnel_blur_s + 4 * axis_error_s_ + (packet.identical ? 1 : 0);
+  const Span wait{entered_s - blur_s, entered_s + loss_wait_s_ + blur_s};
+  if (tunnels_.has_own(ends.near_stage, ends.far_stage, wait.from_s, wait.until_s)) return true;
+  const auto is_its_two_ended_exit = [&](size_t index) {
+    const Tap& tap = emulation_.taps()[index];
+    return tap.ordinal == packet.via[1] && tunnels_.is_on_a_two_ended_circuit(tap);
+  };
+  if (ends.near_stage == 1 && ends.far_stage == 2 && std::ranges::any_of(route_.stages[1], is_its_two_ended_exit))
+    return false;
+  return has_unlisted_tunnel(ends, ends.near_stage == 2, wait);
+}
+
 bool Troubles::is_near_a_leave(uint32_t group, Nanos entered) const {
   // Routers may go on sending for 5 s after a leave, and take a moment to heed a join.
   constexpr double longest_lingering_s = 6;
@@ -282,6 +308,17 @@ bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& r
       return doubts.short_lived;
     case Reason::left_group:
       return doubts.near_a_leave && stage == ends.far_stage;
+    case Reason::unlisted_tunnel: {
+      const double blur_s = tunnel_blur_s + 3 * axis_error_s_ + slack_s;
+      const auto left_by_a_two_ended_circuit = [&](size_t near) {
+        return emulation_.taps()[near].name == row.from && tunnels_.is_on_a_two_ended_circuit(emulation_.taps()[near]);
+      };
+      return stage == ends.far_stage &&
+             !(ends.segment == results::Segment::wan &&
+               std::ranges::any_of(route_.stages[1], left_by_a_two_ended_circuit)) &&
+             has_unlisted_tunnel(ends, ends.near_stage == 2,
+                                 doubts.twins ? span : around(row.time, blur_s, loss_wait_s_ + blur_s));
+    }
     case Reason::address_moved:
       return doubts.bypassed;
     case Reason::inconclusive:

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "emulator/check/tunnel_doubts.h"
 #include "emulator/traffic.h"
 #include "packet/keyed_hash.h"
 #include "results/row.h"
@@ -81,6 +82,8 @@ class Troubles {
   /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
   /// Far taps that merely miss frames are no hindrance if one of them `saw_it`.
   [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends, bool saw_it) const;
+  /// Whether a tunnel brought a frame in the wait of a missing packet, which may therefore have arrived.
+  [[nodiscard]] bool may_be_in_a_tunnel(const Packet& packet, Nanos entered, const SegmentEnds& ends) const;
   /// Whether the route's receiver may seem not to want a packet of the group that left then.
   [[nodiscard]] bool is_near_a_leave(uint32_t group, Nanos entered) const;
   /// Within the loss wait of that time's second.
@@ -123,6 +126,7 @@ class Troubles {
   [[nodiscard]] bool has_any(size_t tap, Span span) const;
   [[nodiscard]] bool rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const;
   [[nodiscard]] bool has_strays(const SegmentEnds& ends, Span span) const;
+  [[nodiscard]] bool has_unlisted_tunnel(const SegmentEnds& ends, bool came_in, Span span) const;
   [[nodiscard]] bool was_caught(int stage, const results::Row& row, Span span) const;
   [[nodiscard]] bool has_doubtful_clocks() const;
   /// A verdict reads further by the errors that its two stages state.
@@ -130,6 +134,7 @@ class Troubles {
 
   const Emulation& emulation_;
   const Route& route_;
+  TunnelDoubts tunnels_{emulation_, route_};
   double loss_wait_s_;
   /// How far from true time the two sites' probes may place a packet.
   double axis_error_s_ = 0;

@@ -34,6 +34,40 @@ TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
   EXPECT_TRUE(may_be_inconclusive(leak, true));
 }
 
+/// Whether a row from north to ops may say `unlisted_tunnel` of that probe, 20 s in.
+bool may_name_a_tunnel(const std::string& rules, const std::string& probe = "ops-h1",
+                       SegmentEnds ends = {results::Segment::wan, 1, 2}) {
+  const EmulationPtr emulation =
+      or_throw(Emulation::create(or_throw(parse_scenario("seconds = 30\n" + rules, "rules")), 1));
+  results::Row row;
+  row.time = emulation->start() + 20;
+  row.from = "north-h3";
+  return Troubles(*emulation, emulation->routes().front(), {})
+      .bear_out({Reason::unlisted_tunnel, probe}, row, ends, {});
+}
+
+TEST(Troubles, AVpnUserIsAReasonOnlyIfUndeclaredAndAFrameOfItCameInTime) {
+  const std::string vpn = "[traffic]\nvpn_declared = false\nvpn_per_second = ";
+  EXPECT_TRUE(may_name_a_tunnel(vpn + "1"));
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "0"));
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "0.1")) << "its frames come at 18 s and 28 s";
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "1\nvpn_from_s = 24"));
+  EXPECT_FALSE(may_name_a_tunnel("[traffic]\nvpn_per_second = 1"));
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "north-h1"));
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "north-h1", {results::Segment::egress, 0, 1})) << "it only comes in";
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "ops-e1", {results::Segment::ingress, 2, 3})) << "it came in before";
+  EXPECT_FALSE(may_name_a_tunnel(vpn + "1\n[[standby]]\nbetween = ['north', 'ops']")) << "its circuit has two ends";
+}
+
+TEST(Troubles, APublicTunnelIsAReasonOnlyWhereAndWhileItPasses) {
+  const auto tunnel = [](const std::string& keys) { return "path = [{ rewrite = 'public_ipsec', " + keys + " }]"; };
+  EXPECT_TRUE(may_name_a_tunnel(tunnel("src = 'south', dst = 'ops'")));
+  EXPECT_FALSE(may_name_a_tunnel(tunnel("src = 'south', dst = 'north'")));
+  EXPECT_FALSE(may_name_a_tunnel(tunnel("src = 'south', until_s = 15")));
+  EXPECT_FALSE(may_name_a_tunnel(tunnel("src = 'south', from_s = 24")));
+  EXPECT_FALSE(may_name_a_tunnel(tunnel("src = 'ops', hop = 'wan'"))) << "it begins beyond the hand-offs";
+}
+
 TEST(Troubles, ASilentTapIsNotCapturingOnlyIfNoFrameEverFollows) {
   const auto may_be_stopped = [](const std::string& keys) {
     const std::string rules = "seconds = 30\ntap = [{ probe = 'ops-h1', " + keys + " }]";

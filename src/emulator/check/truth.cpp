@@ -252,6 +252,8 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
                        (passage.delivered || !(passage.short_lived || passage.is_near_a_leave)) &&
                        troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
   doubt_its_way(packet, ends, entered, passage);
+  if (passage.measurable && !passage.delivered)
+    passage.measurable = !troubles_.may_be_in_a_tunnel(packet, entered, ends);
   passage.is_beside_strays = !passage.delivered && troubles_.has_strays_around(entered, ends);
   passage.witnessed = !has_absences_ || is_witnessed(packet);
   for (Second second = passage.first; second <= passage.last; ++second) {
