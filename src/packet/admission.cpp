@@ -25,6 +25,15 @@ bool may_be_private_tunnel(const IpPacket& packet) {
          !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
 }
 
+/// Whether a tunnel's frame is too short to hold a packet, as the keepalives of IPsec behind a NAT and of WireGuard
+/// are. The least is an IPv4 header, with the tunnel's own header and its integrity check.
+bool is_keepalive(const IpPacket& packet) {
+  constexpr uint32_t udp_header_bytes = 8;
+  constexpr uint32_t least_wrapping_bytes = 16;
+  return packet.proto == protocol::udp && packet.fragment == Fragment::whole &&
+         packet.length < udp_header_bytes + least_wrapping_bytes + ipv4_header_bytes;
+}
+
 /// A batch says only which large frames it had, so of like ones within a millisecond the first and the last will do.
 void add_large(std::vector<LaneFrame>& frames, const LaneFrame& large) {
   constexpr size_t most_looked_at = 8;
@@ -255,7 +264,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
     if (flow.dst_port != 0) unanswered_locals_->note(between_hosts(flow), stamp, {stamp, one_way_end(flow), true});
     return;
   }
-  if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) {
+  if ((is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) && !is_keepalive(packet)) {
     const bool leaves = route.src == home_ || (route.dst != home_ && route.dst != SiteTable::no_site);
     const TunnelFrame seen{stamp, ends_of(flow), leaves || route.src == route.dst, !leaves};
     // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.
@@ -263,6 +272,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
       unanswered_calls_->note(between_hosts(flow), stamp, seen);
     } else {
       out.tunnel_frames.push_back(seen);
+      unmeasured_.note_tunnel(flow, stamp);
     }
   }
   // What the site itself sends to the outside is no other site's packet in disguise.
@@ -274,7 +284,14 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
 
 void Admission::note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) {
   const Route route = route_of(tunnel);
-  if (route.is_outside() && !is_mirror_protocol(tunnel)) note_outside(tunnel, route, stamp, out);
+  if (!route.is_outside() || is_mirror_protocol(tunnel)) return;
+  note_outside(tunnel, route, stamp, out);
+  // Tenants' packets are measured as their tunnel. Its destination may change on the way, as SRv6's does, and yet end
+  // as another site's.
+  IpPacket inner;
+  if (route.src != home_ || !unmeasured_.minds_tunnels() || find_tunnelled(tunnel, inner) != Found::ip) return;
+  if (const Route hosts = route_of(inner); hosts.src == SiteTable::no_site && hosts.dst == SiteTable::no_site)
+    unmeasured_.note_tunnel(tunnel.flow(), stamp);
 }
 
 void Admission::note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out) {

@@ -23,6 +23,9 @@ Sampled sample(const std::vector<Bytes>& frames, uint16_t link_type = link::ethe
     stamped.push_back(frame);
   }
   SamplerSettings settings = settings_at("a");
+  // Or the outside addresses would have a warning of their own.
+  settings.network = or_throw(
+      config::parse_network(settings.network->text + "\n[matching]\noutside_tunnels = 'unrelated'", "declared"));
   Sampled out;
   Sampler(settings).sample(stamped, out);
   Sampler quick(settings);

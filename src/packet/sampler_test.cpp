@@ -71,10 +71,10 @@ TEST(Sampler, OutsideTrafficLeavesItsEndInASite) {
   EXPECT_EQ(outcome.tunnel_frames.size(), 1);
 }
 
-TEST(Sampler, UdpBetweenOutsideAddressesMayBeATunnelUnlessItsPortIsKnown) {
+TEST(Sampler, UdpBetweenOutsideAddressesMayBeATunnelUnlessItsPortIsKnownOrItIsTooShort) {
   const Ip outside{"203.0.113.1", "203.0.113.2"};
-  const Outcome outcome =
-      run(settings_at("b"), {outside(17, udp({}, 12346)), outside(17, udp({}, 3784)), outside(6, tcp({}))});
+  const Outcome outcome = run(settings_at("b"), {outside(17, udp(Bytes(36), 12346)), outside(17, udp(Bytes(35), 12346)),
+                                                 outside(17, udp(Bytes(36), 3784)), outside(6, tcp({}))});
   EXPECT_EQ(outcome.tunnel_frames.size(), 1);
   EXPECT_TRUE(outcome.outside_frames.empty());
 }

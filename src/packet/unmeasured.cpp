@@ -53,6 +53,7 @@ void Unmeasured::report(std::vector<std::pair<config::SiteId, config::SiteId>>& 
                         std::vector<std::string>& warnings) {
   for (const Route route : passed_) passing.emplace_back(network_->sites[route.src].id, network_->sites[route.dst].id);
   passed_.clear();
+  if (minds_tunnels()) tunnels_.report(network_->sites[home_], warnings);
   if (!std::exchange(owes_warning_, false)) return;
   warnings.push_back(
       fmt::format("{}, as to {}; it is not measured, so its loss is in no row; list it in a [[multicast]] table",

@@ -1,5 +1,5 @@
-// Traffic that passes a tap, is on none of its lanes, and yet bears on the results: transit and routed multicast
-// that the network file does not declare (docs/results.md#carriers).
+// Traffic that passes a tap, is on none of its lanes, and yet bears on the results: transit, routed multicast and
+// tunnels that the network file does not declare (docs/results.md#carriers).
 #pragma once
 
 #include <set>
@@ -7,6 +7,7 @@
 #include "config/routes.h"
 #include "packet/ip_header.h"
 #include "packet/site_table.h"
+#include "packet/tunnel_warning.h"
 
 namespace sojourn::packet {
 
@@ -34,8 +35,17 @@ class Unmeasured {
     }
   }
 
+  /// Whether the network file leaves open what tunnels to addresses of no site carry.
+  [[nodiscard]] bool minds_tunnels() const {
+    return home_ < network_->sites.size() && network_->sites[home_].outside_tunnels == config::OutsideTunnels::unknown;
+  }
+  /// For a frame of one.
+  void note_tunnel(const FlowKey& outer, Nanos stamp) {
+    if (minds_tunnels()) tunnels_.note(outer.src, outer.dst, stamp);
+  }
+
   /// Appends the source and destination of the paths that passed, each about eight times a second at most, and once a
-  /// minute a warning of multicast.
+  /// minute the warnings of multicast and of tunnels.
   void report(std::vector<std::pair<config::SiteId, config::SiteId>>& passing, std::vector<std::string>& warnings);
 
  private:
@@ -49,6 +59,7 @@ class Unmeasured {
   std::optional<Address> first_group_;  // One text keeps to one of the status's few places for warnings.
   Nanos warned_at_{};
   bool owes_warning_ = false;
+  TunnelWarning tunnels_;
 };
 
 }  // namespace sojourn::packet
