@@ -5,6 +5,7 @@
 
 #include "cli/crossings.h"
 #include "cluster/charter/zones.h"
+#include "config/default_route.h"
 #include "config/network.h"
 #include "packet/unmeasured.h"
 #include "probe/plan.h"
@@ -35,6 +36,13 @@ void check(const std::string& file) {
   for (const config::Site& site : network->sites) {
     if (site.probes.empty())
       fmt::print("note: site \"{}\" has no probe, so no path to or from it is measured\n", site.name);
+  }
+  for (const config::Site& site : network->sites) {
+    if (std::ranges::none_of(site.prefixes, config::is_default_route)) continue;
+    fmt::print(
+        "note: site \"{}\" lists a default route, but senders may reach the internet without it, so a packet that only "
+        "that route covers is lost only amid arrivals of its flow; list the prefixes whose outages matter\n",
+        site.name);
   }
   std::vector<std::string_view> assumed;
   for (const config::Site& site : network->sites) {

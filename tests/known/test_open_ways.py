@@ -2,11 +2,9 @@
 
 import time
 from dataclasses import replace
-from random import Random
 
 import pytest
 import test_ways as ways
-from frames import carried, ethernet
 from players import final_rows
 from random_ways import FAILS
 from taps import MS, S, T0
@@ -132,20 +130,6 @@ def test_public_3_a_sources_copies_for_other_receivers_are_no_duplicates():
     for to in ways.GROUP, graph.host("b"):
         graph.flow("a", to, 30, lambda _: [["a-red", "b-red"], ["a-red", "c-red"]][: 1 + (to == ways.GROUP)])
     assert not any(row["duplicates"] for row in graph.analyze()[0])
-
-
-def test_mason_10_a_lane_that_takes_the_place_of_as_many_frames_in_a_tunnel_is_not_lost():
-    graph, cipher = ways.graph_of("a-red b-red"), Random(1)
-    graph.chatter(T0 + 32 * S, T0 + 60 * S)
-    for tick in range(5200):
-        now, second = T0 + tick * 10 * MS, tick / 100
-        packet = graph.packet("a", "b", src_port=20000 + tick % 20)
-        for tap, delay_ms in list({"a-red": 0, "b-red": 10}.items())[: 2 if second < 15 else 1]:
-            graph.taps[tap].hear(now + delay_ms * MS, graph.taps[tap].wire(packet))
-        if 10 < second < 18 or second > 33 or (second > 10 and tick % 20 == 0):
-            frame = ethernet(carried(ways.ENDS["outside"], 50, b"\0\0\x10\0" + cipher.randbytes(200)))
-            graph.taps["b-red"].hear(now + 30 * MS, [frame])
-    assert ways.counts([row for row in graph.analyze()[0] if row["time"] > T0 // S + 33], "lost") == {}
 
 
 def test_thatcher_15_one_senders_leave_hides_no_outage_of_another_that_began_before_it():

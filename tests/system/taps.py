@@ -75,6 +75,7 @@ class World:
             for kind in kinds.split()
         }
         self.extra_settings = ""
+        self.tunnels_are_unrelated = False
         self.random = random.Random(seed)
         self.serial = 0
         self.axis_error = 0  # How far from true time a tap with no declared clock may place a packet
@@ -130,6 +131,7 @@ class World:
 
     def network(self):
         text = f"[sampling]\none_in = {self.one_in}\n[matching]\nloss_wait_ms = {self.wait_ms}\n"
+        text += 'outside_tunnels = "unrelated"\n' * self.tunnels_are_unrelated
         for n, site in enumerate(self.sites, 1):
             text += f'[[site]]\nname = "{site}"\nprefixes = ["10.{n}.0.0/16", "fd00:{n}::/32"]\n'
         for tap in self.taps.values():

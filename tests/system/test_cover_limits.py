@@ -39,18 +39,25 @@ def tunnelled_or_lost(packet_of, is_taken, answers=False, background=0, ends=OUT
     return worlds
 
 
+def declared(world):
+    """Its network file now says that outside tunnels carry none of the sites' traffic."""
+    world.tunnels_are_unrelated = True
+    return world
+
+
 def of_four_flows(world, n):
     return world.packet("a", "b", src_port=7000 + n % 4)
 
 
 def test_a_few_packets_in_a_busy_tunnel_and_their_loss_give_the_same_captures(tmp_path):
     worlds = tunnelled_or_lost(lambda world, n: world.packet("a", "b"), lambda n: n % 200 == 100, background=1)
-    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 10, "unknown": 0}
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 10}
+    assert totals(analyze(declared(worlds[1]), tmp_path)) == {"sent": 2000, "lost": 10, "unknown": 0}
 
 
 def test_a_flow_that_dips_into_the_lanes_busy_tunnel_and_its_loss_give_the_same_captures(tmp_path):
     worlds = tunnelled_or_lost(of_four_flows, lambda n: n in (1000, 1004), background=1, ends=("10.1.0.1", "10.2.0.1"))
-    assert result_of_both(*worlds, tmp_path)["lost"] == 2
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 2}
 
 
 def test_a_few_packets_in_a_tunnel_that_is_otherwise_idle_are_not_loss(tmp_path):
@@ -64,7 +71,8 @@ def test_a_few_short_flows_in_a_busy_tunnel_and_their_loss_give_the_same_capture
         return world.packet("a", "b", src_port=7000 + n)
 
     worlds = tunnelled_or_lost(of_its_own_flow, lambda n: n % 20 == 10, background=1)
-    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 100, "unknown": 0}
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 100}
+    assert totals(analyze(declared(worlds[1]), tmp_path)) == {"sent": 2000, "lost": 100, "unknown": 0}
 
 
 def test_a_flow_that_is_always_in_a_tunnel_and_one_that_is_cut_off_give_the_same_captures(tmp_path):
@@ -79,8 +87,9 @@ def test_a_tunnel_for_one_direction_of_one_flow_is_not_loss(tmp_path):
 
 def test_a_busy_tunnel_for_one_direction_and_a_one_way_cut_give_the_same_captures(tmp_path):
     worlds = tunnelled_or_lost(of_four_flows, lambda n: n % 4 == 0, answers=True, background=1)
+    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 0, "unknown": 500}
     # In a capture's first 2 s, the tunnel may be new.
-    assert result_of_both(*worlds, tmp_path) == {"sent": 2000, "lost": 450, "unknown": 50}
+    assert totals(analyze(declared(worlds[1]), tmp_path)) == {"sent": 2000, "lost": 450, "unknown": 50}
 
 
 @pytest.mark.parametrize("length", [10, 500], ids=["whole", "at-first"])
@@ -199,7 +208,8 @@ def test_a_steady_tunnel_with_under_a_quarter_of_what_is_missing_and_its_loss_gi
         for n in range(2000):
             world.send(T0 + n * 10 * MS + MS, "a", "b", world.packet("a", "b", src_port=6000), reach=1)
     assert same_captures(*worlds)
-    assert totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 2000
+    assert 1696 == totals(analyze(worlds[0], tmp_path))["lost"] < truly_lost(worlds[0]) == 2000
+    assert totals(analyze(declared(worlds[1]), tmp_path))["lost"] > 2000
 
 
 @pytest.mark.parametrize("taken", [37, 1000], ids=["as-the-capture-begins", "later"])
@@ -210,7 +220,9 @@ def test_one_packet_in_a_new_tunnel_and_a_loss_beside_a_keepalive_give_the_same_
         for n in range(200):
             world.send(T0 + n * 100 * MS + MS, "a", "b", reach=1)
     assert same_captures(*worlds)
-    got = totals(analyze(worlds[0], tmp_path))
+    # It may be any packet's in whose wait it came.
+    assert totals(analyze(worlds[0], tmp_path))["lost"] == (195 if taken == 37 else 177)
+    got = totals(analyze(declared(worlds[1]), tmp_path))
     # Except in the first, the frame may be either of two seconds'.
     assert (got["lost"], got["unknown"]) == ((200, 1) if taken == 37 else (199, 2))
 
@@ -227,7 +239,8 @@ def test_one_packet_in_a_tunnel_at_each_hand_off_at_once_and_losses_beside_keepa
         world.chatter(T0, T0 + 24 * S)
     assert same_captures(*worlds)
     assert truly_lost(worlds[0]) == 200
-    assert totals(analyze(worlds[0], tmp_path)) == {"sent": 2000, "lost": 197, "unknown": 5}
+    assert totals(analyze(worlds[0], tmp_path)) == {"sent": 2000, "lost": 176, "unknown": 26}
+    assert totals(analyze(declared(worlds[1]), tmp_path)) == {"sent": 2000, "lost": 197, "unknown": 5}
 
 
 def test_one_packet_in_a_new_tunnel_and_a_lone_loss_beside_two_keepalives_give_the_same_captures(tmp_path):
@@ -247,7 +260,10 @@ def test_short_flows_in_a_steady_tunnel_and_a_little_more_loss_beside_a_vpn_give
             if n % 10 == 0:
                 world.send(T0 + n * 10 * MS + 2 * MS, "a", "b", world.packet("a", "b", src_port=20_000 + n), reach=1)
     assert same_captures(*worlds)
-    assert truly_lost(worlds[1]) >= totals(analyze(worlds[0], tmp_path))["lost"] > truly_lost(worlds[0]) == 600
+    assert totals(analyze(worlds[0], tmp_path))["lost"] == 0
+    assert (
+        truly_lost(worlds[1]) >= totals(analyze(declared(worlds[1]), tmp_path))["lost"] > truly_lost(worlds[0]) == 600
+    )
 
 
 def same_captures(one, other):
@@ -289,7 +305,7 @@ def test_either_of_two_lossy_sites_may_have_sent_a_few_short_flows_through_a_new
         lost = {row["time"] - T0 // S: row["lost"] for row in rows if row["src_site"] == site}
         assert [lost[second] for second in (2, 6, 10)] == [10, 0, 10]
     causes = [row["unknown_because"] for row in rows if row["time"] == T0 // S + 6 and row["sent"]]
-    assert causes == [[{"reason": "inconclusive", "probe": "b-h1"}]] * 2
+    assert causes == [[{"reason": "unlisted_tunnel", "probe": "b-h1"}]] * 2
 
 
 def test_a_lone_tap_that_leaks_while_the_way_back_is_in_a_tunnel_and_loss_give_the_same_captures(tmp_path):

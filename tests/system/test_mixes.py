@@ -77,17 +77,6 @@ def test_twins_copies_and_moved_hosts_at_a_hub_give_no_wrong_row(tmp_path):
     assert "10 runs: 0 with a wrong row" in table, table
 
 
-@pytest.mark.parametrize(
-    "name, most_rows",
-    [("k16-untrue-reason-120000310", 16), ("tunnel-untrue-reason-a-third-site-shows-211000696", 56)],
-)
-def test_a_mix_that_gives_an_untrue_reason_has_right_counts_and_delays(name, most_rows):
-    mix = ROOT / "tests" / "known" / "mixes" / f"{name}.toml"
-    table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
-    assert " 0 refused" in table and re.search(r"WRONG: \d+ false_cause$|: 0 with a wrong row", table, re.M), table
-    assert sum(map(int, re.findall(r"WRONG: (\d+)", table))) <= most_rows, table
-
-
 def rows_of(mix: Path) -> str:
     with TemporaryDirectory(dir=mix.parent) as name:
         folder = Path(name)

@@ -387,8 +387,10 @@ def test_disguised_flows_are_not_lost_and_hide_no_loss_of_others(tmp_path, name,
     rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["time"] < T0 // S + 13]
     plain_rows = [row for row in rows if row["flow"]["dst_port"] == 9000]
     assert [row for row in rows if row["lost"] and row not in plain_rows] == []
-    assert sum(row["unknown"] for row in plain_rows) == 0
-    assert sum(row["lost"] for row in plain_rows if row["segment"] == "end_to_end") >= (24 if one_in == 1 else 1)
+    # From edge to edge, an unlisted tunnel could have carried the plain packets too.
+    segment = "wan" if disguise is into_sd_wan else "end_to_end"
+    assert sum(row["unknown"] for row in plain_rows if segment == "end_to_end" or row["segment"] != "end_to_end") == 0
+    assert sum(row["lost"] for row in plain_rows if row["segment"] == segment) >= (24 if one_in == 1 else 1)
 
 
 def test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed(tmp_path):

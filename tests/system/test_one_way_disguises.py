@@ -33,7 +33,9 @@ def test_a_tunnel_on_a_conferencing_port_is_not_loss(tmp_path):
     world = World({"a": "e1 h1", "b": "e1 h1"})
     beside(world, lambda tap, one: one if tap == "a-e1" else replace(into_sd_wan(tap, one), dst_port=3478), True)
     rows = analyze(world, tmp_path)
-    assert lost_by_port(rows, "egress") == {} and lost_by_port(rows, "end_to_end") == {9000: 24}
+    assert lost_by_port(rows, "egress") == {} and lost_by_port(rows, "wan") == {9000: 24}
+    # From edge to edge, the tunnel could have carried those too.
+    assert lost_by_port(rows, "end_to_end") == {}
 
 
 def beside_a_stream(world, answer):

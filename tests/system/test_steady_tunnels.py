@@ -10,7 +10,7 @@ from test_odd_captures import totals
 
 @pytest.mark.parametrize("is_tunnelled", [True, False])
 def test_flows_that_leave_it_as_other_traffic_joins_it_were_not_lost(tmp_path, is_tunnelled):
-    """Or it carries flows of its own all along, and those that come back were cut off."""
+    """Or it carries flows of its own all along, and those that come back were cut off. Its frames fit both."""
     world = World({"a": "h1", "b": "h1"})
     far = world.taps["b-h1"]
     for n in range(4000):
@@ -21,7 +21,8 @@ def test_flows_that_leave_it_as_other_traffic_joins_it_were_not_lost(tmp_path, i
             if not is_tunnelled:
                 world.send(time, "a", "b", world.packet("a", "b", src_port=6000), reach=1)
     world.chatter(T0 - S, T0 + 14 * S)
-    assert totals(analyze(world, tmp_path))["lost"] == (0 if is_tunnelled else 75)
+    found = totals(analyze(world, tmp_path))
+    assert (found["lost"], found["unknown"]) == (0, 75 if is_tunnelled else 75 + 500)
 
 
 @pytest.mark.parametrize("flows_down", [5, 1], ids=["an-outage", "a-dead-flow"])
@@ -32,4 +33,5 @@ def test_its_odd_keepalive_hides_no_more_than_a_few_packets(tmp_path, flows_down
         world.send(T0 + n * 4 * MS, "a", "b", world.packet("a", "b", src_port=7000 + n % 5), reach=2 - is_lost)
     world.taps["b-h1"].hear(T0 + 6500 * MS, plain(encrypted(0, ("10.1.0.1", "10.2.0.1"))))
     world.chatter(T0 - S, T0 + 16 * S)
-    assert totals(analyze(world, tmp_path))["lost"] >= (599 if flows_down == 5 else 111)
+    # It may be any flow's, in each of the two seconds whose wait it came in.
+    assert totals(analyze(world, tmp_path))["lost"] >= (589 if flows_down == 5 else 111)

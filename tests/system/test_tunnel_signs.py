@@ -6,7 +6,7 @@ import pytest
 from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, US, World
-from test_cover_limits import encrypted, of_four_flows
+from test_cover_limits import declared, encrypted, of_four_flows
 from test_odd_captures import totals
 
 TAPS = {"a-e1": -100 * US, "a-h1": 0, "b-h1": 20 * MS, "b-e1": 20_100 * US}
@@ -68,7 +68,8 @@ def test_a_new_tunnels_lone_frame_hides_no_whole_second_of_identical_packets(tmp
         frame = encrypted(0, (f"198.51.100.{second}", "203.0.113.9"))
         world.taps["b-h1"].hear(T0 + second * S + 300 * MS, plain(frame))
     world.chatter(T0 - S, T0 + 24 * S)
-    assert totals(analyze(world, tmp_path)) == {"sent": 2400, "lost": 328, "unknown": 12}
+    assert totals(analyze(world, tmp_path)) == {"sent": 2400, "lost": 311, "unknown": 29}
+    assert totals(analyze(declared(world), tmp_path)) == {"sent": 2400, "lost": 328, "unknown": 12}
 
 
 def test_a_standby_tunnels_keepalives_hide_no_long_outage(tmp_path):
@@ -100,10 +101,11 @@ def with_short_flows(frames_at):
     return world
 
 
-@pytest.mark.parametrize("gap", [25 * S, 5 * S, 20 * MS], ids=["idle", "keepalives", "busy"])
-def test_short_flows_are_lost_beside_a_vpn_user(tmp_path, gap):
-    rows = analyze(with_short_flows(range(-4 * S + gap, 24 * S, gap)), tmp_path)
-    assert totals(rows) == {"sent": 2400, "lost": 240, "unknown": 0}
+@pytest.mark.parametrize("gap, hidden", [(25 * S, 4), (5 * S, 44), (20 * MS, 240)], ids=["idle", "keepalives", "busy"])
+def test_short_flows_are_lost_beside_a_vpn_user_who_is_declared(tmp_path, gap, hidden):
+    world = with_short_flows(range(-4 * S + gap, 24 * S, gap))
+    assert totals(analyze(world, tmp_path)) == {"sent": 2400, "lost": 240 - hidden, "unknown": hidden}
+    assert totals(analyze(declared(world), tmp_path)) == {"sent": 2400, "lost": 240, "unknown": 0}
 
 
 def test_one_direction_of_a_wans_numbered_gre_hides_no_loss(tmp_path):

@@ -4,7 +4,7 @@ import pytest
 from frames import plain
 from players import analyze, final_rows, replay
 from taps import MS, S, T0, World
-from test_cover_limits import encrypted
+from test_cover_limits import declared, encrypted
 from test_odd_captures import totals
 
 
@@ -30,7 +30,10 @@ def test_one_who_has_just_connected_hides_no_outage(tmp_path, per_second):
 
 @pytest.mark.parametrize("per_second", [40, 400])
 def test_nor_one_that_outlasts_what_a_verdict_reads(tmp_path, per_second):
-    assert totals(analyze(beside_a_vpn_user(30, per_second), tmp_path))["lost"] == 6000
+    world = beside_a_vpn_user(30, per_second)
+    # A busy one may have the lane's packets, once a verdict no longer sees that it was as busy without them.
+    assert totals(analyze(world, tmp_path))["lost"] == (6000 if per_second == 40 else 2600)
+    assert totals(analyze(declared(world), tmp_path))["lost"] == 6000
 
 
 def test_nor_in_a_cluster(start_cluster):

@@ -139,7 +139,8 @@ void find_unseen(Window& window, std::span<Packet> packets) {
   const Spells blind = blindness_of_handoffs(window, std::ranges::any_of(absent, &Packet::seen_later));
   std::erase_if(absent, [&](Packet* packet) {
     using enum Reason;
-    const auto may_be_elsewhere = {packets_rewritten, inconclusive, address_moved, identical_packets};
+    const auto may_be_elsewhere = {packets_rewritten, inconclusive,    address_moved,
+                                   identical_packets, unlisted_tunnel, default_route};
     const Time sent = packet->sent->at();
     if ((packet->fate == Fate::unknown && std::ranges::count(may_be_elsewhere, packet->reason) == 0) ||
         blind.find(sent - window.slack, sent + window.slack + usual_longest_delay) != nullptr)

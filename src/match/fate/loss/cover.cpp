@@ -10,6 +10,7 @@
 #include "match/fate/loss/left_group.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/proxied.h"
+#include "match/fate/loss/tunnel_room.h"
 #include "match/fate/loss/whose_tunnel.h"
 #include "match/notices/contradictions.h"
 
@@ -664,7 +665,8 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
     return may_be_disguised(window, one) && forth().account_of(one.group->flow).trail.matched.empty();
   };
   // `cover_in` gives the cover over a ledger's slots.
-  const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in) {
+  const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in,
+                         bool is_outside_tunnel = true) {
     std::vector<Packet*> covered;
     bool only_absent_flows = false;
     const auto ask = [&](Ledger& ledger, bool may_be_one_way) {
@@ -687,7 +689,12 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
       if (const std::unique_ptr<Ledger> deep = forth().far_back(false))
         ask(*deep, outside.one_fits_absent_flows && an_old_tunnel_fits(window, *deep));
     }
-    for (Packet* packet : covered) packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+    if (covered.empty()) return;
+    const UnlistedTunnels unlisted(window);
+    for (Packet* packet : covered) {
+      packet->give_up(is_outside_tunnel ? unlisted.reason_for(*packet) : Reason::inconclusive,
+                      window.route.stages[window.to]);
+    }
   };
   const auto weigh_as_own = [&](Kind kind, const Series& frames) {
     Volume cover(frames, window.slots);
@@ -716,7 +723,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
                                                     .frames > 0;
   };
   if (std::ranges::any_of(packets, has_visitors))
-    weigh(Kind::visitors, std::bind_front(visitors_of, std::cref(window)));
+    weigh(Kind::visitors, std::bind_front(visitors_of, std::cref(window)), false);
 
   // Sampling may pass over all of a thin tunnel on the lane, but ESP is counted. Counts are rounded down by about half.
   const auto esp_at = [&](Stage stage) { return Volume(esp_frames(track, stage, window.slots), window.slots, 2); };
@@ -725,7 +732,8 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
   if (esp_at(window.to).total() > 0 && esp_at(window.from).total() == 0 &&
       Volumes::are_reported(track, window.from, window.slots) && !forth().lists_all() &&
       std::ranges::none_of(forth().strangers(), is_tunnel))
-    weigh(Kind::lane_tunnel, [&](const Ledger&) { return esp_at(window.to); });
+    weigh(
+        Kind::lane_tunnel, [&](const Ledger&) { return esp_at(window.to); }, false);
 }
 
 }  // namespace sojourn::match

@@ -45,7 +45,7 @@ TEST(Tunnel, ItsOnePacketAfterAnOutageNeedNotBeAsSlowAsTheOneThatMatches) {
   lab.cross(3950ms, 14ms, {.id = 3, .src_port = 8});
   set_portless_protocol(lab, "bh", esp);
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
-  EXPECT_EQ(lab.flow(9).counts, (Counts{.lost = 80}));
+  EXPECT_EQ(lab.flow(9).counts, (Counts{.lost = 77, .unknown = 3})) << "the frame came in the wait of three seconds";
 }
 
 TEST(Nat, AThinSampledLaneWeighsEveryStrangerInTheWindow) {
@@ -123,6 +123,8 @@ TEST(Rewriting, AFewFramesFromOutsideHideNoBlackout) {
     Lab lab;
     add_flow(lab, 1000, lose_all);
     see_tunnel(lab, 1, nullptr, is_new);
+    EXPECT_EQ(lab.sum().counts, (is_new ? Counts{.lost = 800 - 8 * 13, .unknown = 8 * 13} : Counts{.lost = 800}));
+    declare_tunnels_unrelated(lab);
     EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
   }
 }
@@ -191,6 +193,8 @@ TEST(Rewriting, OutsideTrafficThatCouldBeAnybodysNamesNoCause) {
   Lab lab;
   add_flow(lab, 1000, lose_all);
   see_tunnel(lab);
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::unlisted_tunnel, "bh"}));
+  declare_tunnels_unrelated(lab);
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
 }
 
@@ -203,6 +207,8 @@ TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfFlowsThatAreAnsweredBesideIt) {
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800})) << "the host's other flows may go round it";
   for (uint64_t n = 0; n < 800; ++n)
     lab.cross(n * 10ms, 20ms, {.id = n, .src_port = 1001, .dst_port = 1000, .backwards = true});
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800})) << "it may take one direction";
+  declare_tunnels_unrelated(lab);
   EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
 }
 
@@ -212,6 +218,8 @@ TEST(Rewriting, ATunnelToTheOutsideHidesABusyHostOrAllQuietOnes) {
   lab.see("ah", 3s, {.id = 1, .host = 2});
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
   lab.add_background();
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+  declare_tunnels_unrelated(lab);
   EXPECT_EQ(lab.flow().counts, (Counts{.lost = 1}));
   for (uint64_t n = 2; n < 10; ++n) lab.see("ah", 3s + n * 10ms, {.id = n, .host = 2});
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 9}));
@@ -293,6 +301,8 @@ TEST(Tunnel, AFlowThatStopsIsLostOnlyIfABusyOneDoesNotGrowByAsMuch) {
     add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n >= 400 ? std::nullopt : std::optional(bytes); });
     see_tunnel(lab, 150);
     see_tunnel(lab, 150 + growth, [](Slot slot) { return second_of(slot) >= start + 4; });
+    EXPECT_EQ(lab.flow().counts, (Counts{400, 0, 400}));
+    declare_tunnels_unrelated(lab);
     EXPECT_EQ(lab.flow().counts, growth == 0 ? (Counts{400, 400}) : (Counts{400, 0, 400}));
   }
 }
@@ -309,6 +319,8 @@ TEST(Rewriting, SurgesOfOutsideTrafficHideNoOrdinaryLoss) {
   add_flow(lab, 1000, lose_some);
   see_tunnel(
       lab, 500, [](Slot slot) { return slot % 8 == 0; }, true);
+  EXPECT_EQ(lab.sum().counts, (Counts{792, 0, 8}));
+  declare_tunnels_unrelated(lab);
   EXPECT_EQ(lab.sum().counts, (Counts{792, 8}));
 }
 
@@ -354,14 +366,14 @@ TEST(Tunnel, AKeepaliveASecondHidesNoBlackout) {
   add_flow(lab, 1000, lose_all);
   for (uint64_t n = 0; n < 8; ++n) lab.see("bh", n * 1s + 35ms, {.id = n, .src_port = 0, .dst_port = 0});
   set_portless_protocol(lab, "bh", esp);
-  EXPECT_GE(lab.sum().counts.lost, 800 - 8);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 771, .unknown = 29})) << "each second's wait has up to four";
 }
 
-TEST(Tunnel, HidesAFlowOfOnePacketOnlyIfSomethingCameWhenItWasDue) {
+TEST(Tunnel, HidesAFlowOfOnePacketOnlyIfSomethingCameInItsWait) {
   for (const Nanos delay : {20ms, 900ms}) {
     Lab lab;
     lab.add_background();
-    lab.see("ah", 1s, {.id = 1, .src_port = 7});
+    lab.see("ah", 990ms, {.id = 1, .src_port = 7});
     lab.see("ah", 3s, {.id = 2});
     lab.see("bh", 3s + delay, {.id = 3, .src_port = 0, .dst_port = 0});
     set_portless_protocol(lab, "bh", esp);
@@ -404,7 +416,7 @@ TEST(Nat, ThatIsOneToOneIsNotTakenForASubnetThatHasMoved) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 40}));
 }
 
-TEST(Tunnel, WhosePacketsArriveTwiceHidesNoOtherFlowsLoss) {
+TEST(Tunnel, WithFramesToSpareMayHoldAnotherFlowsMissingPackets) {
   Lab lab;
   add_flow(lab, 2000, lose_some);
   for (uint64_t n = 0; n < 800; ++n) {
@@ -412,7 +424,7 @@ TEST(Tunnel, WhosePacketsArriveTwiceHidesNoOtherFlowsLoss) {
     for (const Nanos delay : {20ms, 50ms}) lab.see("bh", n * 10ms + delay, {.id = ~n, .src_port = 0, .dst_port = 0});
   }
   set_portless_protocol(lab, "bh", esp);
-  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 0, 8}));
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 800}));
 }
 

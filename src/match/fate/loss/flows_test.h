@@ -35,4 +35,11 @@ inline void add_traces(Lab& lab, std::vector<packet::Trace> traces, size_t most_
   });
 }
 
+/// As `outside_tunnels = "unrelated"` does.
+inline void declare_tunnels_unrelated(Lab& lab) {
+  auto network = std::make_shared<config::Network>(*lab.network);
+  for (config::Site& site : network->sites) site.outside_tunnels = config::OutsideTunnels::unrelated;
+  lab.network = network;
+}
+
 }  // namespace sojourn::match::lab

@@ -2,10 +2,10 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
-#include <numeric>
 
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/suspects.h"
+#include "match/fate/loss/tunnel_room.h"
 #include "match/fate/loss/whose_tunnel.h"
 
 namespace sojourn::match {
@@ -20,80 +20,13 @@ Time absence_around(const Trail& trail, Time sent) {
   return after.value_or(sent + unbounded) - before.value_or(sent - unbounded);
 }
 
-bool is_away(const Trail& trail, Time sent) { return absence_around(trail, sent) >= one_second; }
-
-/// A gateway chooses what to tunnel by hosts and service, and not by a client's port.
-uint64_t by_conversation(const Account& account) {
-  const FlowKey& flow = account.flow;
-  const auto conversation = std::tuple(flow.src, flow.dst, flow.proto, std::min(flow.src_port, flow.dst_port));
-  return account.has_addresses ? boost::hash_value(conversation) : account.name;
-}
-
 /// Weighs the frames at the far stage that may hold the lane's packets.
 class Carriage {
  public:
-  /// Which packets a few frames may hold.
-  struct Claim {
-    Time least_absence = 0;  ///< Hosts and a service whose matches lie closer together stayed on the lane.
-    size_t packets_for_each_frame = 1;
-    bool spares_outages = false;  ///< Otherwise only those beside which the frames are mere keepalives.
-  };
-
   Carriage(const Window& window, Ledger& ledger, Time lead) : window_(window), ledger_(ledger), lead_(lead) {}
 
   [[nodiscard]] double packets_in(const Series& frames, SlotRange slots) const {
     return static_cast<double>(frames.sum(slots)) / ledger_.frames_for_each(1);
-  }
-
-  [[nodiscard]] bool is_anothers(const Series& frames) const {
-    return others_frames_a_second(ledger_, frames, lead_) > 0;
-  }
-
-  /// Of the tunnels between the two sites' own addresses that only the far stage sees.
-  [[nodiscard]] Series frames_of_own_tunnels() const {
-    Series frames(window_.slots);
-    for (const Loose& one : between(ledger_.strangers(), window_.begin(), window_.end() - 1)) {
-      if (one.account->is_tunnel && !one.is_traced && one.account->trail.matched.empty())
-        frames.add(slot_holding(one.at), std::llround(ledger_.weight_of(one) * ledger_.frames_for_each(1)));
-    }
-    // Sampling passes over most frames of a thin one, but ESP is counted.
-    const Track& track = *window_.route.track;
-    if (ledger_.lists_all() || !Volumes::are_reported(track, window_.from, window_.slots) ||
-        esp_frames(track, window_.from, window_.slots).peak() > 0)
-      return frames;
-    const Series counted = esp_frames(track, window_.to, window_.slots);
-    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot)
-      frames.add(slot, std::max<int64_t>(counted[slot] - frames[slot], 0));
-    return frames;
-  }
-
-  /// Whether a tunnel was idle for a while in which the lane was not. So an outage makes no steady one seem new.
-  [[nodiscard]] bool comes_or_goes(const Series& frames) const {
-    constexpr Slot idle = 3 * slots_per_second / 2;
-    for (Slot slot = window_.slots.begin; slot + idle <= window_.slots.end; ++slot) {
-      if (frames.sum({slot, slot + idle}) > 0) continue;
-      const std::vector<Time>& matches = ledger_.all_matches();
-      const auto first = std::ranges::lower_bound(matches, time_of(slot));
-      const std::span meanwhile(first,
-                                std::lower_bound(first, matches.end(), time_of(slot + idle) - ledger_.median_delay()));
-      if (!meanwhile.empty() && meanwhile.back() - meanwhile.front() >= one_second / 2 &&
-          ledger_.gap_around(std::midpoint(meanwhile.front(), meanwhile.back())) < one_second / 2)
-        return true;
-    }
-    return false;
-  }
-
-  /// Leaves out the odd frames beside which many times as many packets are missing.
-  [[nodiscard]] Series without_keepalives(const Series& frames) const {
-    Series kept(window_.slots);
-    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
-      if (frames[slot] == 0) continue;
-      const double beside = packets_in(frames, {slot - 1, slot + 2}) / ledger_.weight_of({});
-      const Time first = time_of(slot) - ledger_.median_delay() - longest_detour;
-      const auto missing = static_cast<double>(between(ledger_.unarrived(), first, time_of(slot + 1)).size());
-      if (beside >= more_than_strays || like_numbers * like_numbers * beside >= missing) kept.add(slot, frames[slot]);
-    }
-    return kept;
   }
 
   /// Whether the lane began to lack more just as the tunnel appeared. It may carry more than this lane.
@@ -120,19 +53,18 @@ class Carriage {
 
   /// For frames that are the lane's. Nothing says which packets they hold, so this excuses all that were due when one
   /// came, unless their flow crossed beside the tunnel.
-  void excuse_all(const Series& frames, bool is_sure, std::span<Packet> packets) const {
+  void excuse_all(const Series& frames, std::span<Packet> packets) const {
     for (Packet& packet : packets) {
       if (!may_be_disguised(window_, packet)) continue;
       const auto may_be_held = [&](const Sighting& twin) {
         const Time sent = twin.at();
         const double brought = packets_due(frames, sent);
-        return brought > 0 && !crosses_beside(frames, packet, sent) && (is_sure || is_ample(brought, sent));
+        return brought > 0 && !crosses_beside(frames, packet, sent) && is_ample(brought, sent);
       };
       // Any of its twins may be the missing one.
       const auto twins =
           packet.stands_in ? packet.group->within(window_.from, window_.slots) : std::span(packet.sent, 1);
-      if (std::ranges::any_of(twins, may_be_held))
-        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      if (std::ranges::any_of(twins, may_be_held)) excuse(packet);
     }
   }
 
@@ -144,22 +76,7 @@ class Carriage {
       const Time sent = packet.sent->at();
       // An outage would have stopped the tunnel too.
       const bool goes_on = frames[slot_holding(sent + ledger_.median_delay())] > 0;
-      if (goes_on || (packets_due(frames, sent) > 0 && !is_in_outage(sent, frames, {.spares_outages = true})))
-        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
-    }
-  }
-
-  /// For the lane's own tunnel. It may hold a packet if it brought a frame for each that is missing around that time,
-  /// whatever an outage took before or after.
-  void excuse_accounted(const Series& frames, std::span<Packet> packets) const {
-    for (Packet& packet : packets) {
-      if (!is_of_an_absent_flow(packet)) continue;
-      const Time sent = packet.sent->at();
-      const SlotRange around{slot_holding(sent - one_second), slot_holding(sent + one_second + longest_detour) + 1};
-      // A sample may stand for no more than itself.
-      const double missing = lacked(ledger_, sent - one_second, sent + one_second) - ledger_.weight_of({}) + 1;
-      if (packets_due(frames, sent) > 0 && packets_in(frames, around) >= missing)
-        packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      if (goes_on || (packets_due(frames, sent) > 0 && !is_in_outage(sent))) excuse(packet);
     }
   }
 
@@ -187,23 +104,9 @@ class Carriage {
     return may_be_disguised(window_, packet) && ledger_.account_of(packet.group->flow).trail.matched.empty();
   }
 
-  /// For the lane's steady tunnel. The flows that never cross are in it, but in some second it may bring far more than
-  /// those. That excuses the flows that are away just then, if their packets are about as many.
-  void excuse_surplus(const Series& frames, std::span<Packet> packets) const {
-    for (Slot slot = window_.own_slots.begin - slots_per_second + 1; slot < window_.own_slots.end; ++slot) {
-      const SlotRange second{slot, slot + slots_per_second};
-      if (!has_surplus_for_those_away(frames, second)) continue;
-      for (Packet& packet : packets) {
-        if (may_be_disguised(window_, packet) && second.contains(packet.sent->slot) &&
-            is_away(ledger_.account_of(packet.group->flow).trail, packet.sent->at()))
-          packet.give_up(Reason::inconclusive, window_.route.stages[window_.to]);
-      }
-    }
-  }
-
   /// For frames that may be keepalives. Excuses as many packets as their busiest stretch could hold, of those that
   /// were due when one came. Those whose conversation was away from the lane the longest go first.
-  void excuse_some(const Series& frames, Claim claim, std::span<Packet> packets) const {
+  void excuse_some(const Series& frames, std::span<Packet> packets) const {
     const Trails conversations(ledger_, by_conversation);
     std::vector<std::pair<Time, Packet*>> due;
     for (Packet& packet : packets) {
@@ -212,43 +115,27 @@ class Carriage {
       const double brought = packets_due(frames, sent);
       if (brought == 0) continue;
       // Among many missing packets, a frame is unlikely to hold one of the few that were sampled.
-      if (window_.route.network->one_in > 1 && !claim.spares_outages &&
+      if (window_.route.network->one_in > 1 &&
           lacked(ledger_, sent - one_second, sent + one_second) > like_numbers * brought + 1 && ledger_.lists_all())
         continue;
       const Time absence = absence_around(conversations.of(ledger_.account_of(packet.group->flow)), sent);
-      if ((absence >= claim.least_absence || packet.stands_in) && !is_in_outage(sent, frames, claim))
-        due.emplace_back(absence, &packet);
+      if ((absence >= one_second || packet.stands_in) && !outnumbers(frames, sent)) due.emplace_back(absence, &packet);
     }
     std::ranges::stable_sort(due, std::greater(), &std::pair<Time, Packet*>::first);
-    const double most = most_in_reach(frames);
-    // Sampling may keep more than its share of them.
-    const double mean = most / window_.route.network->one_in;
-    const auto room = static_cast<size_t>(std::ceil(std::min(most, mean + 4 * std::sqrt(mean) + 2)));
+    const size_t room = most_sampled(most_in_reach(frames), window_.route.network->one_in);
     // Several carriers' copies of a packet take one place, as their frames count once. Twins each take their own.
     boost::unordered_flat_map<std::pair<uint64_t, Node>, size_t> twins;
     boost::unordered_flat_set<std::pair<uint64_t, size_t>> held;
     for (const auto& [absence, packet] : due) {
       const uint64_t key = packet->group->key;
       const std::pair place(key, twins[{key, +packet->sent->node}]++);
-      if (held.size() < room * claim.packets_for_each_frame) held.insert(place);
-      if (held.contains(place)) packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      if (held.size() < room) held.insert(place);
+      if (held.contains(place)) excuse(*packet);
     }
   }
 
  private:
-  [[nodiscard]] bool has_surplus_for_those_away(const Series& frames, SlotRange sent_in) const {
-    const Slot later = slot_holding(ledger_.median_delay() + slot_time / 2);
-    const double brought = packets_in(frames, {sent_in.begin + later, sent_in.end + later});
-    double surplus = brought;
-    double away = 0;
-    for (const Loose& one : between(ledger_.missing(), time_of(sent_in.begin), time_of(sent_in.end) - 1)) {
-      const Trail& flow = one.account->trail;
-      surplus -= flow.matched.empty() ? ledger_.weight_of(one) : 0;
-      away += !flow.matched.empty() && is_away(flow, one.at) ? ledger_.weight_of(one) : 0;
-    }
-    return surplus >= std::max(brought / 2, long_run * ledger_.weight_of({})) && away <= 2 * surplus &&
-           surplus <= 2 * away;
-  }
+  void excuse(Packet& packet) const { packet.give_up(unlisted_.reason_for(packet), window_.route.stages[window_.to]); }
 
   /// How many packets the frames hold that came when one which left at `sent` could have.
   [[nodiscard]] double packets_due(const Series& frames, Time sent) const {
@@ -281,16 +168,25 @@ class Carriage {
            (resumes && is_as_busy_from(*after + ledger_.median_delay() + longest_detour + slot_time));
   }
 
-  /// Whether nothing crossed for a long run of packets.
-  [[nodiscard]] bool is_in_outage(Time sent, const Series& frames, Claim claim) const {
+  /// The time around a missing packet in which nothing crossed.
+  [[nodiscard]] std::pair<Time, Time> gap_at(Time sent) const {
     const std::vector<Time>& matches = ledger_.all_matches();
     const auto next = std::ranges::upper_bound(matches, sent);
-    const Time to = next != matches.end() ? *next : window_.end();
     // What was lost before the lane fell silent says nothing of this packet.
     const bool follows_silence = between(ledger_.unarrived(), sent - one_second, sent - 1).empty();
     const Time from = follows_silence ? sent : next != matches.begin() ? next[-1] : window_.begin();
+    return {from, next != matches.end() ? *next : window_.end()};
+  }
+
+  [[nodiscard]] bool is_in_outage(Time sent) const {
+    const auto [from, to] = gap_at(sent);
+    return between(ledger_.unarrived(), from, to).size() >= more_than_strays && to - from >= slot_time;
+  }
+
+  /// Whether it is in a long run of missing packets, beside which the frames are mere keepalives.
+  [[nodiscard]] bool outnumbers(const Series& frames, Time sent) const {
+    const auto [from, to] = gap_at(sent);
     const size_t run = between(ledger_.unarrived(), from, to).size();
-    if (claim.spares_outages) return run >= more_than_strays && to - from >= slot_time;
     const double carried = packets_in(frames, {slot_holding(from), slot_holding(to + longest_detour) + 1});
     return run >= long_run && static_cast<double>(run) * ledger_.weight_of({}) > like_numbers * like_numbers * carried;
   }
@@ -306,6 +202,7 @@ class Carriage {
   const Window& window_;
   Ledger& ledger_;
   Time lead_;
+  UnlistedTunnels unlisted_{window_};
 };
 
 }  // namespace
@@ -336,24 +233,15 @@ void excuse_beside_new_tunnels(const Window& window, Time lead, const std::funct
     // A busier one has frames enough to tell whose it is.
     if (carriage.packets_in(tunnel.frames, window.slots) < more_than_strays) frames.add(tunnel.frames);
     if (std::cmp_less(tunnel.frames.sum(window.slots), more_than_strays)) continue;
-    if (carriage.begins_with_loss(tunnel.frames)) carriage.excuse_all(tunnel.frames, false, packets);
+    if (carriage.begins_with_loss(tunnel.frames)) carriage.excuse_all(tunnel.frames, packets);
   }
-  if (frames.peak() > 0) carriage.excuse_some(frames, {.least_absence = one_second}, packets);
+  if (frames.peak() > 0) carriage.excuse_some(frames, packets);
   if (std::ranges::none_of(packets, [&](const Packet& one) { return carriage.is_of_an_absent_flow(one); })) return;
   for (const Series& fitting : tunnels_of_absent_flows(window, forth())) carriage.excuse_absent_flows(fitting, packets);
 }
 
-void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
-  const Carriage carriage(window, forth, lead);
-  carriage.excuse_opened(packets);
-  const Series frames = carriage.frames_of_own_tunnels();
-  if (frames.peak() == 0) return;
-  if (!carriage.is_anothers(frames)) carriage.excuse_accounted(frames, packets);
-  carriage.excuse_surplus(frames, packets);
-  if (!carriage.comes_or_goes(frames) || carriage.is_anothers(frames)) return;
-  carriage.excuse_all(carriage.without_keepalives(frames), true, packets);
-  carriage.excuse_some(
-      frames, {.least_absence = slot_time, .packets_for_each_frame = like_numbers, .spares_outages = true}, packets);
+void excuse_opened_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets) {
+  Carriage(window, forth, lead).excuse_opened(packets);
 }
 
 }  // namespace sojourn::match

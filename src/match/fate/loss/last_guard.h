@@ -11,12 +11,12 @@ namespace sojourn::match {
 /// small for what goes missing on the way `forth` does not count, so that an outage stands.
 [[nodiscard]] bool may_leak(const Ledger& forth, const Ledger& back);
 
-/// Makes `inconclusive` the missing packets that a new outside tunnel may have carried, if it is slight, or appeared
+/// Makes unknown the missing packets that a new outside tunnel may have carried, if it is slight, or appeared
 /// just as they began to go missing. A packet may arrive up to `lead` before it left.
 void excuse_beside_new_tunnels(const Window& window, Time lead, const std::function<Ledger&()>& forth,
                                std::span<Packet> packets);
 
-/// The same for a tunnel between the two sites' own addresses that comes or goes.
-void excuse_beside_own_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets);
+/// The same for a tunnel's own packets, if it may end before the far stage.
+void excuse_opened_tunnels(const Window& window, Time lead, Ledger& forth, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -218,6 +218,12 @@ inline uint64_t service_of(const Account& account, uint16_t port) {
 }
 inline uint64_t by_destination_port(const Account& account) { return service_of(account, account.flow.dst_port); }
 inline uint64_t by_source_port(const Account& account) { return service_of(account, account.flow.src_port); }
+/// A gateway chooses what to tunnel by hosts and service, and not by a client's port.
+inline uint64_t by_conversation(const Account& account) {
+  const FlowKey& flow = account.flow;
+  const auto conversation = std::tuple(flow.src, flow.dst, flow.proto, std::min(flow.src_port, flow.dst_port));
+  return account.has_addresses ? boost::hash_value(conversation) : account.name;
+}
 inline uint64_t all_together(const Account& /*account*/) { return 0; }
 
 /// Whether the strangers come in TCP flows whose own packets go missing: something edits them and keeps the

@@ -3,6 +3,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "batch/columns.h"
+#include "packet/numbers.h"
 
 namespace sojourn::match {
 namespace {
@@ -49,6 +50,11 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
 }
 
 }  // namespace
+
+bool may_be_of_protocol(const FlowKey& flow, uint8_t proto) {
+  return flow.proto == proto || std::ranges::count(packet::protocol::tunnels, flow.proto) > 0 ||
+         (flow.proto == packet::protocol::udp && std::ranges::count(packet::port::tunnels, flow.dst_port) > 0);
+}
 
 NodeSet probes_that_lengthen_segments(const Window& window) {
   boost::unordered_flat_map<const Group*, std::pair<const Sighting*, uint8_t>> arrivals;

@@ -5,6 +5,10 @@
 
 namespace sojourn::match {
 
+/// Whether the flow's packets may be of that protocol. Offload merges those inside a tunnel too, and where the tunnel
+/// gives the flow, nothing says what it holds.
+[[nodiscard]] bool may_be_of_protocol(const FlowKey& flow, uint8_t proto);
+
 /// The far probes at which a TCP segment was longer than it left the near stage: they merge segments.
 [[nodiscard]] NodeSet probes_that_lengthen_segments(const Window& window);
 

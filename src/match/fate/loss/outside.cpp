@@ -64,10 +64,11 @@ std::map<uint32_t, Series> frames_by_end(const Window& window, Stage stage, Slot
   return ends;
 }
 
-std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, Stage stage, SlotRange slots) {
+std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, Stage stage, SlotRange slots,
+                                      NodeSet probes) {
   const auto direction = at_source(stage) ? batch::Direction::outbound : batch::Direction::inbound;
-  const auto for_each_header = [&](Stage at, auto visit) {
-    for_each_node(window.route.stages[at], [&](Node node) {
+  const auto for_each_header = [&](NodeSet nodes, auto visit) {
+    for_each_node(nodes, [&](Node node) {
       for (const Held& held : window.route.taps[node].holdings->batches(slots)) visit(*held.header);
     });
   };
@@ -82,7 +83,7 @@ std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, 
     if (window.witness_slots().contains(header.slot))
       tunnel.most_at_a_probe = std::max(tunnel.most_at_a_probe, by_probe[{some.ends, header.probe}] += some.frames);
   };
-  for_each_header(window.stage_of(track, stage), [&](const batch::Header& header) {
+  for_each_header(window.route.stages[window.stage_of(track, stage)] & probes, [&](const batch::Header& header) {
     for (const batch::Tunnel& tunnel : header.tunnels) {
       if (tunnel.direction == direction) add(header, tunnel);
     }
@@ -95,7 +96,7 @@ std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, 
   }
   // Nothing joins a tunnel that has come in by the site's hand-offs.
   if (&track == window.route.track && window.from == destination_handoffs) {
-    for_each_header(window.from, [&](const batch::Header& header) {
+    for_each_header(window.route.stages[window.from], [&](const batch::Header& header) {
       for (const batch::Tunnel& tunnel : header.tunnels) tunnels.erase(tunnel.ends);
     });
   }

@@ -29,9 +29,9 @@ struct Tunnel {
   int64_t most_at_a_probe = 0;  ///< Its frames around the second, at the probe that saw most.
 };
 
-/// Those that pass the stage in the direction of `track`, by their ends.
+/// Those that pass the stage in the direction of `track`, at these of its probes, by their ends.
 [[nodiscard]] std::map<uint32_t, Tunnel> tunnels_at(const Window& window, const Track& track, Stage stage,
-                                                    SlotRange slots);
+                                                    SlotRange slots, NodeSet probes = ~NodeSet{0});
 
 struct TunnelFrames {
   Series old;

@@ -77,6 +77,12 @@ class BesideTheInternet : public testing::Test {
     EXPECT_EQ(sum().counts, (Counts{truth[Way::direct], truth[Way::lost], truth[Way::nat] + truth[Way::tunnel]}));
   }
 
+  void expect_the_truth_once_declared() {
+    EXPECT_EQ(sum().counts, (Counts{truth[Way::direct], 0, truth[Way::lost]}));
+    declare_tunnels_unrelated(lab);
+    EXPECT_EQ(lab.sum().counts, (Counts{truth[Way::direct], truth[Way::lost]}));
+  }
+
   Lab lab{{"ah", "bh"}, 16};
   std::mt19937 random{1};
   std::vector<packet::OutsideFrame> frames;
@@ -120,13 +126,13 @@ TEST_F(BesideTheInternet, DownloadsThatFillTheLinkHideNoneOfTheLossThatTheyCause
   add_outside(
       400, [] { return 7; }, true, 5s, 7s);
   add_vpn(100);
-  expect_the_truth();
+  expect_the_truth_once_declared();
 }
 
 TEST_F(BesideTheInternet, ABusyVpnThatWasThereBeforeHidesNoFlowsThatStop) {
   send([](Nanos time, uint16_t flow) { return time > 3s && flow < 50 ? Way::lost : Way::direct; });
   add_vpn(1000);
-  expect_the_truth();
+  expect_the_truth_once_declared();
 }
 
 TEST_F(BesideTheInternet, FlowsThatMoveIntoThatVpnAreNotLost) {
