@@ -145,6 +145,8 @@ Result<Report> unpack_earlier_version(const SharedBytes& bytes) {
 
 Bytes encode_report(const Report& report) {
   const auto* batch = std::get_if<Batch>(&report);
+  if (batch != nullptr && batch->header.later_additions.value != LaterAdditions{})
+    return pack(report_format, report, LaterAdditions::level);
   const bool has_additions = batch != nullptr && batch->header.additions.value != Additions{};
   return pack(report_format, report, has_additions ? Additions::level : first_level);
 }

@@ -197,6 +197,18 @@ struct Additions {
   bool operator==(const Additions&) const = default;
 };
 
+/// What it adds from this level on.
+struct LaterAdditions {
+  static constexpr Level level = 3;
+
+  /// The site to which the tap kept the most outbound records, or 0. Set only at a site with one stage.
+  config::SiteId busiest_peer = 0;
+  /// Whether its own paths' slices have their Headcount::servers. False if the budget had no room for them all.
+  bool lists_servers = false;
+
+  bool operator==(const LaterAdditions&) const = default;
+};
+
 struct Header {
   config::ProbeId probe = 0;
   config::SiteId site = 0;
@@ -235,6 +247,7 @@ struct Header {
   /// room for the slices of some directions that were thinned.
   std::array<uint8_t, 2> shed_bits{};
   Since<Additions::level, Additions> additions;
+  Since<LaterAdditions::level, LaterAdditions> later_additions;
 
   bool operator==(const Header&) const = default;
 };

@@ -15,9 +15,12 @@ enum Part : uint8_t {
   witnesses = 8,
   fragments = 16,
   places = 32,
-  ordinals = 64,  // Only in slices before version 6. No verdict reads them.
+  headcount = 64,
   sizes = 128
 };
+
+/// Slices before version 6 had another part in the headcount's place, which began with a lower byte.
+constexpr uint8_t headcount_mark = 0xff;
 
 constexpr uint8_t icmp_bit = 0x40;
 constexpr uint8_t tcp_bit = 0x80;
@@ -61,12 +64,16 @@ void write_evidence(ByteWriter& out, const Evidence& evidence) {
   out.fixed<uint8_t>((evidence.traffic ? traffic : 0) | (evidence.most_hops ? most_hops : 0) |
                      (evidence.witness_zero_bits ? zero_bits : 0) | (evidence.witnesses.empty() ? 0 : witnesses) |
                      (has_fragments ? fragments : 0) | (evidence.places.empty() ? 0 : places) |
-                     (evidence.sizes.empty() ? 0 : sizes));
+                     (evidence.headcount.empty() ? 0 : headcount) | (evidence.sizes.empty() ? 0 : sizes));
   if (evidence.traffic) put(out, *evidence.traffic);
   if (evidence.most_hops) put(out, *evidence.most_hops);
   if (evidence.witness_zero_bits) put(out, *evidence.witness_zero_bits);
   if (!evidence.witnesses.empty()) write_witnesses(out, evidence.witnesses);
   if (!evidence.places.empty()) out.sized(evidence.places.bytes());
+  if (!evidence.headcount.empty()) {
+    out.fixed(headcount_mark);
+    put(out, evidence.headcount);
+  }
   if (!evidence.sizes.empty()) put(out, evidence.sizes);
   if (!has_fragments) return;
   put(out, evidence.incomplete);
@@ -81,9 +88,10 @@ void read_evidence(ByteReader& in, Evidence& out) {
   if ((parts & zero_bits) != 0) get(in, out.witness_zero_bits.emplace());
   if ((parts & witnesses) != 0) read_witnesses(in, out.witnesses);
   if ((parts & places) != 0) out.places = Places::from_bytes(in.sized());
-  if ((parts & ordinals) != 0) {
-    std::pair<uint8_t, Bytes> skipped;
-    get(in, skipped);
+  if ((parts & headcount) != 0) {
+    const auto mark = in.fixed<uint8_t>();
+    get(in, out.headcount);
+    if (mark != headcount_mark) out.headcount.clear();
   }
   if ((parts & sizes) != 0) get(in, out.sizes);
   if ((parts & fragments) != 0) {

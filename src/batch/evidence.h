@@ -75,7 +75,8 @@ struct Evidence {
   bool omits_pieces = false;  ///< There were too many to list.
   /// Empty before version 4, and if the budget had no room. While a batch is steered, the next may have its packets.
   Places places;
-  Bytes sizes;  ///< packet::Sample::size of all records in column_order(), or of none.
+  Bytes sizes;      ///< packet::Sample::size of all records in column_order(), or of none.
+  Bytes headcount;  ///< See headcount.h. Empty below level 3.
 
   bool operator==(const Evidence&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "batch/columns.h"
+#include "batch/headcount.h"
 #include "batch/shedding.h"
 
 namespace sojourn::batch {
@@ -64,6 +65,7 @@ void merge(Evidence& to, const Evidence& more) {
   std::vector<PlaceCount> places = to.places.counts();
   append(places, more.places.counts());
   to.places = Places(places);
+  drop_ordinals(to, more);
 }
 
 void merge(Slice& to, const Slice& multicast) {

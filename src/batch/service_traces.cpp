@@ -14,7 +14,7 @@ constexpr size_t most_bytes_of_a_trace = 8;
 
 }  // namespace
 
-void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, size_t room_bytes) {
+void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, size_t room_bytes, Level level) {
   std::map<uint16_t, std::vector<packet::Trace>> by_service;
   std::erase_if(traces, [&](const packet::Trace& trace) {
     if (packet::is_service_trace(trace)) by_service[trace.port].push_back(trace);
@@ -39,7 +39,8 @@ void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, siz
     spare -= own->size() - 1;
     for (const packet::Trace& trace : *own) traces.emplace_back(trace).port = 0;
   }
-  traces.push_back(packet::service_trace({}, packet::lists_quiet_services, 0, 0));
+  const bool has_service_cores = level >= packet::level_with_service_cores;
+  traces.push_back(packet::service_trace({}, packet::lists_quiet_services, has_service_cores ? 1 : 0, 0));
 }
 
 }  // namespace sojourn::batch

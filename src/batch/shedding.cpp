@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
+#include "batch/headcount.h"
 #include "batch/shared_cores.h"
 
 namespace sojourn::batch {
@@ -159,6 +160,7 @@ void remove_shed_evidence(Slice& slice) {
   evidence.witnesses.clear();
   evidence.witness_zero_bits.reset();
   evidence.sizes.clear();
+  drop_ordinals(evidence);
   if (evidence.incomplete.empty()) return;
   boost::unordered_flat_set<NoteKey> kept;
   for (const Record& record : slice.records) kept.insert(key_of(record));
@@ -206,6 +208,7 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   for (const Draft& draft : drafts) {
     const Evidence& evidence = draft.slice.evidence;
     fixed_bits += packet::core_bits * draft.slice.shared_cores.size();
+    fixed_bits += 8 * (evidence.headcount.size() - headcount_in(evidence).ordinals.size());
     fixed_bits += slice_bits + piece_bits * (evidence.pieces.size() -
                                              std::min(evidence.pieces.size(), 2 * evidence.incomplete.size()));
   }

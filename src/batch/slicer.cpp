@@ -9,6 +9,7 @@
 #include "batch/destination_traces.h"
 #include "batch/digest_widths.h"
 #include "batch/flow_numbers.h"
+#include "batch/headcounter.h"
 #include "batch/hop_lists.h"
 #include "batch/hub_traces.h"
 #include "batch/list_coder.h"
@@ -240,6 +241,7 @@ struct Slicer::State {
     tallies.resize(drafts.size());
     for (std::vector<PlaceCount>& tally : tallies) tally.clear();
     for (const packet::PlaceFrames& some : frames) {
+      if (packet::is_server_place(some.place)) continue;
       if (const Draft* draft = find_draft(some.peer, some.direction, 0))
         tallies[draft - drafts.data()].push_back({some.place, some.packets});
     }
@@ -266,6 +268,25 @@ struct Slicer::State {
       allowance -= sizes.size();
       draft.slice.evidence.sizes = std::move(sizes);
     }
+  }
+
+  /// With no `allowance`, slices get only their steady cores. Returns whether they list their servers.
+  bool add_headcounts(std::span<const Kept> records, const Sidelights& sidelights, size_t allowance) {
+    headcounter.begin(drafts, sidelights);
+    if (allowance > 0) {
+      // As in add_sizes().
+      std::vector<size_t> opened;
+      for (size_t index = 0; index < drafts.size(); ++index) {
+        if (!drafts[index].slice.records.empty()) opened.push_back(index);
+      }
+      for (const Kept& kept : records) headcounter.note_record(opened[cursors[kept.flow].draft], *kept.sample);
+    }
+    return headcounter.write(allowance);
+  }
+
+  void note_spare_bytes(size_t budget_bytes, size_t used_bytes) {
+    for (const Draft& draft : drafts) used_bytes -= std::min(used_bytes, draft.slice.evidence.headcount.size());
+    spare_bytes = budget_bytes - std::min(budget_bytes, used_bytes);
   }
 
   /// A rate in the header would apply to every direction.
@@ -375,6 +396,7 @@ struct Slicer::State {
   }
 
   RepeatFinder repeats;
+  Headcounter headcounter;
   CopyHabit copy_habit;
   FlowNumbers numbers;
   DigestWidths widths;
@@ -389,6 +411,7 @@ struct Slicer::State {
   SharedCores shared_cores;
   const AutoRates::Choice* choice = nullptr;  ///< This slot's, if rates are automatic.
   size_t overdrawn_bytes = 0;
+  size_t spare_bytes = SIZE_MAX;  ///< Of the last batch's budget, had it had no headcounts.
   std::vector<Kept> hop_candidates;
   std::vector<packet::Trace> traces;
   std::vector<Draft> drafts;                     ///< In order of peer, then direction.
@@ -423,7 +446,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   if (is_auto) state.open_drafts_for_rates();
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
-  if (sidelights.may_name_groups && state.network && !state.network->multicast.empty())
+  if (sidelights.level >= level_with_channels && state.network && !state.network->multicast.empty())
     state.name_witnesses_groups(sidelights.unsampled, header, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   if (!is_auto || state.choice->rates.empty())
@@ -437,6 +460,14 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.outside_ends.fill(header, wire_budget_bytes / evidence_share);
   if (header.frames > 0)
     header.tunnels = state.tunnels.count(sidelights.tunnel_frames, wire_budget_bytes / evidence_share / tunnel_bytes);
+
+  // At a fixed rate, records and traces come first. Automatic rates make room.
+  const size_t share = wire_budget_bytes / evidence_share;
+  const bool skips_packets = is_auto ? !state.choice->rates.empty() : header.one_in_log2 > 0;
+  const bool has_room = is_auto || state.spare_bytes >= 2 * share;
+  if (sidelights.level >= packet::level_with_headcounts)
+    header.later_additions.value.lists_servers =
+        state.add_headcounts(records, sidelights, skips_packets && has_room ? share : 0);
 
   if (!is_auto) state.shared_cores.begin_slot(wire_budget_bytes, loss_wait);
   if (is_auto) {
@@ -453,13 +484,14 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.traces.clear();
   size_t header_bytes = encode_report(Batch{.header = header}).size();
   const size_t used_bytes = header_bytes + slice_bytes;
+  state.note_spare_bytes(wire_budget_bytes, used_bytes);
   state.traces.assign(sidelights.traces.begin(), sidelights.traces.end());
   if (state.network)
     add_hub_traces(*state.network, header.site, samples, wire_budget_bytes / transit_share, state.traces);
   if (state.network) add_destination_traces(*state.network, header.site, samples, state.traces);
   const size_t room = is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes);
   seal_service_traces(state.traces, header.one_in_log2 > 0 ? samples.size() : 0,
-                      used_bytes <= wire_budget_bytes ? room : 0);
+                      used_bytes <= wire_budget_bytes ? room : 0, sidelights.level);
   header.traces = encode_traces(state.traces, room, wire_budget_bytes / transit_share);
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
   if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);

@@ -14,7 +14,8 @@ struct Sidelights {
   std::span<const packet::PlaceFrames> places;
   std::span<const packet::Trace> traces;
   std::span<const packet::TunnelFrame> tunnel_frames;
-  bool may_name_groups = true;  ///< Whether the level in force has name_groups().
+  std::span<const packet::SteadyFrames> steady_frames;
+  Level level = levels_of_this_release().newest;  ///< The one in force.
 };
 
 /// Remembers which flows need checks, so one slicer serves one probe, slot after slot.

@@ -37,6 +37,9 @@ struct Counts {
   uint32_t companions =
       0;  ///< For each sample, the others of its flow that share its core, and so were selected with it.
   uint32_t reordered = 0;  ///< Delivered samples that arrived after a sample of their flow that left later.
+  /// Only for a path: packets, not samples, that repeat the bytes of many before them and so had no draw of their own.
+  /// Its samples say nothing of their fate.
+  uint32_t undrawn = 0;
 
   [[nodiscard]] uint32_t sent() const { return delivered + lost + unknown + pending; }
   bool operator==(const Counts&) const = default;

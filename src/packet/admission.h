@@ -45,6 +45,12 @@ struct Sighting {
 /// A traced frame is hashed too, but is on no lane.
 enum class Fate : uint8_t { skipped, hashed, traced, unusual };
 
+/// How a frame on a lane was counted.
+struct Ticket {
+  uint16_t direction = 0;  ///< Its way, or a hash of its route if it is in transit.
+  uint16_t ordinal = 0;    ///< As in Sample. 0 in transit.
+};
+
 class Admission {
  public:
   explicit Admission(const SamplerSettings& settings);
@@ -147,6 +153,9 @@ class Admission {
   /// The datagrams that leave a trace whether they are selected or not. The caller clears it.
   [[nodiscard]] std::vector<const Frame*>& perhaps_proxied() { return perhaps_proxied_; }
 
+  /// Of the last frame whose fate was `hashed`.
+  [[nodiscard]] Ticket ticket() const { return ticket_; }
+
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
   [[nodiscard]] uint32_t hashed_limit() const { return hashed_limit_; }
   [[nodiscard]] BlindSpots& blind_spots() { return blind_spots_; }
@@ -156,7 +165,7 @@ class Admission {
  private:
   [[gnu::always_inline]] void count(Way way, const IpPacket& carrier, const IpPacket& innermost, const Frame& frame,
                                     Sampled& out) {
-    census_.count(way, carrier, frame, out);
+    ticket_ = {static_cast<uint16_t>(way), census_.count(way, carrier, frame, out)};
     merge_signs_.note(way, innermost, frame, out.impairments);
   }
   /// For a route that is reported.
@@ -164,6 +173,7 @@ class Admission {
                                     Sampled& out) {
     if (!route.is_lane_of(home_)) {
       transit_census_.count(route, 1, bytes_of(carrier), hop_limit_of(carrier));
+      ticket_ = {static_cast<uint16_t>((route.src * 0x9e3779b1U + route.dst * 0x85ebca6bU) >> 16)};
       if (!declared_.is_table(route.dst)) return;
       if (!declared_.receives(route.dst)) return group_watch_.note_arrival(carrier, frame.stamp, out.group_signs);
       route.dst = home_;
@@ -246,6 +256,7 @@ class Admission {
   std::vector<const Frame*> perhaps_proxied_;
   DatagramQuota datagram_quota_{network_->one_in};
   uint64_t last_foreign_ = 0;
+  Ticket ticket_;
   Census census_{network_};
   TransitCensus transit_census_;
   MergeSigns merge_signs_;

@@ -67,7 +67,7 @@ void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
     if (sums_[way] == 0 && !was_quiet_[way]) continue;
     was_quiet_[way] = false;
     const auto [peer, direction] = filing_of(*network_, way);
-    for (size_t first = 0; first < place_count; first += stride) {
+    for (size_t first = 0; first < counted_places; first += stride) {
       uint32_t* const counts = &by_place_[way][first];
       if (std::memcmp(counts, zeros.data(), sizeof zeros) == 0) continue;
       for (size_t index = 0; index < stride; ++index) {

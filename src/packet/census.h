@@ -19,12 +19,13 @@ class Census {
  public:
   explicit Census(config::NetworkPtr network);
 
-  /// `frame` must last until singled_out() is cleared.
-  [[gnu::always_inline]] void count(Way way, const IpPacket& packet, const Frame& frame, Sampled& out) {
+  /// `frame` must last until singled_out() is cleared. Returns Sample::ordinal.
+  [[gnu::always_inline]] uint16_t count(Way way, const IpPacket& packet, const Frame& frame, Sampled& out) {
     count_places(way, packet);
     sums_[way] += one_packet + bytes_of(packet);
     if ((sums_[way] & busy) == 0) [[unlikely]]
       single_out(way, frame, out);
+    return ++ordinals_[way];
   }
   /// For a frame that is not hashed, such as a later fragment, which adds no packet.
   void count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos stamp, Sampled& out);
@@ -39,6 +40,8 @@ class Census {
  private:
   static constexpr uint64_t one_packet = uint64_t{1} << 38;
   static constexpr uint64_t busy = uint64_t{1} << 63;
+
+  static constexpr size_t counted_places = first_server_place + places_of_a_kind;
 
   static constexpr uint8_t echo_reply = 0;
   static constexpr uint8_t echo_reply_v6 = 129;
@@ -67,6 +70,10 @@ class Census {
     } else if (packet.held >= 2 && may_be_a_routers(load_be16(packet.transport)) &&
                (packet.proto == protocol::tcp || packet.proto == protocol::udp)) [[unlikely]] {
       ++counts[host_place(packet.src, packet.ipv6)];
+    } else if (packet.held >= 4) {
+      // Questions and answers are mixed, so they get no branch.
+      const bool is_answer = load_be16(packet.transport) < load_be16(packet.transport + 2);
+      counts[server_place_of(host_place(packet.src, packet.ipv6))] |= is_answer ? 1 : 0;
     }
     // Sums in a wide type fold into the instruction's address.
     ++counts[size_t{subnet_number(packet.dst, packet.ipv6)}];
@@ -79,12 +86,13 @@ class Census {
 
   // Zero for a quiet way. Otherwise `busy`, packets and bytes.
   std::array<uint64_t, 2 * (config::most_sites + config::most_multicast_tables)> sums_{};
+  std::array<uint16_t, std::tuple_size_v<decltype(sums_)>> ordinals_{};
   config::NetworkPtr network_;
   Pace all_;                    // Of all directions together, but for those beyond witnesses.
   uint64_t frames_before_ = 0;  // In the slot before that.
   std::vector<Pace> paces_;
-  std::vector<std::array<uint32_t, place_count>> by_place_;  // For each way.
-  std::vector<bool> was_quiet_;                              // At some time since its places were summed up.
+  std::vector<std::array<uint32_t, counted_places>> by_place_;  // For each way.
+  std::vector<bool> was_quiet_;                                 // At some time since its places were summed up.
   std::vector<Way> busy_ways_;
   std::vector<const Frame*> singled_out_;
 };

@@ -129,6 +129,13 @@ Trimmings read_trimmings(const IpPacket& packet, Hashing hashing) {
   return trimmings;
 }
 
+bool has_varied_datagram(const IpPacket& packet, Hashing hashing) {
+  const ByteView hashed(packet.transport, std::min(packet.length, hashing.limit));
+  const uint32_t header_bytes = shape_of(packet.proto).bytes;
+  return packet.proto == protocol::udp && hashing.limit >= least_limit_for_sparing && hashed.size() >= header_bytes &&
+         is_varied(hashed.subspan(header_bytes));
+}
+
 bool is_bare_syn(const IpPacket& packet, uint32_t limit) {
   const ByteView hashed(packet.transport, std::min(packet.length, limit));
   return packet.proto == protocol::tcp && packet.id == 0 && hashed.size() >= tcp_header_bytes &&

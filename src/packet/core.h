@@ -45,4 +45,7 @@ struct Hashing {
   return core;
 }
 
+/// Whether it is a datagram whose core is its data, with no IP ID.
+[[nodiscard]] bool has_varied_datagram(const IpPacket& packet, Hashing hashing);
+
 }  // namespace sojourn::packet

@@ -14,6 +14,11 @@ inline constexpr Place places_of_a_kind = 1024;
 inline constexpr Place tunnel_place = 3 * places_of_a_kind;
 /// A probe scans its counts 32 at a time.
 inline constexpr Place place_count = tunnel_place + 32;
+/// A probe also counts the other senders from a service's port, by host. They are many, so a slice lists them apart.
+inline constexpr Place first_server_place = place_count;
+constexpr bool is_server_place(Place place) { return place >= first_server_place; }
+constexpr Place server_place_of(Place host) { return first_server_place + host % places_of_a_kind; }
+constexpr Place host_of_server_place(Place place) { return 2 * places_of_a_kind + place - first_server_place; }
 
 /// Of a /24 or a /64. The last byte of the prefix is added to a hash of the others.
 [[gnu::always_inline]] inline uint32_t subnet_number(const uint8_t* address, bool ipv6) {
@@ -23,7 +28,7 @@ inline constexpr Place place_count = tunnel_place + 32;
 
 inline Place destination_place(const uint8_t* address, bool ipv6) { return subnet_number(address, ipv6); }
 inline Place source_place(const uint8_t* address, bool ipv6) { return places_of_a_kind + subnet_number(address, ipv6); }
-/// The well-known ports, as of SNMP, SSH, NTP and BGP. The web's are left out, since its servers are too many to list.
+/// The well-known ports, as of SNMP, SSH, NTP and BGP. The web's are left out, since its servers are so many.
 constexpr bool may_be_a_routers(uint16_t port) { return port != 0 && port < 1024 && port != 80 && port != 443; }
 /// For the sender of an echo reply, of ESP, or from version 6 on of a packet from such a port. It is often a router,
 /// which may sit before a tap that its subnet is behind.

@@ -22,8 +22,16 @@ inline uint32_t lasting_core(uint64_t digest, const FlowKey& flow, uint64_t from
   return core_of(hash);
 }
 
+/// From level 3 on, it stands in for the lasting core where such a device may spare nothing but the service: that of a
+/// SYN, whose client's port may change too, and of a datagram whose core holds its ID for want of varied data.
+inline uint32_t core_of_service(const FlowKey& flow, uint64_t from_site, uint64_t to_site) {
+  const uint16_t service = std::min(flow.src_port, flow.dst_port);
+  return lasting_core(uint64_t{service} << core_bits, {.dst_port = service, .proto = flow.proto}, from_site, to_site);
+}
+inline constexpr Level level_with_service_cores = 3;
+
 /// Two cores that stand for no packet. A batch with the first lists all such packets, but for those of the services
-/// that follow the second, in this batch or an earlier one.
+/// that follow the second, in this batch or an earlier one. The bits after the first are 1 if it has service cores.
 inline constexpr uint32_t lists_quiet_services = 1;
 inline constexpr uint32_t service_is_busy = 2;
 

@@ -4,7 +4,9 @@
 #include "packet/fingerprint.h"
 #include "packet/mirrored_end.h"
 #include "packet/quiet_services.h"
+#include "packet/renamed_copies.h"
 #include "packet/shortcut.h"
+#include "packet/steady_cores.h"
 
 namespace sojourn::packet {
 
@@ -43,6 +45,7 @@ struct Sampler::State {
   explicit State(const SamplerSettings& settings)
       : network(settings.network),
         site(settings.site),
+        level(settings.level),
         admission(settings),
         hashing{admission.hashed_limit(), settings.level >= level_that_spares_quotes},
         shortcut(hashing),
@@ -75,6 +78,7 @@ struct Sampler::State {
     }
     const std::span<const HashBlock> hashes = selection.finish(rows);
     if (!admission.census().singled_out().empty()) describe_unsampled(hashes, out);
+    if (level >= level_with_headcounts) find_steady_rows(hashes);
     keep_selected(hashes, out);
     if (!admission.only_mirrored().empty()) name_only_mirrored(out);
     if (!admission.perhaps_proxied().empty()) trace_datagrams(out);
@@ -100,6 +104,7 @@ struct Sampler::State {
       if (fate == Fate::unusual) [[unlikely]] {
         rows += add_any(frame, rows, out) ? 1 : 0;
       } else if (fate != Fate::skipped) [[likely]] {
+        tickets[rows] = admission.ticket();
         fates[rows++] = fate;
       }
     }
@@ -234,6 +239,7 @@ struct Sampler::State {
     const IpPacket& packet = *sighting.packet;
     selection.set(row, read_core_and_id(packet, hashing));
     fates[row] = fate;
+    tickets[row] = admission.ticket();
     if (sighting.one_in_log2 != admission.rates().base_log2()) watched.emplace_back(row, sighting.one_in_log2);
     if (fate == Fate::traced) return true;
     quiet_services.note_if_datagram(packet, frame);
@@ -256,8 +262,39 @@ struct Sampler::State {
       Sample& sample = out.unsampled.emplace_back(Sample{frame->stamp, static_cast<uint64_t>(hashes[row] >> 64)});
       admission.describe(sighting, sample);
       cut_copies->reconcile(sample, admission.check_basis(*sighting.packet));
+      renamed_witnesses.reconcile(sample, sighting.packet->id != 0);
     }
     frames.clear();
+  }
+
+  void find_steady_rows(std::span<const HashBlock> hashes) {
+    for (size_t row = 0; row < hashes.size(); ++row) {
+      const auto hash = static_cast<uint64_t>(hashes[row] >> 64);
+      if (fates[row] == Fate::hashed && steady_cores.is_steady(tickets[row].direction, hash, candidates[row]->stamp))
+        steady_rows.push_back(row);
+    }
+  }
+
+  /// `digests` are those of `chosen`. Alike packets that follow one another within a millisecond are noted together.
+  [[gnu::noinline]] void count_steady_rows(std::span<const HashBlock> hashes, std::span<const HashBlock*> chosen,
+                                           std::span<const uint64_t> digests, Sampled& out) {
+    const auto kind_of = [&](size_t row) {
+      return std::tuple(hashes[row], tickets[row].direction, candidates[row]->stamp / 1ms);
+    };
+    for (std::optional<size_t> last; const size_t row : steady_rows) {
+      if (!last || kind_of(*last) != kind_of(row)) {
+        Sample any;
+        admission.describe(admission.recall(*candidates[row]), any);
+        const auto place = std::ranges::lower_bound(chosen, &hashes[row]);
+        const bool is_kept = place != chosen.end() && *place == &hashes[row];
+        out.steady_frames.push_back({candidates[row]->stamp, any.peer, any.direction,
+                                     is_kept && !passes(hashes[row], 1U << admission.rates().base_log2()),
+                                     is_kept ? core_of(digests[place - chosen.begin()]) : 0});
+      }
+      ++out.steady_frames.back().packets;
+      last = row;
+    }
+    steady_rows.clear();
   }
 
   /// Those that sampling would have kept. There are few, so each is hashed on its own.
@@ -310,8 +347,11 @@ struct Sampler::State {
           (sites[from].id != site && sites[to].id != site))
         continue;
       const uint16_t id = sighting.packet->id;
+      const bool spares_only_service =
+          level >= level_with_service_cores && !has_varied_datagram(*sighting.packet, hashing);
       const auto [flow, its_digest] = flow_and_digest_of(*frame);
-      const uint32_t core = lasting_core(its_digest, flow, sites[from].id, sites[to].id);
+      const uint32_t core = spares_only_service ? core_of_service(flow, sites[from].id, sites[to].id)
+                                                : lasting_core(its_digest, flow, sites[from].id, sites[to].id);
       const uint32_t changing = flow.proto == protocol::udp ? id ^ id >> 14 : core_of(its_digest) >> 8;
       out.traces.push_back(service_trace(frame->stamp, core, changing, service_tag(flow)));
     }
@@ -351,6 +391,7 @@ struct Sampler::State {
         continue;
       }
       Sample& sample = out.samples.emplace_back();
+      sample.ordinal = tickets[row].ordinal;
       sample.watch_only = !passes(*chosen[i], 1U << admission.rates().base_log2());
       read_again(*candidates[row], i, sample);
     }
@@ -366,10 +407,13 @@ struct Sampler::State {
         if (one.as_tunnelled) out.traces.emplace_back(one.trace).digest = digest_from(cores[i], *one.as_tunnelled);
       } else {
         Sample& sample = out.samples[next_sample++];
-        sample.digest = digests[i] ^= flow_mark(sample.flow);
+        sample.digest = digests[i];
         cut_copies->reconcile(sample, one.check_basis);
+        renamed_samples.reconcile(sample, one.trimmings.id != 0);
+        sample.digest = digests[i] ^= flow_mark(sample.flow);
       }
     }
+    if (!steady_rows.empty()) count_steady_rows(hashes, chosen, digests, out);
     for (const auto& [row, fragment] : first_fragments) {
       out.fragments[fragment].content = static_cast<uint32_t>(hashes[row] >> 64);
       const auto place = std::ranges::lower_bound(chosen, &hashes[row]);
@@ -424,6 +468,7 @@ struct Sampler::State {
 
   config::NetworkPtr network;
   config::SiteId site;
+  Level level;
   Admission admission;
   QuietServices quiet_services{network->one_in};
   Hashing hashing;
@@ -432,10 +477,15 @@ struct Sampler::State {
   KeyedHash selection;
   KeyedHash digest;
   std::shared_ptr<CutCopies> cut_copies = std::make_shared<CutCopies>();
+  RenamedCopies renamed_samples;
+  RenamedCopies renamed_witnesses;
+  SteadyCores steady_cores{2 * network->sites.size()};
   uint64_t fingerprint = 0;
   /// The frame of each row.
   std::array<const Frame*, KeyedHash::most_rows> candidates{};
-  std::array<Fate, KeyedHash::most_rows> fates{};           ///< Of each row's packet.
+  std::array<Fate, KeyedHash::most_rows> fates{};      ///< Of each row's packet.
+  std::array<Ticket, KeyedHash::most_rows> tickets{};  ///< Of each row that is on a lane.
+  std::vector<uint8_t> steady_rows;
   std::array<Pending, KeyedHash::most_rows> pending{};      ///< For each row of `digest`.
   std::vector<std::pair<uint8_t, uint8_t>> watched;         ///< Each row with a rate of its own, and that rate.
   std::vector<std::pair<uint8_t, size_t>> first_fragments;  ///< Each one's row, and its index in Sampled::fragments.

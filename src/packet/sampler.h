@@ -53,7 +53,8 @@ struct Sample {
   uint8_t one_in_log2 = 0;  ///< This flow's rate: a watch's, or the base rate.
   bool watch_only = false;  ///< The base rate alone would not have kept it.
   uint8_t hop_limit = 64;
-  uint8_t size = 0;  ///< A TCP segment's data, in steps of 6 bytes up to the most that fit. 0 for any other packet.
+  uint8_t size = 0;      ///< A TCP segment's data, in steps of 6 bytes up to the most that fit. 0 for any other packet.
+  uint16_t ordinal = 0;  ///< Its place among all the packets of a lane's direction at this tap. It wraps round.
 };
 
 /// Frames since the sampler was made, by fate.
@@ -89,6 +90,7 @@ struct SamplerSettings {
   Feeds feeds{};                 ///< Sampler::feeds(), as the probe's last run ended.
   uint64_t network_version = 0;  ///< In the cluster, or 0 for a probe's own file.
   Level level = levels_of_this_release().newest;
+  config::ProbeId probe = 0;  ///< Whose tap it is, if that is known.
 };
 
 /// Each frame on a lane is counted in a LaneFrame whose stamp is closer to its own than this.
@@ -115,6 +117,19 @@ struct PlaceFrames {
   Peer peer = 0;
   Direction direction = Direction::outbound;
   Place place = 0;
+  uint32_t packets = 0;
+};
+
+/// From this level on, a slice has a headcount (batch/headcount.h).
+inline constexpr Level level_with_headcounts = 3;
+
+/// Packets with a hash that keeps recurring (packet/steady_cores.h).
+struct SteadyFrames {
+  Nanos stamp{};
+  Peer peer = 0;
+  Direction direction = Direction::outbound;
+  bool watch_only = false;
+  uint32_t core = 0;  ///< Of their digests, or 0 if they were not kept.
   uint32_t packets = 0;
 };
 
@@ -158,6 +173,9 @@ struct GroupSign {
   std::optional<Address> sender;
   bool is_restated = false;  ///< A host answers a query. That does not undo another's join.
   bool is_from_router = false;
+  /// Set if it is instead a router's word on how long it waits before it heeds a leave: of this group, or with none of
+  /// any prune.
+  std::optional<Nanos> patience;
 };
 
 struct Sampled {
@@ -172,6 +190,7 @@ struct Sampled {
   std::vector<FragmentFrame> fragments;
   std::vector<ForeignFrame> foreign_frames;
   std::vector<GroupSign> group_signs;
+  std::vector<SteadyFrames> steady_frames;
   std::vector<Nanos> hollow_frames;   ///< Their stamps, in the order of the frames (packet/hollow.h).
   std::vector<std::string> warnings;  ///< About frames that cannot be read. Each comes at most once a minute.
   std::vector<std::pair<config::SiteId, config::SiteId>> passing;  ///< Paths between other sites (packet/unmeasured.h).

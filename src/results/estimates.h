@@ -22,8 +22,8 @@ struct Estimates {
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + open(); }
   [[nodiscard]] uint64_t open() const { return unknown + pending; }
-  /// A repeat that is a packet of its own has no known fate either.
-  [[nodiscard]] uint64_t most_open() const { return open() + extras.repeats; }
+  /// A repeat that is a packet of its own has no known fate either, and nor has an undrawn packet.
+  [[nodiscard]] uint64_t most_open() const { return open() + extras.repeats + extras.undrawn; }
   /// How many samples were selected together, on average. They may say no more than one does.
   [[nodiscard]] double bunching() const {
     return extras.companions == 0
@@ -33,7 +33,7 @@ struct Estimates {
   /// Takes these for counts of samples that were all kept at one rate.
   [[nodiscard]] Estimates weighed(uint64_t one_in) const {
     return {delivered * one_in,    lost * one_in,  unknown * one_in,
-            pending * one_in,      timed * one_in, (lost + most_open()) * one_in * one_in,
+            pending * one_in,      timed * one_in, (lost + open() + extras.repeats) * one_in * one_in,
             extras.weighed(one_in)};
   }
   Estimates& operator+=(const Estimates& more);
@@ -57,7 +57,8 @@ struct Bounds {
 /// From the share lost if no open packet or repeat was, to that if all were. Where datagrams were fragmented, it holds
 /// both their share and that of IP packets. There must be packets.
 [[nodiscard]] Bounds loss_of_samples(const Estimates& packets);
-/// The same, with each end widened to Wilson's 95% interval. `coarsest` is the largest weight of any sample.
+/// The same, with each end widened to Wilson's 95% interval, and then for any fate of the undrawn packets. `coarsest`
+/// is the largest weight of any sample.
 [[nodiscard]] Bounds loss_of_all(const Estimates& packets, uint32_t coarsest, const Estimates& overweight = {});
 
 /// The shares of `packets` between which their percentile at `share` lies, with 95% confidence. They may pass 0 and 1.

@@ -20,6 +20,7 @@ struct Extras {
   uint64_t unexplained = 0;
   uint64_t companions = 0;
   uint64_t reordered = 0;
+  uint64_t undrawn = 0;  ///< It counts packets already, so it is never weighed.
 
   constexpr Extras& operator+=(const Extras& more);
   [[nodiscard]] constexpr Extras weighed(uint64_t one_in) const;
@@ -33,11 +34,11 @@ constexpr Extras extras_in(const ExtraList& list) { return std::bit_cast<Extras>
 
 /// In JSON. Those with no name are not shown.
 inline constexpr std::array<const char*, ExtraList().size()> extra_names{
-    "repeats", "unseen", "missed", "fragments", "lost_fragments", "", "companions", "reordered"};
+    "repeats", "unseen", "missed", "fragments", "lost_fragments", "", "companions", "reordered", "undrawn"};
 
 constexpr Extras extras_of(const auto& counts) {
-  return {counts.repeats,    counts.unseen,   counts.missed, counts.fragments, counts.lost_fragments, 0,
-          counts.companions, counts.reordered};
+  return {counts.repeats,    counts.unseen,    counts.missed, counts.fragments, counts.lost_fragments, 0,
+          counts.companions, counts.reordered, counts.undrawn};
 }
 
 constexpr Extras& Extras::operator+=(const Extras& more) {
@@ -49,7 +50,9 @@ constexpr Extras& Extras::operator+=(const Extras& more) {
 constexpr Extras Extras::weighed(uint64_t one_in) const {
   ExtraList counts = list_of(*this);
   for (uint64_t& count : counts) count *= one_in;
-  return extras_in(counts);
+  Extras packets = extras_in(counts);
+  packets.undrawn = undrawn;
+  return packets;
 }
 
 }  // namespace sojourn::results

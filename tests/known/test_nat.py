@@ -29,22 +29,6 @@ def test_b135_an_edited_packet_is_not_lost_at_a_second_hand_off_that_carries_lit
     assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
 
 
-def zeros_with_new_ip_ids(world, n):
-    return [replace(datagram, payload=bytes(32)) for datagram in with_new_ip_ids(world, n)]
-
-
-def syns_with_new_ports_too(world, n):
-    near, far = syns_with_new_headers(world, n)
-    return near, replace(far, src_port=50000 + n)
-
-
-@pytest.mark.parametrize(
-    "edit, per_second", [(zeros_with_new_ip_ids, 2), (syns_with_new_ports_too, 2)], ids=["b135", "b136"]
-)
-def test_an_edited_packet_is_not_lost_though_the_device_spares_nothing_of_it(tmp_path, edit, per_second):
-    assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
-
-
 def test_gleaner_1_a_flow_that_fails_over_into_the_nat_of_a_hub_that_sends_the_same_data_is_not_lost(tmp_path):
     world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
     way = ["a-h1", "c-h1", "c-h2", "b-h1"]

@@ -63,6 +63,20 @@ def test_an_edited_packet_is_not_lost_though_no_other_sample_of_its_servers_show
     assert found["unknown"] > 0 and found["lost"] == 0
 
 
+def zeros_with_new_ip_ids(world, n):
+    return [replace(datagram, payload=bytes(32)) for datagram in with_new_ip_ids(world, n)]
+
+
+def syns_with_new_ports_too(world, n):
+    near, far = syns_with_new_headers(world, n)
+    return near, replace(far, src_port=50000 + n)
+
+
+@pytest.mark.parametrize("edit, per_second", [(zeros_with_new_ip_ids, 2), (syns_with_new_ports_too, 2)])
+def test_an_edited_packet_is_not_lost_though_the_device_spares_nothing_of_it(tmp_path, edit, per_second):
+    assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
+
+
 def test_an_edited_packet_is_not_lost_on_a_slow_path(tmp_path):
     world = busy_path()
     for n in range(38):

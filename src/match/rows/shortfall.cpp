@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "match/input/shedding.h"
+#include "match/rows/undrawn.h"
 
 namespace sojourn::match {
 namespace {
@@ -41,10 +42,12 @@ WatchTally& tally_of(Entry& entry, uint32_t watch) {
 }
 
 void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
-                         Entry& entry) {
+                         Entry& entry, std::span<const Packet> judged) {
   note_thinned_watches(window, track, stage, entry);
   const auto rate_bits = static_cast<uint8_t>(even_bits + window.one_in_log2(from));
-  if (rate_bits == 0 || !entry.traffic) return;
+  if (rate_bits == 0) return;
+  entry.path.counts.undrawn = count_undrawn(track.blocks(stage, window.own_slots), from, even_bits, judged);
+  if (!entry.traffic) return;
   const Counts& counts = entry.path.counts;
   const double clump = 1 + counts.companions / std::max(static_cast<double>(counts.sent()), 1.0);
   if (!falls_short(counts.sent(), entry.traffic->packets, rate_bits, clump)) return;

@@ -2,7 +2,7 @@
 // The path's samples then say nothing of it. But probes count every packet, so the row can tell that it has too few.
 #pragma once
 
-#include "match/input/window.h"
+#include "match/fate/packet.h"
 #include "match/verdict.h"
 
 namespace sojourn::match {
@@ -11,8 +11,9 @@ namespace sojourn::match {
 WatchTally& tally_of(Entry& entry, uint32_t watch);
 
 /// Adds a reason to the path's row if the probe's records at `even_bits` stand for far fewer packets than it counted.
+/// Counts the packets that had no draw, for which it takes `judged` as count_undrawn() does.
 /// Gives each watch that was thinned a tally. The probe's slices are those of `stage` in `track`.
 void own_up_to_shortfall(const Window& window, const Track& track, Stage stage, Node from, uint8_t even_bits,
-                         Entry& entry);
+                         Entry& entry, std::span<const Packet> judged = {});
 
 }  // namespace sojourn::match

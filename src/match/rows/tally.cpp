@@ -554,7 +554,8 @@ Entry tally_entry(const Window& window, Node from, const Followed& followed, con
   std::optional<Entry> entry = tally(false);
   if (!entry) entry = tally(true);
   count_companions(window, from, followed.shedding, flows, *entry);
-  own_up_to_shortfall(window, *window.route.track, window.from, from, followed.shedding.base_bits, *entry);
+  own_up_to_shortfall(window, *window.route.track, window.from, from, followed.shedding.base_bits, *entry,
+                      followed.packets);
   if (may_miscount_groups(window, from, followed.shedding)) entry->traffic.reset();
   flows.end();
   return std::move(*entry);

@@ -154,6 +154,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   move_shifted(sampled_.fragments, shift, fragments_.tail());
   move_shifted(sampled_.traces, shift, traces_.tail());
   move_shifted(sampled_.tunnel_frames, shift, tunnel_frames_.tail());
+  move_shifted(sampled_.steady_frames, shift, steady_frames_.tail());
   move_shifted(sampled_.group_signs, shift, groups_.signs());
   move_shifted(sampled_.outside_frames, shift, outside_frames_);
   for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
@@ -248,6 +249,7 @@ void Intake::drop_before(Nanos time) {
   unsampled_.take_before(time);
   fragments_.take_before(time);
   traces_.take_before(time);
+  steady_frames_.take_before(time);
   // A frame that waited for an answer may have missed its own batch.
   tunnel_frames_.take_before(tamed(time) - slot_length);
   health_.forget_before(time);
@@ -278,20 +280,17 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.fingerprint = packet::fingerprint_at(regime.settings.level, regime.sampler.fingerprint());
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);
-  lists_channels_ = regime.settings.level >= batch::level_with_channels;
-  groups_.write(header, regime.wire_budget_bytes, lists_channels_);
+  level_ = regime.settings.level;
+  groups_.write(header, regime.wire_budget_bytes, level_ >= batch::level_with_channels);
   samples_.take_before(first);
   return samples_.take_before(last);
 }
 
 batch::Sidelights Intake::take_sidelights() {
-  return {lane_frames_.take_before(sealed_until_),
-          unsampled_.take_before(sealed_until_),
-          fragments_.take_before(sealed_until_),
-          place_frames_.take_before(sealed_until_),
-          traces_.take_before(sealed_until_),
-          tunnel_frames_.take_before(sealed_until_),
-          lists_channels_};
+  return {lane_frames_.take_before(sealed_until_),   unsampled_.take_before(sealed_until_),
+          fragments_.take_before(sealed_until_),     place_frames_.take_before(sealed_until_),
+          traces_.take_before(sealed_until_),        tunnel_frames_.take_before(sealed_until_),
+          steady_frames_.take_before(sealed_until_), level_};
 }
 
 bool Intake::take_steps(Nanos end) {

@@ -106,6 +106,7 @@ class Intake {
   StampQueue<packet::FragmentFrame> fragments_;
   StampQueue<packet::Trace> traces_;
   StampQueue<packet::TunnelFrame> tunnel_frames_;
+  StampQueue<packet::SteadyFrames> steady_frames_;
   std::optional<Stretch> spell_;  // Of the frames that the samplers have not summed up.
   std::optional<Stretch> round_;  // Of those whose places they have not.
   packet::Sampled sampled_;       // Holds only warnings between calls.
@@ -115,7 +116,7 @@ class Intake {
   size_t frames_listened_to_ = 0;
   std::optional<Nanos> sealed_from_;
   Nanos sealed_until_ = Nanos::min();
-  bool lists_channels_ = true;  // In the batch that ends then.
+  Level level_ = levels_of_this_release().newest;  // Of the batch that ends then.
 };
 
 }  // namespace sojourn::probe

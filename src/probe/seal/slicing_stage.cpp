@@ -41,8 +41,8 @@ void SlicingStage::add_batch(batch::Batch batch, bool placed, SlicingInput input
   copy(input.sidelights.places, places_);
   copy(input.sidelights.traces, traces_);
   copy(input.sidelights.tunnel_frames, tunnel_frames_);
-  static_assert(offsetof(batch::Sidelights, may_name_groups) == 6 * sizeof(ByteView),
-                "each of its spans must be copied");
+  copy(input.sidelights.steady_frames, steady_frames_);
+  static_assert(offsetof(batch::Sidelights, level) == 7 * sizeof(ByteView), "each of its spans must be copied");
   jobs_place_ = reports_.size();
   reports_.push_back({.placed = placed});
   job_ = std::async(slice, std::move(batch), std::move(input));

@@ -48,6 +48,7 @@ class SlicingStage {
   std::vector<packet::PlaceFrames> places_;
   std::vector<packet::Trace> traces_;
   std::vector<packet::TunnelFrame> tunnel_frames_;
+  std::vector<packet::SteadyFrames> steady_frames_;
 
   std::vector<packet::OutsideFrame> unnoted_;
   batch::Thinning thinning_;

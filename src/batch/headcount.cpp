@@ -1,0 +1,93 @@
+#include "batch/headcount.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/bits.h"
+
+namespace sojourn::batch {
+namespace {
+
+constexpr size_t most_named_steady_cores = 8;
+constexpr unsigned ordinal_bits = 16;
+constexpr unsigned ordinal_order_bits = 4;
+
+template <typename Part>
+Part read_front_of_headcount(const Evidence& evidence) {
+  Part part;
+  if (evidence.headcount.empty()) return part;
+  ByteReader in(evidence.headcount);
+  get(in, part);
+  return in.failed() ? Part() : part;
+}
+
+}  // namespace
+
+Bytes encode_headcount(const Headcount& headcount) {
+  if (headcount == Headcount()) return {};
+  ByteWriter out;
+  put(out, headcount);
+  return out.take();
+}
+
+Headcount headcount_in(const Evidence& evidence) { return read_front_of_headcount<Headcount>(evidence); }
+
+std::vector<SteadyCore> steady_cores_in(const Evidence& evidence) {
+  return read_front_of_headcount<std::vector<SteadyCore>>(evidence);
+}
+
+std::vector<PlaceCount> servers_in(const Evidence& evidence) {
+  return Places::from_bytes(read_front_of_headcount<std::pair<std::vector<SteadyCore>, Bytes>>(evidence).second)
+      .counts();
+}
+
+std::vector<SteadyCore> sum_steady_cores(std::vector<SteadyCore> some) {
+  std::map<std::pair<uint32_t, bool>, uint32_t> sums;
+  for (const SteadyCore& one : some) sums[{one.core, one.watch_only}] += one.packets;
+  uint32_t unnamed = 0;
+  some.clear();
+  for (const auto& [name, packets] : sums) {
+    if (name.first == 0) {
+      unnamed += packets;
+    } else {
+      some.push_back({name.first, packets, name.second});
+    }
+  }
+  std::ranges::stable_sort(some, std::greater(), &SteadyCore::packets);
+  for (; some.size() > most_named_steady_cores; some.pop_back()) unnamed += some.back().packets;
+  if (unnamed > 0) some.push_back({.packets = unnamed});
+  return some;
+}
+
+void drop_ordinals(Evidence& evidence, const Evidence& other) {
+  Headcount headcount = headcount_in(evidence);
+  headcount.ordinals.clear();
+  std::ranges::copy(steady_cores_in(other), std::back_inserter(headcount.steady));
+  evidence.headcount = encode_headcount(headcount);
+}
+
+Bytes encode_ordinals(std::span<const uint16_t> ordinals) {
+  const unsigned mean_gap = static_cast<uint16_t>(ordinals.back() - ordinals.front()) / ordinals.size();
+  const unsigned order = std::max<unsigned>(std::bit_width(mean_gap * 3 / 4), 1) - 1;
+  thread_local Bytes memory;
+  BitWriter out(memory);
+  out.code(ordinals.size() - 1);
+  out.bits(order, ordinal_order_bits);
+  out.bits(ordinals.front(), ordinal_bits);
+  for (size_t index = 1; index < ordinals.size(); ++index)
+    out.code(static_cast<uint16_t>(ordinals[index] - ordinals[index - 1] - 1), order);
+  return {out.view().begin(), out.view().end()};
+}
+
+std::vector<uint16_t> ordinals_in(const Evidence& evidence) {
+  const Bytes bytes = headcount_in(evidence).ordinals;
+  BitReader in(bytes);
+  // Each takes a bit at least.
+  std::vector<uint16_t> ordinals(size_t{in.number(8 * bytes.size())} + 1);
+  const auto order = static_cast<unsigned>(in.bits(ordinal_order_bits));
+  ordinals.front() = in.bits(ordinal_bits);
+  for (size_t index = 1; index < ordinals.size(); ++index) ordinals[index] = ordinals[index - 1] + 1 + in.code(order);
+  return in.failed() ? std::vector<uint16_t>() : ordinals;
+}
+
+}  // namespace sojourn::batch

@@ -1,0 +1,69 @@
+#include "batch/headcounter.h"
+
+#include <numeric>
+
+namespace sojourn::batch {
+namespace {
+
+/// The lengths and the mark around a headcount's parts.
+constexpr size_t headcount_frame_bytes = 6;
+
+}  // namespace
+
+Headcounter::Counted* Headcounter::find(Peer peer, Direction direction) {
+  const auto filing_of = [](const Draft& draft) { return Filing(draft.peer, draft.direction); };
+  const auto draft = std::ranges::lower_bound(drafts_, Filing(peer, direction), {}, filing_of);
+  const bool is_found = draft != drafts_.end() && filing_of(*draft) == Filing(peer, direction);
+  return is_found ? &counted_[draft - drafts_.begin()] : nullptr;
+}
+
+void Headcounter::begin(std::span<Draft> drafts, const Sidelights& sidelights) {
+  drafts_ = drafts;
+  counted_.resize(drafts.size());
+  for (Counted& counted : counted_) {
+    counted.steady.clear();
+    counted.servers.clear();
+    counted.ordinals.clear();
+  }
+  for (const packet::SteadyFrames& some : sidelights.steady_frames) {
+    if (Counted* counted = find(some.peer, some.direction))
+      counted->steady.push_back({some.core, some.packets, some.watch_only});
+  }
+  for (const packet::PlaceFrames& some : sidelights.places) {
+    Counted* counted = packet::is_server_place(some.place) ? find(some.peer, some.direction) : nullptr;
+    if (counted != nullptr) counted->servers.push_back({packet::host_of_server_place(some.place), 1});
+  }
+}
+
+bool Headcounter::write(size_t allowance) {
+  std::vector<Headcount> headcounts(drafts_.size());
+  std::vector<size_t> own(allowance > 0 ? drafts_.size() : 0);
+  std::iota(own.begin(), own.end(), 0);
+  std::erase_if(own, [&](size_t index) { return !is_own(drafts_[index].direction); });
+  std::ranges::stable_sort(own, {}, [&](size_t index) { return counted_[index].ordinals.size(); });
+
+  size_t used = 0;
+  for (const size_t index : own) {
+    // Where every packet is listed, an edited one shows by itself.
+    if (counted_[index].ordinals.empty() || drafts_[index].slice.evidence.witness_zero_bits == 0) continue;
+    Bytes ordinals = encode_ordinals(counted_[index].ordinals);
+    if (used + headcount_frame_bytes + ordinals.size() > allowance) break;
+    used += headcount_frame_bytes + ordinals.size();
+    headcounts[index].ordinals = std::move(ordinals);
+  }
+  for (const size_t index : own) {
+    if (counted_[index].servers.empty()) continue;
+    const Places servers(counted_[index].servers);
+    headcounts[index].servers.assign(servers.bytes().begin(), servers.bytes().end());
+    used += servers.bytes().size() + (headcounts[index].ordinals.empty() ? headcount_frame_bytes : 0);
+  }
+  const bool lists_servers = allowance > 0 && used <= allowance;
+  for (size_t index = 0; Headcount & headcount : headcounts) {
+    if (!lists_servers) headcount.servers.clear();
+    if (!counted_[index].steady.empty()) headcount.steady = sum_steady_cores(counted_[index].steady);
+    drafts_[index++].slice.evidence.headcount = encode_headcount(headcount);
+  }
+  return lists_servers;
+}
+
+}  // namespace sojourn::batch

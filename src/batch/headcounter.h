@@ -1,0 +1,35 @@
+// Gives one batch's slices their headcounts (headcount.h), as far as the budget has room.
+#pragma once
+
+#include "batch/headcount.h"
+#include "batch/shedding.h"
+#include "batch/slicer.h"
+
+namespace sojourn::batch {
+
+/// Serves one probe, slot after slot.
+class Headcounter {
+ public:
+  /// `drafts` are in order of peer and direction, and must stay as they are until write().
+  void begin(std::span<Draft> drafts, const Sidelights& sidelights);
+  /// Call with each record in order of time. `draft` is an index into `drafts`.
+  void note_record(size_t draft, const packet::Sample& sample) { counted_[draft].ordinals.push_back(sample.ordinal); }
+  /// Steady cores are always written. The rest take up to `allowance` bytes: ordinals, the fewest first, and then all
+  /// servers or none. Returns whether it wrote the servers.
+  [[nodiscard]] bool write(size_t allowance);
+
+ private:
+  struct Counted {
+    std::vector<SteadyCore> steady;
+    std::vector<PlaceCount> servers;
+    std::vector<uint16_t> ordinals;
+  };
+
+  /// Null if the direction has no slice.
+  [[nodiscard]] Counted* find(Peer peer, Direction direction);
+
+  std::span<Draft> drafts_;
+  std::vector<Counted> counted_;  // For each draft.
+};
+
+}  // namespace sojourn::batch
