@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
@@ -23,17 +24,32 @@ struct EtcdOptions {
   bool remove = false;
 };
 
+/// etcd reads ETCD_* as options, and one left over from another etcd could open it to strangers or split the cluster.
+/// It would also send its peers' traffic to a proxy that is meant for the internet.
+bool misleads_etcd(std::string_view variable) {
+  return (variable.starts_with("ETCD_") && variable != "ETCD_UNSUPPORTED_ARCH") ||
+         boost::iends_with(variable, "_proxy");
+}
+
 void prepare_environment() {
-  // etcd reads these as options, and one left over from another etcd could open it to strangers or split the cluster.
-  std::vector<std::string> options;
+  std::vector<std::string> names;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view setting(*variable);
-    if (setting.starts_with("ETCD_") && !setting.starts_with("ETCD_UNSUPPORTED_ARCH="))
-      options.emplace_back(setting.substr(0, setting.find('=')));
+    names.emplace_back(setting.substr(0, setting.find('=')));
   }
-  for (const std::string& name : options) unsetenv(name.c_str());
+  for (const std::string& name : names) {
+    if (misleads_etcd(name)) unsetenv(name.c_str());
+  }
   // With a thread for each core, Go spends a quarter of etcd's time on waking them.
   setenv("GOMAXPROCS", "2", 0);
+}
+
+/// etcd refuses a peer that calls from an address which its certificate does not name, as one does that has two
+/// addresses or is behind a NAT. With this option the certificate is enough. etcd 3.6 renamed it.
+std::string option_for_peers_at_any_address() {
+  const std::string name = "peer-skip-client-san-verification";
+  const launch::Child trial({"/usr/bin/env", "etcd", "--" + name, "--version"}, "/dev/null", -1);
+  return (trial.succeeds() ? "--" : "--experimental-") + name;
 }
 
 /// etcd is killed, since one that is asked to stop waits for its peers, and all that it acknowledged is on disk.
@@ -83,8 +99,10 @@ void run(EtcdOptions& options) {
   std::error_code absent;
   remove(launch::restart_request_in(options.settings.data_dir), absent);
   attend_after_exec(options.settings, key);
-  const std::vector<std::string> command = or_throw(etcd::prepare_member(options.settings));
   prepare_environment();
+  const std::string for_any_address = option_for_peers_at_any_address();
+  std::vector<std::string> command = or_throw(etcd::prepare_member(options.settings));
+  command.push_back(for_any_address);
   throw std::runtime_error(launch::exec(command).message + "; install the etcd-server package");
 }
 

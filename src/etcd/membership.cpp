@@ -11,6 +11,7 @@
 #include <fstream>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "etcd/gateway.h"
 #include "etcd/roll_call.h"
@@ -53,6 +54,10 @@ auto keep_trying(const auto& attempt) {
 
 Error cannot_join(const Error& why) {
   return {"cannot join etcd, which needs most of its members running: " + why.message};
+}
+
+std::string header_field(const json::value& reply, std::string_view name) {
+  return std::string(text_field(object_field(reply, "header"), name));
 }
 
 std::vector<Seat> seats_in(const json::value& list) {
@@ -109,11 +114,13 @@ class Roster {
     return ids;
   }
 
-  /// The replies of those that answer.
-  [[nodiscard]] std::vector<json::value> ask_each(const std::string& route, const json::object& request) const {
+  /// The replies of those that answer, up to the first that `suffices`.
+  [[nodiscard]] std::vector<json::value> ask_each(const std::string& route, const json::object& request,
+                                                  const std::function<bool(const json::value&)>& suffices = {}) const {
     std::vector<json::value> replies;
     for (const Endpoint& member : members_) {
       if (auto reply = ask(member, route, request)) replies.push_back(std::move(*reply));
+      if (suffices && !replies.empty() && suffices(replies.back())) break;
     }
     return replies;
   }
@@ -221,7 +228,7 @@ bool are_the_founders(const std::vector<Member>& members, const std::string& tok
   std::string text;
   for (const boost::endian::big_uint64_t id : ids) text.append(id.data(), id.data() + sizeof id);
   const json::value list = roster.call("list", {}).value_or(json::value());
-  return text_field(object_field(list, "header"), "cluster_id") == std::to_string(id_from(text));
+  return header_field(list, "cluster_id") == std::to_string(id_from(text));
 }
 
 /// The one of `tokens` with which another member has started etcd.
@@ -239,6 +246,12 @@ Roster others_of(const MemberSettings& settings) {
     if (member.name != settings.name) others.push_back(member.address);
   }
   return {others, io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
+}
+
+/// By loopback, which every member's certificate names, since a NAT may not turn the member's own address back to it.
+Roster itself(const MemberSettings& settings, const Endpoint& address) {
+  return {{{address.host.starts_with("127.") ? address.host : "127.0.0.1", address.port}},
+          io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
 }
 
 bool is_anothers(const std::vector<Seat>& seats, const std::string& peer_url, uint64_t id) {
@@ -399,37 +412,49 @@ bool has_lost_its_seat(const MemberSettings& settings) {
   return seats && is_anothers(*seats, url_of(peer_address(*address)), *id);
 }
 
+// Members are at different revisions whenever the cluster writes, so they are compared at one that most have reached.
+// It comes from the others, since damage can change this member's own. etcd's hashes would be smaller than the keys,
+// but 3.4's gateway has none that takes a revision.
 bool note_if_damaged(const MemberSettings& settings) {
   const auto address = own_address(settings);
   if (!address || settings.members.size() < 3) return false;
-  const Roster self({*address}, io::credentials_of(settings.secrets, {Role::etcd, settings.name}));
-  const std::vector<json::value> status = self.ask_each("maintenance/status", {});
-  if (status.empty()) return false;
-  const json::value& header = object_field(status.front(), "header");
-  const auto is_outvoted = [&](const std::string& route, json::object request, std::string_view field) {
-    request["revision"] = text_field(header, "revision");
-    const std::vector<json::value> own = self.ask_each(route, request);
-    std::vector<json::value> votes;
-    for (const json::value& reply : others_of(settings).ask_each(route, request)) {
-      if (text_field(object_field(reply, "header"), "cluster_id") == text_field(header, "cluster_id"))
-        votes.push_back(object_field(reply, field));
-    }
-    return !own.empty() && std::ranges::any_of(votes, [&](const json::value& vote) {
-      return vote != object_field(own.front(), field) &&
-             2 * std::ranges::count(votes, vote) > std::ssize(settings.members);
-    });
+  const size_t majority = settings.members.size() / 2 + 1;
+  const Roster self = itself(settings, *address);
+  const Roster others = others_of(settings);
+  const std::vector<json::value> own_status = self.ask_each("maintenance/status", {});
+  if (own_status.empty()) return false;
+  const auto is_of_this_cluster = [&](const json::value& reply) {
+    return header_field(reply, "cluster_id") == header_field(own_status.front(), "cluster_id");
   };
-  // Hashes are cheap to send, but also differ during a compaction.
-  const json::object every_key{{"key", "AA=="}, {"range_end", "AA=="}, {"serializable", true}};
-  return is_outvoted("maintenance/hash", {}, "hash") && is_outvoted("kv/range", every_key, "kvs") &&
-         io::replace_file(settings.data_dir / "member" / damage_note, "");
+
+  std::vector<int64_t> revisions;
+  for (const json::value& status : others.ask_each("maintenance/status", {})) {
+    if (is_of_this_cluster(status)) revisions.push_back(std::atoll(header_field(status, "revision").c_str()));
+  }
+  if (revisions.size() < majority) return false;
+  std::ranges::sort(revisions, std::greater());
+  const json::object every_key{
+      {"key", "AA=="}, {"range_end", "AA=="}, {"serializable", true}, {"revision", revisions[majority - 1]}};
+
+  const std::vector<json::value> own = self.ask_each("kv/range", every_key);
+  if (own.empty()) return false;
+  const auto agrees = [&](const json::value& reply) {
+    return object_field(reply, "kvs") == object_field(own.front(), "kvs");
+  };
+  std::vector<json::value> votes;
+  for (const json::value& reply : others.ask_each("kv/range", every_key, agrees)) {
+    if (is_of_this_cluster(reply) && !agrees(reply)) votes.push_back(object_field(reply, "kvs"));
+  }
+  const auto wins = [&](const json::value& vote) {
+    return std::cmp_greater_equal(std::ranges::count(votes, vote), majority);
+  };
+  return std::ranges::any_of(votes, wins) && io::replace_file(settings.data_dir / "member" / damage_note, "");
 }
 
 Result<> check_members(const MemberSettings& settings) {
   const auto address = own_address(settings);
   SOJOURN_TRY(address);
-  const auto list =
-      Roster({*address}, io::credentials_of(settings.secrets, {Role::etcd, settings.name})).call("list", {});
+  const auto list = itself(settings, *address).call("list", {});
   if (!list) return {};
   std::set<std::string> given;
   for (const Member& member : settings.members) given.insert(url_of(peer_address(member.address)));
