@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import SOJOURN
+from harness import ROOT, SOJOURN
 
 
 def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
@@ -41,3 +41,9 @@ def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
     done = subprocess.run(demo, cwd="/", capture_output=True, text=True, timeout=180)
     assert done.returncode == 0, done.stderr
     assert "wrong answers: none" in done.stdout
+
+
+def test_the_wait_for_a_clock_that_never_comes_is_not_repeated_at_each_restart():
+    """systemd runs a wanted unit again unless it is active. `wait-for-clock` exits 1 when it gives up."""
+    settings = (ROOT / "deploy/systemd/time-sync-sojourn.service").read_text().splitlines()
+    assert {"Type=oneshot", "RemainAfterExit=yes", "SuccessExitStatus=1"} <= set(settings)
