@@ -393,7 +393,8 @@ TEST(Aftermath, ANewerBackupGivesBackWholeSumsOfALaneThatWasHeardAfterRecover) {
   const results::Answer partly = rig.ask("c1", path_query("s1", "s2", {rig_start + 30, rig_start + 40}, 10));
   EXPECT_THAT(partly.rows, IsEmpty());
   EXPECT_THAT(partly.unavailable, names_a_loss);
-  back.src_site = back.dst_site = std::nullopt;
+  back.src_site.reset();
+  back.dst_site.reset();
   EXPECT_THAT(rig.ask("c1", back).unavailable, IsEmpty()) << "nor does a shard with no lane name that time";
 }
 
