@@ -27,7 +27,12 @@ endif()
 include(cmake/libraries.cmake)
 include(cmake/units.cmake)
 include(cmake/modules.cmake)
-sojourn_limit_jobs(1800)
+# In MiB, a little over what the largest unit takes.
+if(SOJOURN_SANITIZE)
+  sojourn_limit_jobs(2500)
+else()
+  sojourn_limit_jobs(1800)
+endif()
 enable_testing()
 file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake
      "set(CTEST_CUSTOM_POST_TEST [[\"${PROJECT_SOURCE_DIR}/scripts/list-skipped\" \"${CMAKE_BINARY_DIR}\"]])\n")

@@ -1,9 +1,14 @@
 # `make demo` and `make test` are all that a fresh Debian 12 needs.
 BUILD ?= build
 JOBS ?= $(shell nproc)
-PYTEST = /usr/bin/python3 -m pytest -q -ra -p no:cacheprovider
+PYTEST = SOJOURN=$(abspath $(BUILD))/bin/sojourn /usr/bin/python3 -m pytest -q -ra -p no:cacheprovider
+# The Python tests mostly wait. Of 32 cores, these are 21, 11 and 8. Of 2, they are all 1.
+MANY_WORKERS = $$(( (2 * $(JOBS) + 1) / 3 ))
+SOME_WORKERS = $$(( ($(JOBS) + 2) / 3 ))
+FEW_WORKERS = $$(( ($(JOBS) + 3) / 4 ))
 
-.PHONY: build deb demo test known-issues finds everything lint clean
+.PHONY: build deb demo test unit-tests system-tests deadline-tests known-issues finds test-packages everything lint clean
+.NOTPARALLEL:
 
 build: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) sojourn
@@ -17,18 +22,25 @@ deb: build
 everything: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS)
 
-test: everything
-	scripts/install-packages scripts/test-packages.txt
+test: unit-tests system-tests deadline-tests
+
+unit-tests: everything test-packages
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
-	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/system
 
-known-issues: everything
-	scripts/install-packages scripts/test-packages.txt
-	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/known
+system-tests: everything test-packages
+	$(PYTEST) -n $(MANY_WORKERS) -m 'not deadline' tests/system
 
-finds: build
+deadline-tests: everything test-packages
+	$(PYTEST) -n $(FEW_WORKERS) -m deadline tests/system
+
+known-issues: everything test-packages
+	$(PYTEST) -n $(SOME_WORKERS) tests/known
+
+finds: build test-packages
+	$(PYTEST) -n $(SOME_WORKERS) tests/finds
+
+test-packages:
 	scripts/install-packages scripts/test-packages.txt
-	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/finds
 
 lint: everything
 	scripts/lint $(BUILD)

@@ -14,10 +14,6 @@ spec.loader.exec_module(fixtures)
 tmp_path, start_cluster = fixtures.tmp_path, fixtures.start_cluster
 
 
-def pytest_configure(config):
-    config.addinivalue_line("markers", "shows_by_chance: the bug does not show in every run, or on every commit")
-
-
 def pytest_collection_modifyitems(items):
     """Only a test's own assertion may fail it, and it must unless the bug shows by chance."""
     for item in items:

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+import pytest
 from harness import SOJOURN, sojourn, wait_for
 from live_network import NETWORK, PROBES, LiveNetwork, key_of, truth
 from test_faults import check_history, has_recovered, is_gone
@@ -24,6 +25,7 @@ def install(live, name, binary):
         wait_for(lambda: has_recovered(cluster, cluster.collectors.index(entry)))
 
 
+@pytest.mark.deadline
 def test_rows_stay_right_and_in_time_while_each_process_is_restarted_in_turn(start_cluster):
     live = LiveNetwork(cluster := start_cluster(NETWORK))
     try:

@@ -39,6 +39,7 @@ def live(start_cluster):
     network.stop()
 
 
+@pytest.mark.deadline
 def test_a_zone_is_killed_with_its_etcd_member_and_comes_back_on_empty_disks(live):
     cluster = live.cluster
     names = names_in(cluster, "z1")
@@ -54,6 +55,7 @@ def test_a_zone_is_killed_with_its_etcd_member_and_comes_back_on_empty_disks(liv
     check(live, collectors=range(6))
 
 
+@pytest.mark.deadline
 def test_a_zone_freezes_with_its_etcd_member(live):
     names = names_in(live.cluster, "z3")
     for name in names:
