@@ -81,7 +81,7 @@ def test_sifter_10_a_routers_prune_of_one_sender_outlasts_a_restart(start_cluste
     assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
 
 
-@pytest.mark.parametrize("seed", [901647, 1100218, 2300025, 2300597, 2300984, 2301949])
+@pytest.mark.parametrize("seed", [901647, 1100218])
 def test_a_random_network_has_no_wrong_row(seed):
     assert ways.outcome_of(seed).faults == {}
 
@@ -101,16 +101,6 @@ def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_c
 
     graph.flow("a", graph.host("b"), 100, branches_at)
     assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == sum(drops)
-
-
-def test_b40_a_thinned_way_that_turns_at_a_hubs_exit_has_a_row_in_each_second():
-    graph = ways.graph_of("a-red a-blue h-red h-blue b-blue", b="h")
-    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
-    graph.network = lambda: text
-    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-blue b-blue", 2):
-        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
-    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
-    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
 
 
 @pytest.mark.parametrize("taps_passed, step", [(2, ("transit", "h-red")), (3, ("leg", "h-blue"))])

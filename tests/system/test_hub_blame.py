@@ -180,8 +180,17 @@ def test_a_thinned_way_back_across_a_bridging_hub_has_a_row_in_each_second():
     assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
 
 
-@pytest.mark.parametrize("taps_passed, step", [(2, ("transit", "h-red")), (3, ("leg", "h-blue"))])
-def test_a_groups_drops_keep_their_step_though_the_hub_turns_it_round_for_another_receiver(taps_passed, step):
+def test_a_thinned_way_that_turns_at_a_hubs_exit_has_a_row_in_each_second():
+    graph = graph_of("a-red a-blue h-red h-blue b-blue", b="h")
+    text = graph.network().replace("link_mbps = 2000", "link_mbps = 10").replace("one_in = 1\n", 'one_in = "auto"\n')
+    graph.network = lambda: text
+    for way, per_second in ("a-red h-red h-blue b-blue", 500), ("a-blue h-blue h-blue b-blue", 2):
+        graph.flow("a", graph.host("b"), per_second, lambda _: [way.split()])
+    seconds = {row["time"] for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("transit", "h-blue")}
+    assert seconds >= set(range(T0 // S + 6, T0 // S + 24))
+
+
+def drop_beside_a_turn_for_another_receiver(taps_passed):
     graph, drops = graph_of("a-red h-red h-blue b-blue b-red c-red", "bc", b="h", c="h"), []
     way = "a-red h-red h-blue b-blue".split()
 
@@ -190,4 +199,19 @@ def test_a_groups_drops_keep_their_step_though_the_hub_turns_it_round_for_anothe
         return [way[: taps_passed if drops[-1] else 4], "a-red h-red h-red c-red".split()]
 
     graph.flow("a", GROUP, 30, branches_at)
-    assert lost_on_steps(graph) == {step: sum(drops)}
+    return graph, sum(drops)
+
+
+@pytest.mark.parametrize("taps_passed, step", [(2, ("transit", "h-red")), (3, ("leg", "h-blue"))])
+def test_a_groups_drops_keep_their_step_though_the_hub_turns_it_round_for_another_receiver(taps_passed, step):
+    graph, dropped = drop_beside_a_turn_for_another_receiver(taps_passed)
+    graph.router_says(-1, ["b-blue"], "a", joins=True)
+    assert lost_on_steps(graph) == {step: dropped}
+
+
+def test_with_no_join_heard_a_hubs_copy_that_could_reach_the_receiver_may_be_the_one_that_was_lost():
+    graph, dropped = drop_beside_a_turn_for_another_receiver(2)
+    rows = graph.analyze()[0]
+    assert counts(rows, "lost") == {("wan", "a-red"): dropped, ("end_to_end", "a-red"): dropped}
+    assert counts(rows, "unknown") == {("leg", "a-red"): dropped}
+    assert counts(rows, "repeats") == {("transit", "h-red"): dropped, ("leg", "h-red"): dropped}

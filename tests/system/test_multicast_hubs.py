@@ -2,13 +2,14 @@
 
 from pathlib import Path
 
+import pytest
 from harness import sojourn
 from players import analyze
 from taps import S
 from test_multicast import Feed, fates, way
 
 
-def test_each_receiver_has_its_legs_at_the_hub_that_feeds_it():
+def test_no_receiver_has_legs_at_a_hub_that_does_not_feed_it():
     sojourn("scenarios", Path(__file__).with_name("two_hubs.toml"), "--seed", 3, "--seeds", 3, "--one-in", 1)
 
 
@@ -32,19 +33,30 @@ def test_a_copy_that_leaves_a_hub_does_not_enter_it_where_the_way_in_was_missed(
     assert {row["delay_us"]["max"] for row in wan} == {9000}
 
 
-def test_with_no_jitter_or_loss_nothing_shows_which_hub_feeds_a_receiver(tmp_path):
+@pytest.mark.parametrize(
+    "fed_by, legs",
+    [
+        ("", {"b-h2": {"repeats": 400}, "c-h2": {"repeats": 400}}),
+        ('fed_by = { d = ["b"] }', {"b-h2": {"delivered": 400}, "c-h2": {}}),
+        ('fed_by = { d = ["c"] }', {"b-h2": {}, "c-h2": {"delivered": 400}}),
+    ],
+    ids=["undeclared", "b", "c"],
+)
+def test_only_the_file_says_which_of_two_hubs_on_one_carrier_feeds_a_receiver(tmp_path, fed_by, legs):
     """Both hubs send the group on over Green. D gets it 12 ms after b sent it, or 6 ms after c did."""
     hubs = {"a-e1": 0, "a-h1": 1, "b-h1": 3, "b-h2": 4, "c-h1": 5, "c-h2": 6}
     captures = []
     for feeder, hops in (("b-h2", 4), ("c-h2", 2)):
         world = Feed(b="e1 h1 h2", c="e1 h1 h2", d="h2")
-        world.extra_settings = '[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["d"]\n'
+        world.extra_settings = f'[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["d"]\n{fed_by}\n'
         world.keys["d"] = 'via = ["b", "c"]'
         folder = tmp_path / feeder
         folder.mkdir()
         rows = analyze(world.run(lambda _: hubs | {"d-h2": hubs[feeder] + hops}), folder)
         captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
-        assert fates(rows, "d", "leg", **{"from": "c-h2"}) == {"delivered": 400}
+        assert {tap: fates(rows, "d", "leg", **{"from": tap}) for tap in legs} == legs
+        reasons = {cause["reason"] for row in rows if row["dst_site"] == "d" for cause in row["unknown_because"]}
+        assert reasons == (set() if fed_by else {"way_unknown"})
     assert captures[0] and captures[0] == captures[1]
 
 
@@ -62,8 +74,9 @@ def test_beside_blind_taps_nothing_shows_whether_a_hub_passes_a_group_on(tmp_pat
         folder.mkdir()
         rows = analyze(world, folder)
         captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
-        assert fates(rows, "c", "leg") == {"unknown": 400}
-        assert fates(rows, "c", "transit") == {}
+        assert fates(rows, "c", "leg", **{"from": "a-h1"}) == {"unknown": 400}
+        assert fates(rows, "c", "leg", **{"from": "b-h1"}) == {"repeats": 400}
+        assert fates(rows, "c", "transit") == {"repeats": 400}
     assert captures[0] and captures[0] == captures[1]
 
 
@@ -81,6 +94,6 @@ def test_with_the_source_and_its_way_in_blind_a_hubs_one_frame_may_be_coming_or_
         folder.mkdir()
         rows = analyze(world, folder)
         captures.append({file.name: file.read_bytes() for file in folder.rglob("*.pcap*")})
-        assert fates(rows, "c", "leg") == {}
+        assert fates(rows, "c", "leg") == {"repeats": 400}
         assert any(row["unknown_because"] for row in rows if (row["dst_site"], row["segment"]) == ("c", "leg"))
     assert captures[0] and captures[0] == captures[1]

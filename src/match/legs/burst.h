@@ -11,24 +11,35 @@ struct Burst {
   Journey sent;                  ///< Each sighting by itself, in order of time.
   Journey on_the_way;
   Journey arrived;
-  NodeSet sent_on_by = 0;  ///< For multicast: the hand-offs by which hubs sent it to any receiver.
-  bool has_twins = false;  ///< The window has other bursts of these bytes.
+  NodeSet served = 0;  ///< For a group's missing copy: the hand-offs by which the packet's other copies arrived.
+  bool has_loose_arrival = false;  ///< Its last sighting shows that it arrived, but not when or where.
+  bool has_twins = false;          ///< The window has other bursts of these bytes.
   /// One of those has no sender, so a slow packet's sightings may be in another burst than it.
   bool may_be_scattered = false;
   bool may_be_one_slow_packet = false;  ///< Only the time between the bursts speaks for twins.
 };
 
+/// Whether one side of a probe has two of these sightings.
+inline bool has_two_alike(const Journey& visits) {
+  return std::ranges::any_of(visits, [&](const Visit& one) {
+    return std::any_of(visits.data(), &one, [&](const Visit& earlier) {
+      return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
+    });
+  });
+}
+
 /// Whether either end, or one side of a probe on the way, has more than one frame.
 inline bool is_seen_twice(const Burst& burst) {
   const auto repeats = [](const Journey& visits) {
-    return std::ranges::any_of(visits, [&](const Visit& one) {
-      return one.extra_copies > 0 || std::any_of(visits.data(), &one, [&](const Visit& earlier) {
-               return earlier.node() == one.node() && earlier.hop_limit == one.hop_limit;
-             });
-    });
+    return std::ranges::any_of(visits, &Visit::extra_copies) || has_two_alike(visits);
   };
   return burst.sent.size() > 1 || burst.arrived.size() > 1 || repeats(burst.sent) || repeats(burst.on_the_way) ||
          repeats(burst.arrived);
+}
+
+/// Whether they can all be of one multicast packet, on its ways to any receivers.
+inline bool is_one_tree(const Burst& burst) {
+  return !has_two_alike(burst.sent) && !has_two_alike(burst.on_the_way) && !has_two_alike(burst.arrived);
 }
 
 }  // namespace sojourn::match

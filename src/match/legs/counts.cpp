@@ -5,9 +5,6 @@
 namespace sojourn::match {
 namespace {
 
-/// Packets that are crossing a site as the second begins are counted only as they go.
-constexpr uint64_t counted_for_one_in_transit = 32;
-
 bool shows_packets(const Block& block) {
   return block.evidence.traffic.value_or(batch::Traffic()).packets > 0 || !block.groups.empty() ||
          block.shed_bits > 0 || block.most_thinned > 0;
@@ -53,39 +50,9 @@ NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
   return nodes;
 }
 
-/// Whether the counts show packets that crossed the site otherwise than its samples did: some had passed the router at
-/// a probe where samples only come, or more went than came. A bridge leaves no such sign, so there it is enough that
-/// the source sent some by a carrier that leads only to a way out.
-bool PassingCounts::has_unsampled_ways(NodeSet site) const {
-  const Customs& customs = itinerary_.customs();
-  uint64_t came = 0;
-  uint64_t went = 0;
-  bool leaves_by_an_entrance = false;
-  for_each_node(site & carrying_, [&](Node node) {
-    const bool goes = customs.role_of(node) == Role::goes;
-    (goes ? went : came) += traffic_[node].packets;
-    const NodeSet mates = customs.mates_of(node);
-    if (goes && mates != 0 && customs.before_the_router(first_of(mates)) == 0) {
-      for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots)) {
-        leaves_by_an_entrance |= shows_packets(block) && affinity(route_, block.node, node) > 0 &&
-                                 best_affinity(route_, only(block.node), mates) < 0;
-      }
-    }
-    if (!goes || hops_[node] == 0) return;  // With 0, they were not counted.
-    for_each_node(mates & carrying_, [&](Node entrance) {
-      const bool only_comes = customs.role_of(entrance) == Role::comes && customs.before_the_router(entrance) != 0;
-      leaves_by_an_entrance |= only_comes && hops_[entrance] >= hops_[node];
-    });
-  });
-  return leaves_by_an_entrance || went > came + 1 + came / counted_for_one_in_transit;
-}
-
 NodeSet PassingCounts::entrances_in_use(Segment segment) const {
-  NodeSet nodes = 0;
-  for_each_node(carrying_, [&](Node node) {
-    const bool fits = itinerary_.customs().role_of(node).value_or(role_in(segment)) == role_in(segment);
-    nodes |= fits || has_unsampled_ways(route_.taps[node].site) ? only(node) : 0;
-  });
+  // Samples do not show the ways of the packets that thinning left out.
+  NodeSet nodes = carrying_;
   if (segment == Segment::transit) return nodes;
   for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots))
     nodes |= shows_packets(block) ? only(block.node) : 0;

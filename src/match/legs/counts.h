@@ -14,7 +14,7 @@ class PassingCounts {
   [[nodiscard]] std::optional<batch::Traffic> traffic_at(Node node, Segment segment) const;
   /// Gives what `wan` found beyond its samples to the steps of `segment` that it is true of.
   [[nodiscard]] UnsampledByNode place(const WanOutcome& wan, Segment segment) const;
-  /// Where the steps of `segment` began for any packets of the second.
+  /// Where the steps of `segment` may have begun for any packets of the second.
   [[nodiscard]] NodeSet entrances_in_use(Segment segment) const;
 
  private:
@@ -22,7 +22,6 @@ class PassingCounts {
   [[nodiscard]] NodeSet recent_exits() const;
   [[nodiscard]] NodeSet ahead_of(Node source, NodeSet going) const;
   [[nodiscard]] bool leads_to_any_packet(Node exit) const;
-  [[nodiscard]] bool has_unsampled_ways(NodeSet site) const;
 
   const Route& route_;
   const Window& window_;

@@ -8,7 +8,6 @@
 #include "match/legs/copies.h"
 #include "match/legs/flaps.h"
 #include "match/legs/hop_limits.h"
-#include "match/legs/own_branch.h"
 
 namespace sojourn::match {
 namespace {
@@ -42,24 +41,6 @@ std::optional<Visit> merged(const Journey& copies, Time spread) {
     first.add_copy(copy);
   }
   return first;
-}
-
-Feeders::Stamp stamp_of(const Route& route, const Sighting& seen) {
-  const auto node = static_cast<Node>(seen.node);
-  const auto held = route.taps[node].holdings->batches({seen.slot, seen.slot + 1});
-  if (held.empty()) return {node, 0, seen.at()};
-  const batch::ClockEvidence& clock = held[0].header->clock;
-  return {node, clock.epoch, in_micros(clock.start) + static_cast<Time>(seen.offset_us)};
-}
-
-/// The probes that have their site's only frame of a packet.
-NodeSet mere_receivers(const Route& route, const Journey& on_the_way) {
-  NodeSet nodes = 0;
-  for (const Visit& visit : on_the_way) {
-    const auto is_there = [&](const Visit& one) { return route.taps[visit.node()].site.contains(one.node()); };
-    if (visit.extra_copies == 0 && std::ranges::count_if(on_the_way, is_there) == 1) nodes |= visit.nodes;
-  }
-  return nodes;
 }
 
 /// Whether they are several, all at one site and with one hop limit. That site bridged it, or its taps overlap.
@@ -112,12 +93,15 @@ Itinerary::Itinerary(const Route& route, Window& window)
       slots_(window.slots),
       slack_(window.slack),
       shedding_(*route.track, {route.departure_stage(), route.arrival_stage()}, slots_),
-      group_ways_(route, window) {
-  way_window_.slots = slots_;
+      ends_window_(route, route.departure_stage(), route.arrival_stage(), window.second, slots_.end),
+      way_finder_(route, window, customs_, ends_blind_) {
+  way_window_.slots = ends_window_.slots = slots_;
+  ends_blind_ = {Spells(ends_window_.blindness(ends_window_.from, slots_)),
+                 Spells(ends_window_.blindness(ends_window_.to, slots_))};
   has_fragments_ = std::ranges::any_of(route.through->blocks(passing_stage, slots_),
                                        [](const Block& block) { return block.remarks.most_later_fragments() > 0; });
   shedding_.include(*route.through, passing_stage);
-  customs_ = Customs(Spells(find_blindness()), Feeders([this] { return trace_groups(); }));
+  customs_ = Customs(Spells(find_blindness()));
   if (route.track->has_aliases() || !ends_blind()[0].empty()) renamed_.emplace(route, way_window_, slack_);
   survey();
 }
@@ -189,89 +173,60 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
         (blindness().nodes(burst.sent[0].at() - slack_, burst.on_the_way.back().at() + slack_) &
          route_.taps[burst.sent[0].node()].partners) == 0)
       undo_a_raised_hop_limit(route_, slack_, burst);
-    routed_mirrors_.drop_copies(route_, burst.on_the_way);
-  } else if (!burst.sent.empty()) {
-    keep_own_copies(burst);
+  } else if (!burst.arrived.empty() && route_.arrival_stage() == destination_handoffs &&
+             may_pass_on(route_, burst.group->flow)) {
+    drop_copies_beyond(burst);
   }
+  routed_mirrors_.drop_copies(route_, burst.on_the_way);
   return burst;
 }
 
-void Itinerary::keep_own_copies(Burst& burst) {
-  if (!burst.arrived.empty() && route_.arrival_stage() == destination_handoffs &&
-      may_pass_on(route_, burst.group->flow)) {
-    const NodeSet first = first_to_see(ends_window(), *burst.group);
-    const auto goes_on = [&](const Visit& one) { return !first.contains(one.node()); };
-    burst.arrived.erase(std::remove_if(burst.arrived.begin(), burst.arrived.end(), goes_on), burst.arrived.end());
-    // Hubs beyond the receiver have the packet from it.
-    const int limit = hop_limit_on_arrival(ends_window(), *burst.group);
-    const auto is_beyond = [&](const Visit& one) { return one.hop_limit < limit; };
-    burst.on_the_way.erase(std::remove_if(burst.on_the_way.begin(), burst.on_the_way.end(), is_beyond),
-                           burst.on_the_way.end());
-  }
-  keep_receivers_branch(route_, group_ways_, hubs_see_all(), blind_as_it_left(burst), burst);
+/// A receiver that is a hub sees the group go out again, and the hubs beyond have it from there.
+void Itinerary::drop_copies_beyond(Burst& burst) const {
+  const NodeSet first = first_to_see(ends_window_, *burst.group);
+  const auto goes_on = [&](const Visit& one) { return !first.contains(one.node()); };
+  burst.arrived.erase(std::remove_if(burst.arrived.begin(), burst.arrived.end(), goes_on), burst.arrived.end());
+  const int limit = hop_limit_on_arrival(ends_window_, *burst.group);
+  const auto is_beyond = [&](const Visit& one) { return one.hop_limit < limit; };
+  burst.on_the_way.erase(std::remove_if(burst.on_the_way.begin(), burst.on_the_way.end(), is_beyond),
+                         burst.on_the_way.end());
 }
 
-bool Itinerary::places_the_loss(const Burst& burst, const Journey& journey) {
-  if (!burst.arrived.empty() || !is_multicast(route_, burst.group->flow)) return true;
-  Visit sent = journey.front();
-  Journey on_the_way = burst.on_the_way;
-  return keep_own_branch(burst, &sent, on_the_way, nullptr);
+Journey Itinerary::put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) const {
+  return trace_journey(route_, customs_, burst.group->flow, slack_, sent, std::move(on_the_way), arrival);
 }
 
-/// Leaves in `on_the_way` only a multicast packet's own branch, and makes `sent` the copy that this begins with.
-bool Itinerary::keep_own_branch(const Burst& burst, Visit* sent, Journey& on_the_way, const Visit* arrival) {
-  Journey copies;
-  for (const Visit& copy : burst.sent) {
-    if (sent != nullptr && sent->nodes.contains(copy.node()))
-      copies.insert(copy.seen == sent->seen ? copies.begin() : copies.end(), copy);
+PossibleWays Itinerary::possible_ways(const Burst& burst, bool teaches) {
+  PossibleWays ways = way_finder_.find(burst);
+  const FlowId flow = burst.group->flow;
+  if (teaches && ways.size() == 1 && is_multicast(route_, flow) && !is_disputed(flow) && !began_at_a_hub(burst, ways)) {
+    customs_.learn(route_, flow, ways[0].seen);
+    note_gaps(ways[0].seen);
   }
-  Branch branch = own_branch(route_, group_ways_, customs_, slack_,
-                             {burst.group->flow, {copies.data(), copies.size()}, on_the_way, arrival});
-  if (branch.sent != nullptr) sent->seen = branch.sent->seen;
-  on_the_way = std::move(branch.on_the_way);
-  return branch.is_sure;
+  return ways;
 }
 
-Journey Itinerary::put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival) {
-  std::optional<Visit> own = sent != nullptr ? std::optional(*sent) : std::nullopt;
-  if (is_multicast(route_, burst.group->flow)) keep_own_branch(burst, own ? &*own : nullptr, on_the_way, arrival);
-  return trace_journey(route_, customs_, burst.group->flow, slack_, own ? &*own : nullptr, std::move(on_the_way),
-                       arrival);
+SharedSteps Itinerary::timed_steps(const Burst& burst) {
+  const bool left_together = burst.sent.empty() || merged(burst.sent, copy_spacing);
+  if (!is_one_tree(burst) || !left_together || burst.arrived.size() > 1) return {};
+  SharedSteps steps = shared_steps(route_, burst, possible_ways(burst));
+  const auto is_untimed = [](const SharedStep& step) {
+    return step.kind != SharedStep::Kind::timed || !same_bytes(*step.from.seen, *step.to.seen);
+  };
+  steps.erase(std::remove_if(steps.begin(), steps.end(), is_untimed), steps.end());
+  return steps;
 }
 
-Feeders::Traces Itinerary::trace_groups() {
-  Feeders::Traces traces;
-  std::map<Address, std::vector<std::pair<Time, const Group*>>> by_group;
-  for (const Block& block : route_.track->blocks(route_.departure_stage(), slots_)) {
-    for_each_group(block.groups, [&](const Group& group) {
-      const auto sent = group.within(route_.departure_stage(), slots_);
-      if (is_multicast(route_, group.flow) && block.holds(sent.front()) && shedding_.keeps(group, sent.front()))
-        by_group[route_.track->flow(group.flow).dst].emplace_back(sent.front().at(), &group);
-    });
-  }
-  for (auto& [address, packets] : by_group) {
-    std::ranges::sort(packets, {}, [](const auto& one) { return std::pair(one.first, +one.second->key); });
-    for (size_t index = 0; index < packets.size(); index += std::max<size_t>(1, packets.size() / most_surveyed)) {
-      const Group* group = packets[index].second;
-      const Burst burst = gather(group, route_.through->groups().find(group->key));
-      std::vector<Feeders::Stamp> firsts;
-      NodeSet seers = 0;
-      for (const Journey* visits : {&burst.sent, &burst.on_the_way, &burst.arrived}) {
-        for (const Visit& visit : *visits) {
-          if (!seers.contains(visit.node())) firsts.push_back(stamp_of(route_, *visit.seen));
-          seers |= visit.nodes;
-        }
-      }
-      traces[address].emplace_back(std::move(firsts), mere_receivers(route_, burst.on_the_way));
-    }
-  }
-  return traces;
+bool Itinerary::began_at_a_hub(const Burst& burst, const PossibleWays& ways) {
+  if (!burst.sent.empty() || burst.on_the_way.empty() || is_disputed(burst.group->flow)) return false;
+  const auto length = [](const PossibleWay& way) { return way.seen.size(); };
+  return began_at_a_hub(burst, ways.empty() ? burst.on_the_way : std::ranges::max_element(ways, {}, length)->seen);
 }
 
 /// A flow that is always sent over two carriers has no plain journey to show the second copy's roles. True if there is
 /// no more to learn, since the copies must not be read as one journey.
 bool Itinerary::learn_from_copies(const Burst& burst) {
-  if (burst.sent.empty() || (burst.sent.size() == 1 && is_multicast(route_, burst.group->flow))) return false;
+  if (burst.sent.empty()) return false;
   const Copies copies = trace_copies(route_, way_window_, slack_, burst, blind_as_it_left(burst));
   const bool are_several = copies.are_apart || (burst.sent.size() > 1 && !copies.steps.empty());
   if (!are_several) return false;
@@ -306,8 +261,10 @@ NodeSet Itinerary::blind_as_it_left(const Burst& burst) {
 bool Itinerary::survey_plain(GroupPair groups) {
   Stops stops;
   if (has_disputed_flows() || !find_plain(groups, stops) || stops.size() % 2 != 0 ||
-      std::ranges::any_of(stops, [](const Sighting* stop) { return stop->copies > 0; }) ||
-      (stops.size() == 2 && groups.passing != nullptr && !groups.passing->within(passing_stage, slots_).empty()))
+      std::ranges::any_of(stops, [](const Sighting* stop) { return stop->copies > 0; }))
+    return false;
+  // A group's copies for other receivers must be timed too.
+  if (groups.passing != nullptr && groups.passing->within(passing_stage, slots_).size() + 2 != stops.size())
     return false;
   if (!shedding_.keeps(*groups.at_ends, *stops[0])) return true;
   learn(*groups.at_ends, stops);
@@ -333,9 +290,6 @@ void Itinerary::survey(const Burst& burst) {
       for (const Visit& seen : *visits) timetable_.learn(*sent->seen, *seen.seen, !burst.on_the_way.empty());
     }
   }
-  // A group may reach another receiver long after this one.
-  if (!burst.on_the_way.empty() && is_multicast(route_, burst.group->flow) && !is_seen_twice(burst))
-    slowest_ = std::max(slowest_, burst.on_the_way.back().at() - journey.front().at());
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& near = journey[index];
     const Visit& far = journey[index + 1];
@@ -346,11 +300,27 @@ void Itinerary::survey(const Burst& burst) {
   }
 }
 
+void Itinerary::survey_tree(const Burst& burst) {
+  const Journey& first = !burst.sent.empty() ? burst.sent : burst.arrived;
+  if (first.empty() || !is_one_tree(burst) || !shedding_.keeps(*burst.group, *first[0].seen)) return;
+  const SharedSteps timed = timed_steps(burst);
+  for (const SharedStep& step : timed) witnesses_.push_back({*step.from.seen, *step.to.seen});
+  // A group may reach another receiver long after this one.
+  const Time began = !burst.sent.empty() || burst.on_the_way.empty() ? first[0].at() : burst.on_the_way[0].at();
+  for (const Journey* visits : {&burst.on_the_way, &burst.arrived}) {
+    for (const Visit& seen : *visits) {
+      slowest_ = std::max(slowest_, seen.at() - began);
+      if (burst.sent.size() == 1) timetable_.learn(*first[0].seen, *seen.seen, !burst.on_the_way.empty());
+    }
+  }
+}
+
 /// Traces a sample of the packets that have no twin.
 void Itinerary::survey() {
   const auto look = [&](const Group* at_ends, const Group* passing) {
     if (survey_plain({at_ends, passing})) return;
     const Burst burst = gather(at_ends, passing);
+    if (is_multicast(route_, burst.group->flow)) return survey_tree(burst);
     const std::vector<Burst> copies = copies_apart(route_, slack_, burst);
     if (copies.empty()) survey(burst);
     copied_packets_ += std::ranges::count_if(
@@ -456,24 +426,9 @@ Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_w
   Journey journey = put_in_order(burst, sent, std::move(on_the_way), arrival);
   if (is_disputed(burst.group->flow)) return journey;
   if (burst.sent.empty() && began_at_a_hub(burst, journey)) return {};
-  customs_.learn(route_, burst.group->flow, journey, burst.sent_on_by, hubs_taps_with(*burst.group));
-  if (!may_mix_branches(route_, burst)) note_gaps(journey);
+  customs_.learn(route_, burst.group->flow, journey);
+  note_gaps(journey);
   return journey;
-}
-
-const Window& Itinerary::ends_window() {
-  if (!ends_window_)
-    ends_window_.emplace(route_, route_.departure_stage(), route_.arrival_stage(), way_window_.second, slots_.end)
-        .slots = slots_;
-  return *ends_window_;
-}
-
-const std::array<Spells, 2>& Itinerary::ends_blind() {
-  if (!ends_blind_) {
-    const Window& ends = ends_window();
-    ends_blind_ = {Spells(ends.blindness(ends.from, slots_)), Spells(ends.blindness(ends.to, slots_))};
-  }
-  return *ends_blind_;
 }
 
 NodeSet Itinerary::may_have_passed_unseen(const Sighting& from, const Sighting& to) {
@@ -594,15 +549,6 @@ void Itinerary::for_each_burst(std::span<const GroupPair> packets, const std::fu
   }
 }
 
-/// Those that saw any copy of a multicast packet. Empty for unicast.
-NodeSet Itinerary::hubs_taps_with(const Group& group) const {
-  const Group* passing = is_multicast(route_, group.flow) ? route_.through->groups().find(group.key) : nullptr;
-  if (passing == nullptr) return 0;
-  NodeSet nodes = 0;
-  for (const Sighting& seen : passing->within(passing_stage, slots_)) nodes |= only(seen.node);
-  return nodes;
-}
-
 void Itinerary::learn_from_plain(const Group& group) {
   Stops stops;
   if (find_plain({&group, route_.through->groups().find(group.key)}, stops)) learn(group, stops);
@@ -615,7 +561,7 @@ void Itinerary::learn(const Group& group, const Stops& stops) {
     journey.push_back(visit_of(group, *stop, role_of_stop(journey.size())));
     if (route_.on_the_way.contains(stop->node)) journey.back().hop_limit = hop_limit_of(*stop);
   }
-  customs_.learn(route_, group.flow, journey, 0, hubs_taps_with(group));
+  customs_.learn(route_, group.flow, journey);
 }
 
 /// Identical packets are told apart where one leaves long after the last was seen.
@@ -627,15 +573,16 @@ void Itinerary::split(const Burst& all, const std::function<void(Burst&)>& visit
   if (left.empty() || !shedding_.keeps(*all.group, *left.front().first->seen)) return;
   std::ranges::sort(left, {}, [](const auto& one) { return std::pair(one.first->at(), one.first); });
   const Time apart = (witnesses_.empty() ? usual_longest_delay : 2 * slowest_) + slack_ + copy_spacing;
+  const bool leaves_once =
+      all.sent.size() == 1 || (is_multicast(route_, all.group->flow) && merged(all.sent, copy_spacing));
   boost::container::small_vector<Burst, 1> bursts;
   while (!left.empty()) {
-    Burst& burst = bursts.emplace_back(Burst{.group = all.group, .sent_on_by = all.sent_on_by});
+    Burst& burst = bursts.emplace_back(Burst{.group = all.group});
     const Sighting& first = *left.front().first->seen;
     // What is seen before the only sender has a wrong clock, unless a twin can have left unseen.
     const bool is_one_packet =
-        all.sent.size() == 1 &&
-        (left.front().second == &Burst::sent ||
-         (would_see_it_leave(first, apart) && !is_an_earlier_twin(first, *all.sent.front().seen)));
+        leaves_once && (left.front().second == &Burst::sent ||
+                        (would_see_it_leave(first, apart) && !is_an_earlier_twin(first, *all.sent.front().seen)));
     Time last = first.at();
     auto* kept = left.data();
     for (const auto& next : left) {

@@ -31,12 +31,18 @@ class Itinerary {
   /// For a packet that is not traced.
   void learn_from_plain(const Group& group);
 
-  /// Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
+  /// For unicast. Also learns from it. Empty if the packet is a hub's own, from a host that has moved there.
   [[nodiscard]] Journey trace(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
   /// The same without learning.
-  [[nodiscard]] Journey put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way, const Visit* arrival);
-  /// Whether the journey's last step may be blamed for a packet that `wan` calls lost, as by Branch::is_sure.
-  [[nodiscard]] bool places_the_loss(const Burst& burst, const Journey& journey);
+  [[nodiscard]] Journey put_in_order(const Burst& burst, const Visit* sent, Journey on_the_way,
+                                     const Visit* arrival) const;
+  /// As WayFinder::find(). If a group's packet has only one way, and it `teaches`, this learns from it.
+  [[nodiscard]] PossibleWays possible_ways(const Burst& burst, bool teaches = true);
+  /// The steps of a group's packet that have the same two ends on all its ways. None if it may have a twin.
+  [[nodiscard]] SharedSteps timed_steps(const Burst& burst);
+  [[nodiscard]] bool left_only_for_others(const Burst& burst) { return way_finder_.left_only_for_others(burst); }
+  /// Whether a group's packet is a hub's own, from a host that has moved there.
+  [[nodiscard]] bool began_at_a_hub(const Burst& burst, const PossibleWays& ways);
   /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.
   [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
   /// As Residents::was_to_cross(), for a journey that ends at a hub.
@@ -53,6 +59,7 @@ class Itinerary {
   [[nodiscard]] bool is_disputed(FlowId flow) const { return own_traffic_.has(route_.track->flow(flow)); }
   [[nodiscard]] bool has_disputed_flows() const { return own_traffic_.any(); }
 
+  [[nodiscard]] const Route& route() const { return route_; }
   [[nodiscard]] const std::optional<RenamedOnTheWay>& renamed() const { return renamed_; }
   [[nodiscard]] const Customs& customs() const { return customs_; }
   [[nodiscard]] const Timetable& timetable() const { return timetable_; }
@@ -60,7 +67,7 @@ class Itinerary {
   /// Of the probes on the way, by their own word.
   [[nodiscard]] const Spells& blindness() const { return customs_.blind(); }
   /// The same of the source's hand-offs, and of the destination's.
-  [[nodiscard]] const std::array<Spells, 2>& ends_blind();
+  [[nodiscard]] const std::array<Spells, 2>& ends_blind() const { return ends_blind_; }
   /// Whether more packets show copies than slow twins would feign.
   [[nodiscard]] bool has_copies() const { return copied_packets_ >= 8; }
   /// The source's other hand-offs by which a copy of it may have left unseen.
@@ -78,16 +85,13 @@ class Itinerary {
  private:
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
-  [[nodiscard]] Feeders::Traces trace_groups();
   [[nodiscard]] const Residents& residents(Role role);
-  [[nodiscard]] const Window& ends_window();
-  void keep_own_copies(Burst& burst);
-  bool keep_own_branch(const Burst& burst, Visit* sent, Journey& on_the_way, const Visit* arrival);
+  void drop_copies_beyond(Burst& burst) const;
   void survey();
   void survey(const Burst& burst);
+  void survey_tree(const Burst& burst);
   [[nodiscard]] bool survey_plain(GroupPair groups);
   void learn(const Group& group, const Stops& stops);
-  [[nodiscard]] NodeSet hubs_taps_with(const Group& group) const;
   [[nodiscard]] bool learn_from_copies(const Burst& burst);
   [[nodiscard]] bool is_an_earlier_twin(const Place& seen, const Place& sent) const;
   [[nodiscard]] bool would_see_it_leave(const Sighting& seen, Time trip);
@@ -103,17 +107,17 @@ class Itinerary {
   Time slack_;
   DisputedOwnTraffic own_traffic_{route_, route_.departures(), slots_, route_.on_the_way | route_.arrivals(), slots_};
   Shedding shedding_;
-  GroupWays group_ways_;
-  std::optional<Window> ends_window_;  // Once asked for.
+  Window ends_window_;
+  std::array<Spells, 2> ends_blind_;
   Customs customs_;
-  PlainJourneys plain_{route_, slots_, customs_, group_ways_};
+  WayFinder way_finder_;
+  PlainJourneys plain_{route_, slots_, way_finder_};
   Timetable timetable_;
   RoutedMirrors routed_mirrors_;
   bool has_fragments_ = false;  // On the way.
   bool source_leaks_ = false;   // A packet that it did not see came to a hub, and went on.
-  std::optional<std::array<Spells, 2>> ends_blind_;
-  size_t copied_packets_ = 0;  // Of those surveyed.
-  Time slowest_ = 0;           // Of the witnesses' whole journeys.
+  size_t copied_packets_ = 0;   // Of those surveyed.
+  Time slowest_ = 0;            // Of the witnesses' whole journeys.
   std::vector<PlainPacket> witnesses_;
   std::map<std::pair<Node, Node>, std::vector<Time>> delays_;  // The witnesses', in order, once asked for.
   std::array<std::optional<Residents>, 2> residents_;          // By the role that their packets have at the hub.

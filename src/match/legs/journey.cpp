@@ -185,6 +185,12 @@ class Tracer {
 
 }  // namespace
 
+const Visit* find_at(const Journey& visits, const Place& place) {
+  const auto is_there = [&](const Visit& one) { return bits_of<Place>(*one.seen) == bits_of(place); };
+  const auto found = std::ranges::find_if(visits, is_there);
+  return found != visits.end() ? &*found : nullptr;
+}
+
 void sort_by_hops(Journey& on_the_way) {
   std::ranges::sort(on_the_way, {}, [](const Visit& one) { return std::tuple(-one.hop_limit, one.at(), one.node()); });
 }
@@ -215,34 +221,11 @@ bool skips_a_site(const Route& route, Node from, Node to) {
   return !near.partners.contains(to) && (near.partners & others) != 0 && (far.partners & others) != 0;
 }
 
-void Customs::learn(const Route& route, FlowId flow, const Journey& journey, NodeSet others, NodeSet seers) {
-  if (!journey.empty() && route.arrivals().contains(journey.back().node()) && is_multicast(route, flow)) {
-    const Node first = journey.front().node();
-    ShownWay way{route.departures() & only(first)};
-    for (const Visit& visit : journey) {
-      way.taken |= visit.nodes & route.on_the_way;
-      way.own_exits |= visit.role == Role::goes ? visit.nodes & route.on_the_way : 0;
-    }
-    way.others_exits = others & ~way.own_exits;
-    way.seen = way.taken | others;
-    way.reached = way.seen | seers;
-    // It may only seem to have gone direct.
-    if (journey.size() > 2 ||
-        blind_.find(journey.front().at(), journey.back().at(), route.taps[first].partners) == nullptr) {
-      ways_[{flow, journey.front().at()}] = way;
-      const FlowKey& key = route.track->flow(flow);
-      for (const Address& sender : {key.src, Address()}) {
-        std::vector<ShownWay>& known = trees_ways_[{key.dst, sender}];
-        if (std::ranges::count(known, way) == 0) known.push_back(way);
-      }
-    }
-  }
+void Customs::learn(const Route& route, FlowId flow, const Journey& journey) {
   for (size_t index = 0; index + 1 < journey.size(); ++index) {
     const Visit& visit = journey[index];
     const Visit& next = journey[index + 1];
     if (visit.is_guess || next.is_guess) continue;
-    // The site passed it on unseen, so the group's missing packets were not its own copies either.
-    if (visit.role == Role::comes && next.role == Role::comes && is_multicast(route, flow)) learn_role(flow, visit);
     if (visit.role == next.role) continue;
     const bool is_transit = route.taps[visit.node()].site.contains(next.node());
     if (is_transit != (visit.role == Role::comes)) continue;
@@ -283,34 +266,6 @@ std::optional<Role> Customs::role_of(Node node) const {
   const bool comes = by_role_[static_cast<size_t>(Role::comes)].contains(node);
   if (comes == by_role_[static_cast<size_t>(Role::goes)].contains(node)) return std::nullopt;
   return comes ? Role::comes : Role::goes;
-}
-
-std::array<std::optional<ShownWay>, 2> Customs::ways_around(FlowId flow, Time time) const {
-  const auto of_the_flow = [&](auto found, auto end) {
-    return found != end && found->first.first == flow ? std::optional(found->second) : std::nullopt;
-  };
-  return {of_the_flow(std::reverse_iterator(ways_.lower_bound({flow, time})), ways_.rend()),
-          of_the_flow(ways_.upper_bound({flow, time}), ways_.end())};
-}
-
-std::vector<ShownWay> Customs::ways_shown(const Tree& tree, FlowId flow, Time time) const {
-  std::vector<ShownWay> ways;
-  for (const std::optional<ShownWay>& way : ways_around(flow, time)) {
-    if (way) ways.push_back(*way);
-  }
-  const auto others = trees_ways_.find(tree);
-  return ways.empty() && others != trees_ways_.end() ? others->second : ways;
-}
-
-ShownWay Customs::others_copies(const Tree& tree) const {
-  ShownWay all;
-  const auto known = trees_ways_.find(tree);
-  if (known == trees_ways_.end()) return all;
-  for (const ShownWay& way : known->second) {
-    all.seen |= way.others_exits;
-    all.reached |= way.reached & ~way.taken;
-  }
-  return all;
 }
 
 NodeSet Customs::unsighted_at(const Route& route, const Visit& visit, Time slack) const {

@@ -4,14 +4,16 @@
 
 namespace sojourn::match {
 
-PlainJourneys::PlainJourneys(const Route& route, SlotRange slots, const Customs& customs, GroupWays& ways)
-    : route_(route), slots_(slots), customs_(customs), ways_(ways) {}
-
 bool PlainJourneys::find(GroupPair groups, Stops& stops) {
   if (groups.at_ends == nullptr) return false;
   const auto left = groups.at_ends->within(source_, slots_);
   const auto arrived = groups.at_ends->within(destination_, slots_);
-  if (left.size() != 1 || arrived.size() > 1) return false;
+  if (left.empty() || arrived.size() > 1) return false;
+  if (!route_.network->multicast.empty()) {
+    const bool goes_direct = left.size() == 1 && groups.passing == nullptr && !ways_.is_source_ever_blind();
+    if (!goes_direct && is_multicast(route_, groups.at_ends->flow)) return find_own_way(groups, stops);
+  }
+  if (left.size() > 1) return false;
   const Sighting& sent = left[0];
   const auto is_its_own = [&](const Sighting& seen, const NodeSet& nodes) {
     return nodes.contains(seen.node) && !seen.flooded && same_bytes(sent, seen) && seen.at() >= sent.at();
@@ -31,10 +33,6 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
         std::swap(stops[at - 1], stops[at]);
       }
     }
-    const FlowId flow = groups.at_ends->flow;
-    if (!passed.empty() && !route_.network->multicast.empty() && is_multicast(route_, flow) &&
-        (arrived.empty() || !keep_own_branch(flow, arrived[0], stops)))
-      return false;
     if (stops.size() % 2 == 0) return false;
   }
   if (!arrived.empty()) {
@@ -52,24 +50,30 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
   return true;
 }
 
-/// For a group on a route with one hub, which either passed it on to this receiver or only got its own copy.
-bool PlainJourneys::keep_own_branch(FlowId flow, const Sighting& arrival, Stops& stops) {
-  const int direct = fit(stops[0]->node, arrival.node);
-  if (stops.size() > 3 || (route_.on_the_way & ~route_.taps[stops[1]->node].site) != 0) return false;
-  if (stops.size() == 3) {
-    const int onward = fit(stops[2]->node, arrival.node);
-    if (fit(stops[0]->node, stops[1]->node) < direct || onward < direct) return false;
-    // The hub may have passed it on for another receiver, over the carrier that also brings it here direct.
-    const int fall = hop_limit_of(*stops[1]) - hop_limit_of(*stops[2]);
-    return onward > direct || (stops[2]->at() <= arrival.at() &&
-                               ways_.has_hops_for(flow, route_.taps[stops[1]->node].site, only(arrival.node), fall) &&
-                               customs_.feeders().compare(route_.track->flow(flow).dst, stops[2]->node, stops[0]->node,
-                                                          arrival.node, false) >= 0);
-  }
-  const Visit copy{.seen = stops[1], .hop_limit = hop_limit_of(*stops[1])};
-  stops.pop_back();
-  return fit(stops[0]->node, copy.seen->node) <= direct && !customs_.role_of(flow, copy) &&
-         customs_.usual_role_of(copy) != Role::goes;
+bool PlainJourneys::find_own_way(GroupPair groups, Stops& stops) {
+  const auto left = groups.at_ends->within(source_, slots_);
+  const auto arrived = groups.at_ends->within(destination_, slots_);
+  if (arrived.empty()) return false;
+  const Time left_at = std::ranges::min(left, {}, &Sighting::at).at();
+  Journey visits;
+  const auto add = [&](std::span<const Sighting> sightings, NodeSet nodes, Time latest) {
+    return std::ranges::all_of(sightings, [&](const Sighting& seen) {
+      const uint8_t hop_limit = route_.on_the_way.contains(seen.node) ? hop_limit_of(seen) : 0;
+      visits.push_back({.seen = &seen, .hop_limit = hop_limit, .nodes = only(seen.node)});
+      return nodes.contains(seen.node) && !seen.flooded && same_bytes(left[0], seen) && seen.at() >= left_at &&
+             seen.at() <= latest;
+    });
+  };
+  if (!add(left, route_.stages[source_], left_at + copy_spacing) ||
+      (groups.passing != nullptr &&
+       !add(groups.passing->within(passing_stage, slots_), route_.on_the_way, INT64_MAX)) ||
+      !add(arrived, route_.stages[destination_], INT64_MAX) || has_two_alike(visits))
+    return false;
+  const Way* way = ways_.find_plain(groups.at_ends->flow, {visits.data(), visits.size()});
+  if (way == nullptr || way->stops.size() > Stops::static_capacity) return false;
+  stops.clear();
+  for (const WayStop stop : way->stops) stops.push_back(visits[stop.visit].seen);
+  return true;
 }
 
 int PlainJourneys::fit(Node from, Node to) {

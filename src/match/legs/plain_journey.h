@@ -1,11 +1,10 @@
 // The usual journey, which needs no tracing: a packet seen once at each end, and once on each side of each router on
-// its way.
+// its way. A multicast packet's is plain if it has only one way, whatever its copies for other receivers did.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
 
-#include "match/legs/journey.h"
-#include "match/ways/group_ways.h"
+#include "match/legs/possible_ways.h"
 
 namespace sojourn::match {
 
@@ -22,7 +21,7 @@ constexpr Role role_of_stop(size_t index) { return index % 2 == 0 ? Role::goes :
 
 class PlainJourneys {
  public:
-  PlainJourneys(const Route& route, SlotRange slots, const Customs& customs, GroupWays& ways);
+  PlainJourneys(const Route& route, SlotRange slots, WayFinder& ways) : route_(route), slots_(slots), ways_(ways) {}
 
   /// False unless the packet's is plain, and trace_journey() would give the same. It may lack its arrival, and then has
   /// an odd number of stops.
@@ -31,12 +30,11 @@ class PlainJourneys {
   [[nodiscard]] int fit(Node from, Node to);
 
  private:
-  [[nodiscard]] bool keep_own_branch(FlowId flow, const Sighting& arrival, Stops& stops);
+  [[nodiscard]] bool find_own_way(GroupPair groups, Stops& stops);
 
   const Route& route_;
   SlotRange slots_;
-  const Customs& customs_;
-  GroupWays& ways_;
+  WayFinder& ways_;
   Stage source_ = route_.departure_stage();
   Stage destination_ = route_.arrival_stage();
   std::vector<std::optional<int8_t>> fits_;  // For each two probes, once asked for.

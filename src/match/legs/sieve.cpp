@@ -131,25 +131,20 @@ std::vector<GroupPair> Sieve::list_plain_steps() {
 
 /// The other packets are read by what plain ones show: of each two probes, and of their own flows.
 void Sieve::teach_customs(std::span<const GroupPair> others) {
-  enum class Wanted : uint8_t { none, one, all };
-  std::vector<Wanted> by_flow(route_.track->groups().flows().size());
+  std::vector<bool> by_flow(route_.track->groups().flows().size());
   for (const auto [at_ends, passing] : others) {
     const FlowId flow = at_ends != nullptr ? at_ends->flow : route_.track->id_of(route_.through->flow(passing->flow));
-    // A missing packet of a group is taken to have gone the way of its nearest neighbours.
-    const bool is_missing = at_ends != nullptr && at_ends->within(route_.arrival_stage(), window_.slots).empty();
-    const bool wants_all = is_missing && outcomes_.contains(window_.second) && is_multicast(route_, flow);
-    if (flow < by_flow.size()) by_flow[flow] = std::max(by_flow[flow], wants_all ? Wanted::all : Wanted::one);
+    if (flow < by_flow.size()) by_flow[flow] = true;
   }
   for (const ByEntrance& lists : lists_) {
     for (const std::vector<PairedPacket>& list : lists) {
       if (list.empty()) continue;
       NodeSet known = 0;
-      std::vector<Wanted> still = by_flow;
+      std::vector<bool> is_wanted = by_flow;
       // Only a later packet shows that a flow still gets across.
       for (const PairedPacket& step : std::views::reverse(list)) {
-        Wanted& wanted = still[step.group->flow];
-        if (wanted == Wanted::none && known.contains(step.arrival->node)) continue;
-        if (wanted == Wanted::one) wanted = Wanted::none;
+        if (!is_wanted[step.group->flow] && known.contains(step.arrival->node)) continue;
+        is_wanted[step.group->flow] = false;
         known |= only(step.arrival->node);
         itinerary_.learn_from_plain(*step.group);
       }
@@ -215,10 +210,19 @@ void Sieve::add_pursuers() {
     return true;
   });
   std::erase_if(others, [&](GroupPair one) {
-    return one.at_ends == nullptr || one.at_ends->within(route_.departure_stage(), window_.slots).size() != 1;
+    const size_t left =
+        one.at_ends != nullptr ? one.at_ends->within(route_.departure_stage(), window_.slots).size() : 0;
+    return left == 0 || (left > 1 && !is_multicast(route_, one.at_ends->flow));
   });
   itinerary_.for_each_burst(others, [&](Burst& burst) {
-    if (burst.has_twins || burst.sent.size() != 1) return;
+    if (burst.has_twins) return;
+    if (is_multicast(route_, burst.group->flow)) {
+      for (const SharedStep& step : itinerary_.timed_steps(burst)) {
+        if (after.contains(step.from.seen->slot)) add(step.from.role, *step.from.seen, *step.to.seen, burst.group);
+      }
+      return;
+    }
+    if (burst.sent.size() != 1) return;
     const Journey journey = itinerary_.put_in_order(burst, burst.sent.data(), burst.on_the_way,
                                                     burst.arrived.empty() ? nullptr : burst.arrived.data());
     for (size_t index = 0; index + 1 < journey.size(); ++index) {

@@ -13,15 +13,19 @@ void StepBook::add_twin(const Burst& burst, const Visit& from, uint32_t count, b
     packet.give_up(burst.may_be_one_slow_packet ? Reason::inconclusive : Reason::identical_packets, only(from.node()));
 }
 
-void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
-  if (ruling == nullptr || ruling->fate != Fate::lost || journey.empty() || itinerary_.places_the_loss(burst, journey))
-    return list_steps(burst, journey, ruling);
-  Packet unsure = *ruling;
-  unsure.give_up(Reason::inconclusive, only(journey.front().node()));
-  list_steps(burst, {journey.front()}, &unsure);
+void StepBook::add_doubt(const Burst& burst, const Visit& from, const Blindness& why, bool is_repeat,
+                         const Packet* ruling) {
+  if (!is_own(from)) return;
+  Packet& packet =
+      packets_of(from).emplace_back(Packet{.sent = from.seen, .group = burst.group, .is_repeat = is_repeat});
+  packet.give_up(why.reason, why.nodes);
+  // More input could yet change the ways.
+  const Time deadline = deadline_of(window_, from.at());
+  await(packet, burst.arrived.empty() ? deadline : std::clamp(burst.arrived.back().at(), from.at(), deadline));
+  if (ruling != nullptr && ruling->fate == Fate::pending) packet.fate = Fate::pending;
 }
 
-void StepBook::list_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
+void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packet* ruling) {
   const bool is_in_order = runs_forwards(journey, window_.slack);
   for (size_t index = 0; index < journey.size(); ++index) {
     const Visit& from = journey[index];

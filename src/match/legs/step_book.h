@@ -16,13 +16,14 @@ class StepBook {
       : route_(route), window_(window), itinerary_(itinerary), steps_(steps) {}
 
   /// `ruling` decides a last step that has no end. It is null if `wan` did not see the packet leave.
-  /// A multicast packet that more than one carrier or hub may have lost is unknown on its first step.
   void add_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
   /// With no `to`, the ruling decides it.
   void add_step(const Burst& burst, const Visit& from, const Visit* to, const Packet* ruling, bool is_in_order = true);
   /// For a missing copy of a packet that arrived, which `wan` therefore did not look for.
   void add_spare_copy(const Burst& burst, const Visit& from);
   void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered);
+  /// For a step whose fate, or if it `is_repeat` whose very being, the packet's possible ways disagree on.
+  void add_doubt(const Burst& burst, const Visit& from, const Blindness& why, bool is_repeat, const Packet* ruling);
   /// Decides what needs all that the second's journeys show of the taps.
   void close();
 
@@ -44,7 +45,6 @@ class StepBook {
     bool is_spare = false;
   };
 
-  void list_steps(const Burst& burst, const Journey& journey, const Packet* ruling);
   void add_to_both_segments(const Burst& burst, const Visit& from);
   void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order);
   bool await(Packet& packet, Time time);

@@ -3,6 +3,7 @@
 #include "match/fate/loss/ledger.h"
 #include "match/fate/twins/habits.h"
 #include "match/legs/copies.h"
+#include "match/legs/group_steps.h"
 #include "match/legs/overhearing.h"
 #include "match/legs/sieve.h"
 #include "match/legs/step_book.h"
@@ -11,11 +12,6 @@ namespace sojourn::match {
 namespace {
 
 bool is_at(const Visit& visit, const Place& place) { return bits_of<Place>(*visit.seen) == bits_of(place); }
-
-const Visit* find_at(const Journey& visits, const Place& place) {
-  const auto found = std::ranges::find_if(visits, [&](const Visit& one) { return is_at(one, place); });
-  return found != visits.end() ? &*found : nullptr;
-}
 
 /// Whether each side of each site on its way has one frame, for a journey with an arrival and no departure.
 bool passes_once(const Burst& burst, const Journey& journey) {
@@ -115,24 +111,10 @@ class StepFollower {
     return true;
   }
 
-  /// Several of the source's copies may lead to a group's receiver, of which `wan` counted one. The hubs show which one
-  /// arrived. False if there is no such choice.
-  bool drop_others_copies(Burst& burst, const Senders& senders) {
-    const Sender& sender = senders.front();
-    const bool arrives_twice = sender.ruling.duplicates > 0 && (!sender.arrival || sender.arrival->extra_copies > 0);
-    if (senders.size() > 1 || is_single(sender.sent.nodes) || !sender.arrival || arrives_twice ||
-        sender.ruling.count > 1 || burst.has_twins || !is_multicast(route_, burst.group->flow))
-      return false;
-    const Node own = itinerary_.put_in_order(burst, &sender.sent, burst.on_the_way, &*sender.arrival).front().node();
-    const auto is_anothers = [&](const Visit& one) { return one.node() != own; };
-    burst.sent.erase(std::remove_if(burst.sent.begin(), burst.sent.end(), is_anothers), burst.sent.end());
-    return true;
-  }
-
   void follow(Burst& burst) {
     if (!begins_a_step(burst) || follow_one_by_one(burst)) return;
-    Senders senders = senders_of(burst);
-    if (!senders.empty() && drop_others_copies(burst, senders)) senders = senders_of(burst);
+    if (is_multicast(route_, burst.group->flow)) return groups_.follow(burst);
+    const Senders senders = senders_of(burst);
     if (senders.empty()) return follow_stranger(burst);
     if (follow_copies_apart(burst, senders) || follow_there_and_back(burst, senders)) return;
     if (burst.on_the_way.empty() && !burst.may_be_scattered &&
@@ -162,10 +144,6 @@ class StepFollower {
       }
       for (const Ruling& ruling : wan->on(*burst.group)) {
         const Visit* left = find_at(burst.sent, ruling.sent);
-        // `wan` reads no hub's records, so it may have ruled on another receiver's copy.
-        if (left == nullptr && wan->on(*burst.group).size() == 1 && !burst.has_twins &&
-            is_multicast(route_, burst.group->flow))
-          left = &sent;
         const Visit* came = ruling.arrival ? find_at(burst.arrived, *ruling.arrival) : nullptr;
         if (left != nullptr)
           senders.push_back({*left, came != nullptr ? std::optional(*came) : std::nullopt, ruling.packet});
@@ -187,9 +165,8 @@ class StepFollower {
   /// window has left unpaired. That one has its core.
   [[nodiscard]] bool arrived_translated(const Burst& burst) {
     const auto wan = outcomes_.find(window_.second);
-    if (burst.sent.size() != 1 || !book_.is_own(burst.sent.front()) || burst.has_twins ||
-        is_multicast(route_, burst.group->flow) || wan == outcomes_.end() || wan->second.horizon == earliest_slot ||
-        !wan->second.on(*burst.group).empty())
+    if (burst.sent.size() != 1 || !book_.is_own(burst.sent.front()) || burst.has_twins || wan == outcomes_.end() ||
+        wan->second.horizon == earliest_slot || !wan->second.on(*burst.group).empty())
       return false;
     const auto core_of = [&](const Group& group, Stage stage) {
       return packet::core_of(route_.track->groups().digest_of(group, group.within(stage, window_.slots).front()));
@@ -209,7 +186,7 @@ class StepFollower {
     const Visit& arrival = burst.arrived.front();
     if (affinity(route_, sender.sent.node(), arrival.node()) >= 0 || book_.is_slow(sender.sent, arrival) ||
         is_seen_twice(burst) || arrival.at() + window_.slack < burst.on_the_way.back().at() ||
-        book_.later_fragments(arrival) < book_.later_fragments(sender.sent) || arrives_torn(burst, arrival))
+        book_.later_fragments(arrival) < book_.later_fragments(sender.sent) || datagrams_.arrives_torn(burst, arrival))
       return;
     sender.arrival = arrival;
     sender.ruling.fate = Fate::delivered;
@@ -271,17 +248,10 @@ class StepFollower {
     });
   }
 
-  /// Whether it is a group's copy for other receivers.
-  [[nodiscard]] bool is_for_others(const Burst& burst, const Journey& journey, const Visit& one) const {
-    return is_multicast(route_, burst.group->flow) && std::ranges::none_of(journey, [&](const Visit& visit) {
-             return visit.nodes.contains(one.node()) && visit.hop_limit == one.hop_limit;
-           });
-  }
-
   /// Whether a probe's copies came too long after its visit's first sighting to be a mirror's.
   [[nodiscard]] bool has_twins_on_the_way(const Burst& burst, const Journey& journey) const {
     return std::ranges::any_of(burst.on_the_way, [&](const Visit& one) {
-      return !is_for_others(burst, journey, one) && std::ranges::none_of(journey, [&](const Visit& visit) {
+      return std::ranges::none_of(journey, [&](const Visit& visit) {
         return visit.nodes.contains(one.node()) && one.hop_limit <= visit.hop_limit &&
                std::abs(one.at() - visit.at()) <= in_micros(batch::fold_window);
       });
@@ -306,7 +276,7 @@ class StepFollower {
 
   /// Whether a copy on another carrier may have left while that carrier's tap was blind.
   bool has_an_unseen_copy(const Burst& burst) {
-    return passes_abreast(route_, burst.on_the_way) && !is_multicast(route_, burst.group->flow) &&
+    return passes_abreast(route_, burst.on_the_way) &&
            itinerary_.ends_blind()[0].find(burst.on_the_way.front().at() - usual_longest_delay,
                                            burst.on_the_way.back().at()) != nullptr;
   }
@@ -314,7 +284,7 @@ class StepFollower {
   /// Whether `wan` gave up on a unicast packet that was seen to leave once, for the sake of the source's taps alone.
   [[nodiscard]] bool doubts_the_source(const Burst& burst, const Packet& ruling) const {
     return burst.sent.size() == 1 && ruling.fate == Fate::unknown && ruling.blamed != 0 &&
-           (ruling.blamed & ~route_.departures()) == 0 && !is_multicast(route_, burst.group->flow);
+           (ruling.blamed & ~route_.departures()) == 0;
   }
 
   /// Whether a hub had it over two carriers, where the source may have missed one of them unawares.
@@ -384,7 +354,7 @@ class StepFollower {
       journey.pop_back();
       return book_.add_steps(burst, journey, &unsure);
     }
-    if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return follow_datagram(burst, journey, ruling);
+    if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return datagrams_.follow(burst, journey, ruling);
     book_.add_steps(burst, journey, &ruling);
     doubt_the_arrival(journey);
   }
@@ -419,8 +389,7 @@ class StepFollower {
     const bool wan_knows_all =
         counts_each_copy(burst, senders) &&
         std::cmp_equal(std::ranges::count(senders, Fate::delivered, fate_of), burst.arrived.size());
-    const bool is_unicast = !is_multicast(route_, burst.group->flow);
-    if (!wan_knows_all && !(is_unicast && is_one_packet(burst, senders))) return false;
+    if (!wan_knows_all && !is_one_packet(burst, senders)) return false;
     const Copies copies = trace_copies(route_, window_, window_.slack, burst, itinerary_.blind_as_it_left(burst));
     if (!wan_knows_all && (!copies.are_clean || (copies.are_apart && !itinerary_.has_copies()))) return false;
     const auto is_spare = [&](const CopyStep& step, const Packet& ruling) {
@@ -483,30 +452,6 @@ class StepFollower {
     return deaf->second || (itinerary_.has_copies() && itinerary_.customs().goes_on(burst.group->flow, visit));
   }
 
-  /// A datagram is lost on each step that drops a fragment of it, and what is left goes on as a packet of its own.
-  void follow_datagram(const Burst& burst, const Journey& journey, const Packet& ruling) {
-    const bool has_arrived_torn = !burst.arrived.empty() && !route_.arrivals().contains(journey.back().node());
-    Packet unsure;
-    Journey part;
-    bool is_placed = false;
-    for (const Visit& visit : journey) {
-      // One tap's pieces of a datagram are listed once, however often it passes.
-      const bool turns_round = !part.empty() && part.back().node() == visit.node() && has_arrived_torn;
-      const bool is_torn = !part.empty() && !turns_round && route_.on_the_way.contains(visit.node()) &&
-                           book_.later_fragments(visit) < book_.later_fragments(part.back()) &&
-                           itinerary_.is_torn(visit);
-      if (turns_round) unsure.give_up(Reason::inconclusive, only(visit.node()));
-      if (is_torn || turns_round)
-        book_.add_steps(burst, std::exchange(part, {}), unsure.blamed != 0 ? &unsure : &ruling);
-      is_placed |= is_torn;
-      part.push_back(visit);
-    }
-    if (has_arrived_torn && is_placed &&
-        book_.later_fragments(burst.arrived.front()) >= book_.later_fragments(part.back()))
-      part.push_back(burst.arrived.front());
-    book_.add_steps(burst, part, unsure.blamed != 0 ? &unsure : &ruling);
-  }
-
   /// Twins that no site on the way saw have one leg, on which they fare as in `wan`.
   void follow_directly(const Burst& burst, const Sender& sender) {
     const Packet& ruling = sender.ruling;
@@ -520,21 +465,12 @@ class StepFollower {
     packet.is_repeat = ruling.is_repeat;
   }
 
-  /// The last leg may itself have cut the datagram into fragments.
-  bool arrives_torn(const Burst& burst, const Visit& arrival) {
-    const uint8_t came = book_.later_fragments(arrival);
-    const uint8_t passed = burst.on_the_way.front().later_fragments;
-    if (passed > 0 && came <= passed) return came < passed;
-    if (!fragments_) fragments_.emplace(window_);
-    return fragments_->is_torn(route_.arrival_stage(), *arrival.group, *arrival.seen);
-  }
-
   /// The source's taps did not see it, or took it for a copy.
   void follow_stranger(const Burst& burst) {
     if (burst.on_the_way.empty()) return;
     std::optional<Visit> arrival;
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
-    const bool is_torn = arrival && arrives_torn(burst, *arrival);
+    const bool is_torn = arrival && datagrams_.arrives_torn(burst, *arrival);
     const Journey journey =
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
@@ -556,7 +492,7 @@ class StepFollower {
     } else if (is_torn) {
       Packet unsure;
       unsure.give_up(Reason::inconclusive, only(journey.back().node()));
-      follow_datagram(burst, journey, unsure);
+      datagrams_.follow(burst, journey, unsure);
     } else {
       book_.add_steps(burst, journey, nullptr);
       doubt_the_arrival(journey);
@@ -657,7 +593,7 @@ class StepFollower {
                           visit.nodes.contains(twin.node()));
       };
       const Visit& alike = *std::ranges::max_element(journey, {}, likeness);
-      if (!site.contains(alike.node()) || is_for_others(burst, journey, twin)) continue;
+      if (!site.contains(alike.node())) continue;
       const bool is_routed = std::ranges::any_of(
           journey, [&](const Visit& one) { return site.contains(one.node()) && one.hop_limit != alike.hop_limit; });
       const std::optional<Role> known =
@@ -689,11 +625,12 @@ class StepFollower {
   Window& window_;
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
-  std::optional<Fragments> fragments_;          // Of the path's ends.
   std::map<std::pair<Node, Node>, bool> deaf_;  // What is_deaf_to() has said.
   std::optional<std::set<uint32_t>> arrived_cores_;
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
+  DatagramFollower datagrams_{route_, window_, itinerary_, book_};
+  GroupFollower groups_{window_, itinerary_, outcomes_, steps_, book_, datagrams_};
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "match/ways/chains.h"
 
+#include <set>
+
 #include "config/routes.h"
 #include "match/input/affinity.h"
 
@@ -8,15 +10,39 @@ namespace {
 
 config::SiteId site_of(const Route& route, NodeSet nodes) { return route.taps[first_of(nodes)].probe->site; }
 
+/// Null if the file lists the flow's group in none.
+const config::Multicast* table_of(const Route& route, FlowId flow) {
+  const Address& group = route.track->flow(flow).dst;
+  const config::Multicast* found = nullptr;
+  int longest = -1;
+  for (const config::Multicast& table : route.network->multicast) {
+    for (const Prefix& groups : table.groups) {
+      if (groups.length > longest && groups.contains(group))
+        std::tie(found, longest) = std::pair(&table, groups.length);
+    }
+  }
+  return found;
+}
+
 bool any_other_receiver(const Route& route, FlowId flow, const auto& fits) {
-  const auto has_it = [&](const Prefix& groups) { return groups.contains(route.track->flow(flow).dst); };
   const auto is_one = [&](config::SiteId site) {
     return site != site_of(route, route.departures()) && site != site_of(route, route.arrivals()) && fits(site);
   };
-  return route.departures() != 0 && route.arrivals() != 0 &&
-         std::ranges::any_of(route.network->multicast, [&](const config::Multicast& table) {
-           return std::ranges::any_of(table.groups, has_it) && std::ranges::any_of(table.receivers, is_one);
-         });
+  const config::Multicast* table = table_of(route, flow);
+  return route.departures() != 0 && route.arrivals() != 0 && table != nullptr &&
+         std::ranges::any_of(table->receivers, is_one);
+}
+
+/// The hand-offs of the route's sites that are declared to feed an entry's site. Empty if that declares none of them.
+NodeSet declared_feeders(const Route& route, const config::Multicast& table, Node entry) {
+  const auto feed = std::ranges::find(table.fed_by, site_of(route, only(entry)), &config::Multicast::Feed::receiver);
+  NodeSet declared = 0;
+  if (feed == table.fed_by.end()) return declared;
+  for_each_node(with_standbys(route, route.departure_stage()) | route.on_the_way, [&](Node exit) {
+    const bool is_listed = std::ranges::binary_search(feed->hubs, site_of(route, only(exit)));
+    declared |= is_listed || (feed->by_source && !route.on_the_way.contains(exit)) ? only(exit) : 0;
+  });
+  return declared;
 }
 
 }  // namespace
@@ -24,10 +50,22 @@ bool any_other_receiver(const Route& route, FlowId flow, const auto& fits) {
 bool is_multicast(const Route& route, FlowId flow) { return config::is_multicast({route.track->flow(flow).dst, 128}); }
 
 bool may_pass_on(const Route& route, FlowId flow) {
+  return route.arrivals() != 0 && may_feed_other_receivers(route, flow, first_of(route.arrivals()));
+}
+
+bool may_feed_other_receivers(const Route& route, FlowId flow, Node tap) {
   return any_other_receiver(route, flow, [&](config::SiteId receiver) {
-    const auto lane = config::Lane::between(site_of(route, route.departures()), receiver);
-    return std::ranges::count(config::sites_on_the_way(*route.network, lane), site_of(route, route.arrivals())) > 0;
+    const config::SiteId source = site_of(route, route.departures());
+    const config::SiteId site = site_of(route, only(tap));
+    return site == source ||
+           std::ranges::count(config::sites_on_the_way(*route.network, config::Lane::between(source, receiver)), site) >
+               0;
   });
+}
+
+bool is_at_a_receiver(const Route& route, FlowId flow, Node tap) {
+  return any_other_receiver(route, flow,
+                            [&](config::SiteId receiver) { return receiver == site_of(route, only(tap)); });
 }
 
 bool has_other_receivers(const Route& route, FlowId flow) {
@@ -65,6 +103,31 @@ NodeSet feeders_of(const Route& route, NodeSet entries) {
     feeders |= alike != 0 ? alike : exits & route.taps[entry].partners;
   });
   return feeders;
+}
+
+NodeSet feeders_of(const Route& route, FlowId flow, NodeSet entries) {
+  const config::Multicast* table = table_of(route, flow);
+  NodeSet feeders = 0;
+  for_each_node(entries, [&](Node entry) {
+    const NodeSet declared = table != nullptr ? declared_feeders(route, *table, entry) : 0;
+    const NodeSet handoffs = route.taps[entry].site & (route.on_the_way | with_standbys(route, route.arrival_stage()));
+    if (declared == 0) {
+      feeders |= feeders_of(route, only(entry));
+    } else {
+      // If no carrier joins the two sites, two must meet on the way.
+      const bool are_joined = (feeders_of(route, handoffs) & declared) != 0;
+      feeders |= declared & (are_joined ? feeders_of(route, only(entry)) : route.taps[entry].partners);
+    }
+  });
+  return feeders;
+}
+
+bool has_two_ends(const Route& route, Node tap) {
+  std::set<config::SiteId> ends;
+  for (const config::Probe& probe : route.network->probes) {
+    if (probe.circuit == route.taps[tap].probe->circuit) ends.insert(probe.site);
+  }
+  return route.on_circuits.contains(tap) && ends.size() == 2;
 }
 
 NodeSet sole_ends_of(const Route& route, Node exit) {

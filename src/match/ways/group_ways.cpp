@@ -196,23 +196,18 @@ NodeSet GroupWays::exits_of_hub(FlowId flow, NodeSet hub, Time sent) {
 
 bool GroupWays::has_signs(FlowId flow, NodeSet hub) { return takers_among(flow, hub & route_->on_the_way).is_sure; }
 
-std::map<FlowId, size_t>& GroupWays::flows_of_its_group(FlowId flow) {
+size_t GroupWays::flows_of_its_group(FlowId flow) {
   if (!flows_) {
     flows_.emplace();
     for (const Stage stage : {route_->departure_stage(), route_->arrival_stage()}) {
       for (const Block& block : route_->track->blocks(stage, window_->slots)) {
         for (const Group* group : block.groups) {
-          if (is_multicast(*route_, group->flow)) ++(*flows_)[route_->track->flow(group->flow).dst][group->flow];
+          if (is_multicast(*route_, group->flow)) (*flows_)[route_->track->flow(group->flow).dst].insert(group->flow);
         }
       }
     }
   }
-  return (*flows_)[route_->track->flow(flow).dst];
-}
-
-size_t GroupWays::samples_of(FlowId flow) {
-  const std::map<FlowId, size_t>& flows = flows_of_its_group(flow);
-  return flows.contains(flow) ? flows.at(flow) : 0;
+  return (*flows_)[route_->track->flow(flow).dst].size();
 }
 
 bool GroupWays::has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall) {
@@ -229,7 +224,7 @@ bool GroupWays::has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall
   bool lacks_them = came != 0 && at_hub.is_sure && further.is_sure;
   for_each_node(entries, [&](Node entry) { lacks_them &= needs_more(entry); });
   // A tap remembers the highest hop limit of all that a site sends to a group, so that speaks only for a lone flow.
-  return !lacks_them || flows_of_its_group(flow).size() != 1;
+  return !lacks_them || flows_of_its_group(flow) != 1;
 }
 
 NodeSet GroupWays::sole_ends(Node exit) {
@@ -243,6 +238,16 @@ NodeSet GroupWays::feeders(NodeSet entries) {
   for_each_node(entries, [&](Node entry) {
     const auto [known, is_new] = feeders_.try_emplace(entry, 0);
     if (is_new) known->second = feeders_of(*route_, only(entry));
+    exits |= known->second;
+  });
+  return exits;
+}
+
+NodeSet GroupWays::feeders(FlowId flow, NodeSet entries) {
+  NodeSet exits = 0;
+  for_each_node(entries, [&](Node entry) {
+    const auto [known, is_new] = declared_feeders_.try_emplace({route_->track->flow(flow).dst, entry}, 0);
+    if (is_new) known->second = feeders_of(*route_, flow, only(entry));
     exits |= known->second;
   });
   return exits;
@@ -278,7 +283,7 @@ NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries, Passed passed, bool r
   while (entries != 0) {
     const Node entry = first_of(entries);
     entries &= ~only(entry);
-    const NodeSet exits = preferring(feeders(only(entry)), passed.came.contains(entry) ? passed.went : 0);
+    const NodeSet exits = preferring(feeders(flow, only(entry)), passed.came.contains(entry) ? passed.went : 0);
     way |= only(entry) | exits;
     for_each_node(exits & route_->on_the_way, [&](Node exit) {
       const NodeSet hub = route_->taps[exit].site & route_->on_the_way & ~hubs;

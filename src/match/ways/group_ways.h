@@ -40,6 +40,7 @@ class GroupWays {
 
   /// As feeders_of() and sole_ends_of().
   [[nodiscard]] NodeSet feeders(NodeSet entries);
+  [[nodiscard]] NodeSet feeders(FlowId flow, NodeSet entries);
   [[nodiscard]] NodeSet sole_ends(Node exit);
   /// The hand-offs by which a hub takes the group, or all if its signs do not say.
   [[nodiscard]] NodeSet entries_of_hub(FlowId flow, NodeSet hub, Time sent);
@@ -50,8 +51,6 @@ class GroupWays {
   /// False if the group comes to those entries with a higher hop limit than it can have had from that hub, whose
   /// routers take `fall` from it. Taps remember hop limits through an outage.
   [[nodiscard]] bool has_hops_for(FlowId flow, NodeSet hub, NodeSet entries, int fall);
-  /// How many the path's two ends have in the window together.
-  [[nodiscard]] size_t samples_of(FlowId flow);
 
  private:
   /// The hand-offs by which a site takes a group at one time.
@@ -81,7 +80,7 @@ class GroupWays {
   const Takers& receivers_takers(FlowId flow, bool is_missing);
   /// What the receiver's hand-offs say, less those that take the group only from the site's other senders.
   Choice receivers_choice(FlowId flow, Passed passed);
-  std::map<FlowId, size_t>& flows_of_its_group(FlowId flow);
+  size_t flows_of_its_group(FlowId flow);
   NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);
 
@@ -92,9 +91,10 @@ class GroupWays {
   // By group, host and tap: the signs of its channel, and of its refusal.
   std::map<std::tuple<Address, Address, Node>, std::pair<std::optional<Signs>, Signs>> senders_;
   std::map<Node, NodeSet> feeders_;
+  std::map<std::pair<Address, Node>, NodeSet> declared_feeders_;
   std::map<Node, NodeSet> sole_ends_;
-  std::optional<std::map<Address, std::map<FlowId, size_t>>> flows_;  // By group, with their samples.
-  std::optional<std::map<FlowId, std::set<NodeSet>>> proven_exits_;   // Those of each packet that arrived.
+  std::optional<std::map<Address, std::set<FlowId>>> flows_;         // By group.
+  std::optional<std::map<FlowId, std::set<NodeSet>>> proven_exits_;  // Those of each packet that arrived.
 };
 
 }  // namespace sojourn::match

@@ -1,0 +1,58 @@
+// What rules a way of a multicast packet out, besides its own sightings (docs/routes.md#a-receivers-way).
+//
+// A missing packet does not show where it was going, so the taps' memories of joins and arrivals must. But a tree can
+// move with no sign. So each sign counts only where a move would have left one, and the window's other packets may add
+// ways but take none away from a hub.
+#pragma once
+
+#include "match/legs/journey.h"
+#include "match/ways/group_ways.h"
+
+namespace sojourn::match {
+
+class TreeSigns {
+ public:
+  /// `hubs_blind` is read only later.
+  TreeSigns(const Route& route, Window& window, GroupWays& ways, const Spells& hubs_blind)
+      : route_(route), window_(window), ways_(ways), hubs_blind_(hubs_blind) {}
+
+  /// The receiver's hand-offs at which a missing packet may have been due. `unsure` are those that may have missed it.
+  [[nodiscard]] NodeSet entries_due(FlowId flow, Passed passed, NodeSet unsure);
+  /// Those by which a hub that never saw it may have been taking the group. Empty if the hub is not on its tree.
+  [[nodiscard]] NodeSet entrances_due(FlowId flow, NodeSet hub, Passed passed);
+  /// False if the hub is known not to have been sending the group out by this hand-off.
+  [[nodiscard]] bool may_leave_by(FlowId flow, Node exit, Time sent);
+  /// The hubs' taps that saw some packet of the flow cross their site, on this side. One may have missed another,
+  /// unawares.
+  [[nodiscard]] NodeSet usual_taps(FlowId flow, Role role);
+  /// Whether some packet of the flow arrived that no site in its receiver's `fed_by` saw.
+  [[nodiscard]] bool belies_fed_by(FlowId flow);
+  /// Whether the file leaves the copy that was seen there no other receiver than the route's destination.
+  [[nodiscard]] bool is_its_own(FlowId flow, Node tap, Role role);
+
+ private:
+  struct Arrivals {
+    std::map<Time, NodeSet> entries;  // By when each packet left.
+    bool belie_fed_by = false;
+  };
+
+  [[nodiscard]] const Arrivals& arrivals_of(FlowId flow);
+  void note_arrival(const Group& group, Node entry);
+  [[nodiscard]] bool would_show_a_move(FlowId flow, NodeSet taps);
+  [[nodiscard]] bool has_had_this_source(FlowId flow);
+  [[nodiscard]] NodeSet sent_towards(NodeSet entries, Passed passed);
+  [[nodiscard]] config::SiteId source() const { return route_.taps[first_of(route_.departures())].probe->site; }
+
+  const Route& route_;
+  Window& window_;
+  GroupWays& ways_;
+  const Spells& hubs_blind_;
+  // Each of these is filled once it is asked for.
+  std::optional<std::map<FlowId, Arrivals>> arrivals_;
+  std::optional<std::map<std::pair<FlowId, Role>, NodeSet>> usual_taps_;
+  std::map<std::pair<Address, NodeSet>, bool> show_moves_;
+  std::map<Address, bool> had_this_source_;
+  std::map<std::tuple<Address, Node, Role>, bool> own_copies_;
+};
+
+}  // namespace sojourn::match
