@@ -14,6 +14,8 @@ option(SOJOURN_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
 # g++ 12 raises these falsely inside std::vector, std::string and small_vector.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow$<SEMICOLON>-Wno-stringop-overread$<SEMICOLON>-Wno-restrict>)
+# Each unit turns off a warning that only g++ has.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-unknown-warning-option>)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SOJOURN_SANITIZE)
   # The plain build gives the warnings. Under a sanitizer g++ adds megabytes of false ones from Boost.
