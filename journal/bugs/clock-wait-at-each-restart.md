@@ -8,6 +8,6 @@ A model tester found it by reading systemd's source. It was not run, and nor was
 
 **Fix.** Giving up counts as success, so the unit stays active until the next boot.
 
-**Cost.** The unit no longer shows as failed. Its log still says that the clock was not synchronized, and so does `sojourn doctor`.
+**Cost.** The unit no longer shows as failed. Its log still says that the clock was not synchronized.
 
 **Test.** `test_the_wait_for_a_clock_that_never_comes_is_not_repeated_at_each_restart`, which only reads the unit.

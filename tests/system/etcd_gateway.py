@@ -4,6 +4,20 @@ import json
 import ssl
 import urllib.request
 
+from harness import SOJOURN, sojourn
+
+
+def name_members(cluster, addresses):
+    """Gives the cluster these etcd members in place of its own, with certificates, but does not start them."""
+    listed = [f"{name}={address}" for name, address in addresses.items()]
+    secrets = ["--secrets", cluster.dir / "secrets"]
+    sojourn("certs", "--config", cluster.config, *secrets, *(f"--etcd={member}" for member in listed))
+    command = [SOJOURN, "etcd", *secrets, *(f"--member={member}" for member in listed)]
+    cluster.etcd = [
+        {"name": name, "address": address, "command": [*command, "--name", name, "--data-dir", cluster.dir / name]}
+        for name, address in addresses.items()
+    ]
+
 
 def fetch(cluster, name, route, body=None):
     files = cluster.dir / "secrets"

@@ -11,8 +11,8 @@ import time
 from pathlib import Path
 
 import pytest
-from etcd_gateway import ask, calls_of, voters
-from harness import SOJOURN, sojourn, wait_for
+from etcd_gateway import ask, calls_of, name_members, voters
+from harness import wait_for
 from known_traffic import NETWORK
 
 ENTRY = {"key": base64.b64encode(b"test").decode()}
@@ -233,14 +233,7 @@ def test_two_of_five_founders_may_come_late_together(start_cluster, restarted):
     cluster.stop_and_keep_ports()
     ports = sorted(marker.getsockname()[1] for marker in cluster.markers)[::2]
     addresses = {f"e{number}": f"127.0.0.1:{ports[number]}" for number in range(1, 6)}
-    listed = [f"{name}={address}" for name, address in addresses.items()]
-    secrets = ["--secrets", cluster.dir / "secrets"]
-    sojourn("certs", "--config", cluster.config, *secrets, *(f"--etcd={member}" for member in listed))
-    command = [SOJOURN, "etcd", *secrets, *(f"--member={member}" for member in listed)]
-    cluster.etcd = [
-        {"name": name, "address": address, "command": [*command, "--name", name, "--data-dir", cluster.dir / name]}
-        for name, address in addresses.items()
-    ]
+    name_members(cluster, addresses)
     founders = {name: cluster.run(name) for name in ("e1", "e2", "e3")}
     wait_for(lambda: ask(cluster, "e1", "kv/put", ENTRY))
     for name, process in founders.items() if restarted else []:

@@ -10,8 +10,8 @@ import socket
 import threading
 
 import pytest
-from etcd_gateway import ask, voters
-from harness import SOJOURN, Cluster, sojourn, wait_for
+from etcd_gateway import ask, name_members, voters
+from harness import Cluster, wait_for
 from known_traffic import NETWORK
 from namespaces import NUMBERS, run, west_and_east
 
@@ -35,14 +35,7 @@ class Members(Cluster):
     def start_at(self, host, **variables):
         """Each member is named by the address 10.N.0.`host`."""
         addresses = {name: f"10.{NUMBERS[side]}.0.{host}:2379" for name, side in MACHINES.items()}
-        listed = [f"{name}={address}" for name, address in addresses.items()]
-        secrets = ["--secrets", self.dir / "secrets"]
-        sojourn("certs", "--config", self.config, *secrets, *(f"--etcd={member}" for member in listed))
-        command = [SOJOURN, "etcd", *secrets, *(f"--member={member}" for member in listed)]
-        self.etcd = [
-            {"name": name, "address": address, "command": [*command, "--name", name, "--data-dir", self.dir / name]}
-            for name, address in addresses.items()
-        ]
+        name_members(self, addresses)
         for name in MACHINES:
             self.start_member(name, **variables)
         for name in MACHINES:
