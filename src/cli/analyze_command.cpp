@@ -8,6 +8,7 @@
 #include "analyze/two_sites.h"
 #include "cli/reading.h"
 #include "io/secrets.h"
+#include "packet/tunnel_warning.h"
 #include "results/row_sum.h"
 
 namespace sojourn::cli {
@@ -27,6 +28,7 @@ struct Options {
   std::filesystem::path secrets;
   std::string rows = "path";
   std::string by;
+  std::string outside_tunnels;
   TextFormat format = TextFormat::table;
 };
 
@@ -99,6 +101,12 @@ Result<Input> with_files_in_order(const Input& input, std::atomic<bool>& is_out_
   return ordered;
 }
 
+config::NetworkPtr with_unrelated_tunnels(const config::Network& network) {
+  auto declared = std::make_shared<config::Network>(network);
+  for (config::Site& site : declared->sites) site.outside_tunnels = config::OutsideTunnels::unrelated;
+  return declared;
+}
+
 /// A line on standard error now and then, once a run has proved long.
 auto progress_printer() {
   return [due = std::chrono::steady_clock::now() + 3s](std::string_view phase, uint64_t frames) mutable {
@@ -139,12 +147,15 @@ void run(const Options& options) {
   };
   std::set<std::string> warned;
   const auto on_warning = [&](const std::string& warning) {
-    if (warned.insert(warning).second) fmt::print(stderr, "warning: {}\n", warning);
+    const bool is_of_tunnels = warning.find(packet::tunnel_warning) != std::string::npos;
+    if (warned.insert(warning).second)
+      fmt::print(stderr, "warning: {}{}\n", warning, is_of_tunnels ? ", or give --outside-tunnels unrelated" : "");
   };
   std::atomic<bool> is_out_of_order = false;
   const auto attempt = [&] {
     const Input input = or_throw(with_files_in_order(files, is_out_of_order));
-    return analyze::run(input.network, secret, input.captures, {on_verdict, on_warning, progress_printer()});
+    const auto network = options.outside_tunnels.empty() ? input.network : with_unrelated_tunnels(*input.network);
+    return analyze::run(network, secret, input.captures, {on_verdict, on_warning, progress_printer()});
   };
   const Result<> outcome = attempt();
   or_throw(is_out_of_order && !has_rows ? attempt() : outcome);
@@ -176,6 +187,10 @@ void add_analyze_command(CLI::App& app) {
       ->check(CLI::IsMember(row_choices))
       ->capture_default_str();
   command->add_option("--by", options->by, "Print a path row for each class")->check(CLI::IsMember({"dscp"}));
+  command
+      ->add_option("--outside-tunnels", options->outside_tunnels,
+                   "Declare that tunnels to addresses of no site, such as VPN users', carry no traffic between sites")
+      ->check(CLI::IsMember({"unrelated"}));
   add_format_option(*command, options->format);
   command->callback([options] { run(*options); });
 }

@@ -1,5 +1,7 @@
 #include "packet/admission.h"
 
+#include "packet/joined_datagrams.h"
+
 namespace sojourn::packet {
 namespace {
 
@@ -32,6 +34,13 @@ bool is_keepalive(const IpPacket& packet) {
   constexpr uint32_t least_wrapping_bytes = 16;
   return packet.proto == protocol::udp && packet.fragment == Fragment::whole &&
          packet.length < udp_header_bytes + least_wrapping_bytes + ipv4_header_bytes;
+}
+
+bool has_merged_tunnel(const Layers& layers) {
+  // Layers lie in order.
+  return std::ranges::any_of(layers.tunnels(), [](const IpPacket& tunnel) {
+    return tunnel.unsized || holds_more_datagrams(tunnel, *std::next(&tunnel));
+  });
 }
 
 /// A batch says only which large frames it had, so of like ones within a millisecond the first and the last will do.
@@ -127,8 +136,8 @@ Fate Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
         layers_.tunnels(), [&](const IpPacket& tunnel) { return blind_spots_.is_mirror_between_sites(tunnel); });
     blind_spots_.note_lane_packet(frame, {is_mirrored, between_sites});
   }
-  const bool is_merged =
-      frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
+  const bool is_merged = frame.merged || packet.unsized || has_merged_tunnel(layers_) ||
+                         std::min(packet.length, frame.wire_length) > longest_unmerged;
   // The later pieces of a tunnel between the same sites will count the rest of the bytes.
   IpPacket counted = carrier;
   for (const IpPacket& tunnel : layers_.tunnels()) {
@@ -270,6 +279,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
     // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.
     if (!is_encrypted(flow) && (port::is_for_calls(flow.src_port) || port::is_for_calls(flow.dst_port))) {
       unanswered_calls_->note(between_hosts(flow), stamp, seen);
+      if (!unanswered_calls_->is_answered(between_hosts(flow), stamp)) unmeasured_.note_caller(flow, seen.ends);
     } else {
       out.tunnel_frames.push_back(seen);
       unmeasured_.note_tunnel(flow, stamp);

@@ -144,8 +144,10 @@ class Admission {
   /// Call after each chunk, with its last stamp.
   void end_chunk(Nanos stamp, Sampled& out) {
     blind_spots_.end_chunk(out);
-    unmeasured_.report(out.passing, out.warnings);
+    const size_t sure = out.tunnel_frames.size();
     unanswered_calls_->release(stamp, out.tunnel_frames);
+    unmeasured_.note_unanswered(std::span(out.tunnel_frames).subspan(sure));
+    unmeasured_.report(out.passing, out.warnings);
     unanswered_locals_->release(stamp, out.outside_frames);
   }
   /// The frames that admit() left out though only a mirror may have brought their packets. The caller clears it.

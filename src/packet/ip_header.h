@@ -82,7 +82,7 @@ template <bool Ipv6>
     out.fragment = fragment_of(load_be16(header + 6) & 0x1fff, (header[6] & 0x20) != 0);
     out.length = length_field - header_bytes;
   }
-  out.unsized = length_field == 0 && (out.proto == protocol::tcp || rest.wire > UINT16_MAX);
+  out.unsized = length_field == 0 && (out.proto == protocol::tcp || rest.wire > least_bytes + longest_ordinary);
   if (header[0] >> 4 != (Ipv6 ? 6 : 4) || header_bytes < least_bytes) return Found::malformed;
   if (!Ipv6 && length_field < header_bytes && !out.unsized) return Found::malformed;
   const Rest payload = rest.after(header_bytes);

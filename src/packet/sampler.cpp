@@ -2,6 +2,7 @@
 
 #include "packet/admission.h"
 #include "packet/fingerprint.h"
+#include "packet/joined_datagrams.h"
 #include "packet/mirrored_end.h"
 #include "packet/quiet_services.h"
 #include "packet/renamed_copies.h"
@@ -210,6 +211,7 @@ struct Sampler::State {
     if (recipe == nullptr) [[unlikely]]
       return Fate::unusual;
     const IpPacket packet = plain_packet<Ipv6>(start);
+    if (holds_more_datagrams(tunnel, packet)) return Fate::unusual;
     // A packet that crosses between sites is not outside.
     const auto on_outside = [&](Route route) { admission.note_outside(packet, route, frame.stamp, out); };
     const bool crosses = admission.is_carrier(packet);

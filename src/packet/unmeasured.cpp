@@ -49,6 +49,19 @@ void Unmeasured::note_multicast(const uint8_t* group, bool is_ipv6, Nanos stamp)
   std::copy_backward(group, group + (is_ipv6 ? 16 : 4), address.end());
 }
 
+void Unmeasured::note_caller(const FlowKey& outer, uint32_t ends) {
+  constexpr size_t most_callers = 4096;
+  if (callers_.size() == most_callers) callers_.clear();
+  callers_.try_emplace(ends, outer);
+}
+
+void Unmeasured::note_unanswered(std::span<const TunnelFrame> frames) {
+  for (const TunnelFrame& frame : frames) {
+    if (const auto caller = callers_.find(frame.ends); caller != callers_.end())
+      note_tunnel(caller->second, frame.stamp);
+  }
+}
+
 void Unmeasured::report(std::vector<std::pair<config::SiteId, config::SiteId>>& passing,
                         std::vector<std::string>& warnings) {
   for (const Route route : passed_) passing.emplace_back(network_->sites[route.src].id, network_->sites[route.dst].id);

@@ -2,10 +2,12 @@
 // tunnels that the network file does not declare (docs/results.md#carriers).
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "config/routes.h"
 #include "packet/ip_header.h"
+#include "packet/outside.h"
 #include "packet/site_table.h"
 #include "packet/tunnel_warning.h"
 
@@ -43,6 +45,9 @@ class Unmeasured {
   void note_tunnel(const FlowKey& outer, Nanos stamp) {
     if (minds_tunnels()) tunnels_.note(outer.src, outer.dst, stamp);
   }
+  /// For a frame that is a tunnel's only if nothing answers it. It is named if it comes to note_unanswered().
+  void note_caller(const FlowKey& outer, uint32_t ends);
+  void note_unanswered(std::span<const TunnelFrame> frames);
 
   /// Appends the source and destination of the paths that passed, each about eight times a second at most, and once a
   /// minute the warnings of multicast and of tunnels.
@@ -60,6 +65,7 @@ class Unmeasured {
   Nanos warned_at_{};
   bool owes_warning_ = false;
   TunnelWarning tunnels_;
+  boost::unordered_flat_map<uint32_t, FlowKey> callers_;  // By TunnelFrame::ends.
 };
 
 }  // namespace sojourn::packet

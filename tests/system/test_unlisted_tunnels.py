@@ -1,5 +1,6 @@
 """Loss beside a tunnel that the network file does not list: what it hides, what it cannot, and what settles it."""
 
+import json
 import time
 from dataclasses import replace
 from random import Random
@@ -68,7 +69,29 @@ def test_analyze_names_the_addresses_and_the_line_to_add(tmp_path):
     assert warnings_of(declared(world), tmp_path) == ""
 
 
-def test_so_does_the_status(start_cluster):
+@pytest.mark.parametrize("has_a_file", [True, False], ids=["network-file", "two-captures"])
+def test_analyze_takes_the_declaration_as_an_option(tmp_path, has_a_file):
+    arguments = lossy_beside().write(tmp_path)
+    if not has_a_file:
+        arguments = [tmp_path / "a-h1.pcap", tmp_path / "b-h1.pcap", "--clock-error-us", 25]
+    for more, expected in (([], HIDDEN), (["--outside-tunnels", "unrelated"], FOUND)):
+        done = sojourn("analyze", *arguments, "--format", "jsonl", *more)
+        assert totals([json.loads(line) for line in done.stdout.splitlines()]) == expected
+        assert ("or give --outside-tunnels unrelated" in done.stderr) == (not more)
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_a_stream_on_a_conferencing_port_is_named_only_if_it_is_no_call(tmp_path, is_answered):
+    def frame_of(n):
+        ends, ports = (OUTSIDE[::-1], (3478, 40_000)) if is_answered and n % 2 else (OUTSIDE, (40_000, 3478))
+        return Packet(*ends, 17, *ports, bytes(100), ip_id=n)
+
+    world = lossy_beside(frame_of)
+    assert (" and ".join(OUTSIDE) in warnings_of(world, tmp_path)) != is_answered
+    assert totals(analyze(world, tmp_path)) == (FOUND if is_answered else HIDDEN)
+
+
+def test_the_status_names_them_too(start_cluster):
     world = lossy_beside(start=time.time_ns() + 8 * S, seconds=8)
     cluster = start_cluster(world.network(), 1)
     stream_all(cluster, world)

@@ -6,6 +6,7 @@
 #include "match/fate/loss/caught_edits.h"
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/merged.h"
 #include "match/fate/loss/suspects.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
@@ -337,7 +338,8 @@ Merging::Merging(const Stretch& stretch) {
 }
 
 bool Merging::may_hold(const Loose& stranger) const {
-  return stranger.account->is_tcp() ? merges_tcp_ : merges_udp_ && stranger.account->flow.proto == udp;
+  const FlowKey& flow = stranger.account->flow;
+  return (merges_tcp_ && may_be_of_protocol(flow, tcp)) || (merges_udp_ && may_be_of_protocol(flow, udp));
 }
 
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
