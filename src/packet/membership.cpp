@@ -1,6 +1,7 @@
 #include "packet/membership.h"
 
 #include "base/codec.h"
+#include "config/routes.h"
 #include "packet/ip_header.h"
 
 namespace sojourn::packet {
@@ -10,10 +11,12 @@ constexpr uint8_t igmp = 2;
 constexpr uint8_t pim = 103;
 
 enum MessageType : uint8_t {
+  igmp_query = 0x11,
   igmp1_report = 0x12,
   igmp2_report = 0x16,
   igmp2_leave = 0x17,
   igmp3_report = 0x22,
+  pim2_hello = 0x20,
   pim2_join_prune = 0x23,
   pim2_graft = 0x26,
   mld_query = 130,
@@ -21,6 +24,13 @@ enum MessageType : uint8_t {
   mld1_done = 132,
   mld2_report = 143,
 };
+
+/// IGMPv3 and MLDv2 give a long time as a flag, 3 bits of exponent and a mantissa.
+uint32_t response_time_in(uint32_t code, int mantissa_bits) {
+  const uint32_t exponent = code >> mantissa_bits;
+  if (exponent < 8) return code;
+  return (code - ((exponent - 1) << mantissa_bits)) << (exponent - 8 + 3);
+}
 
 class MessageReader {
  public:
@@ -35,9 +45,17 @@ class MessageReader {
 
   std::vector<GroupSign> read(bool is_pim) && {
     const auto type = in_.fixed<uint8_t>();
-    in_.raw(3);
+    const auto code = in_.fixed<uint8_t>();
+    in_.raw(2);
     if (is_pim) {
       if (type == pim2_join_prune || type == pim2_graft) read_joins_and_prunes();
+      if (type == pim2_hello) read_hello();
+    } else if (type == igmp_query) {
+      read_query(code, 4, 100ms);
+    } else if (type == mld_query) {
+      const size_t long_code = number();
+      in_.raw(2);
+      read_query(long_code, 12, 1ms);
     } else if (type == igmp3_report || type == mld2_report) {
       read_group_records();
     } else if (type == igmp1_report || type == igmp2_report || type == igmp2_leave) {
@@ -55,6 +73,33 @@ class MessageReader {
   }
 
  private:
+  /// After a leave, a router asks whether anyone else wants the group, and waits as long as the query says.
+  void read_query(uint32_t code, int mantissa_bits, Nanos unit) {
+    const Address group = address();
+    if (in_.failed() || !config::is_multicast({group, 128})) return;
+    in_.raw(1);
+    const bool is_of_the_last_version = !in_.failed();
+    const uint32_t units = is_of_the_last_version ? response_time_in(code, mantissa_bits) : code;
+    signs_.push_back({.stamp = stamp_, .group = group, .patience = units * unit});
+  }
+
+  /// Routers wait for a prune to be overridden as long as the slowest on their link says (RFC 7761, 4.3.3).
+  void read_hello() {
+    constexpr size_t lan_prune_delay = 2;
+    constexpr size_t delay_bits = 0x7fff;
+    while (!in_.failed()) {
+      const size_t option = number();
+      const size_t length = number();
+      if (option != lan_prune_delay || length != 4) {
+        in_.raw(length);
+        continue;
+      }
+      const size_t propagation_ms = number() & delay_bits;
+      const size_t override_ms = number();
+      if (!in_.failed()) signs_.push_back({.stamp = stamp_, .patience = (propagation_ms + override_ms) * Nanos(1ms)});
+    }
+  }
+
   /// IGMPv3 and MLDv2 differ only in the size of an address.
   void read_group_records() {
     enum : uint8_t { is_include = 1, is_exclude, to_include, to_exclude, allow, block };
@@ -187,7 +232,9 @@ void GroupWatch::note_message(IpPacket packet, Nanos stamp, std::vector<GroupSig
     const auto is_for_spokes = [&] {
       return is_pim && sign.kind == GroupSign::joined && ways_.serves_receivers(table);
     };
-    if (sign.source ? ways_.carries(table) : ways_.receives(table) && (sign.sender || !is_for_spokes()))
+    const bool is_for_any_group = sign.patience && is_pim;
+    if (is_for_any_group ||
+        (sign.source ? ways_.carries(table) : ways_.receives(table) && (sign.sender || !is_for_spokes())))
       out.push_back(sign);
   }
 }

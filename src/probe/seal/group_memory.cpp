@@ -18,6 +18,8 @@ constexpr int most_stragglers = 2;
 constexpr Nanos life_of_a_refusal = 30s;
 /// IGMP and MLD forget a join that is not repeated for this long, and PIM sooner.
 constexpr Nanos longest_join = 260s;
+/// So much of a router's wait for a join is allowed for in batch::time_to_leave.
+constexpr Nanos usual_patience = 2s;
 
 }  // namespace
 
@@ -63,6 +65,38 @@ std::vector<uint32_t> GroupMemory::wanted_groups() const {
   return tags;
 }
 
+/// For a query, a hello or a prune.
+void GroupMemory::note_patience(const GroupSign& sign) {
+  if (slowest_hello_ && slowest_hello_->stamp < sign.stamp - longest_join) slowest_hello_.reset();
+  if (sign.group == Address()) {
+    if (!slowest_hello_ || sign.patience >= slowest_hello_->patience) slowest_hello_ = sign;
+    return;
+  }
+  const std::optional<Nanos> patience = sign.patience || !slowest_hello_ ? sign.patience : slowest_hello_->patience;
+  if (!patience || heeded_at_.size() > most_groups) return;
+  Nanos& heeded = heeded_at_.try_emplace(sign.group, sign.stamp).first->second;
+  heeded = std::max(heeded, sign.stamp + std::min(*patience, longest_join));
+}
+
+/// How long routers go on sending a group after a leave is a setting of theirs. While one says that it is still
+/// waiting, the leave is dated anew, so that what arrives meanwhile does not pass for a sign that somebody wants the
+/// group.
+void GroupMemory::keep_leaves_fresh(Nanos begin, Nanos end) {
+  if (heeded_at_.empty()) return;
+  const auto refresh = [&](Group& signs, const Address& group) {
+    const auto heeded = heeded_at_.find(group);
+    std::optional<Nanos>& left = signs.last[GroupSign::left];
+    if (heeded != heeded_at_.end() && signs.is_left() && left > begin - batch::time_to_leave)
+      left = std::max(*left, std::min(heeded->second, end) - usual_patience);
+  };
+  for (const auto& [group, heeded] : heeded_at_) {
+    if (const auto found = groups_.find(batch::group_tag(group)); found != groups_.end()) refresh(found->second, group);
+  }
+  for (auto& [key, sender] : senders_) refresh(sender, key.first);
+  for (auto& [tag, channel] : channels_) refresh(channel, channel.group);
+  std::erase_if(heeded_at_, [&](const auto& one) { return one.second <= end; });
+}
+
 void GroupMemory::note_group(const GroupSign& sign) {
   const uint32_t tag = batch::group_tag(sign.group);
   const bool has_room = groups_.size() < most_groups || groups_.contains(tag);
@@ -74,6 +108,7 @@ void GroupMemory::note_channel(const GroupSign& sign, config::SiteId source) {
   if (channels_.size() > most_groups) channels_.clear();
   Channel& channel = channels_[batch::channel_tag(sign.group, source)];
   if (sign.is_for_shared_tree && channel.last[GroupSign::joined] > channel.last[GroupSign::left]) return;
+  channel.group = sign.group;
   channel.note(sign);
   if (sign.kind == GroupSign::arrived &&
       (sign.hop_limit >= channel.hop_limit || channel.hop_limit_seen < sign.stamp - batch::life_of_a_hop_limit)) {
@@ -98,6 +133,7 @@ void GroupMemory::note_senders_channel(const GroupSign& sign, size_t most) {
     }
   }
   for (const uint32_t listed : {tag, batch::senders_channel_tag()}) {
+    channels_[listed].group = sign.group;
     channels_[listed].is_one_senders = true;
     channels_[listed].note(sign);
   }
@@ -184,6 +220,8 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes, bool lists_c
   const Nanos begin = signs.empty() ? header.clock.start : std::min(header.clock.start, signs.front().stamp - 1ms);
   for (const uint32_t tag : std::exchange(left_before_, {})) groups_[tag].last[GroupSign::left] = begin;
   for (const GroupSign& sign : signs) {
+    if (sign.patience || (sign.is_from_router && sign.kind == GroupSign::left)) note_patience(sign);
+    if (sign.patience) continue;
     if (sign.sender) {
       note_sender(sign, *sign.sender);
       note_senders_channel(sign, turns_of_senders * room);
@@ -194,6 +232,7 @@ void GroupMemory::write(batch::Header& header, size_t budget_bytes, bool lists_c
     }
     if (sign.source == 0U && sign.kind != GroupSign::arrived) note_all_senders(sign);
   }
+  keep_leaves_fresh(header.clock.start, end);
   std::vector<batch::Membership>& listed = header.memberships;
   std::vector<batch::Membership> wanted;
   for (const auto& [tag, group] : groups_) (group.is_left() ? listed : wanted).push_back(group.as_of(end, tag));

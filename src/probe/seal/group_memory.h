@@ -36,6 +36,7 @@ class GroupMemory {
     [[nodiscard]] batch::Membership as_of(Nanos end, uint32_t tag) const;
   };
   struct Channel : Group {
+    Address group{};
     uint8_t hop_limit = 0;
     Nanos hop_limit_seen{};
     bool is_one_senders = false;  ///< Its tag is a batch::senders_channel_tag().
@@ -52,6 +53,8 @@ class GroupMemory {
   void note_sender(const packet::GroupSign& sign, const Address& host);
   void note_all_senders(const packet::GroupSign& sign);
   [[nodiscard]] std::vector<batch::Membership> refused_senders(Nanos end) const;
+  void note_patience(const packet::GroupSign& sign);
+  void keep_leaves_fresh(Nanos begin, Nanos end);
   void note_group(const packet::GroupSign& sign);
   void note_channel(const packet::GroupSign& sign, config::SiteId source);
   void note_senders_channel(const packet::GroupSign& sign, size_t most);
@@ -66,6 +69,8 @@ class GroupMemory {
   std::map<std::pair<Address, Address>, Sender> senders_;  // By group and host.
   size_t senders_turn_ = 0;
   std::map<Address, Nanos> open_joins_;  // By group: the last join for any sender, unless a leave has followed it.
+  std::map<Address, Nanos> heeded_at_;   // By group: when its router will have stopped waiting for a join.
+  std::optional<packet::GroupSign> slowest_hello_;
 };
 
 }  // namespace sojourn::probe
