@@ -3,6 +3,8 @@
 #include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "packet/ip_header.h"
+
 namespace sojourn::batch {
 namespace {
 
@@ -32,6 +34,7 @@ void add_hub_traces(const config::Network& network, config::SiteId home, std::sp
   const size_t earlier = traces.size();
   // Thinning keeps the smallest digests, so the packet's source is likeliest to have reported those.
   boost::unordered_flat_map<Service, packet::Trace> smallest;
+  boost::unordered_flat_map<uint64_t, const Address*> first_hosts;  // By the portable part of a trace.
   for (const packet::Sample& sample : samples) {
     const auto trace = [&](config::SiteId hub, const Address& at_hub, uint16_t port_at_other_end) {
       if (!hubs.contains(hub)) return;
@@ -40,6 +43,9 @@ void add_hub_traces(const config::Network& network, config::SiteId home, std::sp
       const Service service{at_hub, std::min(sample.flow.src_port, sample.flow.dst_port)};
       packet::Trace& least = smallest.try_emplace(service, traces.back()).first->second;
       if (traces.back().digest < least.digest) least = traces.back();
+      if (sample.flow.proto == packet::protocol::tcp) return;
+      if (*first_hosts.try_emplace(packet::portable_part_of(traces.back().digest), &at_hub).first->second != at_hub)
+        ++traces.emplace_back(packet::Trace(traces.back())).port;
     };
     if (sample.direction == Direction::inbound) {
       trace(packet::destination_in(sample.peer), sample.flow.src, sample.flow.dst_port);

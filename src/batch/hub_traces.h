@@ -16,7 +16,8 @@ namespace sojourn::batch {
 }
 
 /// Appends one for each sample that `home` exchanged with a hub, or sent as one. If they will be shed to fit
-/// `room_bytes`, each service of each of the hub's addresses keeps one, as an extra trace.
+/// `room_bytes`, each service of each of the hub's addresses keeps one, as an extra trace. A datagram that two
+/// of those addresses exchange leaves one more with another port, since equal traces are listed once.
 void add_hub_traces(const config::Network& network, config::SiteId home, std::span<const packet::Sample> samples,
                     size_t room_bytes, std::vector<packet::Trace>& traces);
 

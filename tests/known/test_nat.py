@@ -10,7 +10,7 @@ from random_sources import Net
 from taps import MS, S, T0, US
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
-from test_redirected import TAILS, balance, dead_beside_a_later_copy, through_hub_c
+from test_redirected import dead_beside_a_later_copy, through_hub_c
 from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
 
@@ -29,35 +29,8 @@ def test_b135_an_edited_packet_is_not_lost_at_a_second_hand_off_that_carries_lit
     assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
 
 
-def test_gleaner_1_a_flow_that_fails_over_into_the_nat_of_a_hub_that_sends_the_same_data_is_not_lost(tmp_path):
-    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
-    way = ["a-h1", "c-h1", "c-h2", "b-h1"]
-    for n in range(400):
-        time, packet, has_moved = T0 + n * 20 * MS, world.packet("a", "b", src_port=5000), n >= 100
-        world.carry(time, *[(tap, packet) for tap in way[: 1 if has_moved else 4]])
-        for source in [world.host("c")] + ["198.51.3.1"] * has_moved:
-            world.carry(time + 23 * MS, *[(tap, replace(packet, src=source)) for tap in way[2:]])
-    world.chatter(T0 - S, T0 + 12 * S)
-    assert fates(analyze(world, tmp_path))["lost"] == 0
-
-
 def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_long_outage_of_a_lone_flow(tmp_path):
     assert fates(analyze(beside_a_hubs_like(1, has_ids=False, outage=1500), tmp_path))["lost"] == 1500
-
-
-def test_assayer_6_a_path_is_not_lost_just_after_a_balancer_begins_to_send_its_every_flow_elsewhere(tmp_path):
-    world = through_hub_c(per_second=0)
-    for n in range(100):
-        packet = world.packet("a", "b", src_port=20000, dst_port=514)
-        world.carry(T0 - S + n * 10 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", *TAILS["b"]]])
-    balance(world, "b", "d")
-    assert fates(analyze(world, tmp_path))["lost"] == 0
-
-
-def test_assayer_6_a_lone_datagram_that_a_balancer_sends_to_another_site_is_not_lost(tmp_path):
-    world = through_hub_c()
-    balance(world, "b", "d", packets=2)
-    assert fates(analyze(world, tmp_path))["lost"] == 0
 
 
 def test_mason_2_a_dead_flow_is_lost_beside_others_though_its_sender_gives_the_hub_the_same_bytes_later(tmp_path):

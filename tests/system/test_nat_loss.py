@@ -268,3 +268,15 @@ def test_a_subnet_that_moves_and_answers_loses_nothing_though_the_tap_still_sees
                 world.carry(time + 11 * MS, *[("b-h1", answer_to(far)), ("a-h1", answer_to(near))][has_moved:])
     found = fates(analyze(world, tmp_path))
     assert found["address_moved"] > 0 and found["lost"] == 0
+
+
+def test_a_flow_that_fails_over_into_the_nat_of_a_hub_that_sends_the_same_data_is_not_lost(tmp_path):
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way = ["a-h1", "c-h1", "c-h2", "b-h1"]
+    for n in range(400):
+        time, packet, has_moved = T0 + n * 20 * MS, world.packet("a", "b", src_port=5000), n >= 100
+        world.carry(time, *[(tap, packet) for tap in way[: 1 if has_moved else 4]])
+        for source in [world.host("c")] + ["198.51.3.1"] * has_moved:
+            world.carry(time + 23 * MS, *[(tap, replace(packet, src=source)) for tap in way[2:]])
+    world.chatter(T0 - S, T0 + 12 * S)
+    assert fates(analyze(world, tmp_path))["lost"] == 0

@@ -132,3 +132,28 @@ def test_a_dead_flow_is_lost_though_its_sender_sends_the_same_bytes_to_the_hub(t
         like = replace(packet, dst=world.host("c", v6=True))
         world.carry(T0 + n * 20 * MS + MS, *[(tap, like) for tap in ["a-h1", "c-h1", "c-e1"]])
     assert set(fates(analyze(world, tmp_path), dst_port=514)) == {"lost"}
+
+
+def test_a_path_is_not_lost_just_after_a_balancer_begins_to_send_its_every_flow_elsewhere(tmp_path):
+    world = through_hub_c(per_second=0)
+    for n in range(100):
+        packet = world.packet("a", "b", src_port=20000, dst_port=514)
+        world.carry(T0 - S + n * 10 * MS, *[(tap, packet) for tap in ["a-h1", "c-h1", *TAILS["b"]]])
+    balance(world, "b", "d")
+    assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_a_lone_datagram_that_a_balancer_sends_to_another_site_is_not_lost(tmp_path):
+    world = through_hub_c()
+    balance(world, "b", "d", packets=2)
+    assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_a_flow_that_crossed_is_not_lost_just_after_a_balancer_begins_to_send_it_elsewhere(tmp_path):
+    world = through_hub_c()
+    for n in range(400):
+        asked = world.packet("a", "b", src_port=20000, dst_port=514, ip_id=n + 1)
+        site, given = ("b", asked) if n < 200 else ("d", replace(asked, dst=world.host("d", number=77)))
+        world.carry(T0 + n * 20 * MS, ("a-h1", asked), ("c-h1", asked), *[(tap, given) for tap in TAILS[site]])
+    got = fates(analyze(world, tmp_path), dst_port=514)
+    assert (got["delivered"], got["unknown"], got["lost"]) == (200, 200, 0)

@@ -1,5 +1,6 @@
 #include "match/fate/loss/hub_sightings.h"
 
+#include "batch/hub_traces.h"
 #include "match/input/affinity.h"
 #include "match/legs/hop_limits.h"
 
@@ -43,6 +44,8 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
 
 bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const {
   if (!traces_) return true;
+  // One of the two may be the hub's own, but not both.
+  if (group.within(window_.route.arrival_stage(), window_.slots).empty() && has_a_second_like(group.flow)) return true;
   const auto is_sent_twice = [&](const FlowKey& flow) {
     const auto found = sent_twice_.find(flow);
     // A heartbeat that is moved is like those that were not in all but its IP ID.
@@ -64,6 +67,36 @@ bool HubSightings::may_have_moved_untraced(const Group& group, const Sighting& s
   const Group* passing = passing_of(group);
   if (passing == nullptr) passing = stranger_like(group, sent);
   return passing != nullptr ? !came_and_went(*passing) : !would_have_seen_it_come(group, sent);
+}
+
+bool HubSightings::is_traced_twice(uint64_t digest) const {
+  return std::ranges::any_of(traces_by_tap_, [&](const auto& one) {
+    const Tap& tap = window_.route.taps[one.first];
+    const uint64_t marked = batch::marked_for_hub(digest, tap.probe->site, batch::Direction::outbound);
+    return std::ranges::any_of(tap.holdings->batches(window_.slots), [&](const Held& held) {
+      return held.traces && held.traces->tags_with(marked).size() > 1;
+    });
+  });
+}
+
+bool HubSightings::has_a_second_like(FlowId flow) const {
+  if (with_second_likes_) return with_second_likes_->contains(flow);
+  const Route& route = window_.route;
+  boost::unordered_flat_set<FlowId>& flows = with_second_likes_.emplace();
+  // Packets that arrive beside two likes show that both are the hub's own.
+  for (const bool has_arrived : {false, true}) {
+    for (const Block& block : route.track->blocks(route.departure_stage(), window_.slots)) {
+      for_each_group(block.groups, [&](const Group& group) {
+        if (flows.contains(group.flow) != has_arrived ||
+            group.within(route.arrival_stage(), window_.slots).empty() == has_arrived)
+          return;
+        const Sighting& sent = group.within(route.departure_stage(), window_.slots).front();
+        if (!is_traced_twice(route.track->groups().digest_of(group, sent))) return;
+        has_arrived ? void(flows.erase(group.flow)) : void(flows.insert(group.flow));
+      });
+    }
+  }
+  return flows.contains(flow);
 }
 
 const Group* HubSightings::passing_of(const Group& group) const {

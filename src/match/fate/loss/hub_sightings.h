@@ -30,6 +30,9 @@ class HubSightings {
   [[nodiscard]] bool would_have_seen_it_come(const Group& group, const Sighting& sent) const;
   /// Whether the hubs saw nothing that left in that slot, and some of it left no trace either.
   [[nodiscard]] bool is_cut_off_in(Slot slot) const;
+  [[nodiscard]] bool is_traced_twice(uint64_t digest) const;
+  /// Whether two of a hub's addresses sent some packet of the flow that did not arrive.
+  [[nodiscard]] bool has_a_second_like(FlowId flow) const;
   /// Null if no hub saw it under its own name.
   [[nodiscard]] const Group* passing_of(const Group& group) const;
   /// The last of the hubs' strangers with its core, if that came after it left.
@@ -50,6 +53,7 @@ class HubSightings {
     size_t whole = 0;  // With the same IP ID too.
   };
   boost::unordered_flat_map<FlowKey, Likes> sent_twice_;  // How many of each flow's packets went beside their like.
+  mutable std::optional<boost::unordered_flat_set<FlowId>> with_second_likes_;
   boost::unordered_flat_set<FlowKey> moved_;  // The flows with a packet that came, and left only as a trace.
 };
 

@@ -66,35 +66,47 @@ struct Server {
 };
 using Servers = boost::unordered_flat_map<uint32_t, Server>;
 
-/// Whether the path has only one-way flows to one server, and none has crossed for as long as a verdict can tell. So
-/// the first seconds of an outage wait for no hub, and nor does one that shows on the way back or in other servers.
-bool has_one_server_that_gets_nothing(const Window& window, const Ledger& ledger) {
-  const std::span<const Loose> sent = ledger.unarrived();
-  const auto is_anothers = [&](const Loose& one) {
-    return one.account->is_tcp() || one.account->server != sent.front().account->server;
-  };
-  if (ledger.matched() > 0 || sent.empty() || std::ranges::any_of(sent, is_anothers)) return false;
+/// When the last packet left that crossed, if only datagrams have left since, and the way back has not stopped too. A
+/// balancer may then have taken the whole path. Any other outage waits for no hub.
+std::optional<Time> stop_of_a_one_way_path(const Window& window, const Ledger& ledger) {
+  Time last = INT64_MIN;
+  for (const Account& account : ledger.accounts()) {
+    if (!account.trail.matched.empty()) last = std::max(last, account.trail.matched.back());
+  }
+  const auto is_a_later_segment = [&](const Loose& one) { return one.at > last && one.account->is_tcp(); };
   const auto runs_back_at = [&](Stage stage) {
-    return records_in(window.route.reverse->blocks(opposite(stage), window.slots)) > 0;
+    return records_in(window.route.reverse->blocks(opposite(stage), {window.own_slots.end, window.slots.end})) > 0;
   };
-  if (runs_back_at(window.to) && !runs_back_at(window.from)) return false;
-  const std::unique_ptr<Ledger> deep = ledger.far_back(false);
-  return deep && deep->matched() == 0;
+  if (std::ranges::any_of(ledger.unarrived(), is_a_later_segment) ||
+      (runs_back_at(window.to) && !runs_back_at(window.from)))
+    return std::nullopt;
+  return last;
 }
 
-/// Those that lack more packets than chance loses.
-Servers singled_out(const Window& window, Ledger& ledger, std::span<Packet> packets) {
-  Servers servers;
+/// The missing packets of flows that do not cross afterwards, in no outage that the path's ends can tell.
+std::vector<Packet*> ends_of_flows(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+  std::vector<Packet*> ends;
   std::map<Node, Entrance> entrances;
-  const bool is_the_only_one = has_one_server_that_gets_nothing(window, ledger);
+  const std::optional<Time> stop = stop_of_a_one_way_path(window, ledger);
   for (Packet& packet : packets) {
     if (!may_be_disguised(window, packet) || is_multicast(window.route, packet.group->flow)) continue;
     const Account& account = ledger.account_of(packet.group->flow);
     const Node node = packet.sent->node;
-    if (!account.trail.matched.empty()) continue;
-    if (is_the_only_one ||
-        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(packet.sent->at(), account.server))
-      servers[account.server].suspects.push_back(&packet);
+    const Time sent = packet.sent->at();
+    if (account.trail.matched_after(sent)) continue;
+    if ((stop && sent > *stop) ||
+        entrances.try_emplace(node, window, ledger, node).first->second.is_open_at(sent, account.server))
+      ends.push_back(&packet);
+  }
+  return ends;
+}
+
+/// Those that lack more packets than chance loses.
+Servers singled_out(Ledger& ledger, std::span<Packet* const> ends) {
+  Servers servers;
+  for (Packet* packet : ends) {
+    const Account& account = ledger.account_of(packet->group->flow);
+    if (account.trail.matched.empty()) servers[account.server].suspects.push_back(packet);
   }
   if (servers.empty()) return servers;
   for (const Account& account : ledger.accounts()) {
@@ -171,6 +183,27 @@ class HubTraces {
     return false;
   }
 
+  /// A tap that was blind where it might have shown the packet moved.
+  [[nodiscard]] std::optional<Blindness> hidden_by(const Group& group, const Sighting& sent) const {
+    const uint64_t digest = batch::marked_for_source(window_.route.track->groups().digest_of(group, sent), source_);
+    NodeSet all = 0;
+    NodeSet came = 0;
+    for (const auto& [node, traces] : taps_) {
+      all |= only(node);
+      came |= sightings_of(digest, node, window_.slots).came ? only(node) : 0;
+    }
+    if (size_of(came) > 1) return std::nullopt;
+    Route hub = window_.route;
+    hub.stages = {came == 0 ? all : (all & hub.taps[first_of(came)].site) | edges_beside(hub, first_of(came))};
+    if (!window_.require(hub.stages[0], window_.slots)) return std::nullopt;
+    const auto [known, is_new] = blind_.try_emplace(hub.stages[0]);
+    if (is_new)
+      known->second = Spells(Window(hub, 0, 0, window_.second, window_.slots.end).blindness(0, window_.slots));
+    const Blindness* blind =
+        known->second.find(sent.at() - window_.slack, sent.at() + usual_longest_delay + window_.slack, hub.stages[0]);
+    return blind != nullptr ? std::optional(*blind) : std::nullopt;
+  }
+
  private:
   /// Only a hub's edges see a packet go to one of its own servers. They are awaited only for one that came and never
   /// left.
@@ -210,7 +243,8 @@ class HubTraces {
 
   Window& window_;
   mutable NodeSet decoded_ = 0;  // Of the edges.
-  StageTraces at_source_;        // Making it decodes them.
+  mutable std::map<NodeSet, Spells> blind_;
+  StageTraces at_source_;  // Making it decodes them.
   config::SiteId source_;
   uint16_t own_tag_;
   int shed_bits_ = 0;
@@ -251,12 +285,30 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   const NodeSet taps = hub_taps_of(window);
   if (taps == 0 || std::ranges::none_of(packets, [&](const Packet& one) { return may_be_disguised(window, one); }))
     return;
-  Servers servers = singled_out(window, ledger(), packets);
-  if (servers.empty() || !window.require(taps | source_taps_of(window), window.slots)) return;
+  std::vector<Packet*> ends = ends_of_flows(window, ledger(), packets);
+  Servers servers = singled_out(ledger(), ends);
+  // Any other server answers a segment, and that shows where it went.
+  const auto is_a_segment = [&](const Packet* one) { return ledger().account_of(one->group->flow).is_tcp(); };
+  std::erase_if(ends, is_a_segment);
+  if ((servers.empty() && ends.empty()) || !window.require(taps | source_taps_of(window), window.slots)) return;
   const HubTraces traces(window, taps);
-  // With nothing crossing, an outage is the likelier truth.
-  if (ledger().matched() == 0 && !shows_a_balancer(window, traces)) return;
+  const auto may_be_moved = [&](const Packet* one) {
+    return !traces.would_list(*one->group, *one->sent) || traces.show_it_moved(*one->group, *one->sent);
+  };
+  // A few packets, or a path on which nothing crosses, are excused only by a packet that was plainly moved.
+  const bool has_a_balancer =
+      (ledger().matched() == 0 || std::ranges::any_of(ends, may_be_moved)) && shows_a_balancer(window, traces);
+  for (Packet* packet : ends) {
+    if (!has_a_balancer || !may_be_moved(packet)) continue;
+    const bool is_traced = traces.would_list(*packet->group, *packet->sent);
+    packet->give_up(is_traced ? Reason::packets_rewritten : Reason::inconclusive, window.route.stages[window.to]);
+  }
+  if (servers.empty() || (ledger().matched() == 0 && !has_a_balancer)) return;
   const bool has_drops = note_signs(window, ledger(), traces, servers);
+  // Connections that die with them show that they were dropped, whatever a blind tap may have missed.
+  const bool has_dead_connections = std::ranges::any_of(servers, [&](const auto& server) {
+    return !server.second.has_moved && is_a_segment(server.second.suspects.front());
+  });
   std::optional<HubSightings> sightings;
   // With no trace either way. A hub that drops a share of all packets takes whole flows only if they are short.
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
@@ -276,6 +328,10 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
       } else if (!traces.would_list(*packet->group, *packet->sent) &&
                  (server.has_moved || may_have_moved(server, *packet))) {
         packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
+      } else if (const auto blind = server.has_moved || !has_dead_connections
+                                        ? traces.hidden_by(*packet->group, *packet->sent)
+                                        : std::nullopt) {
+        packet->give_up(blind->reason, blind->nodes);
       }
     }
   }

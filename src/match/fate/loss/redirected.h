@@ -1,7 +1,7 @@
 // A hub's balancer or NAT may move some flows to another lane, where the far stage has no sign of them. Only the hub's
 // own traces show that (batch/destination_traces.h). But a verdict that reads those waits for the hub's probes, and an
-// outage must not. So they are asked only about a server whose flows vanish whole while other packets cross, or that
-// has long been all that a path sends to.
+// outage should not. So they are asked only about flows that stop crossing, and only if other packets go on crossing or
+// the path has nothing but datagrams that get no answer.
 #pragma once
 
 #include "match/fate/loss/ledger.h"
