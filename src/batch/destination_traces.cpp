@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "batch/sender_traces.h"
 #include "config/routes.h"
 
 namespace sojourn::batch {
@@ -43,6 +44,7 @@ bool is_a_hub(const config::Network& network, config::SiteId site) {
 
 void add_destination_traces(const config::Network& network, config::SiteId home,
                             std::span<const packet::Sample> samples, std::vector<packet::Trace>& traces) {
+  add_sender_traces(network, home, samples, traces);
   if (std::ranges::all_of(network.sites, [](const config::Site& site) { return site.via.empty(); })) return;
   add_fanned_out_flows(samples, traces);
   if (!is_a_hub(network, home)) return;

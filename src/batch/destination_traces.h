@@ -23,8 +23,8 @@ namespace sojourn::batch {
 /// site's probes list each such flow under this digest. It is stored, so it must never change.
 [[nodiscard]] uint64_t fanned_out_digest(const FlowKey& flow);
 
-/// In a network with hubs, appends those of some flows that fan out from `home`. If it is a hub, appends one for each
-/// unicast sample that came from another site.
+/// Appends the traces of groups' senders (batch/sender_traces.h). In a network with hubs, also appends those of some
+/// flows that fan out from `home`. If it is a hub, appends one for each unicast sample that came from another site.
 void add_destination_traces(const config::Network& network, config::SiteId home,
                             std::span<const packet::Sample> samples, std::vector<packet::Trace>& traces);
 

@@ -10,6 +10,8 @@
 namespace sojourn::batch {
 namespace {
 
+constexpr uint64_t names_a_sender = uint64_t{1} << 32;
+
 constexpr size_t most_dealt_bytes = size_t{256} << 20;
 
 std::vector<Filing> paths_for(const config::Network& network, config::SiteId home, Peer peer) {
@@ -144,24 +146,29 @@ uint32_t sender_tag(const Address& group, const Address& host) {
   return std::max(config::id_of(bytes), naming_tag + 1);
 }
 
-void name_groups(Header& header, std::span<const FlowKey> flows) {
+void name_groups(Header& header, std::span<const FlowKey> flows, size_t most) {
   std::vector<Membership>& listed = header.memberships;
+  const size_t room = std::min(most, most_memberships - listed.size());
+  const size_t groups = std::min(flows.size(), room);
   std::vector<Membership> names;
-  for (const FlowKey& flow : flows.first(std::min(flows.size(), most_memberships - listed.size()))) {
-    const auto halves = std::bit_cast<std::array<uint64_t, 2>>(flow.dst);
+  const auto name = [&](const FlowKey& flow, const Address& address, uint64_t kind) {
+    const auto halves = std::bit_cast<std::array<uint64_t, 2>>(address);
     names.push_back(
-        {naming_tag, {halves[0], halves[1], tags_of({.flow = flow_tag(flow), .server = server_tag(flow)})}});
-  }
+        {naming_tag, {halves[0], halves[1], kind | tags_of({.flow = flow_tag(flow), .server = server_tag(flow)})}});
+  };
+  for (const FlowKey& flow : flows.first(std::min(groups, room - groups))) name(flow, flow.src, names_a_sender);
+  for (const FlowKey& flow : flows.first(groups)) name(flow, flow.dst, 0);
   listed.insert(listed.begin(), names.begin(), names.end());
 }
 
-std::map<uint32_t, Address> groups_named_in(const Header& header) {
-  std::map<uint32_t, Address> groups;
+std::map<uint32_t, FlowKey> groups_named_in(const Header& header) {
+  std::map<uint32_t, FlowKey> flows;
   for (const auto& [tag, words] : header.memberships) {
-    if (tag == naming_tag)
-      groups[static_cast<uint32_t>(words[2])] = std::bit_cast<Address>(std::array{words[0], words[1]});
+    if (tag != naming_tag) continue;
+    FlowKey& flow = flows[static_cast<uint32_t>(words[2])];
+    ((words[2] & names_a_sender) != 0 ? flow.src : flow.dst) = std::bit_cast<Address>(std::array{words[0], words[1]});
   }
-  return groups;
+  return flows;
 }
 
 void name_audiences(Batch& batch, const config::Network& network) {

@@ -10,7 +10,8 @@
 namespace sojourn::batch {
 
 /// Routers go on sending a group for up to this long after its last member leaves: 2 s to ask for others, and 3 s for a
-/// prune to be overridden. What arrives later shows that somebody still wants it.
+/// prune to be overridden. What arrives later shows that somebody still wants it. Where routers say that they wait
+/// longer, the tap dates the leave later.
 inline constexpr Nanos time_to_leave = 5500ms;
 
 /// Below this level a header's memberships are of whole groups alone: no channels, senders or names.
@@ -37,11 +38,13 @@ inline constexpr Nanos life_of_a_hop_limit = 1s;
 
 /// A witness has only hashes of its flow, but a verdict needs its group to know who was owed it. So an entry with this
 /// tag holds no ages, but a group's address and those hashes. A release that knows no such entry passes over it.
+/// One with a 33rd bit set beside the hashes has the flow's sender instead, and comes before that of its group.
 inline constexpr uint32_t naming_tag = 0xff;
-/// Puts such entries before the header's others, for as many of the flows as there is room.
-void name_groups(Header& header, std::span<const FlowKey> flows);
-/// By tags_of() their flows.
-[[nodiscard]] std::map<uint32_t, Address> groups_named_in(const Header& header);
+/// Puts such entries before the header's others, `most` at most. The flows' senders get the room that their groups
+/// leave.
+void name_groups(Header& header, std::span<const FlowKey> flows, size_t most);
+/// By tags_of() their flows. Each has its `dst`, and its `src` if that was named.
+[[nodiscard]] std::map<uint32_t, FlowKey> groups_named_in(const Header& header);
 [[nodiscard]] inline uint32_t tags_of(const Witness& witness) { return uint32_t{witness.server} << 16 | witness.flow; }
 
 /// Lists in the header the paths that each multicast slice is for.

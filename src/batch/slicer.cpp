@@ -232,8 +232,7 @@ struct Slicer::State {
         if (const auto found = unnamed.extract(tags_of(witness))) flows.push_back(found.mapped());
       }
     }
-    flows.resize(std::min(flows.size(), budget_bytes / evidence_share / name_bytes));
-    name_groups(header, flows);
+    name_groups(header, flows, budget_bytes / evidence_share / name_bytes);
   }
 
   /// The directions with the fewest places come first, so that a scan does not crowd out the rest.

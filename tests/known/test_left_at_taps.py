@@ -1,18 +1,15 @@
 """What is left of fixed bugs at taps. Each name has a file in journal/bugs/."""
 
 import socket
-from dataclasses import replace
 
 import pytest
 from frames import Packet, plain
 from harness import sojourn
-from players import analyze, final_rows, stream_all
-from random_ways import GROUP
+from players import final_rows, stream_all
 from taps import MS, S, T0, World
 from test_disabled_units import passes
 from test_leaky_taps import by_chance, converse, feed, soon, three_sites
 from test_odd_captures import totals
-from test_ways import counts, graph_of, send
 
 
 def test_b47_while_settings_differ_a_missed_twin_delivers_no_lost_packet():
@@ -62,25 +59,3 @@ def test_b87_reports_to_a_new_collector_hide_no_loss_on_a_quiet_sampled_lane(sta
     sojourn("add-collector", f"c2={address}", "--dir", cluster.dir)
     assert cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap").wait(60) == 0
     assert totals(final_rows(cluster, T0, T0 + 20 * S))["unknown"] == 0
-
-
-def test_sifter_9_a_sender_that_begins_after_a_router_pruned_all_sources_is_not_lost():
-    graph = graph_of("a-red c-red b-red")
-    for second, joins, flags in (0.2, True, 7), (0.5, True, 4), (1, False, 7):
-        graph.router_says(second, ["b-red"], "c", joins, flags)
-    graph.flow("c", GROUP, 30, lambda _: [["c-red", "b-red"]])
-    send(graph, "", "a-red", until=99)
-    assert counts(graph.analyze()[0], "lost") == {}
-
-
-def test_surveyor_7_very_many_senders_that_take_different_carriers_give_no_loss(tmp_path):
-    """A third take Red, a third Blue, and the rest reach b over Red and c over Blue."""
-    graph, senders = graph_of("a-red a-blue b-red b-blue c-red c-blue", "bc"), 3600
-    for n in range(12_000):
-        sender, time = n % senders, T0 + n * MS
-        packet = replace(graph.packet("a", "a", src_port=20_000), src=graph.host("a", number=10 + sender), dst=GROUP)
-        to_b, to_c = [("red", "red"), ("blue", "blue"), ("red", "blue")][sender % 3]
-        for tap in {f"a-{to_b}", f"a-{to_c}", f"b-{to_b}", f"c-{to_c}"}:
-            graph.taps[tap].hear(time + 10 * MS * (tap[0] != "a"), plain(packet))
-    rows = [row for row in analyze(graph, tmp_path) if not row["flow"] and row["time"] >= T0 // S + 6]
-    assert counts(rows, "lost") == counts(rows, "lost", "c") == {}

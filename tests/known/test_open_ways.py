@@ -12,11 +12,6 @@ from test_hub_blame import check_a_hubs_drops_in_a_tunnel
 from test_hub_order import shift_ttl
 
 
-@pytest.mark.parametrize("source", ["10.2.9.9", "10.3.9.9"], ids=["the-receivers", "a-third-sites"])
-def test_a_group_that_arrives_from_another_sites_address_is_not_lost(source):
-    ways.check_a_group_that_arrives_as((source, ways.GROUP))
-
-
 @pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
 def test_assayer_17_a_copy_that_waits_50_ms_at_the_source_hides_no_loss(taps, hubs):
     ways.check_a_copy_that_waits(taps, hubs, 50)
@@ -64,28 +59,6 @@ def test_b26_a_late_hand_off_that_the_file_misplaces_causes_no_loss(start_cluste
     assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
 
 
-def test_sifter_10_a_routers_prune_of_one_sender_outlasts_a_restart(start_cluster):
-    graph = ways.graph_of("a-red c-red b-red")
-    ways.send(graph, "a-red b-red", "a-red", until=99)
-    graph.flow("c", ways.GROUP, 30, lambda _: [["c-red", "b-red"]])
-    graph.router_says(FAILS - 0.5, ["b-red"], "a", joins=False)
-    cluster = start_cluster(graph.network(), 1)
-    folder, tap = cluster.dir.parent, graph.taps["b-red"]
-    graph.write(folder)
-    for name in "a-red", "c-red":
-        cluster.run(name, "--read", folder / f"{name}.pcap").wait(120)
-    for is_later in False, True:
-        frames = [frame for frame in tap.frames if (frame[0] > T0 + 16 * S) == is_later]
-        (folder / "part.pcap").write_bytes(replace(tap, frames=frames).pcap())
-        cluster.run("b-red", "--read", folder / "part.pcap").wait(120)
-    assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
-
-
-@pytest.mark.parametrize("seed", [901647, 1100218])
-def test_a_random_network_has_no_wrong_row(seed):
-    assert ways.outcome_of(seed).faults == {}
-
-
 @pytest.mark.parametrize("outer_ttls", [(None, None, 255, 252), (60, 57, None, None)], ids=["begins", "ends"])
 def test_mason_9_a_hub_at_one_end_of_a_tunnel_between_the_paths_ends_has_its_own_drops(outer_ttls):
     check_a_hubs_drops_in_a_tunnel(outer_ttls, (127, 127, 126, 126))
@@ -110,16 +83,6 @@ def test_outlets_8_a_blind_source_hides_no_outage_of_a_one_way_path_beyond_it(ta
     source.blind, source.declares_drops = lambda time: 5 * S < time - T0 < 25 * S, True
     dropped = ways.send(graph, " ".join(way), " ".join(way[:taps_passed]), graph.host("b"))
     assert ways.counts(graph.analyze()[0], "lost").get(step, 0) > 0.9 * dropped
-
-
-def test_public_3_a_sources_copies_for_other_receivers_are_no_duplicates():
-    graph = ways.graph_of("a-red b-red c-red", "bc")
-    graph.taps["a-red"].wire = lambda packet, wire=graph.taps["a-red"].wire: wire(packet) * (
-        1 + (packet.dst == ways.GROUP)
-    )
-    for to in ways.GROUP, graph.host("b"):
-        graph.flow("a", to, 30, lambda _: [["a-red", "b-red"], ["a-red", "c-red"]][: 1 + (to == ways.GROUP)])
-    assert not any(row["duplicates"] for row in graph.analyze()[0])
 
 
 def test_thatcher_15_one_senders_leave_hides_no_outage_of_another_that_began_before_it():

@@ -17,7 +17,30 @@ def test_two_truths_a_receiver_never_joined_or_is_cut_off_with_its_joins():
         return graph
 
     assert captures_of(play(False)) == captures_of(play(True))
-    assert counts(play(True).analyze()[0], "lost")["wan", "a-red"] > 700
+    rows, _ = play(True).analyze()
+    assert counts(rows, "lost") == {} and counts(rows, "never_joined")["wan", "a-red"] > 700
+
+
+def test_two_truths_a_leave_is_heeded_late_with_no_query_seen_or_a_static_join_keeps_the_group_until_it_is_cut_off():
+    def play(is_cut_off):
+        graph = graph_of("a-red b-red b-edge c-red", "bc")
+        graph.hosts_leave(1, "b")
+        send(graph, "a-red c-red, a-red b-red b-edge", "a-red c-red" + ", a-red" * is_cut_off, until=99)
+        return graph
+
+    assert captures_of(play(False)) == captures_of(play(True))
+    assert counts(play(True).analyze()[0], "lost")["wan", "a-red"] > 400
+
+
+def test_two_truths_a_dead_carrier_gets_a_copy_of_each_packet_or_a_switch_floods_them_to_its_tap():
+    def play(copy):
+        graph = graph_of("a-red:1 a-blue:2 b-red:1 b-blue:2")
+        graph.taps["flooded"] = graph.taps["a-blue"]
+        send(graph, "a-red b-red", f"a-red b-red, {copy}", graph.host("b"))
+        del graph.taps["flooded"]
+        return captures_of(graph)
+
+    assert play("a-blue") == play("flooded")
 
 
 def test_two_truths_a_group_that_no_tap_saw_joined_is_dropped_or_comes_in_a_standing_vpn():

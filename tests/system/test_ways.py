@@ -14,6 +14,7 @@ from taps import MS, S, T0
 CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
 CHECKED_SEEDS += [50330, 50357, 50483, 50498, 50539, 50688, 60017, 70044, 70079, 70104, 70236, 70420, 70471, 70494]
 CHECKED_SEEDS += [900612, 900742, 900873, 901659, 920147, 1100777, 2300733, 2300025, 2300597, 2300984, 2301949]
+CHECKED_SEEDS += [901647, 1100218]
 TWO_HUBS = "a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4"
 
 
@@ -90,7 +91,7 @@ def test_a_copy_for_another_receiver_is_not_lost_when_the_receivers_own_stops():
     [
         ("a-red a-blue b-red b-blue", "b", "a-red b-red"),
         ("a-red:1 a-blue:2 b-red:1 b-blue:2 c-red:1", "bc", "a-red b-red"),
-        ("a-red a-blue b-red c-blue", "bc", "a-blue b-red"),
+        ("a-blue b-red c-blue", "bc", "a-blue b-red"),
     ],
     ids=["the-only-receiver", "its-own-circuit", "carriers-meet"],
 )
@@ -98,6 +99,17 @@ def test_a_copy_that_may_be_the_receivers_is_lost_though_no_tap_saw_it_joined(ta
     graph = graph_of(taps, receivers)
     dropped = send(graph, usual, "a-blue")
     assert counts(graph.analyze()[0], "lost")["wan", "a-blue"] == dropped
+
+
+def test_a_copy_that_changed_carriers_is_lost_while_the_window_shows_that_and_then_may_be_anothers():
+    graph = graph_of("a-red a-blue b-red c-blue", "bc")
+    dropped = send(graph, "a-blue b-red", "a-blue")
+    rows, _ = graph.analyze()
+    lost, repeats = (counts(rows, name)["wan", "a-blue"] for name in ("lost", "repeats"))
+    assert lost > 120 and lost + repeats == dropped
+    assert {why["reason"] for row in rows if row["dst_site"] == "b" for why in row["unknown_because"]} == {
+        "way_unknown"
+    }
 
 
 @pytest.mark.parametrize("last_leg, transit", [("h-blue b-blue", "lost"), ("h-red b-red", None)])
@@ -285,7 +297,16 @@ def check_a_group_that_arrives_as(names):
     assert counts(rows, "sent")["wan", "a-red"] > 1500 and counts(rows, "lost") == {}
 
 
-@pytest.mark.parametrize("names", [("192.0.2.9", GROUP), ("10.1.0.9", "239.255.255.7"), ("10.1.0.9", "10.2.0.77")])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("192.0.2.9", GROUP),
+        ("10.2.9.9", GROUP),
+        ("10.3.9.9", GROUP),
+        ("10.1.0.9", "239.255.255.7"),
+        ("10.1.0.9", "10.2.0.77"),
+    ],
+)
 def test_a_group_that_arrives_under_other_addresses_is_not_lost(names):
     check_a_group_that_arrives_as(names)
 

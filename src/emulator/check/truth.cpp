@@ -161,7 +161,7 @@ void RouteTruth::doubt_its_way(const Packet& packet, const SegmentEnds& ends, Na
   const WayDoubts& doubts = way_doubts_;
   const bool is_a_step = is_step(ends.segment);
   passage.has_several_ways = is_a_step ? doubts.of_steps : doubts.of_wan && ends.near_stage == 1;
-  passage.is_unjoined = doubts.is_unjoined && !passage.delivered;
+  passage.is_unjoined = !passage.delivered && (ends.far_stage == 3 ? doubts.is_unjoined_at_edges : doubts.is_unjoined);
   // Whichever way it took, a packet that arrived got across its first leg.
   const bool ways_may_differ = is_a_step && doubts.is_shared && (ends.near_stage != 1 || packet.at[2] == never);
   const bool is_owed = ways_may_differ

@@ -13,6 +13,8 @@ using results::Segment;
 constexpr int into_hub = stage_into_hub(0);
 /// A tap remembers by which hand-off so many of a group's senders come (docs/routes.md).
 constexpr uint32_t most_remembered_senders = 16;
+/// A batch has a sender's last arrival, which a tap notes ten times a second.
+constexpr Nanos time_to_report = 350ms;
 
 bool pass_hubs_alike(const Route& one, const Route& other) {
   const auto traits = [](const Detour& detour) {
@@ -132,38 +134,37 @@ size_t RouteWays::ways_of_an_arrival(const Packet& packet, const Frames& frames,
   return ways;
 }
 
-bool RouteWays::is_remembered(const Arrivals& arrivals, const Packet& packet, const Troubles& troubles) const {
-  return std::ranges::any_of(arrivals, [&](const auto& arrival) {
-    return troubles.runs_throughout(arrival.first, arrival.second, packet.at[0]);
+/// Whether a tap of the stage, or its one with that ordinal, had been getting the packet's sender when it left.
+bool RouteWays::is_remembered(const Packet& packet, int stage, const Troubles& troubles,
+                              std::optional<uint8_t> ordinal) const {
+  return std::ranges::any_of(route_.stages[stage], [&](size_t tap) {
+    const auto known = arrivals_.find({packet.sent.flow.dst, packet.sent.flow.src, tap});
+    return known != arrivals_.end() && (!ordinal || emulation_.taps()[tap].ordinal == ordinal) &&
+           known->second.first + time_to_report + troubles.clock_doubt({Segment::wan, 1, 2}) <= packet.at[0] &&
+           troubles.runs_throughout(tap, known->second.last, packet.at[0]);
   });
 }
 
 /// For a missing packet: whether its sender has always come from the only hub, by a carrier that the source does not
 /// send it on, and that hub sent it nowhere else.
-bool RouteWays::keeps_to_one_hub(const Packet& packet, const Frames& frames, const Troubles& troubles) {
+bool RouteWays::keeps_to_one_hub(const Packet& packet, const Frames& frames) const {
   const auto is_steady = [](const Detour& detour) {
     return detour.rule.flow_share == 1 && detour.rule.from_s <= 0 && detour.rule.until_s == forever;
   };
   const Group& group = groups_.at(packet.group);
   return group.feeders.size() == 1 && (!group.may_come_direct || packet.via[1] != packet.via[2]) &&
          std::ranges::all_of(frames, &Frame::is_own) && std::ranges::all_of(route_.detours, is_steady) &&
-         group.senders <= most_remembered_senders &&
-         is_remembered(arrivals_by_sender_[{packet.sent.flow.dst, packet.sent.flow.src}], packet, troubles);
+         group.senders <= most_remembered_senders;
 }
 
 void RouteWays::doubt_the_branch(const Packet& packet, const Frames& frames, const Troubles& troubles,
-                                 WayDoubts& doubts) {
+                                 WayDoubts& doubts) const {
   const auto is_troubled = [&](int stage) {
     return troubles.has_trouble_within_reach(route_.stages[stage], packet.at[1]);
   };
   const auto is_at_a_hub_of_its_own = [&](const Frame& one) { return hubs_.contains(emulation_.taps()[one.tap].site); };
   const bool has_arrived = packet.at[2] != never;
-  Arrivals by_its_carrier = arrivals_by_group_[packet.sent.flow.dst];
-  std::erase_if(by_its_carrier, [&](const auto& arrival) {
-    const Tap& tap = emulation_.taps()[arrival.first];
-    return tap.position != config::Position::handoff || tap.ordinal != packet.via[2];
-  });
-  doubts.is_unclaimed = !has_arrived && !is_remembered(by_its_carrier, packet, troubles);
+  doubts.is_unclaimed = !has_arrived && !is_remembered(packet, 2, troubles, packet.via[2]);
   doubts.of_wan = doubts.is_unclaimed || is_troubled(1) || is_troubled(2);
   if (doubts.is_unclaimed || packet.identical) {
     doubts.of_steps = doubts.is_lasting = true;
@@ -171,7 +172,7 @@ void RouteWays::doubt_the_branch(const Packet& packet, const Frames& frames, con
     doubts.of_steps = doubts.is_lasting = ways_of_an_arrival(packet, frames, troubles) > 1;
   } else if (!groups_.at(packet.group).feeders.empty() && std::ranges::any_of(frames, is_at_a_hub_of_its_own)) {
     doubts.of_steps = true;
-    doubts.is_lasting = !keeps_to_one_hub(packet, frames, troubles);
+    doubts.is_lasting = !keeps_to_one_hub(packet, frames);
   }
   doubts.of_steps |= doubts.of_wan || is_troubled(into_hub);
   for (const Frame& frame : frames) {
@@ -200,13 +201,14 @@ void RouteWays::doubt_lone_frames(const Frames& frames, const Troubles& troubles
   }
 }
 
-void RouteWays::note_arrival(const Packet& packet) {
+void RouteWays::note_arrival(const Packet& packet, const Troubles& troubles) {
   const FlowKey& flow = packet.sent.flow;
   for (const int stage : {2, 3}) {
     for (const size_t tap : route_.stages[stage]) {
       if (!sight(emulation_.taps()[tap], packet, stage).captured) continue;
-      arrivals_by_group_[flow.dst][tap] = packet.at[stage];
-      if (stage == 2) arrivals_by_sender_[{flow.dst, flow.src}][tap] = packet.at[stage];
+      const Nanos now = packet.at[stage];
+      Arrivals& known = arrivals_.try_emplace({flow.dst, flow.src, tap}, Arrivals{now, now}).first->second;
+      known = {troubles.runs_throughout(tap, known.last, now) ? known.first : now, now};
     }
   }
 }
@@ -223,8 +225,10 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
     doubts.of_steps |= hubs_may_miss;
   }
   if (packet.group == 0) return doubts;
-  note_arrival(packet);
-  doubts.is_unjoined = !is_remembered(arrivals_by_group_[packet.sent.flow.dst], packet, troubles);
+  note_arrival(packet, troubles);
+  const bool edges_remember = is_remembered(packet, 3, troubles);
+  doubts.is_unjoined = !edges_remember && !is_remembered(packet, 2, troubles);
+  doubts.is_unjoined_at_edges = !edges_remember;
   return doubts;
 }
 

@@ -28,8 +28,9 @@ struct WayDoubts {
   bool of_wan = false;     ///< The copy that left the source may be another receiver's.
   /// Several ways fit though all taps are healthy, and what they remember does not rule the others out.
   bool is_lasting = false;
-  bool is_unclaimed = false;  ///< It went missing, and the hand-off that it was bound for cannot remember its group.
+  bool is_unclaimed = false;  ///< It went missing, and the hand-off that it was bound for cannot remember its sender.
   bool is_unjoined = false;   ///< No probe of the receiver can.
+  bool is_unjoined_at_edges = false;
   boost::container::small_vector<SpareFrame, 4> spares;
 };
 
@@ -47,8 +48,11 @@ class RouteWays {
     bool is_own = false;  ///< It is on the way to this route's receiver.
   };
   using Frames = boost::container::small_vector<Frame, 4>;
-  /// When each of the receiver's taps last saw something.
-  using Arrivals = std::map<size_t, Nanos>;
+  /// When a tap of the receiver first and last saw a sender's packets, since its probe started.
+  struct Arrivals {
+    Nanos first{};
+    Nanos last{};
+  };
 
   struct Group {
     bool has_other_receivers = false;
@@ -66,18 +70,18 @@ class RouteWays {
   [[nodiscard]] Frames frames_of(const Packet& packet) const;
   [[nodiscard]] bool may_turn_round_at(size_t hub, const Packet& packet, const Troubles& troubles) const;
   [[nodiscard]] size_t ways_of_an_arrival(const Packet& packet, const Frames& frames, const Troubles& troubles) const;
-  [[nodiscard]] bool keeps_to_one_hub(const Packet& packet, const Frames& frames, const Troubles& troubles);
-  [[nodiscard]] bool is_remembered(const Arrivals& arrivals, const Packet& packet, const Troubles& troubles) const;
-  void doubt_the_branch(const Packet& packet, const Frames& frames, const Troubles& troubles, WayDoubts& doubts);
+  [[nodiscard]] bool keeps_to_one_hub(const Packet& packet, const Frames& frames) const;
+  [[nodiscard]] bool is_remembered(const Packet& packet, int stage, const Troubles& troubles,
+                                   std::optional<uint8_t> ordinal = {}) const;
+  void doubt_the_branch(const Packet& packet, const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
   void doubt_lone_frames(const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
-  void note_arrival(const Packet& packet);
+  void note_arrival(const Packet& packet, const Troubles& troubles);
 
   const Emulation& emulation_;
   const Route& route_;
   std::set<size_t> hubs_;
-  std::map<uint32_t, Group> groups_;  // By number.
-  std::map<Address, Arrivals> arrivals_by_group_;
-  std::map<std::pair<Address, Address>, Arrivals> arrivals_by_sender_;
+  std::map<uint32_t, Group> groups_;                                   // By number.
+  std::map<std::tuple<Address, Address, size_t>, Arrivals> arrivals_;  // By group, sender and tap.
 };
 
 }  // namespace sojourn::emulator

@@ -81,7 +81,7 @@ TEST(RouteWays, ALoneFrameMayBeOfEitherSideOnlyAtATroubledHub) {
 
 TEST(RouteWays, LossIsOwedOnceTheReceiverHasHadTheGroup) {
   EXPECT_THAT(way_counts_under("ops", "path = [{ loss_share = 1 }]")[Segment::wan], ElementsAre(80, 0, 0, 80, 0));
-  EXPECT_THAT(way_counts_under("ops", "path = [{ loss_share = 1, from_s = 1 }]")[Segment::wan],
+  EXPECT_THAT(way_counts_under("ops", "path = [{ loss_share = 1, from_s = 2 }]")[Segment::wan],
               ElementsAre(80, 0, 80, 0, 0));
 }
 

@@ -5,7 +5,8 @@
 
 namespace sojourn::match {
 
-Unowed::Unowed(Window& window) : window_(window), ways_(window.route, window), had_left_(test_of_leaves(window)) {}
+Unowed::Unowed(Window& window)
+    : window_(window), ways_(window.route, window), claims_(window), had_left_(test_of_leaves(window)) {}
 
 bool Unowed::has(const Block& block, const batch::Witness& witness, NodeSet came) {
   const Route& route = window_.route;
@@ -16,7 +17,7 @@ bool Unowed::has(const Block& block, const batch::Witness& witness, NodeSet came
   }
   const auto group = named->second.find(batch::tags_of(witness));
   if (group == named->second.end()) return false;
-  const FlowId flow = route.track->id_of({.dst = group->second});
+  const FlowId flow = route.track->id_of(group->second);
   const Time sent = time_of(block.slot) + witness.offset_us;
   if (window_.from == source_handoffs && !is_single(route.departures())) {
     const Passed passed{came & route.arrivals(), listers_of(window_, witness.id), sent};
@@ -27,7 +28,8 @@ bool Unowed::has(const Block& block, const batch::Witness& witness, NodeSet came
       return true;
     }
   }
-  return came == 0 && had_left_(flow, sent);
+  const NodeSet exits = window_.from == source_handoffs ? only(block.node) : 0;
+  return came == 0 && (had_left_(flow, sent) || !claims_.is_wanted(flow, sent, exits));
 }
 
 NodeSet listers_of(const Window& window, uint32_t id) {

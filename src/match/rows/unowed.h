@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "match/ways/group_ways.h"
+#include "match/fate/loss/owed_copies.h"
 
 namespace sojourn::match {
 
@@ -12,7 +12,7 @@ class Unowed {
   explicit Unowed(Window& window);
 
   /// For a witness in one of the near stage's blocks, which that probe's own far probes lack: whether it is a copy for
-  /// another receiver, or its receiver had left. `came` has the other far probes that list it.
+  /// another receiver, or its receiver had left or never joined. `came` has the other far probes that list it.
   [[nodiscard]] bool has(const Block& block, const batch::Witness& witness, NodeSet came);
   /// The probes at which it has found copies for others.
   [[nodiscard]] NodeSet mixed() const { return mixed_; }
@@ -20,8 +20,9 @@ class Unowed {
  private:
   Window& window_;
   GroupWays ways_;
+  Claims claims_;
   std::function<bool(FlowId, Time)> had_left_;
-  std::map<const Block*, std::map<uint32_t, Address>> groups_;
+  std::map<const Block*, std::map<uint32_t, FlowKey>> groups_;
   NodeSet mixed_ = 0;
 };
 

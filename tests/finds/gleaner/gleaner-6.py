@@ -1,6 +1,7 @@
 #!/usr/bin/python3 -B
 """b takes a group on Red and Blue, prunes Blue at 5 s, and joins it again at 11 s. Blue now drops all. Each drop must
-be lost or unknown in Blue's `wan`. --control: Blue works for 2 s first. --cluster uses probes and a collector."""
+be lost, unknown or among the repeats in Blue's `wan`. --control: Blue works for 2 s first. --cluster uses probes and a
+collector."""
 import os
 import sys
 
@@ -24,7 +25,7 @@ def shows():
     rows, dropped = cluster(g) if "--cluster" in sys.argv else g.analyze()[0], taken[f"{red}, a-blue"]
     print("Blue dropped", dropped, "and has loss from", min(r["time"] - T0 // S for r in rows if r["lost"]))
     row = table(rows)["wan", "a-blue"]
-    return row["lost"] + row["unknown"] < dropped
+    return row["lost"] + row["unknown"] + row["repeats"] < dropped
 
 
 main(shows)

@@ -147,15 +147,25 @@ bool FanOut::may_explain(const Window& window, const Track& track, Stage stage, 
   const auto [usual, is_new] = frames_of_any_packet_.try_emplace(node);
   if (is_new) {
     std::vector<size_t> unicast;
+    // The group's own copies must not be what gives the tap its name for doubling.
+    int64_t other_records = 0;
+    int64_t other_doubled = 0;
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      other_records += held.header->records;
+      other_doubled += held.header->doubled_records;
+    }
     for (const Block& block : track.blocks(stage, window.slots)) {
       if (block.node != node) continue;
       for (const Group* group : block.groups) {
-        if (!config::is_multicast({track.flow(group->flow).dst, 128}))
-          unicast.push_back(frames_at(node, group->within(stage, window.slots)));
+        const size_t own_frames = frames_at(node, group->within(stage, window.slots));
+        --other_records;
+        other_doubled -= own_frames > 1 ? 1 : 0;
+        if (!config::is_multicast({track.flow(group->flow).dst, 128})) unicast.push_back(own_frames);
       }
     }
     std::ranges::sort(unicast);
-    const bool doubles = doubles_other_lanes(window, node) || copy_lag_of(window, node) > 0;
+    const bool doubles = doubles_other_lanes(window, node) ? other_records > 0 && 3 * other_doubled > other_records
+                                                           : copy_lag_of(window, node) > 0;
     usual->second = !unicast.empty() ? unicast[unicast.size() / 2] : doubles ? 2 : 1;
   }
   return frames > usual->second;
@@ -185,6 +195,15 @@ void OnwardCopies::doubt_copies(const Window& window, const Group& group, NodeSe
   arrivals_ = window.route.arrivals();
   for (const Sighting& sent : group.within(window.from, window.slots)) {
     if (exits.contains(sent.node)) maybe_others_.emplace(+sent.node, sent.at());
+  }
+}
+
+/// Followed with the copy that arrived, one of these could be taken for it.
+void OnwardCopies::set_aside(const Window& window, const Group& group, NodeSet exits) {
+  for (const Sighting& sent : group.within(window.from, window.own_slots)) {
+    if (!exits.contains(sent.node)) continue;
+    Packet& copy = set_aside_[group.key][sent.node] = {.sent = &sent, .group = &group, .is_repeat = true};
+    copy.give_up(Reason::way_unknown, window.route.arrivals());
   }
 }
 
@@ -251,8 +270,12 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   }
   if (const NodeSet doubtful = is_wan && shown == 0 ? group_ways_->doubtful_entries(group->flow, passed) : 0) {
     const NodeSet exits = feeders_of(route, doubtful) & passed.went & ~owed;
-    doubt_copies(window, *group, exits);
-    owed |= exits;
+    if (passed.came == 0) {
+      doubt_copies(window, *group, exits);
+      owed |= exits;
+    } else {
+      set_aside(window, *group, exits);
+    }
   }
   group = with_only(window, *group, window.from, owed);
   return group->within(window.from, window.own_slots).empty() ? nullptr : group;
@@ -400,14 +423,21 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
   return !lone_.empty() || !halves_.empty() || !unsure_.empty();
 }
 
-void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) const {
+void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) {
+  for (size_t index = 0; !set_aside_.empty() && index < packets.size(); ++index) {
+    if (const auto copies = set_aside_.extract(packets[index].group->key)) {
+      for (const auto& [node, copy] : copies.mapped()) packets.push_back(copy);
+    }
+  }
   if (lone_.empty() && halves_.empty() && unsure_.empty() && maybe_others_.empty() && fanned_out_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && maybe_others_.contains({+packet.sent->node, packet.sent->at()}))
       packet.give_up(Reason::inconclusive, arrivals_);
-    if (packet.fate == Fate::delivered && (halves_.contains(packet.sent) || halves_.contains(packet.arrival) ||
-                                           fanned_out_.contains({+packet.sent->node, packet.sent->at()})))
+    const bool is_fanned_out = fanned_out_.contains({+packet.sent->node, packet.sent->at()});
+    if (is_fanned_out) packet.duplicates = 0;
+    if (packet.fate == Fate::delivered &&
+        (halves_.contains(packet.sent) || halves_.contains(packet.arrival) || is_fanned_out))
       packet.arrival = nullptr;
     const auto unsure = unsure_.find(packet.sent);
     if (unsure != unsure_.end() && (unsure->second.nodes & late_) != 0) {

@@ -40,7 +40,7 @@ class OnwardCopies {
   /// source sent several copies past one tap.
   [[nodiscard]] bool has_lone_ones(Window& window, std::span<const Group* const> unusual);
   /// Such a packet did not enter by that hand-off. It did arrive, but at a time that nothing shows.
-  void discount_lone_ones(std::vector<Packet>& packets) const;
+  void discount_lone_ones(std::vector<Packet>& packets);
   /// The probes that were found to have such copies, which their counts of all packets cannot leave out.
   [[nodiscard]] NodeSet mixed() const { return mixed_; }
   /// Those of them that show nothing of the path's own.
@@ -61,6 +61,7 @@ class OnwardCopies {
   void find_halves(const Window& window);
   void find_renamed_goings(const Window& window);
   void doubt_copies(const Window& window, const Group& group, NodeSet exits);
+  void set_aside(const Window& window, const Group& group, NodeSet exits);
   bool ends_at_a_hub(const Window& window);
 
   std::optional<bool> ends_at_a_hub_;
@@ -74,7 +75,9 @@ class OnwardCopies {
   // Departures that may be for other receivers. They go by probe and time, since Carriers::split copies sightings.
   std::set<std::pair<Node, Time>> maybe_others_;
   std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
-  NodeSet late_ = 0;                            // The hub's hand-offs that the verdict awaits.
+  // By key and probe: the same of packets that arrived by another hand-off.
+  std::map<uint64_t, std::map<Node, Packet>> set_aside_;
+  NodeSet late_ = 0;  // The hub's hand-offs that the verdict awaits.
   NodeSet arrivals_ = 0;
   NodeSet mixed_ = 0;
   std::set<std::pair<Node, FlowId>> left_out_;
