@@ -125,6 +125,12 @@ def test_legs_count_and_decide_the_packets_behind_a_firewall(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
 
 
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+@pytest.mark.parametrize("seed", ["7007", "7025", "131000396", "550000526", "550000909"])
+def test_a_group_beside_a_hub_is_lost_and_counted_on_no_other_way_than_its_own(seed):
+    subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
+
+
 def test_a_hubs_way_out_is_no_end_of_a_groups_path_though_its_tap_is_back_first():
     graph = graph_of("a-red h-red h-blue b-blue", "bh", b="h")
     for name, back in ("h-blue", 11.2), ("h-red", 11.5):

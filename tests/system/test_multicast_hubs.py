@@ -13,6 +13,12 @@ def test_no_receiver_has_legs_at_a_hub_that_does_not_feed_it():
     sojourn("scenarios", Path(__file__).with_name("two_hubs.toml"), "--seed", 3, "--seeds", 3, "--one-in", 1)
 
 
+def test_a_thin_group_beside_two_hubs_has_no_wrong_leg():
+    scenario = Path(__file__).with_name("thin_group.toml")
+    table = sojourn("scenarios", scenario, "--seeds", 40, "--one-in", 16, check=False).stdout
+    assert "40 runs: 0 with a wrong row" in table, table
+
+
 def test_a_group_that_moves_to_one_of_two_hubs_has_its_legs_there_at_once():
     sojourn("scenarios", Path(__file__).with_name("group_moves_to_a_hub.toml"), "--seeds", 20, "--one-in", 1)
 

@@ -53,6 +53,11 @@ Remarks::Remarks(const batch::SliceView& slice) {
   std::span noted = slice.noted;
   has_late_repeat_ = std::ranges::any_of(noted, &batch::NotedRecords::is_late_repeat);
   if (slice.short_lived.empty() && noted.empty() && slice.evidence.incomplete.empty()) return;
+  for (const auto& some : slice.short_lived) {
+    auto& [least, most] = hop_limits_;
+    least = most == 0 ? some.hop_limit : std::min(least, some.hop_limit);
+    most = std::max(most, some.hop_limit);
+  }
   const auto datagrams = notes_by_key(slice);
   auto low = slice.short_lived.begin();
   for (const batch::LikeRuns& stretch : slice.stretches) {

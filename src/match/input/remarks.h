@@ -33,6 +33,8 @@ class Remarks {
   /// Of any one record.
   [[nodiscard]] uint8_t most_later_fragments() const { return most_later_fragments_; }
   [[nodiscard]] bool has_late_repeat() const { return has_late_repeat_; }
+  /// The least and the most of those that are given, or else zeros.
+  [[nodiscard]] std::pair<uint8_t, uint8_t> hop_limits() const { return hop_limits_; }
   /// Null if there is none.
   [[nodiscard]] const Remark* on(const Group& group, const Sighting& sighting) const;
   /// For records that have gone to other groups.
@@ -41,6 +43,7 @@ class Remarks {
  private:
   std::vector<Remark> remarks_;  // In order of key and offset.
   uint8_t most_later_fragments_ = 0;
+  std::pair<uint8_t, uint8_t> hop_limits_;
   bool has_late_repeat_ = false;
 };
 

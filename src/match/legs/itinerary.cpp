@@ -8,13 +8,12 @@
 #include "match/legs/copies.h"
 #include "match/legs/flaps.h"
 #include "match/legs/hop_limits.h"
+#include "match/ways/turned_round.h"
 
 namespace sojourn::match {
 namespace {
 
 constexpr size_t most_surveyed = 192;
-/// A leaky tap may miss one side of a few packets in a row, but not of so many each way.
-constexpr ptrdiff_t more_than_a_leak = 4;
 
 Route way_of(const Route& route) {
   Route way = route;

@@ -9,10 +9,8 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
   const auto left = groups.at_ends->within(source_, slots_);
   const auto arrived = groups.at_ends->within(destination_, slots_);
   if (left.empty() || arrived.size() > 1) return false;
-  if (!route_.network->multicast.empty()) {
-    const bool goes_direct = left.size() == 1 && groups.passing == nullptr && !ways_.is_source_ever_blind();
-    if (!goes_direct && is_multicast(route_, groups.at_ends->flow)) return find_own_way(groups, stops);
-  }
+  if (!route_.network->multicast.empty() && is_multicast(route_, groups.at_ends->flow))
+    return find_own_way(groups, stops);
   if (left.size() > 1) return false;
   const Sighting& sent = left[0];
   const auto is_its_own = [&](const Sighting& seen, const NodeSet& nodes) {

@@ -49,7 +49,6 @@ class WayFinder {
   [[nodiscard]] const Way* find_plain(FlowId flow, std::span<const Visit> visits);
   /// Whether all the copies of a missing packet that left the source were for other receivers.
   [[nodiscard]] bool left_only_for_others(const Burst& burst);
-  [[nodiscard]] bool is_source_ever_blind() const { return !ends_blind_[0].empty(); }
 
  private:
   /// All that a search reads of its question.

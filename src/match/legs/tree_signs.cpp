@@ -14,7 +14,7 @@ NodeSet TreeSigns::entries_due(FlowId flow, Passed passed, NodeSet unsure) {
   const NodeSet due = is_shown ? next->second | std::prev(next)->second
                                : ways_.entries(flow, passed) | ways_.doubtful_entries(flow, passed);
   if (would_show_a_move(flow, route_.arrivals())) return due | (unsure & usable);
-  return unsure != 0 || !has_had_this_source(flow) ? usable : due | sent_towards(usable, passed);
+  return unsure != 0 || !has_had_its_sender(flow, passed.sent) ? usable : due | sent_towards(usable, passed);
 }
 
 NodeSet TreeSigns::entrances_due(FlowId flow, NodeSet hub, Passed passed) {
@@ -29,31 +29,50 @@ bool TreeSigns::may_leave_by(FlowId flow, Node exit, Time sent) {
          ways_.exits_of_hub(flow, hub, sent).contains(exit);
 }
 
-NodeSet TreeSigns::usual_taps(FlowId flow, Role role) {
-  if (usual_taps_) return (*usual_taps_)[{flow, role}];
-  boost::unordered_flat_map<FlowId, std::pair<NodeSet, NodeSet>> on_the_way;
+NodeSet TreeSigns::usual_taps(FlowId flow, Role role) { return crossings_of(flow).taps[static_cast<size_t>(role)]; }
+
+bool TreeSigns::looks_like_a_going(FlowId flow, const Visit& visit) {
+  return crossings_of(flow).goings.contains({visit.node(), visit.hop_limit});
+}
+
+bool TreeSigns::seems_to_leak(FlowId flow, NodeSet hub) {
+  if (!ways_.has_signs(flow, hub)) return false;
+  const Crossings& crossings = crossings_of(flow);
+  return std::ranges::any_of(
+      crossings.lone, [&](const auto& side) { return hub.contains(side.first) && crossings.goings.contains(side); });
+}
+
+const TreeSigns::Crossings& TreeSigns::crossings_of(FlowId flow) {
+  if (crossings_) return (*crossings_)[flow];
+  boost::unordered_flat_map<FlowId, Crossings> on_the_way;
   for (const Block& block : route_.through->blocks(passing_stage, window_.slots)) {
     if (!route_.on_the_way.contains(block.node)) continue;
     for_each_group(block.groups, [&](const Group& group) {
-      if (!config::is_multicast({route_.through->flow(group.flow).dst, 128})) return;
-      const auto passed = group.within(passing_stage, window_.slots);
-      for (const Sighting& came : passed) {
-        for (const Sighting& went : passed) {
-          if (hop_limit_of(came) <= hop_limit_of(went) || !route_.taps[came.node].site.contains(went.node)) continue;
-          auto& [entrances, exits] = on_the_way[group.flow];
-          entrances |= only(came.node);
-          exits |= only(went.node);
-        }
-      }
+      if (config::is_multicast({route_.through->flow(group.flow).dst, 128}))
+        note_crossing(group, on_the_way[group.flow]);
     });
   }
-  usual_taps_.emplace();
-  for (const auto& [id, taps] : on_the_way) {
-    const FlowId at_ends = route_.track->id_of(route_.through->flow(id));
-    (*usual_taps_)[{at_ends, Role::comes}] = taps.first;
-    (*usual_taps_)[{at_ends, Role::goes}] = taps.second;
+  crossings_.emplace();
+  for (auto& [id, crossings] : on_the_way)
+    crossings_->emplace(route_.track->id_of(route_.through->flow(id)), std::move(crossings));
+  return (*crossings_)[flow];
+}
+
+void TreeSigns::note_crossing(const Group& group, Crossings& crossings) const {
+  const auto passed = group.within(passing_stage, window_.slots);
+  // Its other side may lie just outside the window.
+  const Time earliest = window_.begin() + window_.slack + copy_spacing;
+  for (const Sighting& seen : passed) {
+    bool is_lone = true;
+    for (const Sighting& other : passed) {
+      if (!route_.taps[seen.node].site.contains(other.node) || hop_limit_of(other) == hop_limit_of(seen)) continue;
+      is_lone = false;
+      const Role role = hop_limit_of(other) > hop_limit_of(seen) ? Role::goes : Role::comes;
+      crossings.taps[static_cast<size_t>(role)] |= only(seen.node);
+      if (role == Role::goes) crossings.goings.emplace(+seen.node, hop_limit_of(seen));
+    }
+    if (is_lone && seen.at() > earliest) crossings.lone.emplace(+seen.node, hop_limit_of(seen));
   }
-  return (*usual_taps_)[{flow, role}];
 }
 
 bool TreeSigns::belies_fed_by(FlowId flow) { return arrivals_of(flow).belie_fed_by; }
@@ -113,13 +132,18 @@ bool TreeSigns::would_show_a_move(FlowId flow, NodeSet taps) {
   return known->second = hears_joins || have_two_ends;
 }
 
-/// After a restart, the receiver's only signs may be of another source.
-bool TreeSigns::has_had_this_source(FlowId flow) {
-  const auto [known, is_new] = had_this_source_.try_emplace(route_.track->flow(flow).dst, false);
-  for_each_node(is_new ? route_.arrivals() : 0, [&, &group = known->first, &has_had = known->second](Node tap) {
-    has_had |= signs_of_channel(window_, group, source(), tap).last_wanted() > 0;
+/// Each sender may have a tree of its own, so the signs of others say nothing of one that is new, or that a restarted
+/// probe has forgotten.
+bool TreeSigns::has_had_its_sender(FlowId flow, Time sent) {
+  const FlowKey& key = route_.track->flow(flow);
+  const auto [known, is_new] = first_signs_.try_emplace({key.dst, key.src}, INT64_MAX);
+  Time& first = known->second;
+  for_each_node(is_new ? route_.arrivals() : 0, [&](Node tap) {
+    if (const std::optional<Signs> signs = signs_of_senders_channel(window_, key, tap))
+      first = std::min(first, signs->first_arrival());
   });
-  return known->second;
+  const std::map<Time, NodeSet>& arrived = arrivals_of(flow).entries;
+  return std::min(first, arrived.empty() ? INT64_MAX : arrived.begin()->first) < sent;
 }
 
 /// Those of the entries to which some hub's copy can have been going.

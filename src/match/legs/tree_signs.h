@@ -5,6 +5,8 @@
 // ways but take none away from a hub.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "match/legs/journey.h"
 #include "match/ways/group_ways.h"
 
@@ -25,21 +27,34 @@ class TreeSigns {
   /// The hubs' taps that saw some packet of the flow cross their site, on this side. One may have missed another,
   /// unawares.
   [[nodiscard]] NodeSet usual_taps(FlowId flow, Role role);
+  /// Whether one of those packets left by the sighting's tap with its hop limit.
+  [[nodiscard]] bool looks_like_a_going(FlowId flow, const Visit& visit);
+  /// Whether a hub saw another packet of the flow only like that, and so may miss both sides of one.
+  [[nodiscard]] bool seems_to_leak(FlowId flow, NodeSet hub);
   /// Whether some packet of the flow arrived that no site in its receiver's `fed_by` saw.
   [[nodiscard]] bool belies_fed_by(FlowId flow);
   /// Whether the file leaves the copy that was seen there no other receiver than the route's destination.
   [[nodiscard]] bool is_its_own(FlowId flow, Node tap, Role role);
 
  private:
+  struct Crossings {
+    using Sides = boost::container::flat_set<std::pair<Node, uint8_t>>;  // Taps and hop limits.
+
+    std::array<NodeSet, 2> taps{};  // By role.
+    Sides goings;
+    Sides lone;  // Of packets that the hub saw with no other hop limit.
+  };
   struct Arrivals {
     std::map<Time, NodeSet> entries;  // By when each packet left.
     bool belie_fed_by = false;
   };
 
+  [[nodiscard]] const Crossings& crossings_of(FlowId flow);
   [[nodiscard]] const Arrivals& arrivals_of(FlowId flow);
+  void note_crossing(const Group& group, Crossings& crossings) const;
   void note_arrival(const Group& group, Node entry);
   [[nodiscard]] bool would_show_a_move(FlowId flow, NodeSet taps);
-  [[nodiscard]] bool has_had_this_source(FlowId flow);
+  [[nodiscard]] bool has_had_its_sender(FlowId flow, Time sent);
   [[nodiscard]] NodeSet sent_towards(NodeSet entries, Passed passed);
   [[nodiscard]] config::SiteId source() const { return route_.taps[first_of(route_.departures())].probe->site; }
 
@@ -49,9 +64,9 @@ class TreeSigns {
   const Spells& hubs_blind_;
   // Each of these is filled once it is asked for.
   std::optional<std::map<FlowId, Arrivals>> arrivals_;
-  std::optional<std::map<std::pair<FlowId, Role>, NodeSet>> usual_taps_;
+  std::optional<std::map<FlowId, Crossings>> crossings_;
   std::map<std::pair<Address, NodeSet>, bool> show_moves_;
-  std::map<Address, bool> had_this_source_;
+  std::map<std::pair<Address, Address>, Time> first_signs_;  // By group and sender.
   std::map<std::tuple<Address, Node, Role>, bool> own_copies_;
 };
 

@@ -116,9 +116,8 @@ class WaySearch {
         // With one hop limit, the hub bridged it, or kept it, or missed its coming.
         const Visit* level = seen_at(exit, hub.top);
         if (came != nullptr) cross(entrance, came, exit != entrance ? level : nullptr);
-        const bool may_come_unseen = unsure_.contains(entrance)
-                                         ? came == nullptr || exit == entrance
-                                         : came == nullptr && level != nullptr && only_leaves_by(exit);
+        const bool may_come_unseen = (came == nullptr || exit == entrance) &&
+                                     (unsure_.contains(entrance) || (level != nullptr && may_be_a_going(*level)));
         if (hub.top == 0 || may_come_unseen) cross(entrance, nullptr, level);
       } else if (came != nullptr) {
         const auto is_a_going = [&](const Visit& one) { return one.node() == exit && one.hop_limit < hub.top; };
@@ -179,15 +178,15 @@ class WaySearch {
   }
 
   /// For a packet that was seen beyond the tap. A sound one is doubted only if it sees the flow's other packets, and
-  /// its hub saw this one.
+  /// its hub saw this one or seems to have missed another.
   [[nodiscard]] bool may_miss(Node node, Role role) {
-    return unsure_.contains(node) ||
-           (is_group_ && seers_.contains(node) && signs_.usual_taps(question_.flow, role).contains(node));
+    if (unsure_.contains(node) || !is_group_) return unsure_.contains(node);
+    return (seers_.contains(node) || signs_.seems_to_leak(question_.flow, route_.taps[node].site)) &&
+           signs_.usual_taps(question_.flow, role).contains(node);
   }
 
-  [[nodiscard]] bool only_leaves_by(Node tap) {
-    return is_group_ && signs_.usual_taps(question_.flow, Role::goes).contains(tap) &&
-           !signs_.usual_taps(question_.flow, Role::comes).contains(tap);
+  [[nodiscard]] bool may_be_a_going(const Visit& visit) {
+    return is_group_ && signs_.looks_like_a_going(question_.flow, visit);
   }
 
   /// A copy that can be for no other receiver is on this one's way.

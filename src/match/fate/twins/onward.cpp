@@ -4,6 +4,7 @@
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
 #include "match/input/affinity.h"
+#include "match/ways/turned_round.h"
 
 namespace sojourn::match {
 namespace {
@@ -378,6 +379,10 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
 bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> unusual) {
   if (!ends_at_a_hub(window)) return false;
   find_halves(window);
+  for (const Sighting* going : find_turned_round(window)) {
+    if (halves_.insert(going).second && window.from == handoffs)
+      unsure_.emplace(going, Blindness{.reason = Reason::way_unknown, .nodes = only(going->node)});
+  }
   const bool has_unusual =
       std::ranges::any_of(unusual, [&](const Group* group) { return is_multicast(window, *group); });
   if (has_unusual && window.from == handoffs) find_renamed_goings(window);
@@ -389,7 +394,7 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
     spans.push_back({time_of(window.first_lacking(node)), window.end(), Reason::not_capturing, only(node)});
   });
   const Spells blind(std::move(spans));
-  if (blind.empty() && !has_unusual) return false;
+  if (blind.empty() && !has_unusual) return !halves_.empty();
   std::map<std::pair<FlowId, int>, Ways> ways;  // By hop limit too.
   std::vector<std::pair<const Group*, Seers>> alone;
   for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
