@@ -10,5 +10,5 @@ The project's own mixes found it, on a build patched to give each site its own f
 
 **Cost.** True duplicates go uncounted meanwhile, and their packets untimed.
 
-**Left.** A missed twin can still deliver a packet that was lost, as in one of the four. Taking the leak for likely mended that, but left up to a third of all packets undecided, and was not kept.
-The test is `test_b47_*` in `tests/known/test_left_at_taps.py`.
+**End.** A missed twin could still deliver a packet that was lost. Taking the leak for likely mended that, but left up to a third of all packets undecided.
+Now only a packet whose delay is grossly odd is unknown: `Leaks.WhileSettingsDifferAMissedTwinDeliversNoLostPacket`.

@@ -53,7 +53,8 @@ uint32_t CopyHabit::learn(std::span<const packet::Sample> samples, std::span<con
       const uint64_t key = rank ^ uint64_t { flow } << 16 ^ sample.check;
       if ((rank > most_begun || packets_.size() >= most_packets) && !packets_.contains(key)) continue;
       Frames& frames = packets_[key];
-      frames = {std::min(frames.first, sample.stamp), std::max(frames.last, sample.stamp), frames.count + 1, flow};
+      frames = {std::min(frames.first, sample.stamp), std::max(frames.last, sample.stamp), frames.count + 1, flow,
+                sample.direction};
     }
   }
   boost::unordered::erase_if(packets_,
@@ -70,8 +71,10 @@ Nanos CopyHabit::lag_at(Nanos now) const {
   const auto cast_at = [](const Frames& frames) { return frames.last + frames.count % 2 * longest_copy_lag; };
   std::vector<Frames> votes;
   bool has_stream = false;
+  boost::container::flat_set<packet::Direction> directions;  // Of the packets that came again.
   for (const auto& [key, frames] : packets_) {
     has_stream |= frames.count > most_frames;
+    if (!is_no(frames)) directions.insert(frames.direction);
     if (frames.count <= most_frames && frames.count != 3 && cast_at(frames) <= now) votes.push_back(frames);
   }
   const auto latest = votes.begin() + static_cast<ptrdiff_t>(std::min(votes.size(), voters));
@@ -92,7 +95,9 @@ Nanos CopyHabit::lag_at(Nanos now) const {
   if (votes.size() < ayes_for_a_no * noes || flows.size() < (has_stream ? 1 : 2) ||
       (pairs > 0 ? widest <= fold_window : !are_late))
     return 0ns;
-  if (pairs < fewest_pairs || flows.size() < fewest_flows) return longest_copy_lag;
+  // Under heavy loss in one direction, a few packets in a row may each be sent again.
+  if ((directions.size() < 2 && votes.size() < voters) || pairs < fewest_pairs || flows.size() < fewest_flows)
+    return longest_copy_lag;
   // The fewer the examples, the more of the range they miss.
   return std::min(widest + widest * 12 / pairs + fold_window, longest_copy_lag);
 }

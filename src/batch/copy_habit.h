@@ -27,6 +27,7 @@ class CopyHabit {
     Nanos last = Nanos::min();
     uint32_t count = 0;
     uint16_t flow = 0;
+    packet::Direction direction{};
   };
 
   [[nodiscard]] Nanos lag_at(Nanos now) const;

@@ -20,7 +20,7 @@ class Repeats : public testing::Test {
   }
 
   /// What a probe says after 2 s of packets, of which each `every`th passes again 10 ms later. None is sampled.
-  uint32_t lag_us(size_t per_slot, uint16_t flows, int every) {
+  uint32_t lag_us(size_t per_slot, uint16_t flows, int every, bool is_two_way = true) {
     CopyHabit habit;
     uint32_t lag = 0;
     for (int slot = 0, count = 0; slot < 8; ++slot) {
@@ -28,6 +28,7 @@ class Repeats : public testing::Test {
       for (Sample sample : fresh(per_slot)) {
         sample.stamp = slot * slot_length + random() % 200 * 1ms;
         sample.flow.src_port = ++count % flows;
+        if (is_two_way && count % 2 == 0) sample.direction = packet::Direction::inbound;
         frames.push_back(sample);
         sample.stamp += 10ms;
         if (count % every == 0) frames.push_back(sample);
@@ -63,6 +64,11 @@ TEST_F(Repeats, OfNearlyAllPacketsOfSeveralFlowsAreATapsHabit) {
     EXPECT_EQ(lag_us(per_slot, 2, 1), longest_copy_lag / 1us);
     EXPECT_EQ(lag_us(per_slot, 1, 1), 0);
   }
+}
+
+TEST_F(Repeats, OfAFewPacketsInOneDirectionMayBeResends) {
+  EXPECT_EQ(lag_us(1, 100, 1, false), longest_copy_lag / 1us);
+  EXPECT_THAT(lag_us(5000, 100, 1, false), testing::AllOf(testing::Ge(10'000), testing::Le(30'000)));
 }
 
 }  // namespace

@@ -66,3 +66,14 @@ def test_the_same_data_beside_a_tap_that_blinks_gives_an_edited_flow_no_loss(dro
             world.taps["a-blue"].hear(time, other)
     lost = sum(row["lost"] for row in world.analyze()[0] if row["segment"] == "wan")
     assert lost >= 50 * (SECONDS - 2) if dropped else lost == 0
+
+
+@pytest.mark.parametrize("queue_ms", [15, 30, 300])
+def test_with_no_edge_a_copy_that_waits_at_the_source_is_no_second_packet(queue_ms):
+    world = copied_flow(edges="", queue_ms=queue_ms)
+    blue = world.taps["b-blue"]
+    blue.frames = [one for number, one in enumerate(blue.frames) if number % 10]
+    rows = [row for row in world.analyze()[0] if row["segment"] == "end_to_end"]
+    packets = len(range(T0, T0 + SECONDS * S, 23 * MS))
+    assert not any(row["lost"] for row in rows)
+    assert sum(row["sent"] for row in rows) == sum(row["delivered"] for row in rows) == packets

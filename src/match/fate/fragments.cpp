@@ -171,6 +171,11 @@ void Fragments::excuse_torn_in_the_wan(Packet& packet) {
     packet.give_up(Reason::inconclusive, only(packet.sent->node));
 }
 
+const Spells& Fragments::near_blind() {
+  if (!near_blind_) near_blind_ = Spells(window_.blindness(window_.from, window_.slots));
+  return *near_blind_;
+}
+
 /// One that arrived torn is delivered only if it entered so, which takes a full list of what entered.
 void Fragments::doubt_torn_entry(Packet& packet) {
   const Time sent = packet.sent->at();
@@ -186,8 +191,7 @@ void Fragments::doubt_torn_entry(Packet& packet) {
   if (batch::is_cut_off(*entered)) return give_up(Reason::frames_cut_short, only(packet.sent->node));
   if (may_be_scattered(window_.from, *entered, packet.probes & ~only(packet.sent->node), packet.sent->slot))
     return give_up(Reason::inconclusive, only(packet.sent->node));
-  if (!near_blind_) near_blind_ = Spells(window_.blindness(window_.from, window_.slots));
-  if (const Blindness* span = near_blind_->find(sent - copy_spacing, sent + copy_spacing))
+  if (const Blindness* span = near_blind().find(sent - copy_spacing, sent + copy_spacing))
     return give_up(span->reason, span->nodes);
   for (const Block& block : track_.blocks(window_.from, window_.slots)) {
     if (block.evidence.omits_pieces && block.node != packet.sent->node && (packet.probes & only(block.node)) != 0)
@@ -237,6 +241,13 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   if (best == Arrival::cut_off) packet.give_up(Reason::frames_cut_short, far);
   if (best == Arrival::unclear) packet.give_up(Reason::over_budget, far);
   if (best == Arrival::scattered) packet.give_up(Reason::inconclusive, far);
+  // Another copy may have entered unseen, with no more than it brought.
+  const Time sent = packet.sent->at();
+  const bool has_copies = arrivals.size() > 1 || (!arrivals.empty() && arrivals[0].copies > packet.sent->copies);
+  if (const Blindness* span = has_copies ? near_blind().find(sent - usual_longest_delay, sent + usual_longest_delay,
+                                                             packet.probes & ~only(packet.sent->node))
+                                         : nullptr)
+    packet.give_up(span->reason, span->nodes);
   // The rest may have been lost beyond the far stage.
   if (at_far == Arrival::none) packet.give_up(Reason::tap_missed_packets, far);
   patience.await_deadline(packet);

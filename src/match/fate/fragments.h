@@ -50,6 +50,7 @@ class Fragments {
   /// Only the tap that has a tunnel's first piece knows whose bytes the others carry. Whether `pieces` may lack some
   /// that one of `others` saw just then.
   [[nodiscard]] bool may_be_scattered(Stage stage, const Pieces& pieces, NodeSet others, Slot slot) const;
+  [[nodiscard]] const Spells& near_blind();
   void doubt_torn_entry(Packet& packet);
   void excuse_torn_in_the_wan(Packet& packet);
   void judge(Packet& packet, Patience& patience);

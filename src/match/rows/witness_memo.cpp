@@ -14,6 +14,11 @@ bool may_lack_its_head(const Window& window, const Stretch& stretch, const Sight
   const Time lead = sent.at() - arrival.at() - stretch.slack;
   if (arrival.copies > 0 && lead > 0 && lead <= in_micros(batch::fold_window)) return true;
   if (arrival.copies <= sent.copies) return false;
+  // No tap's copying makes such a run of so few frames, and others as long pass the stage whole.
+  const auto has_as_long_a_run = [&](const Block& block) { return block.most_copies >= arrival.copies; };
+  if (arrival.copies != 2 * sent.copies + 1 &&
+      std::ranges::any_of(stretch.track.blocks(stretch.from, stretch.slots), has_as_long_a_run))
+    return true;
   bool troubled = false;
   for_each_node(window.route.stages[window.stage_of(stretch.track, stretch.from)], [&](Node node) {
     const auto batch = window.route.taps[node].holdings->batches({sent.slot, sent.slot + 1});

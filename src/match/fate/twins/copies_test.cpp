@@ -134,13 +134,18 @@ TEST(Copies, AFewPacketsThatAreLostAndSentAgainAtOnceAreNoCopies) {
 
 /// The same captures as SecondTruth.RunsThatAllLoseTheirSecondPacketLookLikeATapThatDoubles.
 TEST(Copies, ButAFlowWhoseEveryPacketLeavesTwiceAndArrivesOnceHasThem) {
-  Lab lab;
-  lab.add_background();
-  for (uint64_t n = 0; n < 30; ++n) {
-    lab.see("ah", 1s + n * 200ms, {n});
-    lab.cross(1000500us + n * 200ms, 20ms, {n});
-  }
-  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30, .duplicates = 30}));
+  const auto counts_of = [](Nanos beat) {
+    Lab lab;
+    lab.add_background();
+    for (uint64_t n = 0; n < 30; ++n) {
+      lab.see("ah", 1s + n * beat, {n});
+      lab.cross(1000500us + n * beat, 20ms, {n});
+    }
+    return lab.flow().counts;
+  };
+  EXPECT_EQ(counts_of(50ms), (Counts{.delivered = 30, .duplicates = 30}));
+  // The first and the last second have too few packets near them to rule out a run of losses.
+  EXPECT_EQ(counts_of(200ms), (Counts{.delivered = 30, .duplicates = 20, .repeats = 10}));
 }
 
 TEST(Copies, PacketsThatBothEndsSometimesMirrorAreNotDeliveredTwice) {

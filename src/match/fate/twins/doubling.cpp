@@ -439,7 +439,89 @@ void Doubling::find_common_gap(std::span<const Repeat> repeats) {
 
 bool Doubling::may_explain(std::span<const Passage> senders) { return shortest_gap(senders) <= longest_gap; }
 
+/// Whether the next stage saw them as far apart. No tap made those.
+bool Doubling::are_on_the_wire(const Group& group, std::span<const Passage> senders) {
+  const Stage next = window_.from + 1;
+  const bool lack_copies = (nodes_of(senders) & survey_.habits(window_.from).trailing) != 0;
+  if (!at_source(next) || next == window_.to || lack_copies || !window_.require(next)) return false;
+  const auto seen = group.within(next, window_.slots);
+  if (seen.size() < senders.size() || seen.size() > most_records) return false;
+  std::vector<Passage> there;
+  find_passages(window_, group, next, *senders[0].sighting, survey_.habits(next), false, there);
+  const auto keeps_its_place = [&](const Passage& here, const Passage& later) {
+    return later.seen_by == there[0].seen_by &&
+           std::abs((later.at - there[0].at) - (here.at - senders[0].at)) <= same_spacing + here.blur;
+  };
+  return std::ranges::equal(senders, there, keeps_its_place);
+}
+
+/// Whether its arrival has a usual delay from its first frame, and none from its last.
+bool Doubling::goes_on_from_its_first_frame(const Repeat& repeat) {
+  const Frames far(repeat.group->within(window_.to, window_.slots));
+  const Custom& custom = survey_.segment().neighbours().custom_between(repeat.frames.nodes | far.nodes);
+  return far.count > 0 && custom.oddness(far.first - repeat.frames.first) == 0 &&
+         custom.oddness(far.first - repeat.frames.last) > 0;
+}
+
+void Doubling::add_up_repeats() {
+  tallies_.emplace_back();
+  for (const Repeat& repeat : repeats_) {
+    Tally& tally = tallies_.emplace_back(Tally(tallies_.back()));
+    if (repeat.arrivals != 1) continue;
+    const Votes votes = findings_.at(repeat.group->key).votes;
+    tally.votes = {tally.votes.ayes + votes.ayes, tally.votes.noes + votes.noes};
+    ++tally.arrive_once;
+    tally.from_the_first += goes_on_from_its_first_frame(repeat) ? 1 : 0;
+    fewest_frames_ = std::min(fewest_frames_, repeat.frames.count);
+  }
+  for_each_sample(blocks_to_survey(window_), enough_packets, [&](const Group& group, const Block& block) {
+    const auto near = group.within(window_.from, window_.slots);
+    if (!block.holds(near[0]) || !frames_if_short(window_, near)) return;
+    ++(packets_at(window_, survey_, group, window_.from) > 1 ? of_all_packets_.ayes : of_all_packets_.noes);
+  });
+}
+
+/// Loss strikes packets one by one, so it spares many. And no resend arrives when its original was due.
+bool Doubling::are_no_resends(FlowId id, uint32_t frames, Time gap) {
+  const auto spare_hardly_any = [](Votes votes) {
+    return votes.ayes >= convincing_packets * (convincing_votes + votes.noes);
+  };
+  const auto flow = flows_.find(id);
+  if (flow != flows_.end() && frames <= flow->second.pattern.frames && spare_hardly_any(flow->second.votes))
+    return true;
+  if (tallies_.empty()) add_up_repeats();
+  if (frames > fewest_frames_) return false;
+  const auto up_to = [&](Time longest) {
+    return tallies_[std::ranges::upper_bound(repeats_, longest, {}, &Repeat::gap) - repeats_.begin()];
+  };
+  // Those with about this gap speak for it.
+  const Tally shorter = up_to(gap / 2 - 1);
+  const Tally all = up_to(2 * gap + in_micros(batch::fold_window));
+  return spare_hardly_any(of_all_packets_) ||
+         spare_hardly_any({all.votes.ayes - shorter.votes.ayes, all.votes.noes - shorter.votes.noes}) ||
+         2 * (all.from_the_first - shorter.from_the_first) > all.arrive_once - shorter.arrive_once;
+}
+
 void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) {
+  if (senders.size() > most_records) return gather(group, arrivals, senders);
+  std::vector<Passage> gathered = senders;
+  gather(group, arrivals, gathered);
+  if (gathered.size() == senders.size() && std::ranges::none_of(gathered, &Passage::unclear)) return;
+  if (are_on_the_wire(group, senders)) {
+    for (Passage& sender : senders) sender.unclear &= shortest_gap(senders) <= in_micros(batch::fold_window);
+    return;
+  }
+  const uint32_t frames = 1 + std::ranges::max(gathered, {}, &Passage::copies).copies;
+  if (gathered.size() == senders.size() || are_no_resends(group.flow, frames, shortest_gap(senders))) {
+    senders = std::move(gathered);
+    return;
+  }
+  for (Passage& sender : senders) {
+    if (std::ranges::count(gathered, sender.sighting, &Passage::sighting) == 0) sender.doubtful = sender.unclear = true;
+  }
+}
+
+void Doubling::gather(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) {
   if (senders.size() > most_records) {
     if (const Pattern own = pattern_of_stream(senders, arrivals); own.frames > 0) {
       merge(own, senders);

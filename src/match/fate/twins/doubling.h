@@ -2,7 +2,8 @@
 // on both sides of a queue or a bridge. No earlier stage can tell, so later ones are asked.
 //
 // Such repeats arrive once. So do a lost packet and its retransmission, but then the flow's next packet gets through
-// at its first try, while a way through the site takes them all. And no retransmission beats the round trip.
+// at its first try, while a way through the site takes them all. Under heavy loss the two look much alike. So those
+// that look like copies count as such only on proof, and are otherwise left as repeats.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -55,6 +56,13 @@ class Doubling {
     [[nodiscard]] bool may_be_doubled() const;
   };
 
+  /// Of some repeats that arrive once.
+  struct Tally {
+    Votes votes;
+    size_t arrive_once = 0;
+    size_t from_the_first = 0;  ///< Those that go on from their first frames.
+  };
+
   void find_repeats();
   [[nodiscard]] size_t unexplained_groups() const;
   /// Among the flows that have a pattern, or among the others. It reads every record of the stage.
@@ -62,10 +70,20 @@ class Doubling {
   void find_usual_pattern(std::span<const Repeat> repeats);
   void find_quick_gap(Window& window, std::span<const Repeat> repeats);
   void find_common_gap(std::span<const Repeat> repeats);
+  /// Takes for copies all that look like them.
+  void gather(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders);
+  [[nodiscard]] bool are_on_the_wire(const Group& group, std::span<const Passage> senders);
+  [[nodiscard]] bool goes_on_from_its_first_frame(const Repeat& repeat);
+  void add_up_repeats();
+  /// For a packet that seems to have so many frames.
+  [[nodiscard]] bool are_no_resends(FlowId id, uint32_t frames, Time gap);
 
   Window& window_;
   Survey& survey_;
   std::vector<Repeat> repeats_;
+  std::vector<Tally> tallies_;           // Of the first so many of them, once asked for.
+  Votes of_all_packets_;                 // Likewise: whether a sample of the stage's packets repeat.
+  uint32_t fewest_frames_ = UINT32_MAX;  // Likewise: of those that arrive once.
   bool owes_votes_ = false;
   /// Twins that each lose a frame there look like one packet.
   Spells overruns_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
 
+#include "batch/copy_habit.h"
 #include "match/fate/lone.h"
 #include "match/fate/spells.h"
 
@@ -65,6 +66,7 @@ struct FrameVote {
 struct Ballot {
   uint32_t ayes = 0;
   uint32_t noes = 0;
+  uint32_t singles = 0;  ///< The noes with one frame.
   uint32_t apart = 0;
   uint32_t laps = 0;
   uint32_t arrive_once = 0;
@@ -80,6 +82,7 @@ struct Ballot {
       if (!nodes.contains(vote.node)) continue;
       if (vote.frames == 0 || vote.frames % frames != 0)
         ++(vote.dropping && vote.frames > 0 && vote.frames < frames ? overruns : noes);
+      singles += vote.frames == 1 && !vote.dropping ? 1 : 0;
       longer += vote.frames == frames + 1 && !vote.dropping ? 1 : 0;
       // Twins that are stamped apart must not win for want of a vote against them.
       if (vote.frames != frames || vote.in_a_run || (vote.dropping && !vote.folded)) continue;
@@ -148,6 +151,10 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
   const Spells blind(window.blindness(stage, window.slots));
   std::vector<FrameVote> votes;
   const auto cast = [&](const Group& group, const Block& block) {
+    // Its copy may be yet to come.
+    if (block.slot + 1 == window.slots.end &&
+        group.within(stage, {block.slot, block.slot + 1}).front().at() + copy_spacing >= window.end())
+      return;
     if (const Sighting* sole = group.sole_at(stage); sole != nullptr && sole->copies == 0 && blind.empty())
       return votes.push_back({.node = block.node, .flow = group.flow, .frames = 1});
     const SlotRange around{std::max(block.slot - 1, window.slots.begin), std::min(block.slot + 2, window.slots.end)};
@@ -196,7 +203,8 @@ size_t flows_coming_back(const Window& window, Stage stage, Node node, uint32_t 
 /// Whether a probe has three or more frames of every packet. A flow's runs of identical acknowledgements look the same.
 bool makes_frames(const Window& window, Stage stage, std::span<const FrameVote> votes, Node node, uint32_t frames) {
   const Ballot own(votes, only(node), frames);
-  if (own.ayes == 0 || own.ayes < copied_share * own.noes) return false;
+  // Frames that are stamped apart may be those of a lost packet and its resend.
+  if (own.ayes == 0 || own.ayes < copied_share * (own.noes + (2 * own.apart > own.ayes ? 1 : 0))) return false;
   // A run seldom loses all of its packets but one.
   const uint32_t enough = copies_every_frame(window, only(node), convincing_votes) ? 2 : convincing_copies;
   if (own.arrive_once >= enough && own.arrive_once >= copied_share * own.arrive_oftener) return true;
@@ -217,6 +225,7 @@ void learn_copying(Window& window, Stage stage, const NodeSet& may_trail, Habits
   habits.copy_gap = in_micros(batch::fold_window);
   habits.laps_once = !is_first && !at_source(stage);
   NodeSet stamped_apart = 0;
+  NodeSet hinted = 0;
   for_each_node(all, [&](Node node) {
     const auto laps =
         std::ranges::count_if(votes, [&](const FrameVote& vote) { return vote.node == node && vote.laps; });
@@ -225,8 +234,15 @@ void learn_copying(Window& window, Stage stage, const NodeSet& may_trail, Habits
     // Copies that are stamped apart may be the network's, which are not always there. An earlier stage tells those
     // better.
     const bool trails = 2 * twice.apart > twice.ayes;
-    if (twice.ayes >= 2 * twice.noes + (!trails && doubles_other_lanes(window, node) ? 0 : convincing_votes) &&
-        (!trails || is_first)) {
+    const bool are_most =
+        twice.ayes >= 2 * twice.noes + (!trails && doubles_other_lanes(window, node) ? 0 : convincing_votes);
+    // At the first stage they may be lost packets and their resends, unless hardly any packet passes once.
+    const Time lag = copy_lag_of(window, node);
+    const bool may_be_resends =
+        twice.ayes < copied_share * (twice.singles + 1) && (lag == 0 || lag == in_micros(batch::longest_copy_lag));
+    if (are_most && trails && is_first && may_be_resends) {
+      hinted |= only(node);
+    } else if (are_most && (!trails || is_first)) {
       habits.copies[node] = 1;
       if (trails) habits.copy_gap = copy_spacing;
       if (trails) stamped_apart |= only(node);
@@ -245,6 +261,10 @@ void learn_copying(Window& window, Stage stage, const NodeSet& may_trail, Habits
     if (trail.frames == 0) return;
     habits.trailing |= only(node);
     if ((habits.falling & only(node)) == 0) habits.copies[node] = trail.frames - 1;
+  });
+  for_each_node(hinted & ~habits.trailing & ~habits.falling, [&](Node node) {
+    Trailing& trail = habits.trails[node];
+    if (!trail.are_runs) trail.reach = std::max(trail.reach, copy_spacing);
   });
 }
 
@@ -352,18 +372,21 @@ Habits habits_of(Window& window, Stage stage, const NodeSet& may_trail) {
   habits.spread = copy_spacing + doubt;
   if (at_once <= side_by_side) habits.at_once = at_once;
   learn_copying(window, stage, may_trail, habits);
-  Time widest = 0;
   const std::vector<const Group*> mirrored = mirrored_packets(window, stage, habits);
   if (!habits.at_once) {
     for (const Group* group : with_a_steady_lag(window, stage, mirrored))
       habits.lags.push_back(lag_of(window, stage, *group));
   }
-  for (const Group* group : mirrored) {
+  std::vector<Time> gaps;
+  for (const Group* group : boost::container::flat_set<const Group*>(mirrored.begin(), mirrored.end())) {
     const auto [first, last] =
         std::ranges::minmax(without_trails(group->within(stage, window.slots), habits), {}, &Sighting::at);
-    widest = std::max(widest, last.at() - first.at());
-    habits.mirrored = true;
+    gaps.push_back(last.at() - first.at());
   }
+  habits.mirrored = !gaps.empty();
+  // Twins that pass two probes must not vouch for their own gap.
+  std::ranges::sort(gaps);
+  const Time widest = gaps.empty() ? 0 : gaps[gaps.size() - std::min<size_t>(gaps.size(), 2)];
   habits.mirror_gap = habits.mirrored ? 2 * widest + in_micros(batch::fold_window) + doubt : habits.spread;
   return habits;
 }

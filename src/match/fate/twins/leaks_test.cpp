@@ -29,7 +29,7 @@ TEST(Leaks, WhileSettingsDifferAnArrivalTooManyIsNoDuplicate) {
   EXPECT_EQ(lab.flow().counts, Counts{.delivered = 1});
 }
 
-TEST(Leaks, DISABLED_B47WhileSettingsDifferAMissedTwinDeliversNoLostPacket) {
+TEST(Leaks, WhileSettingsDifferAMissedTwinDeliversNoLostPacket) {
   Lab lab = leaking_under_other_settings();
   lab.see("ah", 3100ms, {1});
   lab.see("bh", 3300ms, {1});

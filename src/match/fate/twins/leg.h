@@ -48,6 +48,8 @@ class Leg {
                       Pairing& pairing);
   void pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                     const Spread& spread, Pairing& pairing);
+  void doubt_the_unaccompanied(std::span<const Passage> senders, std::span<const Passage> arrivals, PairingRules rules,
+                               Pairing& pairing);
 
   Window& window_;
   Stage from_;

@@ -130,6 +130,8 @@ bool Origins::left_once(const Group& group) {
     const bool is_earliest = !std::exchange(is_seen, true);
     // A run that a later stage saw only one of has as many frames again here.
     if (is_earliest && !has_one_each(stage, sent) && !has_one_each(window_.from, near)) return false;
+    // Nothing shows whether an earlier stage leaked so long ago, and saw only one of these.
+    if (!is_earliest && left < window_.begin() && !has_one_each(stage, sent)) return false;
     if (!has_one_each(stage, sent) ||
         !(is_one || is_single(probes_of(sent)) || (is_earliest && are_images(group, stage, sent))))
       continue;
@@ -138,8 +140,11 @@ bool Origins::left_once(const Group& group) {
         came_by_each_carrier(left, near))
       return true;
     if (!Shedding(*window_.route.track, {stage}, deep).keeps(group, sent[0])) continue;
-    // A twin that the stage dropped long ago may be as late as a copy would be.
-    if (std::ranges::any_of(window_.blindness(stage, {deep.begin, window_.deep_slots().begin}), drops_frames)) continue;
+    // A twin that the stage missed long ago may be as late as a copy would be.
+    const auto hides_a_twin = [&](const Blindness& span) {
+      return drops_frames(span) || (is_absence(span.reason) && span.begin > left);
+    };
+    if (std::ranges::any_of(window_.blindness(stage, {deep.begin, window_.deep_slots().begin}), hides_a_twin)) continue;
     const Word word = word_of(stage, left > passed.least ? passed.least - doubt : left, passed.most + doubt);
     firm += word == Word::firm ? 1 : 0;
     likely += word != Word::none ? 1 : 0;
@@ -316,7 +321,9 @@ bool Origins::copies_may_pass_for_twins(const Group& group, std::span<const Pass
   // The hand-offs are awaited only where something arrives twice.
   size_t frames = 0;
   for (const Sighting& seen : group.within(window_.to, window_.slots)) frames += 1 + seen.copies;
-  if (frames <= senders.size() && survey_.habits(window_.to).trailing == 0) return false;
+  if (std::cmp_less_equal(frames, std::ranges::count(senders, false, &Passage::unclear)) &&
+      survey_.habits(window_.to).trailing == 0)
+    return false;
   if (!passed_several_at_once(group, source_handoffs) || !window_.require(destination_handoffs)) return false;
   Spread delays;
   for_each_node(window_.route.stages[destination_handoffs], [&](Node node) {

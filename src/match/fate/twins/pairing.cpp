@@ -215,10 +215,13 @@ class Pairer {
         --missing;
       }
     }
+    const uint32_t last = undecided.empty() ? 0 : undecided.back().first;
+    // What may be a copy must not be delivered in the place of a packet, which would then count too.
+    std::ranges::stable_partition(undecided, [&](const auto& one) { return sure(senders_[one.first]); });
     for (const auto& [sender, arrival] : undecided) {
       pairing_.senders[sender].stands_in = undecided.size() > 1;
       if (sure(senders_[sender]) && missing-- > 0) {
-        miss(sender, undecided.back().first);
+        miss(sender, last);
       } else if (!senders_[sender].unclear && delivered-- > 0) {
         deliver(sender, arrival);
       }

@@ -243,6 +243,9 @@ Copying find_senders(Window& window, Survey& survey, Origins& origins, const Gro
     doubt_repeats(senders);
   } else {
     drop_copies_at_first_stage(window, survey, origins, group, arrivals, senders);
+    // With no edge to count them, another hand-off's sighting may be a copy that waited in the source's router.
+    if (window.from == source_handoffs && window.segment == Segment::end_to_end && !is_single(nodes_of(senders)))
+      doubt_other_carriers_copies(group.within(window.from, window.slots), survey.habits(window.from), senders);
   }
   const bool may_be_images =
       size_of(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);

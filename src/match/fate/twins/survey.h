@@ -37,6 +37,12 @@ class Survey {
     return runs_[stage]->contains(flow);
   }
 
+  /// The same at the near stage, or it has too few packets to show either a run or a leak.
+  bool may_send_runs(FlowId flow) {
+    return records_in(window_.route.track->blocks(window_.from, window_.slots)) < Spread::fewest ||
+           sends_runs(window_.from, flow);
+  }
+
   bool clocks_may_lie() {
     if (!clocks_may_lie_) clocks_may_lie_ = agreement_of(window_).may_lie;
     return *clocks_may_lie_;

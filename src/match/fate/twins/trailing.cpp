@@ -24,7 +24,6 @@ constexpr size_t convincing_flows = 8;
 /// Failing those, so many packets must be seen to have got their copies at this tap.
 constexpr size_t convincing_packets = 4;
 constexpr Time at_once = in_micros(batch::fold_window);
-constexpr Time same_spacing = at_once / 4;
 
 /// Some probes' frames of the same bytes.
 struct Frames {

@@ -8,6 +8,9 @@
 
 namespace sojourn::match {
 
+/// Within a site, two packets keep their distance this well from one tap to the next.
+inline constexpr Time same_spacing = in_micros(batch::fold_window) / 4;
+
 struct Trailing {
   /// From a packet's first frame to its last. With no `frames`, the packets only hint at a habit that would reach so
   /// far.

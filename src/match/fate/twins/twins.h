@@ -29,7 +29,8 @@ class TwinFollower {
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing, bool hides_fates);
   void doubt_surplus_copies(std::span<Packet> packets);
-  void doubt_copies_in_a_torn_run(const Group& group, size_t first);
+  bool hand_offs_count_as_many(const Group& group);
+  void doubt_copies_beside_drops(const Group& group, size_t first);
   void look_further(const Group& group, const Sighting& kind, std::span<Packet> packets);
 
   Window& window_;

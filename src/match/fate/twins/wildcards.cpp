@@ -198,9 +198,12 @@ std::optional<Doubt> Wildcards::unseen_twin(const Group& group, std::span<const 
   // More at a stage in between may be copies, if they also arrive.
   if (is_seen_more_often(group, senders.size(), has_spare ? from_ : to_)) return twins;
   if ((has_spare || closest_twins() != INT64_MAX) && survey_.noticed_leak(from_)) return survey_.noticed_leak(from_);
-  if (!has_spare) return std::nullopt;
   const auto& leak = survey_.leaks(from_, to_).possible;
-  if (leak && leak->touches(senders.front().at, arrivals.back().at)) return doubt_of(&*leak);
+  // Under other settings no stranger could show a leak, so an odd delay is all the sign that there can be.
+  if (leak && (has_spare || leak->reason == Reason::settings_differ) &&
+      leak->touches(senders.front().at, arrivals.back().at))
+    return doubt_of(&*leak);
+  if (!has_spare) return std::nullopt;
   for (Stage stage = 0; stage < from_; ++stage) {
     if (!group.within(stage, window_.slots).empty()) return std::nullopt;
   }
