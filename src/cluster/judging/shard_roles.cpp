@@ -16,8 +16,6 @@ constexpr Nanos standby_look_period = 100ms;
 /// A collector with time to spare takes late shards off a peer one by one, so that it notices when it has enough.
 constexpr Nanos relief_after = 750ms;
 constexpr Nanos relief_spacing = 400ms;
-/// One with none to spare first sees whether the last has made it late.
-constexpr Nanos busy_relief_spacing = 2s;
 constexpr Nanos relief_lasts = 20s;
 /// If no replica has what live seconds read, the first acts all the same.
 constexpr Nanos unfit_patience = 2s;
@@ -92,7 +90,6 @@ ShardRoles::Others ShardRoles::others_of(Shard shard, const Condition& own) {
     const bool other_is_fit = has(other.live, shard) && (other.commits || !own.commits);
     others.in_reach = true;
     others.is_late |= has(other.late, shard);
-    if (has(other.late, shard)) others.lag = std::max<Second>(others.lag, other.load.lag);
     others.relieves |= other_is_fit && has(other.relieving, shard);
     others.postpones |= other_is_fit && has(other.postponing, shard);
     // One that has only just come back may not know yet how much it lacks.
@@ -118,9 +115,9 @@ bool ShardRoles::should_act(Shard shard, const Condition& own) {
   if (!others.is_late) watch.on_time_at = now;
   // Third copies wait while a peer is strained, so one that waited to have all old input would never relieve it.
   if (now - watch.on_time_at >= relief_after && !acting && own.commits && now >= next_relief_ &&
-      (scheduler_.can_take_more() || scheduler_.is_well_ahead_of(others.lag))) {
+      scheduler_.can_take_more()) {
     spdlog::info("taking shard {} off a collector that is late", shard);
-    next_relief_ = now + (scheduler_.can_take_more() ? relief_spacing : busy_relief_spacing);
+    next_relief_ = now + relief_spacing;
     watch.relieving_until = now + relief_lasts;
     return true;
   }

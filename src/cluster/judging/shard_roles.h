@@ -35,8 +35,7 @@ class ShardRoles {
   /// What a shard's other replicas say.
   struct Others {
     bool in_reach = false;
-    int ahead = 0;   ///< Those that are fitter to act.
-    Second lag = 0;  ///< Of the furthest behind that is late in this shard.
+    int ahead = 0;  ///< Those that are fitter to act.
     bool is_late = false;
     bool relieves = false;
     bool postpones = false;

@@ -117,7 +117,6 @@ void Scheduler::note_matching(int late_shards, Second lag, bool has_backlog) {
   is_late_ = late_shards > 0;
   lag_ = lag;
   worst_lag_ = std::max(worst_lag_, lag);
-  if (lag >= lag_that_thins_the_trickle) behind_until_ = now() + strain_lasts;
   if (!is_late_) return;
   note_strain(fmt::format("live seconds are waiting in {} shards", late_shards));
   short_of_time_until_ = now() + calm_before_saving;
@@ -228,7 +227,6 @@ void Scheduler::weigh_overload() {
   reading.use =
       std::min(1.0, std::max({memory_use, share(matching_time, period), loop_use, share(reading.save_time, 1s)}));
   if (std::max(share(matching_time, period), loop_use) > most_use_for_taking_more) full_until_ = now() + strain_lasts;
-  if (loop_use > most_use_for_taking_more) behind_until_ = now() + strain_lasts;
   reading.has_backlog = !std::exchange(was_without_backlog_, false);
   spdlog::debug("load: lag {} s, saves take {} ms, matching {:.2f}, loop {:.2f}", reading.lag, reading.save_time / 1ms,
                 share(matching_time, period), loop_use);
@@ -292,7 +290,6 @@ size_t Scheduler::backlog_runs() const {
 void Scheduler::begin_job(Work work) {
   ++jobs_;
   if (work == Work::backlog) backlog_job_began_ = now();
-  if (work == Work::backlog && !is_late_) spares_time_until_ = now() + strain_lasts;
   if (work == Work::live) all_threads_live_.set(++live_jobs_ >= resources_.matching_threads, now());
 }
 
@@ -306,10 +303,6 @@ void Scheduler::end_job(Work work, size_t line, Nanos took) {
   all_threads_live_.set(false, now());
   line_times_.resize(std::max(line_times_.size(), line + 1));
   line_times_[line] += took;
-}
-
-bool Scheduler::is_well_ahead_of(Second lag) const {
-  return lag > lag_that_thins_the_trickle && now() >= behind_until_ && now() < spares_time_until_;
 }
 
 bool Scheduler::can_take_more() const {

@@ -88,9 +88,6 @@ class Scheduler {
   [[nodiscard]] bool is_thrifty() const { return now() < strained_until_; }
   /// Whether it has had time to spare for long enough to take a shard off a peer.
   [[nodiscard]] bool can_take_more() const;
-  /// Whether it keeps up with live seconds and gives the rest of its time to a backlog, while a peer with that `lag` is
-  /// about to miss its promise.
-  [[nodiscard]] bool is_well_ahead_of(Second lag) const;
   /// Whether it may match a shard beside the replica that acts, which has made nothing final for a while.
   [[nodiscard]] bool can_step_in(bool actor_is_late) const;
   /// Whether input from the rest of the trio may well be late, with nothing wrong here.
@@ -163,8 +160,6 @@ class Scheduler {
   Others others_;
   Nanos ticked_at_;
   Nanos strained_until_{};
-  Nanos behind_until_{};
-  Nanos spares_time_until_{};  // For the backlog, with no live second waiting.
   Nanos full_until_{};
   Nanos trio_late_until_{};
   Nanos quiet_until_{};

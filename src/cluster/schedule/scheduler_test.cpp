@@ -182,18 +182,6 @@ TEST_F(SchedulerTest, OneThatIsFullTakesNoShardOffAnotherThoughItIsNotLate) {
   EXPECT_TRUE(scheduler.can_take_more());
 }
 
-TEST_F(SchedulerTest, OneThatHasTimeForItsBacklogHelpsAPeerThatIsFarBehind) {
-  run_for(10s);
-  EXPECT_FALSE(scheduler.is_well_ahead_of(3));
-  scheduler.begin_job(Work::backlog);
-  scheduler.note_matching(1, 1);
-  EXPECT_FALSE(scheduler.can_take_more());
-  EXPECT_FALSE(scheduler.is_well_ahead_of(2));
-  EXPECT_TRUE(scheduler.is_well_ahead_of(3));
-  scheduler.note_matching(1, 2);
-  EXPECT_FALSE(scheduler.is_well_ahead_of(6));
-}
-
 TEST_F(SchedulerTest, ALongJobCountsAsUseBeforeItEnds) {
   for (int second = 0; second < 60 && scheduler.load().thinning.steps == 0; ++second) {
     scheduler.note_matching(1, 3);
