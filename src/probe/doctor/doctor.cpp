@@ -153,14 +153,15 @@ Finding check_clock(const config::ClockSettings& clock) {
                   ? "start chronyd, and give it a GNSS, PTP or NTP source that `chronyc sources` shows as selected"
                   : fmt::format("start the program that writes {}, and let this user read it", clock.path)};
     }
-    const Nanos age = reading->read_at.value_or(reading->as_of) - reading->as_of;
+    const Nanos age = reading->read_at.value_or(reading->as_of) - reading->as_of + reading->unchecked_for;
     error += reading->error + drift_over(age, clock.holdover_drift_ppm);
   }
   const std::string text = fmt::format("within {} us of true time{}", std::chrono::ceil<Micros>(error).count(),
                                        clock.source == config::ClockSource::declared ? ", as declared" : "");
   if (error <= good_clock_error) return {Grade::ok, "clock", text};
   return {Grade::warning, "clock", text + "; delays may be flagged degraded",
-          fmt::format("use GNSS or PTP to get within {} us", good_clock_error / 1us)};
+          fmt::format("use GNSS or PTP, read every 2 s (`poll 1` in chrony.conf), to get within {} us",
+                      good_clock_error / 1us)};
 }
 
 /// How far a collector has let this probe come.

@@ -32,7 +32,8 @@ struct SourceReading {
   Nanos offset{};
   Nanos error{};
   std::optional<Nanos> read_at;  ///< For a clock file, whose line may be old by then.
-  /// If the source has missed an update: since its last one. `error` may not allow for the crystal's wander meanwhile.
+  /// Since the source's last update. Until the next, a lost source and a healthy one answer alike, and `error` may not
+  /// allow for the crystal's wander meanwhile.
   Nanos unchecked_for{};
 };
 

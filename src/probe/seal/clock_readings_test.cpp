@@ -29,11 +29,21 @@ TEST(Chrony, TheBoundIsHalfTheRootDelayPlusTheDispersion) {
   EXPECT_EQ(reading.error, 4000ns + 2000ns + 300ns);
 }
 
-TEST(Chrony, AnAnswerIsUncheckedOnceAnUpdateIsOverdue) {
-  EXPECT_EQ(or_throw(tracking("50505300", "1767225576", "Normal")).unchecked_for, 0s);
+TEST(Chrony, AnAnswerIsUncheckedSinceTheLastUpdate) {
+  EXPECT_EQ(or_throw(tracking("50505300", "1767225597", "Normal")).unchecked_for, 3s - 300ns);
   EXPECT_EQ(
       std::chrono::round<std::chrono::seconds>(or_throw(tracking("50505300", "1767225570", "Normal")).unchecked_for),
       30s);
+}
+
+TEST(Chrony, AServerThatMayBeRunningFreeIsNoSource) {
+  const auto at_stratum = [](int stratum) {
+    return parse_chrony_tracking(
+        fmt::format("7F000001,127.0.0.1,{},1767225599,0.0,0.0,0.0,0.0,0.0,0.1,0.000007,0.000002,2.0,Normal", stratum),
+        asked, answered);
+  };
+  EXPECT_TRUE(at_stratum(4));
+  EXPECT_THAT(at_stratum(11).error().message, HasSubstr("at stratum 11, so its server may be running free"));
 }
 
 TEST(Chrony, TheBoundCoversTheRoundingOfALargeCorrection) {

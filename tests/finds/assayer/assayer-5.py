@@ -1,9 +1,6 @@
 #!/usr/bin/python3 -B
 """b's GNSS receiver loses its fix at 5 s, under a chronyd with default settings. The crystal then wanders by 4 ppm,
-within the default `holdover_drift_ppm` of 5. --control: chronyd is stopped as the fix is lost.
---once-overdue: judges only the rows from the first missed update on."""
-import sys
-
+within the default `holdover_drift_ppm` of 5. --control: chronyd is stopped as the fix is lost."""
 from chrony import Chrony
 from journeys import CONTROL, Net, main
 
@@ -20,9 +17,7 @@ def case():
     if CONTROL:
         chrony.process.terminate()
     n.until(n.seconds + 1)
-    # Until an update is overdue, chrony answers exactly as it does with a healthy receiver.
-    first = n.t0 + 5 + 28 if "--once-overdue" in sys.argv else n.t0
-    rows = [row for row in n.final_rows() if row["segment"] == "wan" and row["delay_us"] and row["time"] >= first]
+    rows = [row for row in n.final_rows() if row["segment"] == "wan" and row["delay_us"] and row["time"] >= n.t0]
     assert len(rows) > 80
     n.show(rows)
     wrong = n.wrong(rows)
