@@ -17,11 +17,28 @@ std::string names_of(std::span<const Timeline> timelines, const NodeSet& nodes) 
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-std::string blame_contradiction(std::span<const Timeline> timelines, const Consistent& solved) {
+/// With no circuits, only hop limits say which of a hub's hand-offs a packet passed first.
+bool may_be_out_of_order(const config::Network& network, std::span<const Timeline> timelines, const NodeSet& suspects) {
+  std::vector<config::SiteId> sites;
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    const config::Probe& probe = timelines[node].probe();
+    if (suspects[node] && probe.position == config::Position::handoff && probe.circuit.empty())
+      sites.push_back(probe.site);
+  }
+  return std::ranges::any_of(sites, [&](config::SiteId hub) {
+    const auto passes_it = [&](const config::Site& site) { return std::ranges::binary_search(site.via, hub); };
+    return std::ranges::count(sites, hub) > 1 && std::ranges::any_of(network.sites, passes_it);
+  });
+}
+
+std::string blame_contradiction(const config::Network& network, std::span<const Timeline> timelines,
+                                const Consistent& solved) {
   const Doubts& doubts = solved.graph.doubts();
   std::vector<std::string> suspects;
   if (doubts.anchors.any())
     suspects.push_back("the clock source or max_error_us of " + names_of(timelines, doubts.anchors));
+  if (may_be_out_of_order(network, timelines, doubts.anchors))
+    suspects.emplace_back("for a firewall between them that raises the TTL, which naming their circuits rules out");
   if (doubts.min_delays) suspects.emplace_back("the minimum delays declared for this path");
   if (doubts.rates.any()) {
     suspects.push_back("for a step, or drift beyond max_drift_ppm, at " + names_of(timelines, doubts.rates));
@@ -111,7 +128,8 @@ std::string blame(const config::Network& network, std::span<const Timeline> time
                        names_of(timelines, outvoted));
   }
   const Doubts& doubts = solved.graph.doubts();
-  if (doubts.anchors.any() || doubts.min_delays || doubts.rates.any()) return blame_contradiction(timelines, solved);
+  if (doubts.anchors.any() || doubts.min_delays || doubts.rates.any())
+    return blame_contradiction(network, timelines, solved);
   std::vector<std::string> faults;
   for (const auto& [end, other] : {std::pair(from, to), std::pair(to, from)}) {
     if (is_at_fault(end, other)) faults.push_back(blame_end(network, timelines, solved.graph, end));

@@ -78,7 +78,7 @@ TEST(Excursions, AContradictionWidensTheVariationsBoundToo) {
   for (const int seed : {1002994, 1003279, 1016763}) expect_only_second_truths_to_escape(seed);
 }
 
-TEST(Excursions, DISABLED_AStepAndBackThatOnePacketProvesWidensTheBounds) {
+TEST(Excursions, AStepAndBackThatOnePacketProvesWidensTheBounds) {
   for (const int seed : {1000324, 1004209, 1011024, 1023209, 1032599, 1034394, 1035594, 1038429})
     expect_only_second_truths_to_escape(seed);
 }

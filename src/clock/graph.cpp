@@ -5,6 +5,8 @@
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
+#include "clock/impossible_packets.h"
+
 namespace sojourn::clock {
 namespace {
 
@@ -140,6 +142,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
   doubt_odd_ends(traffic, limits);
+  allow_for_impossible_packets(traffic, limits);
   clear_of_excursions(traffic, limits);
   std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
   share_within_sites(steps, limits);
@@ -430,6 +433,30 @@ void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
       if (pair.first != node && pair.second != node) continue;
       Us Limit::*const clock = pair.first == node ? &Limit::sent : &Limit::received;
       std::erase_if(held, [&](const Limit& limit) { return limit.*clock > when.low && limit.*clock < when.high; });
+    }
+  }
+}
+
+void Graph::allow_for_impossible_packets(const Traffic& traffic, const Limits& limits) {
+  for (const auto& [pair, there] : limits) {
+    const auto back = std::ranges::find(limits, Pair(pair.second, pair.first), &Limits::value_type::first);
+    if (back == limits.end() || (!may_slew_unseen(pair.first) && !may_slew_unseen(pair.second))) continue;
+    std::vector<Limit> sifted = back->second;
+    sift(back->first, sifted);
+    const bool is_hop = share_site(pair.first, pair.second);
+    // One machine may stamp both ends of a hop. Its step then moves only the packet that is under way.
+    const bool may_step_together = is_hop && may_slew_unseen(pair.first) && may_slew_unseen(pair.second);
+    const auto seen_from = [&, &pair = pair, &there = there](bool near_end, Span used) {
+      const double drift = freedom_between(vertex_of(pair.first), vertex_of(pair.second)).drift;
+      return movement_shown_by_impossible_packets({there, near_end, is_hop}, {sifted, !near_end, is_hop}, drift, used,
+                                                  may_step_together ? 0 : sampling_gap);
+    };
+    for (const auto& [node, other] : {pair, back->first}) {
+      const bool is_near = node == pair.first;
+      // A clock that steps back for good reads the same twice, which mixes the two sides in its own order alone.
+      if (!may_slew_unseen(node) || seen_from(!is_near, {-unbounded, unbounded}) == 0) continue;
+      const Us size = seen_from(is_near, span_at_site(span_in_use, node, traffic, limits));
+      if (size > 0) allow_for({.size = size, .blur = size}, node, vertex_of(other));
     }
   }
 }

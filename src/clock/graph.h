@@ -98,6 +98,7 @@ class Graph {
                                  std::span<const std::pair<size_t, Leg>> legs) const;
   /// Comes first, so that the other searches meet a clock that made none.
   void clear_of_excursions(const Traffic& traffic, Limits& limits);
+  void allow_for_impossible_packets(const Traffic& traffic, const Limits& limits);
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
   /// A clock whose hop shows no step has made any that its neighbour made, though its own packets may not show it.

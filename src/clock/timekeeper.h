@@ -38,6 +38,7 @@ class Timekeeper {
     Us scale_error = 0;  ///< From measuring the delay on a crystal, and not on true time.
     Us scale_wobble = 0;
     Us movement = 0;  ///< Of the two clocks against each other, if one may slew unseen.
+    Us unseen_step = 0;
 
     [[nodiscard]] Us error() const;
     [[nodiscard]] Us wobble() const;
@@ -50,6 +51,8 @@ class Timekeeper {
   [[nodiscard]] Method on_arrival_clock(Node from, Node to, const Passage& passage);
   [[nodiscard]] Us movement_of(Node node, Node other, Span span) const;
   void allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const;
+  [[nodiscard]] Us step_between_pairs(Node from, Node to) const;
+  [[nodiscard]] Us variation_error_of(const Method& method, Node from, Node to) const;
   void confine(Stopwatch& stopwatch, Node from, Node to, const Passage& passage) const;
   const Placement* keep(Placement placement) { return &placements_.emplace_front(std::move(placement)); }
 
