@@ -56,8 +56,10 @@ class Analysis {
     for (size_t i = 0; i < captures_.size(); ++i) {
       auto source = captures_[i].open();
       SOJOURN_TRY(source);
+      const auto error = placement.time_errors().find(sampling_.network->probe(captures_[i].probe)->name);
+      const UncheckedEnds ends = error != placement.time_errors().end() ? error->second.ends : UncheckedEnds();
       feeds.emplace_back(captures_[i], std::move(*source), settings_for(captures_[i], sampling_), (*alignments)[i],
-                         lookout, transits);
+                         ends, lookout, transits);
     }
     std::vector<config::ProbeId> absent;
     for (const config::Probe& probe : sampling_.network->probes) {

@@ -19,7 +19,8 @@ size_t batch_budget(const packet::SamplerSettings& sampling) {
 }  // namespace
 
 Feed::Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source,
-           const packet::SamplerSettings& sampling, Alignment alignment, Lookout& lookout, Transits& transits)
+           const packet::SamplerSettings& sampling, Alignment alignment, UncheckedEnds ends, Lookout& lookout,
+           Transits& transits)
     : capture_(capture),
       lookout_(lookout),
       transits_(transits),
@@ -27,6 +28,7 @@ Feed::Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source
       settings_{.sampler = sampling, .probe = capture.probe, .wire_budget_bytes = batch_budget(sampling)},
       alignment_(std::move(alignment)),
       sealer_(settings_),
+      ends_(ends),
       ahead_(std::async(std::launch::async, &Feed::seal_some, this)) {}
 
 Result<const batch::Report*> Feed::peek() {
@@ -34,6 +36,12 @@ Result<const batch::Report*> Feed::peek() {
     auto reports = ahead_.get();
     SOJOURN_TRY(reports);
     ready_ = std::move(*reports);
+    // The matcher must look for these packets' other sightings as far away as they may lie.
+    for (batch::Report& report : ready_) {
+      auto* batch = std::get_if<batch::Batch>(&report);
+      if (batch != nullptr && ends_.hold(second_of(batch->header.slot)))
+        batch->header.clock.axis_error += ends_.most_ms * 1ms;
+    }
     if (!ended_) ahead_ = std::async(std::launch::async, &Feed::seal_some, this);
   }
   return ready_.empty() ? nullptr : &ready_.front();

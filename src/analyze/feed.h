@@ -5,6 +5,7 @@
 #include <future>
 
 #include "analyze/alignment.h"
+#include "analyze/time_errors.h"
 #include "analyze/transits.h"
 #include "probe/seal/sealer.h"
 
@@ -14,7 +15,7 @@ class Feed {
  public:
   /// `capture`, `lookout` and `transits` must outlive it.
   Feed(const Capture& capture, std::unique_ptr<packet::CaptureSource> source, const packet::SamplerSettings& sampling,
-       Alignment alignment, Lookout& lookout, Transits& transits);
+       Alignment alignment, UncheckedEnds ends, Lookout& lookout, Transits& transits);
 
   /// The next report, in order of time, or null after the last. Valid until pop().
   [[nodiscard]] Result<const batch::Report*> peek();
@@ -42,6 +43,7 @@ class Feed {
   uint64_t frames_read_ = 0;
   bool ended_ = false;
 
+  UncheckedEnds ends_;
   Reports ready_;
   std::future<Result<Reports>> ahead_;  // Last, so that its thread ends before the rest is destroyed.
 };

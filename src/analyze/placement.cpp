@@ -7,6 +7,7 @@
 
 #include "analyze/rhythm.h"
 #include "analyze/swaps.h"
+#include "analyze/unchecked_ends.h"
 #include "match/notices/contradictions.h"
 
 namespace sojourn::analyze {
@@ -161,11 +162,13 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   }
   // One of its ends is stamped within `together` of another capture's, and is taken to have truly been as near.
   for (const size_t index : adrift) guessed[index] += 2 * together;
+  std::vector<UncheckedEnds> ends = find_unchecked_ends(timelines(), alignments);
   for (size_t i = 0; i < captures_.size(); ++i) {
     if (is_declared(captures_[i])) continue;
     const Nanos step = largest_possible_step(
         std::ranges::count(unmet, i) > 0 ? surveys_[i].breaks : unchecked_breaks(surveys_[i], surveys_));
-    if (step > 0ns) guessed[i] += step;
+    if (step > 0ns) ends[i] = {};
+    if (step > 0ns || ends[i].most_ms > 0) guessed[i] += step;
     if (leeways[i] > unstated_leeway) guessed[i] += std::chrono::ceil<std::chrono::milliseconds>(leeways[i]);
   }
   for (const auto& [i, error] : guessed) {
@@ -173,6 +176,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     if (std::ranges::none_of(captures_, is_declared) && alignments[i] == Alignment{Stretch{}}) continue;
     TimeError& stated = guessed_[probe_of(captures_[i]).name];
     stated.most_ms = static_cast<uint32_t>(std::min<int64_t>(error / 1ms, UINT32_MAX));
+    stated.ends = ends[i];
     stated.is_idle = !surveys_[i].has_samples && std::ranges::count(adrift, i) > 0;
     for (const Stretch& stretch : alignments[i]) stated.shifts.push_back(stretch.shift);
   }

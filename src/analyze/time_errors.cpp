@@ -6,6 +6,8 @@
 // - By its own stamps: 2 s. That assumes that it truly started or stopped within a second of the other capture.
 // - If its stamps break by over 0.4 s where no shared packet shows the step, the largest break and 0.4 s come on top.
 //   That assumes that its clock stepped once at most.
+// - Beyond a silence of all its site's taps that no other clock bears out (unchecked_ends.h), that silence comes on
+// top.
 #include "analyze/time_errors.h"
 
 #include <algorithm>
@@ -16,7 +18,8 @@ void mark_guessed_seconds(match::Verdict& verdict, const TimeErrors& guessed) {
   for (match::SegmentVerdict& segment : verdict.segments) {
     for (match::Entry& entry : segment.entries) {
       if (!guessed.contains(entry.from)) continue;
-      entry.time_error_ms = guessed.at(entry.from).most_ms;
+      entry.time_error_ms = guessed.at(entry.from).most_ms_at(verdict.time);
+      if (entry.time_error_ms == 0) continue;
       const match::Cause cause{Reason::clock_uncertain, entry.from};
       for (match::Circumstances& circumstances : entry.circumstances) {
         std::vector<match::Cause>& causes = circumstances.unknown_because;
