@@ -14,6 +14,7 @@
 #include "match/legs/crossed_copies.h"
 #include "match/legs/wan_outcome.h"
 #include "match/notices/heed.h"
+#include "match/notices/new_notices.h"
 
 namespace sojourn::match {
 namespace {
@@ -252,7 +253,7 @@ class SegmentJudge {
     const bool held = window.lacking() == 0;
     // Timing would find this out too, but only after the packets have been followed.
     if (held && records_in(route_.track->blocks(ends_.from, window.own_slots)) > 0)
-      await_new_notices(window, route_.stages[ends_.from] | route_.stages[ends_.to]);
+      await_new_notices(window, route_.stages[ends_.from] | route_.stages[ends_.to], reach_of(window));
     if (!is_pointless()) translations_.emplace(window);
     return held;
   }

@@ -296,9 +296,10 @@ RangeSet Agenda::live_due(LaneState& lane, Slot progress, bool sweeping) const {
   RangeSet due = lane.ripe;
   if (is_watched(lane)) due |= RangeSet(seconds_before(shown_before_)) - lane.shown;
   if (progress != before && progress != latest_slot) {
-    // Trying early gains nothing while no block can be committed.
+    // Trying early gains nothing while no block can be committed. Under strain it takes time from the seconds that are
+    // overdue, and most rows between sites wait for notices until then in any case.
     due.add({std::min(first_short_of(wait_slots_, before), waited_before),
-             climate_.commits ? first_short_of(1, progress) : waited_before});
+             climate_.commits && !climate_.thrifty ? first_short_of(1, progress) : waited_before});
   }
   if (sweeping) {
     RangeSet again = lane.resting;

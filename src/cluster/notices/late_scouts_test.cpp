@@ -183,7 +183,7 @@ TEST_P(LateScouts, CatchUpAfterAFailoverThoughTheStrainLasts) {
 }
 
 TEST_P(LateScouts, KeepLossesOnTimeThroughAFailover) {
-  const Second begin = fail_over_under_strain(400ms);
+  const Second begin = fail_over_under_strain(600ms);
   ASSERT_TRUE(rig.world.run_until([&] { return !notices.empty(); }, 5s));
   EXPECT_EQ(notices[0].kind, batch::Notice::Kind::late_scouts);
   rig.world.run_for(20s);

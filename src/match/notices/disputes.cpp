@@ -102,6 +102,10 @@ Window between_sources(const Route& route, Second second, const NodeSet& with_so
           second, first_horizon(second)};
 }
 
+bool is_thin(const Window& window) {
+  return records_in(window.route.track->blocks(window.from, window.slots)) <= spot_checks;
+}
+
 /// Holds some probes' sources against the order in which packets passed them.
 class Comparison {
  public:
@@ -142,25 +146,31 @@ class Comparison {
   }
 
   /// For each two probes that the packets of `slots` set at odds, how far the first is surely ahead.
-  [[nodiscard]] std::map<Pair, Time> leads(SlotRange slots) const {
+  /// `is_all_there_is` if no more packets can be had by reading further back.
+  [[nodiscard]] std::map<Pair, Time> leads(SlotRange slots, bool is_all_there_is) const {
     std::map<Pair, Time> leads;
     std::map<Pair, std::vector<HeadStart>> pairs;
     sample(slots, ClockAgreement::most_witnesses, [&](Pair pair, HeadStart one) { pairs[pair].push_back(one); });
     // A thin lane's packets may each pass other probes, so those of two sites bear each other out.
-    std::map<std::pair<config::SiteId, config::SiteId>, std::set<Time>> packets;
-    const auto packets_beside = [&](Pair pair) -> std::set<Time>& {
-      return packets[{window_.route.taps[pair.first].probe->site, window_.route.taps[pair.second].probe->site}];
+    using Sites = std::pair<config::SiteId, config::SiteId>;
+    const auto sites_of = [&](Pair pair) {
+      return Sites(window_.route.taps[pair.first].probe->site, window_.route.taps[pair.second].probe->site);
     };
+    std::map<Sites, std::set<Time>> early_packets;
+    std::set<Sites> with_timely_packets;
     for (auto& [pair, head_starts] : pairs) {
       std::ranges::sort(head_starts, {}, &HeadStart::size);
       // A wrong clock moves every packet, so three in four must show it.
       const std::span most = std::span(head_starts).subspan(head_starts.size() / 4);
+      if (head_starts.front().size <= 0) with_timely_packets.insert(sites_of(pair));
       if (most.front().size <= 0) continue;
       leads[pair] = most.front().size;
-      for (const HeadStart& one : most) packets_beside(pair).insert(one.at);
+      for (const HeadStart& one : most) early_packets[sites_of(pair)].insert(one.at);
     }
     std::erase_if(leads, [&](const auto& lead) {
-      const std::set<Time>& times = packets_beside(lead.first);
+      const std::set<Time>& times = early_packets[sites_of(lead.first)];
+      // Where every packet that there is shows it, a wrong source fits as well as a missed twin does.
+      if (is_all_there_is && !with_timely_packets.contains(sites_of(lead.first))) return false;
       return times.size() < several || *times.rbegin() - *times.begin() < shortest_lie;
     });
     return leads;
@@ -212,13 +222,13 @@ std::map<Pair, Time> leads_on(const Route& route, Second second, const NodeSet& 
   {
     Comparison lately(window, probes);
     if (!lately.is_amiss()) return {};
-    std::map<Pair, Time> leads = lately.leads(window.witness_slots());
-    if (!leads.empty() || records_in(route.track->blocks(window.from, window.slots)) > spot_checks) return leads;
+    std::map<Pair, Time> leads = lately.leads(window.witness_slots(), false);
+    if (!leads.empty() || !is_thin(window)) return leads;
   }
   // A thin lane takes longer to show it several times.
   window.slots = window.deep_slots(window.longest_memory());
   Comparison far_back(window, probes);
-  return far_back.is_amiss() ? far_back.leads(window.slots) : std::map<Pair, Time>();
+  return far_back.is_amiss() ? far_back.leads(window.slots, true) : std::map<Pair, Time>();
 }
 
 /// The notices against a probe's source that are known so far.
@@ -365,9 +375,11 @@ std::vector<Dispute> find_disputes(const Route& route, Second second, NodeSet& c
   if (leads.empty()) return disputes;
   // Only one direction's transit shows which of a hub's probes disagree.
   leads.merge(leads_on(route.reversed(), second, with_sources));
-  std::ranges::copy(
-      Court(between_sources(route, second, route.departures() | route.arrivals()), std::move(leads)).run(),
-      std::back_inserter(disputes));
+  const Window window = between_sources(route, second, route.departures() | route.arrivals());
+  for (Dispute dispute : Court(window, std::move(leads)).run()) {
+    if (is_thin(window) && !dispute.what.is_acquittal()) dispute.stands_for = window.longest_memory() / slot_time;
+    disputes.push_back(dispute);
+  }
   return disputes;
 }
 

@@ -12,6 +12,7 @@ namespace sojourn::match {
 struct Dispute {
   Node node = 0;
   Contradiction what;
+  Slot stands_for = 0;  ///< Beyond the usual, since a thin lane may take that long to show it again.
 };
 
 /// For a scout. It waits for no probe: `compared` are those that had reported at its last look at this second, and it

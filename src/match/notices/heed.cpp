@@ -9,6 +9,7 @@
 #include "match/notices/disputes.h"
 #include "match/notices/lacked_flows.h"
 #include "match/notices/late_scouts.h"
+#include "match/notices/new_notices.h"
 #include "match/notices/sites_at_odds.h"
 
 namespace sojourn::match {
@@ -20,8 +21,6 @@ using Doubts = std::map<TapDoubt, NodeSet>;
 
 /// A tap that misses one packet in so many, or more, vouches for nothing. A smaller leak leaves an outage standing.
 constexpr uint8_t blinding_one_in_log2 = 6;
-/// A notice is in a live probe's batches within this time of the second whose packets gave it.
-constexpr Second notice_seconds = 2;
 
 bool is_missing(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
 
@@ -33,11 +32,6 @@ bool is_of_unknown_lead(const TapDoubt& doubt) {
 
 bool is_of_earlier_unknown_lead(const TapDoubt& doubt) {
   return doubt.kind == Kind::wrong_source && Contradiction::in(doubt).lead == earlier_unknown_lead;
-}
-
-bool was_out_of_touch(const Window& window, Node node) {
-  return std::ranges::any_of(window.route.taps[node].holdings->batches({window.own_slots.begin, window.slots.end}),
-                             [](const Held& held) { return held.header->out_of_touch; });
 }
 
 /// The verdict waits for the reviews of the `awaited` probes alone.
@@ -244,25 +238,26 @@ NodeSet with_sources(const Window& window, const NodeSet& probes) {
   return nodes;
 }
 
-/// Until where a live probe's batches have room for the notices that the second's own packets give.
-SlotRange slots_for_new_notices(const Window& window) {
-  return {window.slots.end, std::max(window.slots.end, full_window(window.second, window.loss_wait, window.slack).end)};
-}
-
-/// Of the probes whose own sites contradict them.
-NodeSet wrong_within_sites(Window& window, Doubts doubts, Time least, NodeSet awaited) {
-  const NodeSet suspected = await_new_notices(window, awaited);
-  doubts = with_late_finds(window, suspected, std::move(doubts));
-  for_each_node(suspected, [&](Node node) {
-    for (const Held& held : window.route.taps[node].holdings->batches(slots_for_new_notices(window))) {
+/// What is said against the probes' sources. For the `awaited` ones, the verdict waits for all that the second's own
+/// packets can give: for the review of a probe that was out of touch, and for the next batches of a live one.
+Doubts doubts_about_sources(Window& window, NodeSet probes, NodeSet awaited, Reach reach) {
+  Doubts doubts = doubts_about(window, probes, with_sources(window, awaited & probes));
+  for (const auto& [node, slots] : await_new_notices(window, awaited & probes, reach)) {
+    doubts = with_late_finds(window, only(node), std::move(doubts));
+    for (const Held& held : window.route.taps[node].holdings->batches(slots)) {
       for (const batch::Notice& notice : held.header->notices) {
         // What only later packets show is left out, as it is by a verdict that had no need to wait.
-        if (notice.slots.begin <= Contradiction::in(doubt_of(notice)).found_in(window.second).slots.begin &&
-            seconds_of(notice).contains(window.second))
+        if (notice.kind == Kind::wrong_source && seconds_of(notice).contains(window.second) &&
+            notice.slots.begin <= Contradiction::in(doubt_of(notice)).found_in(window.second).slots.begin)
           doubts[doubt_of(notice)] |= only(node);
       }
     }
-  });
+  }
+  return doubts;
+}
+
+/// Of the probes whose own sites contradict them.
+NodeSet wrong_within_sites(const Doubts& doubts, Time least) {
   NodeSet wrong = 0;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt);
@@ -308,10 +303,10 @@ NodeSet in_dispute_on_segment(const Window& window, const Doubts& doubts) {
   return still_in_dispute(window, disputes, steps);
 }
 
-NodeSet wrong_by(Window& window, const Doubts& doubts, Time least, NodeSet awaited) {
+NodeSet wrong_by(Window& window, const Doubts& doubts, Time least) {
   const NodeSet near = window.route.stages[window.from];
   const NodeSet far = window.route.stages[window.to];
-  NodeSet wrong = wrong_within_sites(window, doubts, least, awaited & (near | far));
+  NodeSet wrong = wrong_within_sites(doubts, least);
   const std::vector<Contradiction> of_near = by_other_sites(doubts, near);
   const std::vector<Contradiction> of_far = by_other_sites(doubts, far);
   if (least == 0) wrong |= in_dispute_on_segment(window, doubts);
@@ -344,7 +339,7 @@ NodeSet misplaced_captures(Window& window, const Doubts& doubts) {
   const bool is_within_site = at_source(window.from) == at_source(window.to);
   return is_within_site && is_outvoted(window, by_other_sites(doubts, probes))
              ? probes
-             : wrong_by(window, doubts, lie_tolerance, 0);
+             : wrong_by(window, doubts, lie_tolerance);
 }
 
 /// Whether a lead beyond what scouts read may lie between the segment's ends.
@@ -356,44 +351,24 @@ bool may_have_an_unknown_lead(Window& window) {
 
 }  // namespace
 
-NodeSet await_new_notices(Window& window, NodeSet probes) {
-  const Route& route = window.route;
-  NodeSet awaited = 0;
-  if (route.open_review == OpenReview::none) return awaited;
-  const SlotRange compared{first_slot_of(window.second - notice_seconds), first_horizon(window.second)};
-  for_each_node(probes, [&](Node node) {
-    if (!has_hops(route, node) || route.taps[node].holdings->batches(window.own_slots).empty() ||
-        source_of(window, node) == Source::none || was_out_of_touch(window, node))
-      return;
-    bool may_get_one = false;
-    for_each_node(route.taps[node].site, [&](Node other) {
-      may_get_one |= route.taps[other].holdings->first_lacking(compared) < compared.end;
-    });
-    for (Second second = window.second - notice_seconds; !may_get_one && second <= window.second; ++second)
-      may_get_one = lie_within_site(route, node, second) > 0;
-    if (may_get_one) awaited |= only(node);
-  });
-  window.require(awaited, slots_for_new_notices(window));
-  return awaited;
-}
-
 NodeSet wrong_sources(Window& window, Time least, NodeSet awaited) {
   const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
-  return wrong_by(window, doubts_about(window, probes, with_sources(window, awaited & probes)), least, awaited);
+  return wrong_by(window, doubts_about_sources(window, probes, awaited, reach_of(window)), least);
 }
 
 NodeSet wrong_lenders(Window& window, NodeSet lenders) {
-  const Doubts doubts = doubts_about(window, lenders, with_sources(window, lenders));
-  return wrong_within_sites(window, doubts, 0, lenders) | in_dispute_on_segment(window, doubts);
+  const Doubts doubts = doubts_about_sources(window, lenders, lenders, reach_of(window));
+  return wrong_within_sites(doubts, 0) | in_dispute_on_segment(window, doubts);
 }
 
 NodeSet in_dispute_on_steps(Window& window, NodeSet probes, std::span<const PlainPacket> steps) {
-  return still_in_dispute(window, disputes_among(doubts_about(window, probes, with_sources(window, probes))), steps);
+  const Doubts doubts = doubts_about_sources(window, probes, probes, Reach::between_sites);
+  return still_in_dispute(window, disputes_among(doubts), steps);
 }
 
 NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {
-  const Doubts doubts = doubts_about(window, probes, with_sources(window, awaited & probes));
-  NodeSet wrong = wrong_within_sites(window, doubts, least, awaited & probes);
+  const Doubts doubts = doubts_about_sources(window, probes, awaited, reach_of(window));
+  NodeSet wrong = wrong_within_sites(doubts, least);
   for_each_node(probes, [&](Node node) {
     for (const Contradiction& one : by_other_sites(doubts, only(node)))
       wrong |= std::abs(one.lead) >= least && one.is_by_a_site_of(window.route, probes) ? only(node) : 0;

@@ -20,10 +20,6 @@ void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const
 /// held. This too waits for reviews, so ask only where the answer can change a row.
 [[nodiscard]] std::vector<Blindness> noticed_leaks(Window& window, Stage stage);
 
-/// A notice takes a while to reach a live probe's batches. So the whole loss wait is required of each of these probes,
-/// unless all of its site have reported and do not contradict its source. Returns those of which it is required.
-NodeSet await_new_notices(Window& window, NodeSet probes);
-
 /// The segment's probes whose clock sources are contradicted by `least` or more: by their own sites, or by others if
 /// that may concern this lane. For the `awaited` probes, the verdict waits for their reviews or new notices.
 [[nodiscard]] NodeSet wrong_sources(Window& window, Time least, NodeSet awaited = 0);

@@ -273,7 +273,8 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
 void scout_sources(const Route& route, Second second, Scouted& scouted, Scouting& found) {
   std::set<std::pair<Node, TapDoubt>> told;
   for (const Dispute& dispute : find_disputes(route, second, scouted.compared)) {
-    const batch::Notice notice = dispute.what.found_in(second);
+    batch::Notice notice = dispute.what.found_in(second);
+    notice.slots.end += dispute.stands_for;
     if (told.emplace(dispute.node, doubt_of(notice)).second) address(route, {only(dispute.node), notice}, found);
   }
 }
