@@ -1,6 +1,6 @@
 # B141: live rows trust a source for a moment after a third site has contradicted it
 
-State: open. Two fixes were built, measured and undone.
+State: fixed, by the first of two attempts that had been undone. [The largest movement](../largest-movement.md) has what it costs now.
 
 From the project's own list. For one or two seconds, until the notice is in the probe's batches, its other paths turn final with a bound that is false.
 
@@ -26,4 +26,4 @@ Its sampling under `kill`, and `ten-sites`, were not read. Four fault tests that
 
 **Wrong guess.** Waiting alone changed nothing. The verdict read the later notices only for contradictions within a site.
 
-**Test.** `test_b141_*` in `tests/known/test_clocks.py`. The rest of B141, errors of over 14 s, has no fix: see [wrong sources](../wrong-sources.md).
+**Test.** `test_a_live_row_does_not_trust_*` in `tests/system/test_moving_clocks.py`. The rest of B141, errors of over 14 s, has no fix: see [wrong sources](../wrong-sources.md).

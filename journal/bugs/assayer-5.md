@@ -1,6 +1,6 @@
 # assayer-5: after chrony loses its source, delays lie outside their bound
 
-State: open, narrowed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -15,4 +15,4 @@ A model tester found it, and read the cause in the code.
 
 **Wrong guess.** An update was first called overdue after one poll. A real chronyd showed that a healthy receiver's age runs from 8 to 24 s at a poll of 16, so the limit is one and a half polls and 4 s.
 
-**Left.** Between two updates, a lost receiver and a healthy one give the same answers. Allowing 5 ppm there too would add up to 120 µs to each healthy probe, and degrade good clocks. The script passes with `--once-overdue`. That was briefly its default, which a model tester rightly called weaker. Without it, it still fails.
+**Second fix.** The error now grows from the last update at all times. At a poll of 16 s that degrades good clocks, so the manual and `doctor` ask for 2 s. See [the largest movement](../largest-movement.md).

@@ -14,4 +14,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** A leg that runs backwards gives both of its sites a notice, which `wan` heeds. [The design](../disputed-sources.md) has the options and the cost.
 
-**Left.** `wan` waits for no hub, so for up to 2 s after the source first turns wrong, live rows still trust it (B141, `test_b141_*`). Only waiting for third sites would end that, and then any cut-off site would hold up all rows.
+**The rest** was [B141](B141.md).

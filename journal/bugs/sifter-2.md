@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** Hop limits give the order only if they all fit one usual first value, and two probes that each seem ahead of the other accuse nobody.
 
-**Left.** On one-way traffic over one unnamed carrier, a raise that stays within 64 still looks like a wrong clock, and degrades the hub: `tests/known/test_open_ways.py`.
+**The rest.** On one-way traffic over one unnamed carrier, a raise within 64 gives the captures of a wrong clock. The steps stay degraded, and the message names both causes and the remedy. See [the largest movement](../largest-movement.md).

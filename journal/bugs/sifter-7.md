@@ -17,4 +17,4 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** A false `[[min_delay]]` in one direction now degrades both sites on all their paths, since a wrong source gives the same captures. Lanes that are wholly behind a NAT are paired once more each second.
 
-**Left.** Fewer than three packets in 14 s start no dispute: those may be twins of packets that a tap missed. `test_sifter_7_*` in `tests/known/test_nat.py` shows it.
+**Second fix.** One packet starts a dispute if no other of the last 14 s is in time, and a thin lane's notice lasts until its next sample can come. See [the largest movement](../largest-movement.md).

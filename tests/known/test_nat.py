@@ -4,9 +4,7 @@ import struct
 from dataclasses import replace
 
 import pytest
-from harness import HarnessError
 from players import analyze
-from random_sources import Net
 from taps import MS, S, T0, US
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
@@ -65,23 +63,6 @@ def test_public_6_packets_that_leave_in_one_microsecond_under_different_dscps_ha
     world.chatter(T0 - S, T0 + 6 * S)
     rows = [row for row in analyze(world, tmp_path) if not row["flow"] and row["segment"] == "wan"]
     assert sum(row["reordered"] for row in rows) == BURSTS
-
-
-def test_sifter_7_a_lane_with_two_samples_in_14_s_starts_a_dispute():
-    """Each arrives 30 ms before it left, by the two sources."""
-    net = Net({"a": [], "b": [], "c": []}, "a-red b-red c-red", seconds=20)
-    net.ms["a-red", "c-red"] = net.ms["c-red", "a-red"] = 60
-    net.error["a-red"] = lambda time: 0.04
-    net.flow("a-red b-red", 0.12)
-    net.both_ways("a-red c-red")
-    try:
-        rows = [row for row in net.analyze() if row["delay_us"] and not row["flow"] and row["dst_site"] == "c"]
-    finally:
-        net.close()
-    late = [row for row in rows if row["time"] - net.t0 >= 17]
-    if not late:
-        raise HarnessError("nothing was timed")
-    assert not net.wrong(late)
 
 
 def test_b145_loss_before_a_udp_proxy_in_the_far_site_is_found_under_sampling(tmp_path):

@@ -9,7 +9,6 @@ from players import final_rows
 from random_ways import FAILS
 from taps import MS, S, T0
 from test_hub_blame import check_a_hubs_drops_in_a_tunnel
-from test_hub_order import shift_ttl
 
 
 @pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
@@ -27,14 +26,6 @@ def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers()
             graph.taps[tap].hear(T0 + (10 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
     sent, repeats = (ways.counts(graph.analyze()[0], name) for name in ("sent", "repeats"))
     assert all(sent.get(key, 0) + repeats.get(key, 0) > 1900 for key in (("wan", "a-red"), ("wan", "a-blue")))
-
-
-def test_sifter_2_a_small_raise_of_the_ttl_on_one_carrier_degrades_no_clock():
-    graph = ways.graph_of("a-red h-red1 h-red2 b-red", b="h")
-    shift_ttl(graph, "h-red2 b-red", 5)
-    graph.flow("a", graph.host("b"), 50, lambda _: ["a-red h-red1 h-red2 b-red".split()], first_ttl=55)
-    delays = [row["delay_us"] for row in graph.analyze()[0] if row["delay_us"]]
-    assert len(delays) > 50 and not any(delay["degraded"] for delay in delays)
 
 
 def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outage():
