@@ -44,6 +44,6 @@ Seed 2 of `simulate --mode overload` was already failing after a change that onl
 
 A trace of seed 2 showed one collector full of live work for 18 s, while the other two spent their time on backlogs. Moving shards mends that, and does harm where all three are full.
 We infer that the taker then leaves seconds unscouted, which hold every review open. So scouts need jobs of their own first.
-Commit LOSER has the third row.
+The commit "Let a full collector's shard go to a peer that has time for its backlog" (9ed3658d) has the third row.
 
 `LateScouts.KeepLossesOnTimeThroughAFailover` needs scouts to be late, and with less work they no longer were. Its jobs went from 400 to 600 ms, with the same demands.
