@@ -85,9 +85,9 @@ Bounds loss_of_all(const Estimates& packets, uint32_t coarsest, const Estimates&
     const auto [least, most] = extremes_of(packets, overweight);
     return {loss_of_all(least, coarsest).low, loss_of_all(most, coarsest).high};
   }
-  if (packets.extras.undrawn > 0) {
+  if (packets.extras.undrawn.value > 0) {
     Estimates drawn = packets;
-    const uint64_t undrawn = std::exchange(drawn.extras.undrawn, 0);
+    const uint64_t undrawn = std::exchange(drawn.extras.undrawn.value, 0);
     const double drawn_share = share_of(drawn.sent(), drawn.sent() + undrawn);
     const Bounds bounds = loss_of_all(drawn, coarsest);
     return {bounds.low * drawn_share, 1 - (1 - bounds.high) * drawn_share};

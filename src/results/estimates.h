@@ -23,7 +23,7 @@ struct Estimates {
   [[nodiscard]] uint64_t sent() const { return delivered + lost + open(); }
   [[nodiscard]] uint64_t open() const { return unknown + pending; }
   /// A repeat that is a packet of its own has no known fate either, and nor has an undrawn packet.
-  [[nodiscard]] uint64_t most_open() const { return open() + extras.repeats + extras.undrawn; }
+  [[nodiscard]] uint64_t most_open() const { return open() + extras.repeats + extras.undrawn.value; }
   /// How many samples were selected together, on average. They may say no more than one does.
   [[nodiscard]] double bunching() const {
     return extras.companions == 0

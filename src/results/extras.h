@@ -1,11 +1,14 @@
 // The counts that few rows have. Each is summed, weighed by its rate, and stored only where it is not 0.
 //
 // To add one: append it here, in the order in which it is stored, copy it in extras_of(), and name it in `extra_names`.
+// Collectors send each other rows, so a new one is a `Since`.
 #pragma once
 
 #include <array>
 #include <bit>
 #include <cstdint>
+
+#include "base/level.h"
 
 namespace sojourn::results {
 
@@ -20,7 +23,7 @@ struct Extras {
   uint64_t unexplained = 0;
   uint64_t companions = 0;
   uint64_t reordered = 0;
-  uint64_t undrawn = 0;  ///< It counts packets already, so it is never weighed.
+  Since<3, uint64_t> undrawn;  ///< It counts packets already, so it is never weighed.
 
   constexpr Extras& operator+=(const Extras& more);
   [[nodiscard]] constexpr Extras weighed(uint64_t one_in) const;
@@ -37,8 +40,8 @@ inline constexpr std::array<const char*, ExtraList().size()> extra_names{
     "repeats", "unseen", "missed", "fragments", "lost_fragments", "", "companions", "reordered", "undrawn"};
 
 constexpr Extras extras_of(const auto& counts) {
-  return {counts.repeats,    counts.unseen,    counts.missed, counts.fragments, counts.lost_fragments, 0,
-          counts.companions, counts.reordered, counts.undrawn};
+  return {counts.repeats,    counts.unseen,    counts.missed,   counts.fragments, counts.lost_fragments, 0,
+          counts.companions, counts.reordered, {counts.undrawn}};
 }
 
 constexpr Extras& Extras::operator+=(const Extras& more) {

@@ -123,7 +123,8 @@ std::string notes_of(const Row& row) {
     notes.push_back(fmt::format("suspect for {} s", row.availability->suspect));
   if (row.time_error_ms > 0) notes.push_back(fmt::format("time may be off by {} ms", row.time_error_ms));
   if (row.extras.repeats > 0) notes.push_back(fmt::format("{} more may be copies", row.extras.repeats));
-  if (row.extras.undrawn > 0) notes.push_back(fmt::format("{} identical packets not sampled", row.extras.undrawn));
+  if (row.extras.undrawn.value > 0)
+    notes.push_back(fmt::format("{} identical packets not sampled", row.extras.undrawn.value));
   if (row.extras.reordered > 0) notes.push_back(fmt::format("{} samples reordered", row.extras.reordered));
   if (auto range = loss_range_text(row)) notes.push_back(std::move(*range));
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
