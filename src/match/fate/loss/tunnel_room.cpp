@@ -74,107 +74,137 @@ bool is_in_an_outage(const Ledger& ledger, Time sent) {
              .size() >= long_run;
 }
 
-/// The unlisted tunnels that reach some far probes. One VPN user would hide every outage, so this makes one assumption:
-/// a tunnel that goes on as before while nothing crosses has taken no flow that used to cross.
+using Tunnels = std::map<uint32_t, Tunnel>;
+
+Series sum_of(const Tunnels& tunnels, SlotRange slots) {
+  Series frames(slots);
+  for (const auto& [ends, tunnel] : tunnels) frames.add(tunnel.frames);
+  return frames;
+}
+
+/// The unlisted ones at these far probes. A packet that left by the hand-offs in the clear is in none that left by them
+/// too.
+Tunnels tunnels_reaching(const Window& window, NodeSet probes, SlotRange slots) {
+  Tunnels tunnels = tunnels_at(window, *window.route.track, window.to, slots, probes);
+  if (window.from != source_handoffs) return tunnels;
+  for (const auto& [ends, tunnel] : tunnels_at(window, *window.route.track, window.from, slots)) {
+    if (ends != 0) tunnels.erase(ends);
+  }
+  return tunnels;
+}
+
+/// The fewest frames in any second of these slots, and the most.
+std::pair<int64_t, int64_t> range_of_rates(const Series& frames, SlotRange slots) {
+  std::pair<int64_t, int64_t> range{INT64_MAX, 0};
+  for (Slot first = slots.begin; first + slots_per_second <= slots.end; ++first) {
+    const int64_t rate = frames.sum({first, first + slots_per_second});
+    range = {std::min(range.first, rate), std::max(range.second, rate)};
+  }
+  return range;
+}
+
+/// One VPN user would hide every outage, so this makes one assumption: a tunnel that goes on as before while nothing
+/// crosses has taken no flow that used to cross beside it.
+class OutageBesideTunnels {
+ public:
+  /// `deep` reads far back, and `tunnels` are the window's.
+  OutageBesideTunnels(Window& window, Time lead, const Ledger& ledger, std::unique_ptr<Ledger> deep, NodeSet probes,
+                      Tunnels tunnels)
+      : ledger_(ledger), deep_(std::move(deep)), conversations_(*deep_, by_conversation) {
+    Tunnels past = tunnels_reaching(window, probes, deep_->slots());
+    frames_ = sum_of(past, deep_->slots());
+    leave_out_other_users(window, ledger, tunnels);
+    std::erase_if(tunnels, [](const auto& entry) { return !entry.second.is_new; });
+    std::erase_if(past, [&](const auto& entry) { return !tunnels.contains(entry.first); });
+    new_frames_ = sum_of(past, deep_->slots());
+    busiest_new_ = range_of_rates(new_frames_, window.slots).second;
+    new_room_.emplace(window, lead, new_frames_);
+    for (const Loose& one : deep_->unarrived()) {
+      if (!is_in_an_outage(*deep_, one.at)) missed_while_others_crossed_.insert(one.account);
+    }
+  }
+
+  /// Whether the tunnels that are not new can hold a packet of the outage.
+  [[nodiscard]] bool may_be_in_any(const Packet& packet) {
+    const auto [known, is_first] = are_too_thin_.try_emplace(packet.sent->slot);
+    if (is_first) known->second = are_too_thin(packet.sent->slot);
+    if (!known->second) return true;
+    const Time sent = packet.sent->at();
+    const Trail& trail = trail_of(packet);
+    const bool shows_beginning = deep_->matched() > 0 && deep_->all_matches().front() < sent;
+    return shows_beginning ? !trail.matched_before(sent) : deep_->matched() > 0 && !trail.matched_after(sent);
+  }
+
+  /// The new ones can, unless they were as busy when its flow last crossed.
+  [[nodiscard]] bool new_one_takes(const Packet& packet) {
+    if (const std::optional<Time> crossed = trail_of(packet).matches_around(packet.sent->at()).first) {
+      const Slot slot = slot_holding(*crossed);
+      const auto then = static_cast<double>(new_frames_.sum({slot - slots_per_second, slot}));
+      if (static_cast<double>(busiest_new_) <= then + 3 * std::sqrt(then)) return false;
+    }
+    return new_room_->takes(packet);
+  }
+
+ private:
+  /// A flow that begins in the outage goes the way of its hosts' earlier ones.
+  [[nodiscard]] const Trail& trail_of(const Packet& packet) {
+    const Account& flow = deep_->account_of(packet.group->flow);
+    const bool is_new = flow.trail.matched.empty() && !missed_while_others_crossed_.contains(&flow);
+    return is_new ? conversations_.of(flow) : flow.trail;
+  }
+
+  /// Whether the tunnels could not have taken half of what the lane lacks around that slot. Those that were as busy
+  /// before it stopped have room only as far as their traffic has risen or fallen since.
+  [[nodiscard]] bool are_too_thin(Slot slot) const {
+    const double half_rate = lacked(ledger_, time_of(slot) - one_second, time_of(slot) + one_second) / 4;
+    if (static_cast<double>(frames_.sum({slot - slots_per_second, slot + slots_per_second})) / 2 < half_rate)
+      return true;
+    const std::vector<Time>& matches = deep_->all_matches();
+    const auto next = std::ranges::upper_bound(matches, time_of(slot + 1));
+    if (next == matches.begin()) return false;
+    const Slot before = slot_holding(next[-1] - one_second) - 1;
+    if (time_of(before) < matches.front()) return false;
+    const auto [quietest, busiest] = range_of_rates(frames_, {before, ledger_.slots().end});
+    return static_cast<double>(busiest - quietest) < half_rate;
+  }
+
+  const Ledger& ledger_;
+  std::unique_ptr<Ledger> deep_;
+  Trails conversations_;
+  Series frames_;
+  Series new_frames_;  // Of the tunnels that have lately appeared or doubled, and are not shown to be somebody else's.
+  int64_t busiest_new_ = 0;
+  std::optional<TunnelRoom> new_room_;
+  boost::unordered_flat_set<const Account*> missed_while_others_crossed_;
+  std::map<Slot, bool> are_too_thin_;
+};
+
+/// The room in the unlisted tunnels that reach some far probes.
 class UnlistedRoom {
  public:
   UnlistedRoom(Window& window, Time lead, const Ledger& ledger, NodeSet probes)
       : window_(window), lead_(lead), ledger_(ledger), probes_(probes) {}
 
   [[nodiscard]] bool takes(const Packet& packet) {
-    return all_.has_frame_for(packet) && (is_cut_off(packet) ? fresh() : all_).takes(packet);
+    if (!room_.has_frame_for(packet)) return false;
+    if (!is_in_an_outage(ledger_, packet.sent->at())) return room_.takes(packet);
+    if (!std::exchange(has_looked_back_, true)) {
+      if (std::unique_ptr<Ledger> deep = ledger_.far_back(false))
+        outage_.emplace(window_, lead_, ledger_, std::move(deep), probes_, tunnels_);
+    }
+    if (!outage_) return false;  // The verdict is tried again.
+    return outage_->may_be_in_any(packet) ? room_.takes(packet) : outage_->new_one_takes(packet);
   }
 
  private:
-  /// A packet that left by the hand-offs in the clear is in no tunnel that left by them too.
-  [[nodiscard]] std::map<uint32_t, Tunnel> tunnels_in(SlotRange slots) const {
-    std::map<uint32_t, Tunnel> tunnels = tunnels_at(window_, *window_.route.track, window_.to, slots, probes_);
-    if (window_.from != source_handoffs) return tunnels;
-    for (const auto& [ends, tunnel] : tunnels_at(window_, *window_.route.track, window_.from, slots)) {
-      if (ends != 0) tunnels.erase(ends);
-    }
-    return tunnels;
-  }
-
-  static Series sum_of(const std::map<uint32_t, Tunnel>& tunnels, SlotRange slots) {
-    Series frames(slots);
-    for (const auto& [ends, tunnel] : tunnels) frames.add(tunnel.frames);
-    return frames;
-  }
-
-  /// Of those that are new, and not shown to be somebody else's.
-  TunnelRoom& fresh() {
-    if (fresh_) return *fresh_;
-    std::map<uint32_t, Tunnel> tunnels = tunnels_;
-    leave_out_other_users(window_, ledger_, tunnels);
-    std::erase_if(tunnels, [](const auto& entry) { return !entry.second.is_new; });
-    return fresh_.emplace(window_, lead_, sum_of(tunnels, window_.slots));
-  }
-
-  /// Whether it left in an outage, of a flow that is known to do without the tunnels at other times.
-  [[nodiscard]] bool is_cut_off(const Packet& packet) {
-    const Time sent = packet.sent->at();
-    if (!is_in_an_outage(ledger_, sent)) return false;
-    if (!std::exchange(has_looked_back_, true)) look_back();
-    if (deep_ == nullptr) return true;  // The verdict is tried again.
-    const auto [known, is_new] = is_too_thin_.try_emplace(packet.sent->slot);
-    if (is_new) known->second = is_too_thin(packet.sent->slot);
-    if (!known->second) return false;
-    const Account& flow = deep_->account_of(packet.group->flow);
-    // A flow that begins in the outage goes the way of its hosts' earlier ones.
-    const Trail& trail = is_new_in_an_outage(flow) ? conversations_->of(flow) : flow.trail;
-    const bool shows_beginning = deep_->matched() > 0 && deep_->all_matches().front() < sent;
-    return shows_beginning ? trail.matched_before(sent) : deep_->matched() == 0 || trail.matched_after(sent);
-  }
-
-  void look_back() {
-    deep_ = ledger_.far_back(false);
-    if (deep_ == nullptr) return;
-    conversations_.emplace(*deep_, by_conversation);
-    for (const Loose& one : deep_->unarrived()) {
-      if (!is_in_an_outage(*deep_, one.at)) missed_while_others_crossed_.insert(one.account);
-    }
-  }
-
-  [[nodiscard]] bool is_new_in_an_outage(const Account& flow) const {
-    return flow.trail.matched.empty() && !missed_while_others_crossed_.contains(&flow);
-  }
-
-  /// Whether the tunnels could not have taken half of what the lane lacks around that slot. Those that were as busy
-  /// before it stopped have room only as far as their traffic has risen or fallen since.
-  [[nodiscard]] bool is_too_thin(Slot slot) const {
-    const double lacking = lacked(ledger_, time_of(slot) - one_second, time_of(slot) + one_second);
-    if (2 * static_cast<double>(frames_.sum({slot - slots_per_second, slot + slots_per_second})) < lacking) return true;
-    const std::vector<Time>& matches = deep_->all_matches();
-    const auto next = std::ranges::upper_bound(matches, time_of(slot + 1));
-    if (next == matches.begin()) return false;
-    const Slot first = slot_holding(next[-1] - one_second) - 1;
-    if (time_of(first) < matches.front()) return false;
-    const Series past = sum_of(tunnels_in(deep_->slots()), deep_->slots());
-    int64_t quietest = INT64_MAX;
-    int64_t busiest = 0;
-    for (Slot from = first; from + slots_per_second <= window_.slots.end; ++from) {
-      const int64_t frames = past.sum({from, from + slots_per_second});
-      quietest = std::min(quietest, frames);
-      busiest = std::max(busiest, frames);
-    }
-    // The swing is of one second, and what the lane lacks is of two.
-    return 2 * 2 * static_cast<double>(busiest - quietest) < lacking;
-  }
-
   Window& window_;
   Time lead_;
   const Ledger& ledger_;
   NodeSet probes_;
-  std::map<uint32_t, Tunnel> tunnels_ = tunnels_in(window_.slots);
-  Series frames_ = sum_of(tunnels_, window_.slots);
-  TunnelRoom all_{window_, lead_, frames_};
-  std::optional<TunnelRoom> fresh_;
+  Tunnels tunnels_ = tunnels_reaching(window_, probes_, window_.slots);
+  TunnelRoom room_{window_, lead_, sum_of(tunnels_, window_.slots)};
   bool has_looked_back_ = false;
-  std::unique_ptr<Ledger> deep_;
-  std::optional<Trails> conversations_;
-  boost::unordered_flat_set<const Account*> missed_while_others_crossed_;
-  std::map<Slot, bool> is_too_thin_;
+  std::optional<OutageBesideTunnels> outage_;
 };
 
 }  // namespace
