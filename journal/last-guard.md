@@ -117,3 +117,5 @@ Each of the three holds a sign, and is in `tests/known/mixes`.
 |---|---|
 | 664000046, 664002917 | A new tunnel brings one frame just before or after an outage, and its packet counts as part of the outage |
 | 664001137 | As the capture begins, the whole lane is in a tunnel that is 600 ms slower, for 0.6 s. A public NAT and an outage follow. It has 295 false rows, where it had 457. The rule that overrules the frames was not found. |
+
+Its rules for the lane's own tunnel have since given way to [a count of frames](unlisted-tunnels.md).

@@ -67,3 +67,5 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 **End.** The heartbeats, 9000921 and 14001085 are mended by [repeats](../repeats.md), which also lists what is left. They are `k16-*` in `tests/system/mended_mixes`.
 In 7712496 both twins were held up, and the first had left before all that a verdict reads. The second is now a repeat.
 7706938 is a limit: all 89 arrivals of 88 timely beats have a usual delay, so a late beat landed on a lost one (`SecondTruth.ABeatThatIsLateAndLandsOnALostOneLooksLikeThatOneDelivered`). 7703608 is [K29](K29.md)'s limit.
+
+**Tunnels.** Thirteen mixes with false loss beside a tunnel are mended by [counting its frames](../unlisted-tunnels.md). They are `fresh-false-loss-*` in `tests/system/mended_mixes`.

@@ -25,3 +25,5 @@ But where an outage of short flows spared a tunnel's short flows to the same por
 
 **Since 0.6.0.** Mix 14000977 and the server that hears from outside are mended by [cover](../cover.md). The mix is now `an-outage-takes-a-burst-of-new-flows-beside-a-vpn`. Mix 207 still hides 5 of 93 losses on a path: they are short flows' packets, beside a tunnel that has half the hosts.
 Mix 190 hides losses 3 s after a leak of 2 s has ended, since a tap is doubted for as long again. A shorter doubt would give false loss at a leak that comes and goes.
+
+**Mix 207** is no longer short, but its loss is not found either. It lies beside the lane's own tunnel, which [could have held the packet](../unlisted-tunnels.md), so the checker no longer owes it.

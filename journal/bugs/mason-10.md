@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** The notice counts only while the tunnel is still about as busy as it says. A VPN user whose traffic falls off in a long outage therefore makes the rest of it unknown.
 
-**Left.** A lane that takes the place of just as many frames, over 14 s earlier, still reads as lost. `test_mason_10_*` in `tests/known/test_open_ways.py` shows that.
+**Later.** A lane that took the place of just as many frames, over 14 s earlier, still read as lost. It is now [`unlisted_tunnel`](../unlisted-tunnels.md): `test_a_lane_that_takes_the_place_of_*` in `tests/system/test_unlisted_tunnels.py`.
