@@ -47,7 +47,8 @@ class Orders {
   /// The directory's, by collector.
   [[nodiscard]] const std::map<std::string, std::string>& zones() const { return zones_; }
   [[nodiscard]] const batch::Recollection& recollection() const { return recollection_; }
-  /// The one in force, or this probe's newest if that is lower. The first, until there is a directory.
+  /// The one in force, or this probe's newest if that is lower. Until there is a directory it is the newest, since the
+  /// link can leave out what a lower level lacks, and nothing can add it later.
   [[nodiscard]] Level level() const { return level_; }
   /// True of any, until there is a directory.
   [[nodiscard]] bool lists(const std::string& collector) const;
@@ -62,7 +63,7 @@ class Orders {
   Disk& disk_;
   std::string probe_;
   Level newest_level_;
-  Level level_ = first_level;
+  Level level_ = newest_level_;
   std::vector<Member> given_;
   std::vector<Member> filed_;
   std::vector<Member> listed_;

@@ -34,6 +34,33 @@ TEST_F(OrdersTest, ARestartTakesUpTheClockOfTheVersionInForce) {
   EXPECT_EQ(newest.roster, batch::roster_digest(*probe.settings.network, newest.site));
 }
 
+TEST_F(OrdersTest, WhatIsSpooledBeforeAnyDirectoryHasAllThatTheClustersLevelAllows) {
+  TestProbe& probe = add_probe(network_text());
+  publish({.revisions = {{1, 0, probe.settings.network->text}}, .level = levels_of_this_release().newest});
+  for (const auto& [name, collector] : collectors) collector->gives_pongs = false;
+  probe.boot();
+  world.run_for(20s);
+  for (const auto& [name, collector] : collectors) collector->gives_pongs = true;
+  world.run_for(20s);
+  const batch::Header& spooled = from(probe).batches.begin()->second;
+  const batch::Header& newest = from(probe).batches.rbegin()->second;
+  ASSERT_EQ(spooled.network_version, 0U);
+  EXPECT_EQ(spooled.fingerprint, newest.fingerprint);
+  EXPECT_NE(spooled.additions.value.rules_fingerprint, 0U);
+}
+
+TEST_F(OrdersTest, AClusterAtALowerLevelGetsNoFieldThatItLacks) {
+  TestProbe& probe = add_probe(network_text());
+  publish({.revisions = {{1, 0, probe.settings.network->text}}, .level = first_level});
+  for (const auto& [name, collector] : collectors) collector->gives_pongs = false;
+  probe.boot();
+  world.run_for(20s);
+  for (const auto& [name, collector] : collectors) collector->gives_pongs = true;
+  world.run_for(20s);
+  ASSERT_EQ(from(probe).batches.begin()->second.network_version, 0U);
+  for (const auto& [slot, header] : from(probe).batches) EXPECT_EQ(header.additions.value, batch::Additions());
+}
+
 TEST_F(OrdersTest, AnOlderReleaseTakesTheFolderOnlyUntilTheLevelIsRaised) {
   const std::string text = network_text();
   const config::NetworkPtr network = or_throw(config::parse_network(text, "test"));

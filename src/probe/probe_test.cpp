@@ -109,6 +109,9 @@ TEST_F(ProbeTest, AVeryThinLinkStillCarriesASample) {
   for (const auto& [mbps, least_records] : {std::pair(20, 50), std::pair(40, 250)}) {
     link_mbps = mbps;
     TestProbe& probe = add_probe(network_text(1, declared_clock, mbps));
+    const auto at_first_level =
+        std::make_shared<const batch::Directory>(batch::Directory{{{1, 0, probe.settings.network->text}}});
+    for (const auto& [name, collector] : collectors) collector->published = at_first_level;
     probe.packets_per_second = 700;
     probe.boot();
     world.run_for(10s);

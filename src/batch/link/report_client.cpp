@@ -21,6 +21,16 @@ size_t wire_cost(size_t message_bytes) {
   return stream_bytes + (stream_bytes + segment_bytes - 1) / segment_bytes * segment_header_bytes;
 }
 
+/// Without the fields that `level` lacks. A probe that had yet to hear the cluster's level has sealed it at its newest.
+Result<Report> lowered_to(Level level, Report report) {
+  auto* batch = std::get_if<Batch>(&report);
+  if (batch == nullptr) return report;
+  auto header = unpack<Header>(link_format, pack(link_format, batch->header, level));
+  SOJOURN_TRY(header);
+  batch->header = std::move(*header);
+  return report;
+}
+
 }  // namespace
 
 size_t chunk_cost(size_t chunk_bytes) { return wire_cost(chunk_bytes + chunk_field_bytes); }
@@ -109,7 +119,8 @@ Result<> ReportClient::begin(Channel channel, const Report& report) {
   if (bytes_held_by(report) > largest_report_bytes / 2) return fail("it is too long to send");
   Outflow& outflow = outflows_.at(static_cast<size_t>(channel));
   if (!outflow.encoder) outflow.encoder.emplace();
-  auto bytes = outflow.encoder->encode(report);
+  const auto encode = [&](const Report& fit) { return outflow.encoder->encode(fit); };
+  auto bytes = level_ < levels_.newest ? lowered_to(level_, report).and_then(encode) : encode(report);
   SOJOURN_TRY(bytes);
   outflow.slots = slots_of(report);
   outflow.unsent = std::move(*bytes);
