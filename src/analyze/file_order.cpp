@@ -81,7 +81,8 @@ class MergedSource final : public packet::CaptureSource {
                                 .impairments = impairments_,
                                 .warnings = warnings_,
                                 .ended = readers_.empty(),
-                                .stamp_unit = stamp_unit_};
+                                .stamp_unit = stamp_unit_,
+                                .interfaces = interfaces_};
   }
 
   [[nodiscard]] packet::CaptureKind kind() const override { return packet::CaptureKind::file; }
@@ -110,9 +111,19 @@ class MergedSource final : public packet::CaptureSource {
       }
       warnings_.insert(warnings_.end(), block->warnings.begin(), block->warnings.end());
       stamp_unit_ = std::max(stamp_unit_, block->stamp_unit);
+      for (size_t index = 0; index < block->interfaces.size(); ++index) {
+        const size_t place = place_of(reader, index);
+        interfaces_.resize(std::max(interfaces_.size(), place + 1));
+        interfaces_[place].is_up |= block->interfaces[index].is_up;
+      }
       if (block->ended) break;
     }
     return {};
+  }
+
+  /// Among the tap's interfaces, for one of the part's own.
+  [[nodiscard]] size_t place_of(const Reader& reader, size_t interface) const {
+    return std::min(interface * plan_->interfaces + reader.interface, packet::most_interfaces - 1);
   }
 
   /// Every open part has been read up to here.
@@ -130,8 +141,7 @@ class MergedSource final : public packet::CaptureSource {
     while (end != reader.frames.begin() && std::prev(end)->stamp > until) --end;
     const auto known = std::ssize(frames_);
     frames_.insert(frames_.end(), reader.frames.begin(), end);
-    for (packet::Frame& frame : std::span(frames_).subspan(known))
-      frame.interface = std::min(frame.interface * plan_->interfaces + reader.interface, packet::most_interfaces - 1);
+    for (packet::Frame& frame : std::span(frames_).subspan(known)) frame.interface = place_of(reader, frame.interface);
     reader.frames = {end, reader.frames.end()};
     if (known > 0) std::ranges::stable_sort(frames_, {}, &packet::Frame::stamp);
   }
@@ -143,6 +153,7 @@ class MergedSource final : public packet::CaptureSource {
   std::vector<packet::Frame> frames_;
   std::vector<packet::Impairment> impairments_;
   std::vector<std::string> warnings_;
+  std::vector<packet::InterfaceState> interfaces_;
   Nanos stamp_unit_{};
 };
 

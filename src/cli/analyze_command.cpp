@@ -9,6 +9,7 @@
 #include "cli/reading.h"
 #include "io/secrets.h"
 #include "packet/tunnel_warning.h"
+#include "packet/unwritten_file.h"
 #include "results/row_sum.h"
 
 namespace sojourn::cli {
@@ -76,6 +77,21 @@ Result<Input> input_from_config(const Options& options) {
   return input;
 }
 
+/// Leaves out the files that have no header yet, of the probes that have others.
+Input without_unwritten_files(Input input) {
+  std::vector<analyze::Capture>& files = input.captures;
+  for (auto file = files.begin(); file != files.end();) {
+    const bool is_spare = std::ranges::count(files, file->probe, &analyze::Capture::probe) > 1;
+    if (!is_spare || !packet::is_unwritten(file->label)) {
+      ++file;
+      continue;
+    }
+    fmt::print(stderr, "warning: {}: it ends before its header, so it is left out\n", file->label);
+    file = files.erase(file);
+  }
+  return input;
+}
+
 /// Makes one capture of each probe's files. Lone files are presumed to be in order, until `is_out_of_order` says that
 /// one is not.
 Result<Input> with_files_in_order(const Input& input, std::atomic<bool>& is_out_of_order) {
@@ -133,7 +149,8 @@ results::WanSight sight_of(const match::Verdict& verdict) {
 void run(const Options& options) {
   if (!options.by.empty() && options.rows == "flow")
     throw CLI::ValidationError("--by is for paths; a flow has a row for each of its classes anyway");
-  const Input files = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
+  const Input files =
+      without_unwritten_files(or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options)));
   // A fixed secret keeps the same packets on every run.
   const packet::HashSecret secret =
       options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));

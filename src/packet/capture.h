@@ -66,7 +66,7 @@ struct CaptureBlock {
   uint32_t snap_length = 0;                    ///< The shortest that a file or stream declares, or 0.
   Nanos stamp_unit{};                          ///< The longest that it declares, or 0.
   Nanos stamp_error{};                         ///< Either way, from moving a NIC's stamps onto the system clock.
-  std::span<const InterfaceState> interfaces;  ///< Empty for a file or stream.
+  std::span<const InterfaceState> interfaces;  ///< A file or stream says only which can carry IP, as `is_up`.
 };
 
 enum class CaptureKind : uint8_t { interface, stream, file };

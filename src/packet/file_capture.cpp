@@ -3,6 +3,7 @@
 
 #include "packet/file_format.h"
 #include "packet/input.h"
+#include "packet/unwritten_file.h"
 
 namespace sojourn::packet {
 namespace {
@@ -41,9 +42,11 @@ class RecordReader {
   }
 
   [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] bool has_read_header() const { return parser_ && parser_->has_read_header(); }
+  [[nodiscard]] bool ended_before_header() const { return input_.ended() && !damage_ && !has_read_header(); }
   [[nodiscard]] Nanos safe_pause() const { return input_.safe_pause(); }
   /// A stream whose writer has not begun says nothing about the tap, so it is not caught up.
-  [[nodiscard]] bool caught_up() const { return ended_ || (parser_ && parser_->has_read_header() && !input_.ready()); }
+  [[nodiscard]] bool caught_up() const { return ended_ || (has_read_header() && !input_.ready()); }
   [[nodiscard]] bool may_record_drops_late() const { return !parser_ || parser_->records_drops_late(); }
 
  private:
@@ -69,7 +72,7 @@ class RecordReader {
 
   Result<> finish(Records& out) {
     const bool cut_off = input_.cut_off() || !input_.unread().empty();
-    if (!parser_ || !parser_->has_read_header()) {
+    if (!has_read_header()) {
       return cut_off ? fail("it is too short to be a pcap or pcapng capture") : fail("it is empty");
     }
     parser_->finish(out);
@@ -154,7 +157,8 @@ class FileCapture final : public CaptureSource {
                         .ended = reader_.ended(),
                         .uncounted = scout_ ? std::nullopt : records_.uncounted,
                         .snap_length = records_.snap_length,
-                        .stamp_unit = records_.stamp_unit};
+                        .stamp_unit = records_.stamp_unit,
+                        .interfaces = records_.interfaces};
   }
 
   [[nodiscard]] CaptureKind kind() const override { return scout_ ? CaptureKind::file : CaptureKind::stream; }
@@ -191,6 +195,16 @@ std::optional<Nanos> first_stamp_of(const std::filesystem::path& path) {
     if (!records.frames.empty()) return records.frames.front().stamp;
   }
   return std::nullopt;
+}
+
+bool is_unwritten(const std::filesystem::path& path) {
+  if (std::error_code absent; !std::filesystem::is_regular_file(path, absent)) return false;
+  auto input = Input::open(path);
+  if (!input) return false;
+  RecordReader reader(std::move(*input));
+  for (Records records; !reader.has_read_header() && reader.read(1s, records);) {
+  }
+  return reader.ended_before_header();
 }
 
 Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path) {

@@ -13,7 +13,8 @@ struct Records {
   std::vector<Frame> frames;
   std::vector<Impairment> impairments;
   std::vector<std::string> warnings;
-  // As in CaptureBlock. These three outlast clear().
+  // As in CaptureBlock. These four outlast clear().
+  std::vector<InterfaceState> interfaces;
   std::optional<Uncounted> uncounted;
   uint32_t snap_length = 0;
   Nanos stamp_unit{};

@@ -161,6 +161,9 @@ class PcapngParser final : public FormatParser {
         std::nano::den % source.ticks_per_second == 0 ? std::nano::den / source.ticks_per_second : 0;
     const bool readable = is_known_link_type(source.link_type);
     has_readable_interface_ |= readable;
+    const size_t place = place_of(interfaces_.size());
+    out.interfaces.resize(std::max(out.interfaces.size(), place + 1));
+    out.interfaces[place].is_up |= readable && std::ranges::count(link::without_ip, source.link_type) == 0;
     interfaces_.push_back(source);
     if (readable) out.stamp_unit = std::max(out.stamp_unit, Nanos(std::nano::den / source.ticks_per_second));
     if (const uint32_t snap = order_.u32(&body[4]); snap != 0 && readable) {

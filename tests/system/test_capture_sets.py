@@ -1,5 +1,6 @@
 """Captures that come in pieces, in the wrong order, under the wrong names, or with nothing to place them by."""
 
+import gzip
 import json
 from dataclasses import replace
 
@@ -55,6 +56,29 @@ def test_the_files_of_a_ring_may_come_in_any_order(tmp_path, order, probe, joine
     bodies = [files[n] for n in order]
     rows = analyze(with_files(world, tmp_path, probe, [b"".join(bodies)] if joined else bodies))
     assert rows == {second: (19, 1, 0) for second in range(100)}
+
+
+@pytest.mark.parametrize(
+    "content",
+    [b"", b"\x4d\x3c\xb2\xa1\x02\x00", b"\n\r\r\n", gzip.compress(b""), gzip.compress(b"")[:10]],
+    ids=["empty", "part-of-a-header", "part-of-a-section", "packed", "being-packed"],
+)
+def test_the_newest_file_of_a_ring_need_not_have_been_written_yet(tmp_path, content):
+    world = traffic(30)
+    arguments = with_files(world, tmp_path, "b-h1", [*ring(world.taps["b-h1"], 3), b""])
+    (tmp_path / "part3").write_bytes(content)
+    assert analyze(arguments) == {second: (19, 1, 0) for second in range(30)}
+    assert "part3: it ends before its header" in sojourn("analyze", *arguments).stderr
+
+
+def test_a_ring_is_refused_if_no_file_is_written_or_one_is_no_capture(tmp_path):
+    world = traffic(30)
+    arguments = with_files(world, tmp_path, "b-h1", ring(world.taps["b-h1"], 2))
+    (tmp_path / "part1").write_bytes(b"these are notes about the ring")
+    assert "part1: it is not a pcap" in sojourn("analyze", *arguments, check=False).stderr
+    for name in "part0", "part1":
+        (tmp_path / name).write_bytes(b"")
+    assert "it is empty" in sojourn("analyze", *arguments, check=False).stderr
 
 
 def test_a_missing_file_is_unknown(tmp_path):

@@ -121,3 +121,29 @@ def test_another_sites_lane_on_another_interface_vouches_for_no_dark_one(tmp_pat
     world.chatter(T0 - S, T0 + 16 * S)
     lanes[0] = [one for one in lanes[0] if not T0 + 4 * S < one[0] < T0 + 9 * S]
     assert totals(analyze_interfaces(world, tmp_path, lanes))["lost"] == 0
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize("dark_until", [5 * S, 30 * S])
+def test_what_a_fibre_misses_from_the_start_is_not_lost(tmp_path, dark_until, is_first):
+    world, arriving, leaving = fibres()
+    interfaces = [[one for one in arriving if one[0] > T0 + dark_until], leaving]
+    found = totals(analyze_interfaces(world, tmp_path, interfaces[:: 1 if is_first else -1]))
+    assert found["lost"] == 0 and found["unknown"] > 1200
+
+
+def test_an_interface_that_never_has_a_frame_hides_no_loss_beside_one_that_brings_arrivals(tmp_path):
+    world, arriving, leaving = fibres(lambda n: n % 100 == 50)
+    assert totals(analyze_interfaces(world, tmp_path, [[], arriving, leaving, []]))["lost"] == 40
+
+
+def test_what_one_dark_member_of_a_bundle_misses_is_not_lost(tmp_path):
+    world, arriving, leaving = fibres()
+    members = [arriving[::2] + leaving, [one for one in arriving[1::2] if not T0 + 5 * S < one[0] < T0 + 10 * S]]
+    assert totals(analyze_interfaces(world, tmp_path, members))["lost"] == 0
+
+
+def test_what_a_dark_fibre_with_no_hellos_misses_is_not_lost(tmp_path):
+    world, arriving, leaving = fibres()
+    arriving = [one for one in arriving if one[1] != HELLO[1] and not T0 + 5 * S < one[0] < T0 + 10 * S]
+    assert totals(analyze_interfaces(world, tmp_path, [arriving, leaving]))["lost"] == 0

@@ -26,7 +26,7 @@ def analyze(*arguments):
 
 @pytest.mark.parametrize(
     "far",
-    "far.pcap sliced.pcap time-tag-inbound.pcap pseudowire.pcap unread-interface.pcapng picoseconds.pcapng "
+    "far.pcap sliced.pcap time-tag-inbound.pcap pseudowire.pcap picoseconds.pcapng "
     "arista-header.pcap modified-header.pcap erf.pcap third-host-far.pcap port-6635-far.pcap".split(),
 )
 def test_every_form_of_one_capture_gives_its_counts(far):
@@ -34,6 +34,15 @@ def test_every_form_of_one_capture_gives_its_counts(far):
     counts, _, warnings = analyze(CAPTURES / near, CAPTURES / far, "--clock-error-us", 5)
     assert counts == (60, 57, 3, 0)
     assert "cut short" in warnings if far == "sliced.pcap" else not warnings
+
+
+def test_an_interface_with_nothing_but_arrivals_vouches_only_until_its_last_frame():
+    """The file's other interface goes on with ARP. Two of the three losses fall in the last loss wait."""
+    counts, reasons, warnings = analyze(
+        CAPTURES / "near.pcap", CAPTURES / "unread-interface.pcapng", "--clock-error-us", 5
+    )
+    assert (counts, reasons) == ((60, 57, 1, 2), {"tap_silent"})
+    assert "interface 1 of the capture is or was silent" in warnings
 
 
 def test_tzsp_gives_the_same_counts_while_the_mirror_itself_shows_life(tmp_path):

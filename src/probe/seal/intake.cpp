@@ -145,7 +145,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
     torrents_.thin(held, known, samplers_.wire_budget_bytes());
   listen_for_hellos(frames, shift);
   interfaces_.add(frames, sampled_.hollow_frames, shift);
-  interfaces_.note_samples(frames, std::span(held).subspan(known), shift, is_hello);
+  interfaces_.note_samples(frames, std::span(held).subspan(known), shift);
   keep_ticks(ticks, shift);
   for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))
     impair(shifted(impairment, shift));

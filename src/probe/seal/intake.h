@@ -19,10 +19,10 @@ namespace sojourn::probe {
 
 class Intake {
  public:
-  Intake(const packet::SamplerSettings& settings, size_t wire_budget_bytes, TapKind kind)
+  Intake(const packet::SamplerSettings& settings, size_t wire_budget_bytes, packet::CaptureKind kind, bool has_partner)
       : samplers_(settings, wire_budget_bytes),
-        silence_(kind),
-        interfaces_(kind.is_stream),
+        silence_({has_partner, kind == packet::CaptureKind::stream}),
+        interfaces_(kind),
         groups_(settings.feeds.left_groups) {}
 
   /// `to_axis` is about what must be added to the own clock to give the axis.

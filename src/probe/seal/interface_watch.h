@@ -2,6 +2,7 @@
 // (docs/capture-health.md, "Several interfaces"). All times are on the probe's own clock.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "packet/sampler.h"
@@ -12,8 +13,7 @@ namespace sojourn::probe {
 
 class InterfaceWatch {
  public:
-  /// A stream's writer holds each interface's frames back, so only the whole of it is watched.
-  explicit InterfaceWatch(bool is_stream = false) : is_stream_(is_stream) {}
+  explicit InterfaceWatch(packet::CaptureKind kind = packet::CaptureKind::interface) : kind_(kind) {}
 
   /// Call it for each block, before anything else.
   void update(std::span<const packet::InterfaceState> interfaces);
@@ -21,8 +21,7 @@ class InterfaceWatch {
   /// `hollow` has the stamps of those frames that show nothing, in their order. `shift` moves stamps to the own clock.
   void add(std::span<const packet::Frame> frames, std::span<const Nanos> hollow, Nanos shift);
   /// Call it after add(), with the samples of those frames. Their stamps are on the own clock.
-  void note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples, Nanos shift,
-                    bool (*is_hello)(const packet::Frame&));
+  void note_samples(std::span<const packet::Frame> frames, std::span<const packet::Sample> samples, Nanos shift);
   /// As SilenceWatch::advance(), for the interface that is in doubt the longest. A warning names one that falls silent.
   [[nodiscard]] Nanos advance(Nanos through, Nanos harmless, std::vector<packet::Impairment>& out,
                               std::vector<std::string>& warnings);
@@ -35,11 +34,11 @@ class InterfaceWatch {
     SilenceWatch silence{{.is_fibre = true}};
     StampQueue<Tick> ticks;
     Nanos next_warning = Nanos::min();
-    // The rest is only for a file's.
-    Nanos first_hello = Nanos::max();
+    // The rest is only for those of a file or stream.
+    Nanos first_frame = Nanos::max();
     Nanos last_sample{};
-    /// A turn begins with a lane's sample. It ends when another interface takes over any of this one's lanes, or this
-    /// one has long had only other frames.
+    /// A turn begins with a lane's sample. It ends when another interface takes over a lane that the two did not share,
+    /// or this one has long had only other frames.
     std::deque<std::pair<Nanos, Nanos>> turns;
 
     void end_turn(Nanos time) {
@@ -54,15 +53,25 @@ class InterfaceWatch {
     Way way;
   };
 
-  void take_turns(Nanos through);
-  /// Nobody chose a file's interfaces for a tap, so some may be idle, a standby's, or have nothing but the lanes. This
-  /// cuts the silences after the first `known` to the interface's turns, and drops those before its first hello.
-  static void keep_within_turns(const Interface& interface, size_t known, std::vector<packet::Impairment>& silences);
+  /// Who has brought one direction of a lane.
+  struct Bringers {
+    uint8_t last = 0;
+    std::array<std::optional<Nanos>, packet::most_interfaces> at{};  ///< When each last did.
+    std::bitset<packet::most_interfaces> share_it;  ///< They take it in turns, as a bundle's members do.
+  };
 
-  bool is_stream_;
-  bool is_live_ = false;
+  [[nodiscard]] bool is_live() const { return kind_ == packet::CaptureKind::interface; }
+  void widen_to(size_t count);
+  void take_turns(Nanos through);
+  /// Nobody chose a capture's interfaces for a tap, so some may be idle or a standby's. This cuts the silences after
+  /// the first `known` to the time in which the interface may have had a lane to bring.
+  void keep_within_turns(const Interface& interface, size_t known, std::vector<packet::Impairment>& silences) const;
+
+  packet::CaptureKind kind_;
   StampQueue<Heard> samples_;
-  std::map<Way, uint8_t> last_to_bring_;
+  std::map<Way, Bringers> bringers_;
+  Nanos last_frame_ = Nanos::min();
+  Nanos first_arrival_ = Nanos::max();  // Until then, an interface that has had no frame may be the one for arrivals.
   std::vector<Interface> interfaces_;
   std::optional<Nanos> watching_since_;
 };

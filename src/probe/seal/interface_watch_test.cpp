@@ -94,18 +94,26 @@ TEST(SeveralInterfaces, AFlickerExcusesNoLongerSilenceUnlessBothDirectionsStall)
   }
 }
 
-TEST(SeveralInterfaces, ABlinkOfOneBlindsTheTapIfManyFramesAreMissing) {
-  for (const Nanos dark : {10ms, 50ms, 250ms}) {
+TEST(SeveralInterfaces, ABlinkOfOneBlindsTheTapUnlessChanceExplainsIt) {
+  for (const Nanos dark : {10ms, 20ms, 50ms, 250ms}) {
     Fibres fibres;
     fibres.run(3s, 1ms);
     fibres.run(dark, 0ns);
     fibres.run(2s, 1ms);
-    EXPECT_EQ(fibres.tap.health_at(start + 3s + dark / 2), dark > 10ms ? "tap_silent" : "healthy");
+    EXPECT_EQ(fibres.tap.health_at(start + 3s + dark / 2), "tap_silent");
     EXPECT_TRUE(fibres.tap.vouches(start, start + 2990ms) && fibres.tap.vouches(start + 3010ms + dark, start + 4s));
   }
 }
 
-TEST(SeveralInterfaces, TwoTruthsAFibreThatMissesAFewFramesReadsAsABurstOfLoss) {
+TEST(SeveralInterfaces, OneLostPacketAmongRegularOnesIsNoBlink) {
+  Fibres fibres;
+  fibres.run(3s, 10ms);
+  fibres.run(10ms, 0ns);
+  fibres.run(2s, 10ms);
+  EXPECT_TRUE(fibres.tap.vouches(start, start + 4s));
+}
+
+TEST(SeveralInterfaces, TwoTruthsABurstThatTakesAllThatAFibreCarriesReadsAsABlink) {
   Fibres blinking;
   Fibres losing;
   std::array<std::vector<Bytes>, 2> reports;
@@ -121,7 +129,7 @@ TEST(SeveralInterfaces, TwoTruthsAFibreThatMissesAFewFramesReadsAsABurstOfLoss) 
   }
   EXPECT_EQ(blinking.arrived - losing.arrived, 20);
   EXPECT_EQ(reports[0], reports[1]);
-  EXPECT_TRUE(blinking.tap.vouches(start, start + 4s));
+  EXPECT_EQ(losing.tap.health_at(start + 3010ms), "tap_silent");
 }
 
 TEST(SeveralInterfaces, TwoTruthsAnOutageOfAllThatAFibreCarriesReadsAsADarkFibre) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "probe/seal/axis.h"
+#include "probe/seal/busiest_peer.h"
 #include "probe/seal/intake.h"
 #include "probe/seal/notice_pad.h"
 #include "probe/seal/slicing_stage.h"
@@ -80,8 +81,7 @@ struct Sealer::State {
         drift_ppm(clock_of(*settings.sampler.network, settings.probe).max_drift_ppm),
         clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe))),
         axis(clock_of(*settings.sampler.network, settings.probe), settings.capture, settings.source_was_disputed),
-        intake(settings.sampler, settings.wire_budget_bytes,
-               {may_be_standby, settings.capture == packet::CaptureKind::stream}),
+        intake(settings.sampler, settings.wire_budget_bytes, settings.capture, may_be_standby),
         epoch(author()) {}
 
   [[nodiscard]] uint64_t author() const { return settings.incarnation + settings.generation; }
@@ -273,6 +273,8 @@ struct Sealer::State {
     const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
     if (regime.settings.level >= batch::Additions::level)
       batch.header.additions.value = {regime.rules_fingerprint, intake.health().pauses_within(cursor->start, length)};
+    if (regime.settings.level >= batch::LaterAdditions::level)
+      batch.header.later_additions.value.busiest_peer = busiest_peer(regime.settings, samples);
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
     allow_for_coarse_stamps(batch.header.clock, std::max(stamp_unit, grain.tick()));
@@ -440,7 +442,8 @@ bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }
 std::string Sealer::clock_problem() const {
   std::string problem = state_->axis.problem();
   if (!problem.empty() || !state_->notices.doubts_source()) return problem;
-  return "by its source and another probe's, packets arrive before they left: mend whichever is wrong";
+  return "by its source and another probe's, packets arrive before they left: mend whichever is wrong, unless a "
+         "hand-off of its site is off";
 }
 
 bool Sealer::source_is_disputed() const { return state_->axis.is_disputed() || state_->notices.doubts_source(); }

@@ -134,7 +134,8 @@ bool SilenceWatch::is_blink(Nanos silence) const {
   if (silence < least_blink || recent_time() < least_busy_time) return false;
   const int64_t missing = silence / std::max(recent_spacing(), 1ns);
   const bool both_ways = would_miss_many(std::ranges::min(recent_by_direction_), silence);
-  return missing >= (both_ways || kind_.is_fibre ? frames_missing_in_long : frames_missing_in_short) &&
+  // Nothing else would show what a dark fibre misses, so any hole in one counts that chance does not explain.
+  return (kind_.is_fibre || missing >= (both_ways ? frames_missing_in_long : frames_missing_in_short)) &&
          silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
 }
 
@@ -192,8 +193,8 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   if (silence > least_overdue / 2 && !is_flapping) sparse_gaps_.add(until, silence, suspect || was_overdue);
   if (suspect || was_overdue) report(until, out);
   if (suspect) return_ = {until, busy_spacing().value_or(return_ ? return_->spacing_before : 0ns)};
-  const bool after_burst =
-      std::cmp_greater_equal(recent_frames_, frames_in_a_burst) && silence >= frames_in_a_burst * recent_spacing();
+  const bool after_burst = std::cmp_greater_equal(recent_frames_, frames_in_a_burst) &&
+                           (silence >= frames_in_a_burst * recent_spacing() || (kind_.is_fibre && is_blink(silence)));
   // An idle spell says nothing about the rhythm of the traffic that follows it.
   if (after_burst && silence <= most_tolerance) {
     if (silence >= least_pause) pauses_.add(until, silence, suspect);
