@@ -101,6 +101,7 @@ bool place_by_rhythm(std::span<Timeline> timelines, const std::vector<size_t>& a
 
 packet::SamplerSettings settings_for(const Capture& capture, packet::SamplerSettings sampling) {
   sampling.site = sampling.network->probe(capture.probe)->site;
+  sampling.probe = capture.probe;
   return sampling;
 }
 

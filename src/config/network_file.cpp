@@ -233,7 +233,7 @@ class NetworkReader {
 
   void read_probes() {
     const std::vector<Section> sections =
-        top_.tables("probe", most_probes, {"name", "site", "position", "clock", "carrier", "circuit"});
+        top_.tables("probe", most_probes, {"name", "site", "position", "clock", "carrier", "circuit", "mirror_from"});
     for (const Section& section : sections) {
       Probe& probe = network_.probes.emplace_back();
       probe.name = probes_.declare_process(section);
@@ -247,6 +247,10 @@ class NetworkReader {
       probe.circuit = read_label(section, "circuit").value_or("");
       if (!probe.circuit.empty() && probe.position != Position::handoff)
         section.refuse("circuit", R"(only a hand-off ends a circuit; remove circuit, or set position = "handoff")");
+      if (has_newer_key(section, "mirror_from", 3)) {
+        std::ranges::transform(section.prefixes("mirror_from", true), std::back_inserter(probe.mirror_from.emplace()),
+                               &Section::PrefixAt::prefix);
+      }
 
       Site& site = site_with(probe.site);
       if (site.probes.size() == most_probes_per_site) {

@@ -120,7 +120,7 @@ std::optional<size_t> Section::choice(std::string_view key, std::span<const std:
   return found - choices.begin();
 }
 
-std::vector<Section::PrefixAt> Section::prefixes(std::string_view key) const {
+std::vector<Section::PrefixAt> Section::prefixes(std::string_view key, bool may_be_empty) const {
   std::vector<PrefixAt> found;
   const auto add = [&](const toml::node& node) {
     const size_t line = node.source().begin.line;
@@ -130,7 +130,8 @@ std::vector<Section::PrefixAt> Section::prefixes(std::string_view key) const {
     found.push_back({*prefix, line});
   };
   if (const toml::array* list = (*table_)[key].as_array()) {
-    if (list->empty()) refuse(key, "{} is empty; list at least one prefix, such as \"10.2.0.0/16\"", key);
+    if (list->empty() && !may_be_empty)
+      refuse(key, "{} is empty; list at least one prefix, such as \"10.2.0.0/16\"", key);
     std::ranges::for_each(*list, add);
   } else if (has(key)) {
     add(*table_->get(key));

@@ -59,7 +59,7 @@ class Section {
     size_t line = 0;
   };
   /// Takes one prefix or a list that is not empty.
-  [[nodiscard]] std::vector<PrefixAt> prefixes(std::string_view key) const;
+  [[nodiscard]] std::vector<PrefixAt> prefixes(std::string_view key, bool may_be_empty = false) const;
 
   struct NameAt {
     std::string name;

@@ -88,7 +88,7 @@ Admission::Admission(const SamplerSettings& settings)
       rates_(*network_, settings.collectors, sites_),
       home_(std::ranges::find(network_->sites, settings.site, &config::Site::id) - network_->sites.begin()),
       quick_lanes_(sites_, home_),
-      blind_spots_(sites_, declared_, home_, *network_, settings.feeds),
+      blind_spots_(sites_, declared_, home_, *network_, settings.probe, settings.feeds),
       hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
       checked_udp_bytes_(settings.hashed_transport_bytes > most_hashed_bytes ? settings.hashed_transport_bytes
                                                                              : UINT16_MAX),

@@ -48,7 +48,7 @@ constexpr int most_supply = 64;
 constexpr size_t most_topics = 16;
 constexpr Nanos warning_period = 1min;
 /// Beyond those of obstacles.
-enum Topic : uint32_t { slicing = 1U << 24, mirror_drops, mirror_silent, mirror_apart };
+enum Topic : uint32_t { slicing = 1U << 24, mirror_drops, mirror_silent, mirror_apart, mirror_undeclared };
 
 /// Calls `is_wanted` with each packet that seems to start in the first `depth` bytes, until it says yes.
 bool search(Rest rest, uint32_t depth, auto is_wanted) {
@@ -128,12 +128,15 @@ bool is_routers_talk(const IpPacket& packet) {
 }  // namespace
 
 BlindSpots::BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTable::Index home,
-                       const config::Network& network, const Feeds& feeds)
+                       const config::Network& network, config::ProbeId probe, const Feeds& feeds)
     : sites_(sites),
       ways_(ways),
       home_(home),
       session_patience_(network.loss_wait / 2),
-      may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
+      may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])),
+      probe_(network.probe(probe)),
+      may_be_standby_(probe_ != nullptr &&
+                      std::ranges::any_of(network.probes, std::bind_front(config::are_partners, std::cref(*probe_)))) {
   mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
   mirrors_->ports.fill({.feed = mirrors_->feed});
   for (const uint8_t port : feeds.fed_ports) {
@@ -398,6 +401,15 @@ void BlindSpots::begin_chunk(std::span<const Frame> frames) {
 void BlindSpots::end_chunk(Sampled& out) {
   const Nanos stamp = std::exchange(chunk_, {}).back().stamp;
   note_overdue_gaps(stamp, out);
+  if (const std::optional<Impairment> blind = std::exchange(undeclared_feed_, std::nullopt)) {
+    out.impairments.push_back(*blind);
+    if (may_warn(mirror_undeclared, stamp)) {
+      out.warnings.push_back(fmt::format(
+          "the lanes' packets come only in a mirror from {0} to another site, so missing packets are unknown; give "
+          "this probe mirror_from = [\"{0}\"] if that is its feed, or mirror_from = [] if it is somebody else's",
+          format_address(undeclared_sender_)));
+    }
+  }
   if (shares_with_plain_port() && is_due(stamp, sessions_checked_at_, session_check_period))
     doubt_silent_sessions(stamp, out);
 }
@@ -492,6 +504,19 @@ bool BlindSpots::is_the_hosts(const Frame& frame, const IpPacket& packet) const 
   const FlowKey flow = packet.flow();
   return std::ranges::any_of(mirrors_->hosts,
                              [&](const Address& host) { return flow.src == host || flow.dst == host; });
+}
+
+bool BlindSpots::is_its_feed(const Frame& frame, const IpPacket& mirror) {
+  if (probe_ != nullptr && probe_->mirror_from) {
+    return std::ranges::any_of(*probe_->mirror_from,
+                               [sender = mirror.flow().src](const Prefix& given) { return given.contains(sender); });
+  }
+  const bool seems_so = is_fed_in_chunk(frame);
+  if (!seems_so || !may_be_standby_) return seems_so;
+  const Impairment so_far = undeclared_feed_.value_or(Impairment{frame.stamp, frame.stamp});
+  undeclared_feed_ = {std::min(so_far.begin, frame.stamp), std::max(so_far.end, frame.stamp), Reason::inconclusive};
+  undeclared_sender_ = mirror.flow().src;
+  return false;
 }
 
 bool BlindSpots::is_fed_in_chunk(const Frame& asking) {

@@ -39,9 +39,9 @@ struct Mirrored {
 /// For one tap. Its methods append to the warnings of `out`.
 class BlindSpots {
  public:
-  /// `sites` and `ways` must outlive it.
+  /// `sites`, `ways` and `network` must outlive it.
   BlindSpots(const SiteTable& sites, const DeclaredWays& ways, SiteTable::Index home, const config::Network& network,
-             const Feeds& feeds);
+             config::ProbeId probe, const Feeds& feeds);
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -77,7 +77,7 @@ class BlindSpots {
   /// A mirror on its way from one site to another stays shut, as a flow like any other, unless it feeds the tap. The
   /// answer is the same throughout a chunk.
   [[nodiscard]] bool is_anothers_mirror(const Frame& frame, const IpPacket& tunnel) {
-    return is_mirror_between_sites(tunnel) && !is_fed_in_chunk(frame);
+    return is_mirror_between_sites(tunnel) && !is_its_feed(frame, tunnel);
   }
   /// Call with each outermost packet that may be a tunnel's, before it is opened.
   void note_outermost(const Frame& frame, const IpPacket& packet) {
@@ -197,6 +197,9 @@ class BlindSpots {
   /// Call with each packet that goes against `way`.
   void note_answer(Way& way, const IpPacket& inner, Nanos stamp) const;
   void note_host(const Frame& frame, const IpPacket& mirror);
+  /// For a mirror between two sites. A standby that sees nothing else cannot tell its feed from somebody else's mirror,
+  /// so it opens none that the network file does not give it, and is blind meanwhile.
+  bool is_its_feed(const Frame& frame, const IpPacket& mirror);
   bool is_fed_in_chunk(const Frame& asking);
   bool may_warn(uint32_t topic, Nanos stamp);
   void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);
@@ -206,6 +209,10 @@ class BlindSpots {
   SiteTable::Index home_;
   Nanos session_patience_;
   bool may_have_partner_;
+  const config::Probe* probe_;  // Null if it is not known.
+  bool may_be_standby_;
+  std::optional<Impairment> undeclared_feed_;  // In this chunk.
+  Address undeclared_sender_{};
   Session* session_ = nullptr;  // The one that follow_mirror() was last given, if any.
   Nanos sessions_checked_at_ = Nanos::min();
   std::shared_ptr<Mirrors> mirrors_ = std::make_shared<Mirrors>();

@@ -142,6 +142,7 @@ class Probe::State {
                                      own_traffic_.addresses_of(orders_.own_traffic())};
     sampling.network_version = orders_.current().version;
     sampling.level = orders_.level();
+    sampling.probe = self().id;
     return sampling;
   }
 

@@ -112,7 +112,7 @@ void check_traffic(const Examination& examination, const config::Probe* probe, c
   if (probe != nullptr) {
     auto keeping_all = std::make_shared<config::Network>(*examination.network);
     keeping_all->one_in = 1;
-    sampler.emplace(packet::SamplerSettings{.network = keeping_all, .site = probe->site});
+    sampler.emplace(packet::SamplerSettings{.network = keeping_all, .site = probe->site, .probe = probe->id});
   }
   const auto heard = listen(*capture->source, sampler ? &*sampler : nullptr);
   if (!heard) return report({Grade::failure, "capture", heard.error().message});
