@@ -142,6 +142,8 @@ class Agenda {
   [[nodiscard]] RangeSet overdue_to_show(size_t lane_index, SlotRange seconds) const;
   /// Those in which a probe at the source has yet to be heard. Having no row then says nothing about the traffic.
   [[nodiscard]] RangeSet unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const;
+  /// Those after all streams ended. Their probes may be back, and spooling out of reach.
+  [[nodiscard]] RangeSet after_the_end(size_t lane_index, int direction, SlotRange seconds) const;
   /// Those that the source's probes missed, and that get no blind rows since no probe of the lane was capturing.
   [[nodiscard]] RangeSet unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const;
   /// Whether the lane's open seconds among these lack input that may once have counted, here or at another replica.

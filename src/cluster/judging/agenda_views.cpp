@@ -209,6 +209,11 @@ RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segmen
   return found;
 }
 
+RangeSet Agenda::after_the_end(size_t lane_index, int direction, SlotRange seconds) const {
+  const SlotRange unaccounted{survey_.outline(lane_index, direction).unaccounted_from, shown_before_ - 1};
+  return unaccounted.empty() ? RangeSet() : RangeSet(unaccounted) & seconds & lanes()[lane_index].seconds;
+}
+
 RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
   const Outline& source = survey_.outline(lane_index, direction);
   if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};

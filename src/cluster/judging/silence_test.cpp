@@ -114,14 +114,15 @@ TEST(Silence, IsNotWhatFollowsAFileThatBeganWhereTheLastOneEnded) {
   EXPECT_THAT(rig.paths("c1", then + 20, then + 30).unavailable, IsEmpty());
 }
 
-TEST_F(Silences, AMeasurementThatIsOverNamesNothingAfterItsEnd) {
+TEST_F(Silences, AMeasurementThatIsOverNamesLaterTimeOnlyToAReaderWhoAsksAboutIt) {
   const Second off = end_all_streams();
   rig.world.run_for(30s);
-  EXPECT_THAT(from_s0(off - 5, off + 20).unavailable, IsEmpty());
+  EXPECT_THAT(from_s0(off - 5, off + 2).unavailable, IsEmpty());
+  EXPECT_THAT(from_s0(off - 5, second_of(latest_slot)).unavailable, IsEmpty());
+  EXPECT_THAT(from_s0(off - 5, off + 20).unavailable, Contains(HasSubstr("s0 -> s1")));
 }
 
-// Two truths. Until the probes are heard again, the collectors have had the same reports as in the test above.
-TEST_F(Silences, TimeThatIsSpooledAfterAllStreamsHaveEndedLooksLikeAMeasurementThatIsOver) {
+TEST_F(Silences, TimeThatIsSpooledAfterAllStreamsHaveEndedIsNamedUntilItComes) {
   const Second off = end_all_streams();
   rig.world.run_for(1s);
   ASSERT_EQ(rig.unacknowledged(), 0U);
@@ -130,7 +131,7 @@ TEST_F(Silences, TimeThatIsSpooledAfterAllStreamsHaveEndedLooksLikeAMeasurementT
     rig.go_live(name);
   }
   rig.world.run_for(29s);
-  EXPECT_THAT(from_s0(off - 5, off + 20).unavailable, IsEmpty());
+  EXPECT_THAT(from_s0(off + 15, off + 20).unavailable, Contains(HasSubstr("s0 -> s1")));
   EXPECT_THAT(from_s0(off + 15, off + 20).rows, IsEmpty());
   for (auto& [name, probe] : rig.probes) probe.cut = false;
   rig.world.run_for(15s);

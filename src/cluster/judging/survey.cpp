@@ -68,6 +68,8 @@ Outline::Outline(const Atlas& atlas, config::SiteId site, SiteInputPtr its_input
 
 void Outline::find_silences(const Atlas& atlas, config::SiteId site) {
   for (const auto& [id, usable] : input->probes) {
+    if (usable.may_resume && !usable.covered.empty())
+      unaccounted_from = std::min(unaccounted_from, second_of(usable.covered.hull().end));
     RangeSet gaps;
     for (const batch::Gap& gap : usable.gaps) gaps.add(gap.slots);
     const RangeSet off = seconds_with(gaps & usable.term);

@@ -26,6 +26,7 @@ struct Outline {
   std::array<RangeSet, 2> absent;
   /// Its streams have ended, with all others, and their next runs may be spooling the seconds from this one on.
   Second may_resume_from = latest_slot;
+  Second unaccounted_from = latest_slot;  ///< The same, past the gaps that closed those streams' last seconds.
 
   // Since the outline before.
   RangeSet added;    ///< Slots.

@@ -33,6 +33,8 @@ constexpr Nanos late_after = 1s;
 constexpr Nanos hung_after = 10s;
 constexpr Nanos blame_lasts = 10s;
 constexpr Second overdue_after_seconds = 2;
+/// What the API asks up to when a request has no `end`.
+constexpr Second end_of_an_open_window = UINT32_MAX;
 /// A query may pass its share of input to finish a second. The joins of more would not fit beside a large shard's own.
 constexpr size_t most_overdraft = 2;
 constexpr size_t most_listed = 256;
@@ -550,6 +552,8 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
       results::Silence silence{agenda_->unheard(lane_index, direction, segment, seconds) | unshown,
                                agenda_->unwatched(lane_index, direction, segment, seconds)};
       if (!outdated.empty()) silence.awaited |= board_.made_without_sender(lane_index, direction, segment, outdated);
+      // A reader who gives no end asks for what there is, and not about the time after it.
+      if (query.end < end_of_an_open_window) silence.awaited |= agenda_->after_the_end(lane_index, direction, seconds);
       if (silence.empty()) continue;
       silence -= final().seconds(lane, match::segment_bit(direction, segment));
       if (!silence.empty()) all[path] |= silence;
