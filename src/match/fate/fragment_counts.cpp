@@ -1,14 +1,11 @@
 #include "match/fate/fragment_counts.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 namespace sojourn::match {
 namespace {
 
-uint8_t most_later_fragments(const Window& window, Stage stage) {
+uint8_t most_later_fragments(std::span<const Block> blocks) {
   uint8_t most = 0;
-  for (const Block& block : window.route.track->blocks(stage, window.slots))
-    most = std::max(most, block.remarks.most_later_fragments());
+  for (const Block& block : blocks) most = std::max(most, block.remarks.most_later_fragments());
   return most;
 }
 
@@ -26,6 +23,24 @@ int fragments_that_came(const Window& window, const Packet& packet) {
 }
 
 }  // namespace
+
+boost::unordered_flat_set<FlowKey> flows_cut_short(const Stretch& stretch) {
+  const std::span<const Block> far = stretch.track.blocks(stretch.to, stretch.slots);
+  if (most_later_fragments(far) <= most_later_fragments(stretch.track.blocks(stretch.from, stretch.slots))) return {};
+  boost::unordered_flat_set<FlowKey> unsent;
+  boost::unordered_flat_set<FlowKey> crossing;
+  for (const Block& block : far) {
+    if (block.remarks.most_later_fragments() == 0) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& seen = group.within(stretch.to, {block.slot, block.slot + 1}).front();
+      const Remark* remark = block.remarks.on(group, seen);
+      if (remark == nullptr || remark->later_fragments == 0) return;
+      (group.within(stretch.from, stretch.slots).empty() ? unsent : crossing).insert(stretch.track.flow(group.flow));
+    });
+  }
+  erase_if(unsent, [&](const FlowKey& flow) { return crossing.contains(flow); });
+  return unsent;
+}
 
 std::vector<PlainFragments> fragments_of_plain_packets(const Window& window, const Shedding& shedding,
                                                        std::span<const Group* const> others) {
@@ -49,10 +64,10 @@ std::vector<PlainFragments> fragments_of_plain_packets(const Window& window, con
 }
 
 void count_fragments(const Window& window, std::span<Packet> packets) {
-  const uint8_t most_sent = most_later_fragments(window, window.from);
+  const uint8_t most_sent = most_later_fragments(window.route.track->blocks(window.from, window.slots));
   if (most_sent == 0) return;
   // The fragments that arrive are then not those that left.
-  const bool are_cut_again = most_later_fragments(window, window.to) > most_sent;
+  const bool are_cut_again = most_later_fragments(window.route.track->blocks(window.to, window.slots)) > most_sent;
   for (Packet& packet : packets) {
     if (packet.fate != Fate::delivered && packet.fate != Fate::lost) continue;
     const Remark* remark = remark_at(window, window.from, *packet.group, *packet.sent);

@@ -5,6 +5,7 @@
 #include "base/blame.h"
 #include "base/scratch.h"
 #include "base/vectors.h"
+#include "match/notices/absent_handoffs.h"
 #include "match/rows/companions.h"
 #include "match/rows/group_counts.h"
 #include "match/rows/reordering.h"
@@ -553,6 +554,7 @@ Entry tally_entry(const Window& window, Node from, const Followed& followed, con
   };
   std::optional<Entry> entry = tally(false);
   if (!entry) entry = tally(true);
+  blame_absent_handoffs(window, clock_blame);
   count_companions(window, from, followed.shedding, flows, *entry);
   own_up_to_shortfall(window, *window.route.track, window.from, from, followed.shedding.base_bits, *entry,
                       followed.packets);

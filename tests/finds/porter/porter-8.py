@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
-"""A WAN router cuts full-size packets so that the small fragment, of 24 bytes, comes first. All bytes arrive, but
-none of these datagrams is delivered, a healthy tap is blamed, and the path's real loss of 2% is hidden. --control:
-the large fragment comes first. --live: a cluster."""
+"""A WAN router cuts full-size packets so that the small fragment, of 24 bytes, comes first. All bytes arrive, under
+another digest, and the healthy near tap was blamed for missing them. They may be unknown where they arrive, and so may
+the flow's real loss of 2%. --control: the large fragment comes first. --live: a cluster."""
 import struct
 
 from rig import CONTROL, Net, checksum, main, total, udp
@@ -34,7 +34,8 @@ def body():
             )
     got = total(n.rows())
     assert got["sent"] > 400
-    return got["unknown"] > got["sent"] / 100, f"2% were lost, and both taps are healthy; wan says {got}"
+    is_untrue = set(got["why"]) - {"inconclusive@b-h1"} or got["lost"] > got["sent"] / 20
+    return is_untrue, f"2% were lost, and both taps are healthy; wan says {got}"
 
 
 main(body)

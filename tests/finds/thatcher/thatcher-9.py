@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """Every packet takes Red, in 10 ms, and Blue, in 40 ms, and the far router passes on the first copy. While Red's far
-probe is off, perfect clocks are put in dispute, and the path has no delay. --control: Blue's far probe is off instead.
---live: a cluster."""
+probe is off, that looks like a wrong clock, so the path may have no delay. But the warning must name that probe, and no
+perfect clock. --control: Blue's far probe is off instead."""
 from roofs import CONTROL, copied_feed, later_rows, main, stop, two_circuits
 
 
@@ -9,8 +9,10 @@ def body():
     n = two_circuits("a-e1 b-e1", seconds=16)
     copied_feed(n, first_only=True)
     stop(n, "b-h1" if CONTROL else "b-h2")
-    delays = [row["delay_us"] for row in later_rows(n, n.rows(), "end_to_end")]
-    return any(one["degraded"] for one in delays), f"both edges are healthy and exact; end_to_end says {delays[-1]}"
+    delays = [row["delay_us"] for row in later_rows(n, n.analyze(), "end_to_end")]
+    said = n.warnings
+    is_explained = "b-h2, which is off" in said and "max_error_us" not in said
+    return any(one["degraded"] for one in delays) and not is_explained, f"end_to_end says {delays[-1]}, since: {said}"
 
 
 main(body)

@@ -48,6 +48,7 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
 struct CutOffExcuse {
   Reason reason = Reason::inconclusive;
   bool is_for_blindness = false;  ///< Its only signs are answers that a blind far probe may have missed.
+  NodeSet deaf = 0;               ///< It has no sign, but these near probes were blind and may have missed one.
 };
 
 /// Asks for input only as each question needs it.
@@ -106,7 +107,11 @@ class Inquiry {
       return counts->strangers(from_subnet(host), silent, sure) > 0 || counts->hears_a_gateway(host, silent, sure);
     };
     if (hears_strangers(false)) return CutOffExcuse{.is_for_blindness = !hears_strangers(true)};
-    if (counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence)) return CutOffExcuse();
+    if (counts->hears_nobody(host, silent) || is_near_blind(host, silent, silence)) {
+      CutOffExcuse excuse;
+      for (const Blindness& span : near_blindness(silent)) excuse.deaf |= span.nodes;
+      return excuse;
+    }
     return about_disguises(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked);
   }
 
@@ -152,11 +157,15 @@ class Inquiry {
     return answers_at(window_.from) > trickle * answers_at(window_.to);
   }
 
+  [[nodiscard]] std::vector<Blindness> near_blindness(SlotRange slots) const {
+    std::vector<Blindness> spans = window_.blindness(window_.from, slots);
+    std::erase_if(spans, [&](const Blindness& span) { return (span.nodes & heeded_) == 0; });
+    return spans;
+  }
+
   /// Whether it may have missed every answer: it did not listen for one whole second in which some were due.
   [[nodiscard]] bool is_near_blind(const Address& host, SlotRange silent, const Silence& silence) {
-    std::vector<Blindness> spans = window_.blindness(window_.from, silent);
-    std::erase_if(spans, [&](const Blindness& span) { return (span.nodes & heeded_) == 0; });
-    const Spells blind(std::move(spans));
+    const Spells blind(near_blindness(silent));
     if (blind.empty()) return false;
     // Nor can it then show that an outside tunnel ran without the subnet's packets.
     const TunnelFrames tunnels = tunnel_frames(window_, *window_.route.track, window_.to, window_.slots);
@@ -262,7 +271,9 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
     const Time sent = packet.sent->at();
     if (!excuse && last <= sent + copy_spacing) excuse = ask({slot_holding(last), latest_slot}, true);
     if (!excuse && first >= sent) excuse = ask({earliest_slot, slot_holding(first) + 1}, false);
-    if (excuse) packet.give_up(excuse->reason, excuse->is_for_blindness ? blind : window.route.stages[window.to]);
+    if (!excuse) continue;
+    const NodeSet far = excuse->is_for_blindness ? blind : window.route.stages[window.to];
+    packet.give_up(excuse->reason, excuse->deaf != 0 ? excuse->deaf : far);
   }
 }
 

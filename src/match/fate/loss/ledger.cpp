@@ -318,11 +318,15 @@ void Ledger::enter_records() {
   if (strangers.empty()) return;
   find_other_partners(partners);
   const StageTraces near_traces(window_.route, probes_at(stretch_.from), slots);
+  // The first ones left before these slots, when their flows may have been thinned further.
+  const Time filled = time_of(slots.begin) + usual_longest_delay;
+  const Shedding earlier_rates(track, {stretch_.from, stretch_.to},
+                               {slot_holding(time_of(slots.begin) - usual_longest_delay), slots.end});
   for (const auto& [group, sighting] : strangers) {
     if (partners.was_found({group, sighting})) continue;
     // Its sender was thinned under the flow's first name. If that is not known, it may have had any rate.
     const FlowId origin = track.origin_of(group->flow);
-    const Shedding& rates = stretch_.shedding;
+    const Shedding& rates = sighting->at() < filled ? earlier_rates : stretch_.shedding;
     const int bits = by_flow[origin] == nullptr ? rates.base_bits
                      : sighting->is_watched     ? std::min(rates.watched_bits_of(origin), rates.base_bits)
                                                 : rates.bits_of(origin);
