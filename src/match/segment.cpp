@@ -8,6 +8,7 @@
 #include "match/fate/loss/busy_standbys.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/loss.h"
+#include "match/fate/loss/misplaced_handoffs.h"
 #include "match/fate/twins/habits.h"
 #include "match/fate/unseen.h"
 #include "match/input/translation.h"
@@ -174,6 +175,7 @@ class SegmentJudge {
     timing_.emplace(*window_, followed_, witnesses_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
     if (finds_busy_standbys()) return false;
+    if (ends_.to == destination_handoffs) await_misplaced_handoffs(*window_, followed_.packets);
     if (segment_ == Segment::egress) find_unseen(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
     blame_wrong_sources(*window_, blind_, followed_.packets);

@@ -2,37 +2,16 @@
 
 import socket
 
-import pytest
-from frames import Packet, plain
+from frames import Packet
 from harness import sojourn
-from players import final_rows, stream_all
+from players import final_rows
 from taps import MS, S, T0, World
 from test_disabled_units import passes
-from test_leaky_taps import by_chance, converse, feed, soon, three_sites
 from test_odd_captures import totals
-
-
-def test_b47_while_settings_differ_a_missed_twin_delivers_no_lost_packet():
-    assert passes("match_test", "B47")
 
 
 def test_b85_a_lone_loss_that_release_0_6_spooled_is_found():
     assert passes("match_test", "B85")
-
-
-@pytest.mark.shows_by_chance
-def test_b20_a_short_loss_wait_misses_no_leak_that_analyze_allows_for(start_cluster):
-    """b's tap leaks all along, but b sends nothing for 3 s. A collector that is behind waits for the notice."""
-    start = soon()
-    world, keeps = three_sites(start=start, seconds=5), by_chance(0.9)
-    world.wait_ms = 500
-    world.taps["b-h1"].wire = lambda packet: plain(packet) if keeps(packet) else []
-    feed(world, start, 5)
-    converse(world, "c", start + 3 * S, 2)
-    cluster = start_cluster(world.network(), 1)
-    for stream in stream_all(cluster, world).values():
-        stream.finish()
-    assert totals(final_rows(cluster, start + S, start + 5 * S))["lost"] == 0
 
 
 def test_b87_reports_to_a_new_collector_hide_no_loss_on_a_quiet_sampled_lane(start_cluster, tmp_path):

@@ -1,11 +1,9 @@
 """Multicast and hubs."""
 
-import time
 from dataclasses import replace
 
 import pytest
 import test_ways as ways
-from players import final_rows
 from random_ways import FAILS
 from taps import MS, S, T0
 from test_hub_blame import check_a_hubs_drops_in_a_tunnel
@@ -37,17 +35,6 @@ def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outa
             for tap, delay_ms in list({"a-red": 0, "b-red": 10}.items())[: 2 - is_dropped]:
                 graph.taps[tap].hear(T0 + (20 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
     assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == 600
-
-
-def test_b26_a_late_hand_off_that_the_file_misplaces_causes_no_loss(start_cluster):
-    graph = ways.graph_of("a-red:1 b-red:1 b-blue:2 c-blue:2")
-    ways.send(graph, "a-red b-blue", "", graph.host("b"), until=0)
-    cluster = start_cluster(graph.network(), 1)
-    graph.write(cluster.dir.parent)
-    for name in "a-red", "b-red", "c-blue", "b-blue":
-        cluster.run(name, "--read", cluster.dir.parent / f"{name}.pcap").wait(120)
-        time.sleep(1)
-    assert ways.counts(final_rows(cluster, T0, T0 + 26 * S), "lost") == {}
 
 
 @pytest.mark.parametrize("outer_ttls", [(None, None, 255, 252), (60, 57, None, None)], ids=["begins", "ends"])

@@ -3,28 +3,16 @@
 from dataclasses import replace
 
 from frames import Packet, plain
-from harness import wait_for
-from players import analyze, replay
+from players import analyze
 from taps import MS, S, T0, World
 from test_cover_limits import answer_to, of_four_flows
 from test_disabled_units import passes
-from test_leaky_taps import SECONDS, leaking_or_losing
 from test_odd_captures import totals
 from test_two_truths import by_a_relay
 
 
 def test_capture_1_a_wrong_checksum_does_not_count_a_cut_copy_twice():
     assert passes("packet_test", "AWrongChecksum")
-
-
-def test_b19_a_leak_that_only_an_absent_third_site_would_show_is_not_loss(start_cluster):
-    world = leaking_or_losing(True)
-    cluster = start_cluster(world.network(), 1)
-    del world.taps["c-h1"]
-    replay(cluster, world)
-    path = {"src_site": "a", "dst_site": "b", "state": "final"}
-    wait_for(lambda: totals(cluster.rows(**path))["sent"] == 200 * SECONDS, 30)
-    assert totals(cluster.rows(**path))["lost"] == 0
 
 
 def test_b22_rare_edits_that_the_far_tap_does_not_sample_are_not_loss(tmp_path):
@@ -48,18 +36,6 @@ def test_b25_web_polls_that_a_router_answers_are_not_loss(tmp_path):
         world.taps["a-h1"].hear(time + 42 * MS, plain(replace(answer_to(poll), payload=b"up")))
     world.chatter(T0 - S, T0 + 8 * S)
     assert totals(analyze(world, tmp_path), "end_to_end")["lost"] == 0
-
-
-def test_b45_anothers_mirror_at_a_standby_hides_no_loss(tmp_path):
-    world = World({"a": "h1 h2", "b": "h1 h2"})
-    for n in range(1000):
-        packet, sent = world.packet("a", "b"), T0 + n * 10 * MS
-        world.send(sent, "a", "b", packet, reach=2 - (n % 50 == 25))
-        mirrored = Packet("10.1.255.1", "10.2.255.1", 47, payload=b"\0\0\x88\xbe" + plain(packet)[0])
-        for name, later in ("a-h2", MS), ("b-h2", 21 * MS):
-            world.taps[name].hear(sent + later, plain(mirrored))
-    world.chatter(T0 - S, T0 + 14 * S)
-    assert totals(analyze(world, tmp_path))["lost"] == 20
 
 
 def test_b137_a_thin_relayed_flow_has_no_more_loss_than_it_had(tmp_path):

@@ -154,6 +154,14 @@ def test_the_flows_that_a_filtered_tap_sees_keep_their_loss(tmp_path, thinning):
     assert (found["lost"], found["unknown"]) == (2 * SECONDS, 0)
 
 
+def test_a_tap_that_sees_only_a_share_of_arrivals_gives_no_loss_on_a_lane_with_no_way_back(tmp_path):
+    world, keeps = three_sites(), by_chance(0.1)
+    world.taps["b-h1"].wire = lambda packet: plain(packet) if packet.dst.startswith("10.2.") and keeps(packet) else []
+    converse(world, "c")
+    feed(world)
+    assert_only_unknown(analyze(world, tmp_path))
+
+
 def test_one_missed_packet_hides_no_outage_on_another_lane(tmp_path):
     world = three_sites()
     count = itertools.count()
@@ -205,14 +213,43 @@ def test_a_replay_waits_for_the_taps_other_lanes(start_cluster, tmp_path, collec
     assert_right(final_rows(cluster, T0, T0 + SECONDS * S), leaks)
 
 
-def test_a_replay_turns_final_without_a_third_site_that_never_comes(start_cluster):
-    world = leaking_or_losing(False)
+def replay_without(absent, world, start_cluster):
+    """The totals from a to b, once they are final."""
     cluster = start_cluster(world.network(), 1)
-    del world.taps["c-h1"]
+    del world.taps[absent]
     replay(cluster, world)
     path = {"src_site": "a", "dst_site": "b", "state": "final"}
-    wait_for(lambda: totals(cluster.rows(**path))["sent"] == 200 * SECONDS, 30)
-    assert_right(cluster.rows(**path), False)
+    sent = sum(len(packets) for key, packets in world.truth.items() if key[:3] == ("a", "b", "end_to_end"))
+    wait_for(lambda: totals(cluster.rows(**path))["sent"] == sent, 30)
+    return totals(cluster.rows(**path))
+
+
+@pytest.mark.parametrize("leaks", [True, False])
+def test_loss_is_unknown_if_only_a_third_site_that_never_comes_could_check_the_tap(start_cluster, leaks):
+    found = replay_without("c-h1", leaking_or_losing(leaks), start_cluster)
+    assert found["lost"] == 0 and found["inconclusive"] == SECONDS
+    assert leaks or found["unknown"] == 20 * SECONDS
+
+
+@pytest.mark.parametrize("answered", [True, False], ids=["a-way-back", "nothing-leaves"])
+def test_a_third_site_that_never_comes_hides_no_other_loss(start_cluster, answered):
+    world = three_sites()
+    for site in "ac" * answered:
+        converse(world, site)
+    feed(world, lose=lambda n: n % 10 == 5)
+    found = replay_without("c-h1", world, start_cluster)
+    assert (found["lost"], found["unknown"]) == (20 * SECONDS, 0)
+
+
+def test_nor_does_a_fourth_site_to_which_the_tap_sends_little(start_cluster):
+    world = World({site: "h1" for site in "abcd"})
+    world.chatter(T0 - S, T0 + (SECONDS + 4) * S)
+    converse(world, "c")
+    for n in range(10 * SECONDS):
+        world.send(T0 + n * 100 * MS, "b", "d")
+    feed(world, lose=lambda n: n % 10 == 5)
+    found = replay_without("d-h1", world, start_cluster)
+    assert (found["lost"], found["unknown"]) == (20 * SECONDS, 0)
 
 
 def soon():
@@ -234,6 +271,34 @@ def test_a_live_probe_passes_on_a_leak_as_it_begins(start_cluster):
     rows = final_rows(cluster, start, start + 2 * SECONDS * S)
     later = totals(rows, start + SECONDS * S)
     assert (totals(rows)["lost"], later["lost"], later["unknown"] > 0) == (40, 0, True)
+
+
+def test_a_short_loss_wait_misses_no_leak_that_analyze_allows_for(start_cluster):
+    """b's tap leaks all along, but b sends nothing for 3 s."""
+    start = soon()
+    world, keeps = three_sites(start=start, seconds=5), by_chance(0.9)
+    world.wait_ms = 500
+    world.taps["b-h1"].wire = lambda packet: plain(packet) if keeps(packet) else []
+    feed(world, start, 5)
+    converse(world, "c", start + 3 * S, 2)
+    cluster = start_cluster(world.network(), 1)
+    for stream in stream_all(cluster, world).values():
+        stream.finish()
+    assert_only_unknown(final_rows(cluster, start + S, start + 5 * S))
+
+
+def test_a_live_loss_that_a_dead_third_site_leaves_unchecked_is_unknown_within_10_s(start_cluster):
+    cluster = start_cluster(three_sites().network(), 1)
+    start = soon()
+    world = leaking_or_losing(True, start=start, seconds=20)
+    del world.taps["c-h1"]
+    streams = stream_all(cluster, world)
+    second = {"src_site": "a", "dst_site": "b", "state": "final", "start": start // S + 5, "end": start // S + 6}
+    wait_for(lambda: totals(cluster.rows(**second))["sent"] > 0, 40)
+    assert time.time() < second["end"] + 10
+    assert_only_unknown(cluster.rows(**second))
+    for stream in streams.values():
+        stream.finish()
 
 
 @pytest.mark.parametrize("leaks", [True, False])
@@ -388,20 +453,32 @@ def test_two_truths_a_silent_host_has_moved_or_its_packets_are_dropped(tmp_path,
     assert totals(analyze(one_flow_past(way_to_b, beside_others), tmp_path))[says] == 0
 
 
-def test_two_truths_a_standby_that_sees_only_anothers_mirror_takes_it_for_its_feed(tmp_path):
-    """Or the second taps are fed by ERSPAN, and every packet is sent over both carriers."""
+def standbys_beside_a_mirror(mirror_from):
+    """The first carrier loses one packet in 50. The second taps see only a mirror of them all, from a to b."""
+    world = World({"a": "h1 h2", "b": "h1 h2"})
+    for n in range(1000):
+        packet, sent = world.packet("a", "b"), T0 + n * 10 * MS
+        world.send(sent, "a", "b", packet, reach=2 - (n % 50 == 25))
+        mirrored = Packet("10.1.255.1", "10.2.255.1", 47, payload=b"\0\0\x88\xbe" + plain(packet)[0])
+        for name, later in ("a-h2", MS), ("b-h2", 21 * MS):
+            world.taps[name].hear(sent + later, plain(mirrored))
+    world.chatter(T0 - S, T0 + 14 * S)
+    for name in ["a-h2", "b-h2"] * (mirror_from is not None):
+        world.taps[name].clock += f"\nmirror_from = {mirror_from}"
+    return world
 
-    def rows(is_feed):
-        world = World({"a": "h1 h2", "b": "h1 h2"})
-        for n in range(1000):
-            packet, sent = world.packet("a", "b"), T0 + n * 10 * MS
-            world.send(sent, "a", "b", packet, reach=2 - (n % 50 == 25))
-            for site, name, later in (1, "a-h2", MS), (2, "b-h2", 21 * MS):
-                ends = (f"10.{site}.255.1", f"10.{site}.255.2") if is_feed else ("10.1.255.1", "10.2.255.1")
-                mirrored = Packet(*ends, 47, payload=b"\0\0\x88\xbe" + plain(packet)[0])
-                world.taps[name].hear(sent + later, plain(mirrored))
-        world.chatter(T0 - S, T0 + 14 * S)
-        return analyze(world, tmp_path)
 
-    assert rows(False) == rows(True)
-    assert (totals(rows(False))["sent"], totals(rows(False))["lost"]) == (1000, 0)
+@pytest.mark.parametrize(
+    "mirror_from, sent, lost, unknown",
+    [(None, 2000, 0, 20), ([], 2000, 20, 0), (["10.9.0.0/16"], 2000, 20, 0), (["10.1.255.1"], 1000, 0, 0)],
+    ids=["undeclared", "no-feed", "another-feed", "its-feed"],
+)
+def test_a_standby_opens_only_a_mirror_that_the_file_gives_it(tmp_path, mirror_from, sent, lost, unknown):
+    """A mirror that stays shut is a flow of its own."""
+    found = totals(analyze(standbys_beside_a_mirror(mirror_from), tmp_path))
+    assert (found["sent"], found["lost"], found["unknown"]) == (sent, lost, unknown)
+
+
+def test_a_standby_that_cannot_tell_whose_mirror_it_sees_names_the_line_to_add(tmp_path):
+    warnings = sojourn("analyze", *standbys_beside_a_mirror(None).write(tmp_path)).stderr
+    assert 'mirror_from = ["10.1.255.1"]' in warnings

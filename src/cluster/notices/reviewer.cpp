@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/notices/unscouted.h"
+#include "config/stages.h"
+#include "match/notices/unchecked.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -39,6 +41,8 @@ constexpr Nanos lag_check_period = 250ms;
 constexpr Second notice_reach = 3;
 /// The same, for a notice that reaches a live probe within the loss wait.
 constexpr Second live_notice_reach = 1;
+/// A notice is backdated by this much.
+constexpr Second notice_lead = 2;
 /// Scouting reads this far back, to tell slow packets from missed ones.
 constexpr Second look_back = 15;
 /// A review keeps what lies this close to the seconds that are being written, which is far more than a spool holds.
@@ -81,6 +85,12 @@ RangeSet within_reach_of(const RangeSet& slots, SlotRange recent, bool is_held_b
 
 SlotRange in_live_reach_of(SlotRange seconds) {
   return {seconds.begin - live_notice_reach, seconds.end + notice_reach};
+}
+
+RangeSet checked_by(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots) seconds.add({second_of(range.begin) - notice_lead, second_of(range.end - 1) + 1});
+  return seconds;
 }
 
 RangeSet seconds_in(const match::Review& review) {
@@ -176,17 +186,27 @@ void Reviewer::note_scouts() {
   }
 }
 
+bool Reviewer::has_one_stage(config::ProbeId probe) const {
+  const config::Network& network = *parts_.agreement.atlas()->newest();
+  return network.probe(probe) != nullptr && config::has_one_stage(network, network.probe(probe)->site);
+}
+
 RangeSet Reviewer::closable_for(config::ProbeId probe) const {
   SlotRange due{younger_than(young_age).begin, younger_than(live_deadline).begin};
   if (backlog_ends_.contains(probe)) due.begin = std::max(due.begin, backlog_ends_.at(probe));
   RangeSet closable = closable_ | (due - awaiting_late_scouts_);
-  if (in_touch_.contains(probe)) closable |= in_touch_.at(probe) - younger_than(scouting_time) - awaiting_owed_scouts_;
+  if (in_touch_.contains(probe)) {
+    const RangeSet scouted = in_touch_.at(probe) - younger_than(scouting_time) - awaiting_owed_scouts_;
+    closable |= has_one_stage(probe) ? scouted - soon_checked_ : scouted;
+  }
   return wanted_.contains(probe) ? wanted_.at(probe) & closable : RangeSet();
 }
 
 RangeSet Reviewer::scouted_seconds() {
   const Nanos now = parts_.loop.steady_now();
   const RangeSet wanted = wanted_for(0ns);
+  unchecked_.clear();
+  soon_checked_ = {};
   if (wanted.empty() || parts_.agreement.held() == 0) return {};
   const SlotRange slots{first_slot_of(wanted.hull().begin - notice_reach - look_back),
                         first_slot_of(wanted.hull().end + look_back)};
@@ -202,8 +222,11 @@ RangeSet Reviewer::scouted_seconds() {
       if (!unreported.empty()) unreported -= acknowledged_slots(parts_, probe, usable.known);
       if (unreported.empty() || usable.may_resume || parts_.agreement.atlas()->newest()->probe(probe) == nullptr)
         continue;
-      (parts_.roll.origins_in_touch(probe).empty() ? unheard : coming) |=
-          within_reach_of(unreported, young, is_held_back);
+      const bool is_heard = !parts_.roll.origins_in_touch(probe).empty();
+      (is_heard ? coming : unheard) |= within_reach_of(unreported, young, is_held_back);
+      const RangeSet unchecked = checked_by(unreported) & wanted;
+      if (!unchecked.empty()) unchecked_[site] |= unchecked;
+      if (is_heard) soon_checked_ |= unchecked;
     }
   }
   if (!(coming & wanted).empty()) stirred_at_ = now;
@@ -316,6 +339,10 @@ match::Review Reviewer::updated(config::ProbeId probe, match::Review review, con
   if (const RangeSet closing = closable_for(probe); !closing.empty()) {
     // Saved input that nobody has read may show a leak, so these seconds give no loss.
     review.add({batch::Notice::Kind::seems_to_miss}, closing & awaiting_scouts_ & wanted_for(review_patience));
+    for (const auto& [site, seconds] : unchecked_) {
+      if (has_one_stage(probe) && site != parts_.agreement.atlas()->newest()->probe(probe)->site)
+        review.add(match::unchecked_by(site), closing & seconds);
+    }
     review.close(closing, batch::vias_of(*parts_.agreement.atlas()->newest(), passings, probe));
   }
   if (review != before && !lost_.contains(probe))

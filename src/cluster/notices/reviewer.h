@@ -54,6 +54,7 @@ class Reviewer {
   [[nodiscard]] SlotRange younger_than(Nanos age) const;
   void note_backlogs();
   void note_scouts();
+  [[nodiscard]] bool has_one_stage(config::ProbeId probe) const;
   [[nodiscard]] RangeSet closable_for(config::ProbeId probe) const;
   /// Those of the wanted seconds for which no more input is worth waiting for, and all input has been scouted.
   [[nodiscard]] RangeSet scouted_seconds();
@@ -87,6 +88,8 @@ class Reviewer {
   RangeSet awaiting_scouts_;                        // The seconds that those may yet put in doubt.
   RangeSet awaiting_late_scouts_;                   // The same, for the collectors that lack time.
   RangeSet awaiting_owed_scouts_;                   // The same, for input that came on time.
+  std::map<config::SiteId, RangeSet> unchecked_;    // The seconds that each site's missing input could put in doubt.
+  RangeSet soon_checked_;                           // Of those, the ones whose probes are heard.
   Nanos all_led_at_{};                              // When every shard last had a collector that acts.
   Nanos unled_at_{};
   Nanos next_lag_check_{};

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "batch/uncleared.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/suspects.h"
 #include "match/notices/disputes.h"
@@ -11,6 +12,7 @@
 #include "match/notices/late_scouts.h"
 #include "match/notices/new_notices.h"
 #include "match/notices/sites_at_odds.h"
+#include "match/notices/unchecked.h"
 
 namespace sojourn::match {
 namespace {
@@ -69,6 +71,15 @@ Doubts doubts_about_taps(Window& window, Stage stage) {
   return with_late_finds(window, nodes, doubts_about(window, nodes));
 }
 
+/// Waits for the far probes' reviews. A tap that could not be checked may as well miss packets.
+void add_reviews(Window& window, Doubts& doubts) {
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    const std::vector<TapDoubt> found = window.require_review(node);
+    for (const TapDoubt& doubt : found) doubts[doubt] |= only(node);
+    if (is_unchecked(window, node, found)) doubts[{Kind::seems_to_miss}] |= only(node);
+  });
+}
+
 /// Ordinary loss takes the last packets of flows no more often than the others.
 bool loss_takes_whole_flows(const Ledger& ledger) {
   const size_t flows =
@@ -88,8 +99,10 @@ class Hearing {
         doubts_(std::move(doubts)),
         takes_whole_flows_(loss_takes_whole_flows(ledger)) {
     const double share_missing = ledger.share_missing(like_numbers);
+    const bool is_outage = ledger.last_match() < time_of(window.own_slots.begin) && ledger.missing().size() >= long_run;
     for (const auto& [doubt, nodes] : doubts_) {
-      if (!is_of_misses(doubt)) continue;
+      // A tap that once missed some packets would still see others.
+      if (!is_of_misses(doubt) || (batch::is_of_an_uncleared_tap(doubt) && is_outage)) continue;
       if (doubt.one_in_log2 <= blinding_one_in_log2 || std::ldexp(like_numbers, -doubt.one_in_log2) >= share_missing)
         (doubt.kind == Kind::misses ? caught_ : suspected_) |= nodes;
     }
@@ -437,6 +450,7 @@ void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
   Doubts doubts = doubts_about_taps(window, window.to);
+  if (rests_on_other_lanes(window)) add_reviews(window, doubts);
   if (back != nullptr) {
     const Stretch stretch = reverse_stretch(window, window.from, window.to);
     for (const TapDoubt& doubt : lacked_flows(window, stretch, *back, Audience::this_lane)) {

@@ -1,5 +1,7 @@
 #include "match/notices/review.h"
 
+#include "match/notices/unchecked.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -23,6 +25,9 @@ RangeSet coarser(RangeSet seconds) {
 }
 
 TapDoubt as_kept(TapDoubt doubt, const Review& review) {
+  // These must leave room for the doubts about the tap itself.
+  if (is_of_unchecked_lanes(doubt))
+    return review.doubts.size() < most_doubts / 2 || review.doubts.contains(doubt) ? doubt : unchecked_by(0);
   // A site is contradicted by each other site in a few ways at most, and no coarser doubt could stand for that.
   const bool has_room = review.doubts.size() < most_doubts || doubt.trait == 0 || review.doubts.contains(doubt) ||
                         doubt.kind == batch::Notice::Kind::wrong_source;

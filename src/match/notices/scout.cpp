@@ -2,14 +2,19 @@
 
 #include <set>
 
+#include "batch/uncleared.h"
+#include "config/stages.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/one_way.h"
 #include "match/fate/loss/outside.h"
+#include "match/fate/loss/suspects.h"
 #include "match/fate/loss/whose_tunnel.h"
 #include "match/fate/twins/leaks.h"
 #include "match/notices/disputes.h"
 #include "match/notices/lacked_flows.h"
 #include "match/notices/late_scouts.h"
+#include "match/segment.h"
 
 namespace sojourn::match {
 namespace {
@@ -25,6 +30,8 @@ constexpr double least_share_of_singles = 0.25;
 /// Witnesses' times are rounded, so a probe this early may pass for being on time. Its last strangers have yet to
 /// leave.
 constexpr Time unnoticed_lead = copy_spacing + Time{3} * batch::witness_step_us;
+/// As long as a probe remembers a fault.
+constexpr Second longest_probation = 60;
 constexpr size_t records_of_a_busy_stage = 4096;
 
 /// A notice about some probes.
@@ -42,7 +49,10 @@ void address(const Route& route, const Find& find, Scouting& found) {
     const Tap& tap = route.taps[node];
     const Slot wait = in_micros(route.network->loss_wait) / slot_time + slots_per_second;
     const auto batches = tap.holdings->batches({find.notice.slots.begin - wait, find.notice.slots.end + wait});
-    found.notices.push_back({tap.probe->id, find.notice, std::ranges::any_of(batches, is_under_review)});
+    const bool others_rest_on_it =
+        find.notice.kind <= Kind::lacks_flows && config::has_one_stage(*route.network, tap.probe->site);
+    found.notices.push_back(
+        {tap.probe->id, find.notice, others_rest_on_it || std::ranges::any_of(batches, is_under_review)});
   });
 }
 
@@ -123,13 +133,23 @@ bool has_a_clock_out_of_step(const Window& window) {
   return found;
 }
 
+/// Whether the first stage lacks all that leaves, and most of what should arrive.
+bool sees_only_some_arrivals(Window& window, const Stretch& stretch, Ledger& leaving) {
+  std::optional<Ledger> arriving;
+  const auto made_once = [&]() -> Ledger& {
+    return arriving ? *arriving
+                    : arriving.emplace(window, reverse_stretch(window, window.from, window.to), window.slack);
+  };
+  return lacks_most_packets(window, stretch, made_once, [&]() -> Ledger& { return leaving; });
+}
+
 std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   const ClockAgreement agreement = agreement_of(window);
   // Where a clock lies, packets seem to come from nowhere.
   if (agreement.may_lie || has_a_clock_out_of_step(window) || agreement.doubted != 0 || shows_a_lie(window, stretch) ||
       shows_a_lie(window, reverse_stretch(window, window.from, window.to)))
     return {};
-  const Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
+  Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
   if (ledger.strangers().empty() || may_be_stamped_early(window, stretch, ledger.strangers())) return {};
   std::vector<Find> finds;
   std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
@@ -142,9 +162,31 @@ std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   if (between(ledger.strangers(), time_of(window.own_slots.begin), window.end()).empty()) return finds;
   const SlotRange slots{slot_holding(time_of(window.own_slots.begin) - doubt_before),
                         slot_holding(ledger.strangers().back().at + distrust) + 1};
+  if (sees_only_some_arrivals(window, stretch, ledger))
+    finds.push_back({window.route.stages[window.from], {slots, Kind::seems_to_miss}});
   for (const TapDoubt& doubt : lacked_flows(window, stretch, ledger, Audience::other_lanes))
     finds.push_back({window.route.stages[window.from], {slots, doubt.kind, doubt.trait, doubt.one_in_log2}});
   return finds;
+}
+
+/// Begins a probation if the `finds` prove a leak on a busy lane. Otherwise returns the notice that carries an earlier
+/// one on, if the lane's packets are sent and next to none reach the stage that would show a miss.
+std::optional<Find> follow_probation(const Window& window, std::span<const Find> finds, Probation& probation) {
+  const auto is_busy_in = [&](SlotRange slots) {
+    return std::cmp_greater_equal(records_in(window.route.track->blocks(window.to, slots)) * slots_per_second,
+                                  long_run * (slots.end - slots.begin));
+  };
+  if (!finds.empty() && finds[0].notice.kind == Kind::misses && is_busy_in(window.slots)) {
+    probation = {finds[0].nodes, finds[0].notice.one_in_log2, window.second + longest_probation};
+    return std::nullopt;
+  }
+  if (window.second >= probation.until) return std::nullopt;
+  if (!has_traffic(window) || is_busy_in({window.slots.end - slots_per_second, window.slots.end})) {
+    probation = {};
+    return std::nullopt;
+  }
+  const SlotRange slots{window.own_slots.begin, slot_holding(time_of(window.own_slots.end) + distrust)};
+  return Find{probation.nodes, {slots, Kind::seems_to_miss, batch::uncleared_trait, probation.one_in_log2}};
 }
 
 NodeSet site_at(const Route& route, Stage stage) { return route.taps[first_of(route.stages[stage])].site; }
@@ -188,7 +230,8 @@ std::vector<Find> clear_tunnels(Window& window, const Stretch& stretch) {
 enum class LookCost : uint8_t { lacks_input, cheap, dear };
 
 /// No tap is doubted until the longest look back has shown that the packets it lacks were not merely slow.
-LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot horizon, Scouting& found) {
+LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot horizon, Probation& probation,
+                 Scouting& found) {
   std::array<Time, 2> joined{};
   for (bool looks_far_back = false;;) {
     Window window(route, from, to, second, horizon);
@@ -216,6 +259,7 @@ LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot h
     if (window.lacking() != 0) return LookCost::lacks_input;
     for (const size_t track : {0, 1}) joined[track] = std::max(joined[track], window.memory_required[track]);
     if (window.must_join_deep || (!finds.empty() && !std::exchange(looks_far_back, true))) continue;
+    if (const std::optional<Find> lasting = follow_probation(window, finds, probation)) finds.push_back(*lasting);
     for (const Find& find : finds) address(route, find, found);
     for (const Find& find : clearances) address(route, find, found);
     for (const Time lead : leads) {
@@ -251,7 +295,7 @@ void scout_clocks(const Route& route, NodeSet nodes, Second second, Scouting& fo
 
 }  // namespace
 
-void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found) {
+void scout_taps(const Route& route, Second second, const Scouted& before, Scouted& scouted, Scouting& found) {
   const SlotRange whole{first_slot_of(second), first_horizon(second)};
   for (const NodeSet& stage : route.stages) scout_clocks(route, stage, second, found);
   for (Stage from = 0, to = 1; to < stage_count; ++to) {
@@ -262,9 +306,10 @@ void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted
     for_each_node(route.stages[stage] | route.stages[to], [&](Node node) {
       horizon = route.taps[node].holdings->first_lacking({whole.begin, horizon});
     });
-    const bool is_dear = ((dear_before | scouted.dear) >> stage & 1) != 0;
+    const bool is_dear = ((before.dear | scouted.dear) >> stage & 1) != 0;
     if (horizon <= std::max(scouted.until[stage], whole.begin) || (is_dear && horizon < whole.end)) continue;
-    const LookCost look = look_at(route, stage, to, second, horizon, found);
+    if (scouted.until[stage] == earliest_slot) scouted.probations[stage] = before.probations[stage];
+    const LookCost look = look_at(route, stage, to, second, horizon, scouted.probations[stage], found);
     if (look != LookCost::lacks_input) scouted.until[stage] = horizon;
     if (look == LookCost::dear) scouted.dear |= 1U << stage;
   }

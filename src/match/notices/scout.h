@@ -9,17 +9,25 @@
 
 namespace sojourn::match {
 
+/// A tap that a lane has caught missing packets, until that lane is busy again and shows no more misses.
+struct Probation {
+  NodeSet nodes = 0;
+  uint8_t one_in_log2 = 0;                  ///< As in its notice.
+  Second until = second_of(earliest_slot);  ///< At the latest.
+};
+
 /// How far one direction has been scouted in one second, by the stage under inspection.
 struct Scouted {
   std::array<Slot, stage_count> until{earliest_slot, earliest_slot, earliest_slot, earliest_slot};
   /// Those that were busy and had strangers. Looking at them is dear, so it is done for whole seconds only.
   StageSet dear = 0;
+  std::array<Probation, stage_count> probations{};
   NodeSet compared = 0;  ///< As for find_disputes().
 };
 
 /// Finds the packets and flows that each stage lacks and the next one saw, and the clock sources that are wrong.
-/// `dear_before` is of the second before.
-void scout_taps(const Route& route, Second second, StageSet dear_before, Scouted& scouted, Scouting& found);
+/// `before` is of the second before.
+void scout_taps(const Route& route, Second second, const Scouted& before, Scouted& scouted, Scouting& found);
 
 /// Finds the clock sources that are in dispute (disputes.h). It reads the route's reviews as far as they have come.
 void scout_sources(const Route& route, Second second, Scouted& scouted, Scouting& found);

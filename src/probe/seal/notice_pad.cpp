@@ -1,6 +1,7 @@
 #include "probe/seal/notice_pad.h"
 
 #include "batch/tunnel_user.h"
+#include "batch/uncleared.h"
 
 namespace sojourn::probe {
 namespace {
@@ -21,7 +22,8 @@ constexpr Nanos most_haste = 1s;
 constexpr int fastest_calm_pace = 2;
 
 bool is_of_a_fault(const batch::Notice& notice) {
-  return notice.kind != batch::Notice::Kind::host_elsewhere && notice.kind != batch::Notice::Kind::late_scouts;
+  return notice.kind != batch::Notice::Kind::host_elsewhere && notice.kind != batch::Notice::Kind::late_scouts &&
+         !batch::is_of_an_uncleared_tap(notice);
 }
 
 /// One that only clears a tunnel must not crowd out a doubt.

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/fragment_counts.h"
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_edits.h"
 #include "match/fate/loss/caught_signs.h"
@@ -85,9 +86,11 @@ std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<c
   return is_telling ? misses : std::vector<Blindness>();
 }
 
-/// When so many packets had passed the `leaky` probes after their last miss that the leak must have ended. Unset if too
-/// few did, as when the way back fails meanwhile. `misses` are in order, and there are several.
-std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::span<const Blindness> misses) {
+/// When so many packets in a row had passed the `leaky` probes after their last miss that the leak must have ended.
+/// Unset if too few did, as when the way back fails meanwhile. The last `strangers` before that are no known misses,
+/// since their flows are not seen again, but they break the row. Both lists are in order, and there are several misses.
+std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::span<const Blindness> misses,
+                                   std::span<const Loose* const> strangers) {
   size_t meanwhile = 0;
   std::vector<Time> since;
   for (const Account& account : ledger.accounts()) {
@@ -100,9 +103,14 @@ std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::spa
                          [&](Time at) { return at > misses.back().end && !ledger.was_blind(at - copy_spacing, at); });
   }
   const size_t enough = more_than_strays * (meanwhile / (misses.size() - 1) + 1);
-  if (since.size() <= enough) return std::nullopt;
-  std::ranges::nth_element(since, since.begin() + enough);
-  return since[enough];
+  std::ranges::sort(since);
+  std::span<const Time> row = since;
+  for (const Loose* stranger : strangers) {
+    const Time left = stranger->at - ledger.median_delay();
+    if (row.size() <= enough || row[enough] < left) break;
+    row = {std::ranges::upper_bound(row, left), row.end()};
+  }
+  return row.size() > enough ? std::optional(row[enough]) : std::nullopt;
 }
 
 enum class Detour : uint8_t { none, unseen, disguised };
@@ -297,7 +305,9 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
   // Packets that slow would go missing as well.
   const bool may_be_late = std::cmp_less_equal(std::ranges::count(ledger.strangers(), true, &Loose::may_be_late),
                                                long_run + like_numbers * ledger.missing().size());
+  const auto cut_short = flows_cut_short(stretch);
   for (const Loose& one : ledger.strangers()) {
+    if (cut_short.contains(one.account->flow)) continue;
     const bool is_hidden =
         one.hidden_by != nullptr && (delays.empty() || ledger.was_blind(one.at - trip, one.at + distrust));
     if (!is_hidden && !(may_be_late && one.may_be_late)) strangers.push_back(&one);
@@ -401,7 +411,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   }
   if (share_missing > 0 && misses.size() > 1) {
     const NodeSet leaky = signs.nodes_of_flows() != 0 ? signs.nodes_of_flows() : stage;
-    const Time sound_at = shown_sound_at(ledger, leaky, misses).value_or(window.end());
+    const Time sound_at = shown_sound_at(ledger, leaky, misses, strangers).value_or(window.end());
     misses.back().end = std::max(misses.back().end, sound_at - distrust);
   }
   return misses;

@@ -24,6 +24,13 @@ std::vector<Time> arrivals_of(const Window& window) {
   return arrivals;
 }
 
+/// When those answers left that would have been strangers, had the tap missed them. One that crosses a NAT or a tunnel
+/// may then arrive on no lane.
+std::vector<Time> telling_answers(const Ledger& back) {
+  const Trails by_rewriting(back, [](const Account& account) { return account.is_rewritten ? uint64_t{1} : 0; });
+  return by_rewriting.at(0).matched;
+}
+
 /// The delays that a packet may have had, going by those of the lane's matches.
 DelayRange likely_delays(const Ledger& ledger, std::span<const Time> more = {}) {
   auto [least, most] = ledger.delays();
@@ -97,7 +104,7 @@ void drop_what_answers_rule_out(const Ledger& back, std::vector<Blindness>& paus
   Time dark = 0;
   for (const Blindness& pause : pauses) dark += has_no_answer(pause) ? pause.end - pause.begin : 0;
   if (back.strangers().empty() &&
-      std::ssize(answers.matched) * dark >= Time{long_run} * time_of(back.slots().end - back.slots().begin))
+      std::ssize(telling_answers(back)) * dark >= Time{long_run} * time_of(back.slots().end - back.slots().begin))
     std::erase_if(pauses, has_no_answer);
 }
 
@@ -293,7 +300,7 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
   // A partner's answers say nothing of this tap.
   if (!is_single(window.route.stages[window.to]) || std::ranges::none_of(blind, is_brief)) return;
   const Ledger back(window, reverse_stretch(window, window.from, window.to), lead);
-  const std::vector<Time>& answers = back.all_matches();
+  const std::vector<Time> answers = telling_answers(back);
   if (answers.size() < long_run || !back.strangers().empty() || like_numbers * back.missing().size() > answers.size())
     return;
 

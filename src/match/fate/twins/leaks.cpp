@@ -120,7 +120,7 @@ Leaks shown_by_any_strangers(Window& window, const Stretch& stretch) {
   return shown_by_strangers(window, stretch, window.longest_memory(), signs);
 }
 
-bool is_thin_and_has_twins(const Window& window, Stage stage) {
+bool is_too_thin_to_show_a_leak(const Window& window, Stage stage) {
   const Track& track = *window.route.track;
   size_t singles = 0;
   for (const Block& block : track.blocks(stage, window.own_slots)) {
@@ -129,13 +129,18 @@ bool is_thin_and_has_twins(const Window& window, Stage stage) {
       if (singles == fewest_to_show_a_leak) return false;
     }
   }
+  return true;
+}
+
+bool has_any_twins(const Window& window, Stage stage) {
   bool has_twins = false;
-  for_each_sample(track.blocks(stage, window.slots), enough_groups, [&](const Group& group, const Block& block) {
-    const auto seen = group.within(stage, window.slots);
-    has_twins = has_twins || (seen[0].copies > 0 && !doubles_other_lanes(window, seen[0].node)) ||
-                std::ranges::count_if(without_stated_copies(window, seen),
-                                      [&](const Sighting& one) { return one.node == block.node; }) > 1;
-  });
+  for_each_sample(window.route.track->blocks(stage, window.slots), enough_groups,
+                  [&](const Group& group, const Block& block) {
+                    const auto seen = group.within(stage, window.slots);
+                    has_twins = has_twins || (seen[0].copies > 0 && !doubles_other_lanes(window, seen[0].node)) ||
+                                std::ranges::count_if(without_stated_copies(window, seen),
+                                                      [&](const Sighting& one) { return one.node == block.node; }) > 1;
+                  });
   return has_twins;
 }
 
@@ -220,12 +225,12 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
     include(leaks.possible, miss);
   }
   if (!leaks.possible) leaks.possible = unchecked;
-  if (leaks.likely || !is_thin_and_has_twins(window, from)) return leaks;
+  if (leaks.likely || !is_too_thin_to_show_a_leak(window, from)) return leaks;
   const Leaks noticed = leaks_of(noticed_leaks(window, from));
   if (noticed.likely) return noticed;
   // Loss on the WAN may have taken the few strangers, which the site's own hand-offs still saw.
-  if (from != source_edges || to == source_handoffs || stages[source_handoffs] == 0 || !has_much_loss(stretch) ||
-      !window.require(source_handoffs))
+  if (from != source_edges || to == source_handoffs || stages[source_handoffs] == 0 || !has_any_twins(window, from) ||
+      !has_much_loss(stretch) || !window.require(source_handoffs))
     return leaks;
   const Leaks nearby = leaks_between(window, from, source_handoffs);
   return nearby.likely ? nearby : leaks;

@@ -12,8 +12,8 @@ struct Leaks {
   std::optional<Blindness> possible;
 };
 
-/// Of the first of two stages, by the packets that only the second has. A thin lane with twins goes by the
-/// tap's other lanes too, and by its site's hand-offs, which can hold up the verdict.
+/// Of the first of two stages, by the packets that only the second has. A thin lane goes by the tap's other
+/// lanes too, and if it has twins by its site's hand-offs, which can hold up the verdict.
 [[nodiscard]] Leaks leaks_between(Window& window, Stage from, Stage to);
 
 /// Of a stage's records. The others leave no stranger when the tap misses one of their frames.
