@@ -16,3 +16,5 @@ A model tester found it, and read the cause in the code.
 At 1 in 1 (`--all`), 25 of 80 losses stayed hidden. A gateway picks what it tunnels by hosts and service, so the guard now asks whether that conversation was away, and not the one-packet flow. All 80 are found.
 
 **Cost.** A balancer that sends a lone packet of a busy conversation into a new tunnel of under six frames gives one false loss, as in 0.7.0.
+
+**Later.** That holds only where outside tunnels are [declared unrelated](../unlisted-tunnels.md), as the script now does. Elsewhere the 20 frames make all 19 sampled losses `unlisted_tunnel`.

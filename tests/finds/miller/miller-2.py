@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """The WAN drops 4% of 200 one-packet flows a second, sampled at 1 in 16. Five outside hosts each send b one ESP
 frame in 10 s, as idle VPN peers or scanners do. Most of the loss is hidden. --all: 1 in 1, and 1% loss. --control:
-no ESP. --live: a cluster."""
+no ESP. --live: a cluster. The tunnels are declared unrelated, or each frame could hold any packet in its wait."""
 import sys
 
 from common import esp, rig
@@ -9,7 +9,7 @@ from common import esp, rig
 
 def body():
     one_in, share = (1, 0.01) if "--all" in sys.argv else (16, 0.04)
-    n = rig.Net(seconds=40, one_in=one_in)
+    n = rig.Net(seconds=40, one_in=one_in, matching='outside_tunnels = "unrelated"')
     n.background("b-h1 a-h1")
     for k, t in enumerate(n.times(200)):
         packet = rig.udp("10.1.0.1", "10.2.0.1", 10000 + k, 53, n.random.randbytes(60), ident=k)

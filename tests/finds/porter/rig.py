@@ -95,6 +95,7 @@ class Net:
         seed=1,
         link_mbps=2000,
         circuits={},
+        matching="",
     ):
         self.dir, self.seconds, self.children, self.random = (
             tempfile.mkdtemp(prefix="porter-"),
@@ -106,7 +107,7 @@ class Net:
         OPEN.append(self)
         text = (
             f"[sampling]\none_in = {json.dumps(one_in)}\n[matching]\nloss_wait_ms = "
-            f"{wait_ms}\n[retention]\ndisk_cap_gib = 1\n"
+            f"{wait_ms}\n{matching}\n[retention]\ndisk_cap_gib = 1\n"
         )
         for n, site in enumerate("abc", 1):
             text += (
