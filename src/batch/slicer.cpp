@@ -52,14 +52,22 @@ void choose_hop_samples(std::span<const Kept> records, size_t budget_bytes, Head
   std::array<std::array<size_t, 2>, 2> counts{};  // By direction: the records with no copies, and with some.
   std::array<bool, 2> is_whole{true, true};
   std::vector<uint64_t> folded;
+  std::vector<uint64_t> long_runs;
+  const FlowKey* copied_flow = nullptr;
+  bool copies_are_one_flows = true;
   for (const Kept& kept : records) {
     const packet::Sample& sample = *kept.sample;
     const auto direction = static_cast<size_t>(sample.direction);
     if (!is_own(sample.direction)) continue;
     ++counts[direction][kept.copies > 0 ? 1 : 0];
+    if (kept.copies > 0 && copies_are_one_flows) {
+      copies_are_one_flows = copied_flow == nullptr || *copied_flow == sample.flow;
+      copied_flow = &sample.flow;
+    }
     is_whole[direction] &= sample.digest <= bars[direction];
     if (sample.digest > bars[direction]) continue;
     if (kept.copies > 0) folded.push_back(sample.digest);
+    if (kept.copies > 1) long_runs.push_back(sample.digest);
     std::vector<HopSample>& chosen = smallest[direction];
     const auto place = std::ranges::lower_bound(chosen, sample.digest, {}, &HopSample::digest);
     if (place != chosen.end() && place->digest == sample.digest) {
@@ -77,6 +85,8 @@ void choose_hop_samples(std::span<const Kept> records, size_t budget_bytes, Head
   for (HopSample& sample : smallest[0]) {
     const auto [single, copied] = counts[static_cast<size_t>(sample.direction)];
     sample.repeated |= copied < copied_for_each_single * single && std::ranges::count(folded, sample.digest) > 0;
+    // At a quiet tap, one flow's runs may be most frames.
+    sample.repeated |= copies_are_one_flows && std::ranges::count(long_runs, sample.digest) > 0;
   }
   header.hop_samples = std::move(smallest[0]);
   if (header.additions.value != Additions()) header.additions.value.whole_hop_lists = is_whole;
