@@ -45,6 +45,11 @@ The 76 runs of built-in cases with twins found the same loss as before.
 | A torn arrival was torn on the way | Unknown, if a copy may have entered unseen | 663001690 |
 | A stage that saw one packet long ago missed no twin | Not if it was off since, or a later stage saw more | 214003039, 664001257 |
 | Under other settings, an odd delay is the packet's own | Unknown | B47 |
+| Copies that come by one carrier show that the near taps overlap, if the other carrier works | The other's are repeats | assayer-2 |
+| So does a steady lag between two arrivals, under loose clocks | Only with a round trip | assayer-18 |
+| So do a hub's crossings | Never alone | 470001061 |
+| Two arrivals at a tap that makes copies are two twins' | Not within its lag | 241000037 |
+| One flow's runs at a quiet tap are the tap's copies, and may time a hop | They time nothing | 911001030 |
 | Extra far frames are copies, however few packets the near tap has | Not counted, under 8 samples | 911001030 |
 
 The first trial of the neighbours' rule counted only packets that arrived. That would hide the loss of twins at an outage's end, so lost neighbours count too.

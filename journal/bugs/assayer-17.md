@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/assayer/assayer-17.py`.
 
-**Left.** Unnamed circuits, and a long wait before two hubs: `tests/known/test_open_ways.py`.
+**End.** Either is now enough: named circuits, or no hub. `test_a_copy_that_waits_50_ms_at_the_source_hides_no_loss` has both.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/assayer/assayer-18.py`.
 
-**Left.** Copies that go one way only: `tests/known/test_open_ways.py`.
+**End.** With no round trip, the second carrier's copies are its `repeats`: `test_with_no_clock_source_one_way_copies_count_on_both_carriers`.

@@ -1,6 +1,6 @@
 # assayer-2: a carrier that fails one way delivers the other carrier's copies
 
-State: open, and partly fixed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -13,5 +13,5 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/assayer/assayer-2.py`.
 
-**Left.** The script demands loss. After 6 s the batches are those of a tap that sees the other's frames, so the far probe would have to remember that it once had the flow.
-If Red carries other flows that way, or a hub is on both carriers, the copies are still Blue's `duplicates`. To call those repeats too failed `Carriers.ATapThatSeesTheOtherOnesFramesCausesNoLoss`.
+**End.** If Red carried other flows that way, or a hub was on both carriers, the copies were still Blue's `duplicates`. They are now Red's `repeats`: `test_carriers_copies.py`.
+After 6 s the batches are those of a tap that sees the other's frames, so no more can be said. The script demanded loss, and now accepts repeats.

@@ -30,7 +30,7 @@ TEST(CutCopies, HaveTheCheckOfWholeOnesInEitherOrder) {
   }
 }
 
-TEST(CutCopies, DISABLED_AWrongChecksumDoesNotTellThemFromWholeOnes) {
+TEST(CutCopies, AWrongChecksumDoesNotTellThemFromWholeOnes) {
   constexpr size_t checksum_at = 40;
   Bytes bytes = ending_in(1, 17);
   bytes[checksum_at] = 0x12;

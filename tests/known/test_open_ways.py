@@ -9,23 +9,6 @@ from taps import MS, S, T0
 from test_hub_blame import check_a_hubs_drops_in_a_tunnel
 
 
-@pytest.mark.parametrize("taps, hubs", [("a-red b-red a-blue b-blue", ""), (ways.TWO_HUBS, "gh")])
-def test_assayer_17_a_copy_that_waits_50_ms_at_the_source_hides_no_loss(taps, hubs):
-    ways.check_a_copy_that_waits(taps, hubs, 50)
-
-
-def test_assayer_18_with_no_clock_source_one_way_copies_count_on_both_carriers():
-    graph = ways.graph_of("a-red:1 b-red:1 a-blue:2 b-blue:2")
-    for tap in graph.taps.values():
-        tap.clock = ""
-    for tick in range(2000):
-        packet = graph.packet("a", "b", src_port=5000)
-        for tap, delay_ms in {"a-red": 0, "a-blue": 0, "b-red": 10, "b-blue": 30}.items():
-            graph.taps[tap].hear(T0 + (10 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
-    sent, repeats = (ways.counts(graph.analyze()[0], name) for name in ("sent", "repeats"))
-    assert all(sent.get(key, 0) + repeats.get(key, 0) > 1900 for key in (("wan", "a-red"), ("wan", "a-blue")))
-
-
 def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outage():
     graph = ways.graph_of("a-red b-red")
     for tick in range(1000):

@@ -14,7 +14,7 @@ from taps import MS, S, T0, US
 SECONDS, FAILS, MENDS = 16, 5, 11
 SEEDS = range(int(os.environ.get("COPY_SEEDS", 25)))
 # tests/known/test_hidden_copies.py expects each of these to fail.
-SEEDS_THAT_HIDE_LOSS = (8, 18, 22, 24)
+SEEDS_THAT_HIDE_LOSS = (8, 18, 22)
 # The two copies' ways. Taps that follow each other at different sites share a circuit.
 SHAPES = {
     "two hubs": ("a-red h-red1 h-red2 b-red", "a-blue g-blue1 g-blue2 b-blue"),

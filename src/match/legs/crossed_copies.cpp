@@ -39,7 +39,15 @@ bool all_came_in_time(const Window& window, std::span<const Sighting> sent, std:
            std::any_of(arrived.data(), &seen, [&](const Sighting& earlier) { return earlier.node == seen.node; });
   };
   if (nodes_in(arrived) < nodes_in(sent) && std::ranges::any_of(arrived, is_a_taps_copy)) return false;
-  const auto arrivals = times_in_order(arrived);
+  // Nor for a twin's.
+  Crowd packets;
+  std::ranges::remove_copy_if(arrived, std::back_inserter(packets), [&](const Sighting& seen) {
+    const Time reach = std::max(copy_lag_of(window, seen.node), in_micros(batch::fold_window));
+    return is_a_taps_copy(seen) && std::any_of(arrived.data(), &seen, [&](const Sighting& earlier) {
+             return earlier.node == seen.node && seen.at() - earlier.at() <= reach;
+           });
+  });
+  const auto arrivals = times_in_order({packets.data(), packets.size()});
   auto came = arrivals.begin();
   for (const Time left : times_in_order(sent)) {
     came = std::lower_bound(came, arrivals.end(), left - window.slack);

@@ -140,14 +140,15 @@ struct Carriers::Votes {
   size_t alike = 0;    ///< Arrived twice, as two taps would see one frame.
   size_t halved = 0;   ///< Left twice and arrived once.
   Set working = 0;     ///< Something arrived by these.
-  Set delivering = 0;  ///< The same, in the path's own direction.
-  Set halved_by = 0;
   /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
   std::array<size_t, 2> shared{};
   std::array<ByNode<size_t>, 2> alone{};
   /// By two carriers, and then direction: how much longer each packet that went over both seemed to take by the second.
   std::map<std::pair<Node, Node>, std::array<std::vector<Time>, 2>> leads;
 
+  [[nodiscard]] bool has_round_trips() const {
+    return std::ranges::any_of(leads, [](const auto& one) { return !one.second[0].empty() && !one.second[1].empty(); });
+  }
   /// The probes' clocks, however loose, cancel out of a round trip.
   [[nodiscard]] bool round_trips_differ() const {
     return std::ranges::any_of(leads, [](const auto& one) {
@@ -247,7 +248,6 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     if (left == 0 || came == 0 || has_a_run(window_, near) || has_a_run(window_, far)) return;
     ++votes.all;
     votes.working |= came;
-    if (forward) votes.delivering |= came;
     if (left == came && near.size() == 2 && far.size() == 2 && !is_single(left)) {
       const Node first = first_of(left);
       const auto lag = [&](std::span<const Sighting> two) {
@@ -275,7 +275,6 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     } else if (!is_single(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
                !exit_blind.find(sent->at(), arrival->at() + window_.loss_wait / 4, drops_frames)) {
       ++votes.halved;
-      votes.halved_by |= came;
     }
   });
 }
@@ -314,13 +313,13 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   if (votes.alike > votes_for_carrier * votes.apart / 2) {
     if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
     // Two carriers may have the same delay, and a few packets may meet the same jitter on both.
-    return votes.alike + votes.astray < votes_for_carrier ? Taps::unclear : Taps::overlapping;
+    // Under loose clocks, only a round trip shows that two delays are alike.
+    const bool may_differ = 2 * window_.slack > side_by_side && votes.astray == 0 && !votes.has_round_trips();
+    return may_differ || votes.alike + votes.astray < votes_for_carrier ? Taps::unclear : Taps::overlapping;
   }
   if (votes.astray > votes.apart) return Taps::overlapping;
-  if (votes.apart > 0) return Taps::separate;
-  if (votes.halved < votes_for_carrier || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
-  // A carrier that works would have delivered some copies. One that delivers nothing this way may be down, or idle.
-  return is_single(at_one_hub_ == 0 ? votes.delivering : votes.working) ? Taps::unclear : Taps::overlapping;
+  // Where copies leave by two carriers and come by one, the other may drop them, whatever else it delivers.
+  return votes.apart > 0 ? Taps::separate : Taps::unclear;
 }
 
 bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
@@ -396,12 +395,15 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     return frames;
   };
   const auto is_uneven = [&](const Sighting& one) { return frames_on(one) != frames_on(near[0]); };
-  const bool may_be_mixed =
-      hub_crosses_ && meet_at_a_hub(left | came) && (!left_together || std::ranges::any_of(few, is_uneven));
-  // Where copies are rare, a hub's crossings pass for taps that overlap. But most frames pass each of these alone.
-  const bool are_rare_copies =
-      only_hub_crosses_ && separate && left_together && !is_single(left) && (left & ~exclusive_[0]) == 0;
-  const Taps taps = are_rare_copies ? Taps::separate : *taps_;
+  const bool may_be_mixed = hub_crosses_ && !far.empty() && meet_at_a_hub(left | came) &&
+                            (!left_together || std::ranges::any_of(few, is_uneven));
+  // Where copies are rare or all lost, a hub's crossings pass for taps that overlap. They prove no such thing, and the
+  // taps are separate if most frames pass each of them alone.
+  Taps taps = *taps_;
+  if (only_hub_crosses_ && left_together && !is_single(left)) {
+    if (taps == Taps::overlapping) taps = Taps::unclear;
+    if (separate && (left & ~exclusive_[0]) == 0) taps = Taps::separate;
+  }
   const bool lacks_a_departure = is_single(left) && far.size() > near.size();
   // Where other packets go over both, each carrier must still count its own.
   if (may_be_mixed && !((left_together || lacks_a_departure) && taps == Taps::separate)) return false;
@@ -464,9 +466,9 @@ bool Carriers::may_be_flooded(const Group& group, Set carrier) {
   return (briefly_copied_.contains(group.flow) && blind_.empty()) || (service.first < sent && sent < service.last);
 }
 
-/// One copy may wait in the source's router. On circuits that lead straight to the far site, it counts all the same.
+/// One copy may wait in the source's router. Where no hub can swap the copies, it counts all the same.
 bool Carriers::are_queued_copies(Set left) {
-  bool all = goes_by_circuits_ && window_.route.on_the_way == 0;
+  bool all = goes_by_circuits_ || window_.route.on_the_way == 0;
   if (!all) return false;
   // A carrier whose far tap is blind cannot be seen to bring any.
   Set unseen = 0;

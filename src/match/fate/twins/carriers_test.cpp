@@ -268,7 +268,9 @@ TEST(Carriers, ATapThatSeesTheOtherOnesFramesCausesNoLoss) {
       lab.see(has_answers ? "ahB" : "bhR", n * 10ms + 25ms, other);
       if (has_answers) lab.see("ahR", n * 10ms + 25ms, other);
     }
-    EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 800, .duplicates = 800}));
+    // Only the answers show that Red's tap sees Blue's frames. Otherwise Red may be dropping that flow.
+    EXPECT_EQ(lab.flow().counts,
+              (Counts{.delivered = 800, .duplicates = has_answers ? 800U : 0U, .repeats = has_answers ? 0U : 800U}));
   }
 }
 
