@@ -52,18 +52,6 @@ const packet::IpPacket* innermost_of(const packet::Frame& frame, packet::Layers&
   return &layers.innermost();
 }
 
-/// Nothing if the packet has too little data to be told from others.
-std::optional<uint64_t> digest_of_data(const packet::IpPacket& found, uint32_t hashed_bytes) {
-  constexpr uint32_t fewest_data_bytes = 8;
-  const uint32_t start = packet::shape_of(found.proto).bytes;
-  const uint32_t end = std::min({found.length, hashed_bytes, packet::most_hashed_bytes});
-  if (found.fragment == packet::Fragment::later || found.held < end || end < start + fewest_data_bytes)
-    return std::nullopt;
-  size_t hash = boost::hash_range(found.transport + start, found.transport + end);
-  boost::hash_combine(hash, found.id);
-  return hash;
-}
-
 /// Asks for two frames on each side, so that one wrong stamp is no setback.
 class SetbackFinder {
  public:
@@ -115,6 +103,17 @@ void smooth_ticks(Survey& found) {
 }
 
 }  // namespace
+
+std::optional<uint64_t> digest_of_data(const packet::IpPacket& found, uint32_t hashed_bytes) {
+  constexpr uint32_t fewest_data_bytes = 8;
+  const uint32_t start = packet::shape_of(found.proto).bytes;
+  const uint32_t end = std::min({found.length, hashed_bytes, packet::most_hashed_bytes});
+  if (found.fragment == packet::Fragment::later || found.held < end || end < start + fewest_data_bytes)
+    return std::nullopt;
+  size_t hash = boost::hash_range(found.transport + start, found.transport + end);
+  boost::hash_combine(hash, found.id);
+  return hash;
+}
 
 Result<> read_through(const Capture& capture, const std::function<Result<>(const packet::CaptureBlock&)>& visit) {
   const auto source = capture.open();

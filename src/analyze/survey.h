@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analyze/lookout.h"
+#include "packet/dissect.h"
 
 namespace sojourn::analyze {
 
@@ -57,6 +58,9 @@ struct Survey {
 /// addresses, ports and sequence numbers leaves those as they are.
 [[nodiscard]] Result<std::vector<Landmark>> survey_data(const Capture& capture, const packet::SamplerSettings& settings,
                                                         size_t most_landmarks);
+
+/// Of a packet's IP ID and the data in its first `hashed_bytes`. Nothing if it has too little to be told from others.
+[[nodiscard]] std::optional<uint64_t> digest_of_data(const packet::IpPacket& found, uint32_t hashed_bytes);
 
 /// Reads a capture to its end, or until `visit` fails.
 [[nodiscard]] Result<> read_through(const Capture& capture,

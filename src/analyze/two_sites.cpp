@@ -31,10 +31,12 @@ struct Sighting {
 };
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
 
-/// What is compared beside a packet's first bytes, for streams that differ only further on.
-enum class Also : uint8_t { nothing, checksum, payload };
+/// What is compared beside a packet's first bytes, for streams that differ only further on. `no_headers` instead leaves
+/// out all that a NAT changes.
+enum class Also : uint8_t { nothing, checksum, payload, no_headers };
 
-uint64_t hash_of(const packet::IpPacket& found, uint32_t compared_bytes, Also also) {
+std::optional<uint64_t> hash_of(const packet::IpPacket& found, uint32_t compared_bytes, Also also) {
+  if (also == Also::no_headers) return digest_of_data(found, compared_bytes);
   const packet::Invariant words = packet::invariant_of(found, std::min(found.held, compared_bytes));
   size_t hash = boost::hash_value(words.head);
   boost::hash_range(hash, words.body.begin(), words.body.end());
@@ -70,11 +72,11 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, Also al
       if (layers.read_outermost(frame) != packet::Found::ip) continue;
       layers.open_tunnels([](const packet::IpPacket&) {});
       if (is_to_group(frame, layers)) continue;
-      const uint64_t hash = hash_of(layers.innermost(), compared_bytes, also);
-      if (hash > largest_hash) continue;
+      const std::optional<uint64_t> hash = hash_of(layers.innermost(), compared_bytes, also);
+      if (!hash || *hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
       const auto [first, is_new] = sightings.try_emplace(
-          hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit(), frames});
+          *hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit(), frames});
       first->second.repeated |= abs(frame.stamp - first->second.stamp) > copy_span;
     }
     while (sightings.size() > most_sightings) {
@@ -107,7 +109,8 @@ struct Comparison {
   // The senders and receivers in each capture.
   std::set<Hosts> at_a;
   std::set<Hosts> at_b;
-  Nanos tick{};  ///< Of the coarser clock.
+  Nanos tick{};                                      ///< Of the coarser clock.
+  uint32_t held_by_all = packet::most_hashed_bytes;  ///< As in sight().
 };
 
 /// `shared` are those of `own` that the other capture holds too, in order.
@@ -153,7 +156,7 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
 Result<Comparison> compare_captures(const Capture& a, const Capture& b) {
   Comparison comparison;
   Leads& leads = comparison.leads;
-  uint32_t held_by_all = packet::most_hashed_bytes;
+  uint32_t& held_by_all = comparison.held_by_all;
   bool has_repeats = false;
   bool shares_repeats = false;
   const auto compare = [&](uint32_t compared_bytes, Also also = Also::nothing) -> Result<> {
@@ -363,29 +366,63 @@ void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& place
   }
 }
 
-/// Names the traffic that passes both taps, and whose hosts are not on opposite sides.
-std::optional<std::string> describe_left_out(const Comparison& comparison, const Votes& votes) {
+bool is_measured(const Hosts& hosts, const Votes& votes) {
+  const auto& [sender, receiver] = hosts;
+  return votes.contains(sender) && votes.contains(receiver) && (votes.at(sender) > 0) != (votes.at(receiver) > 0);
+}
+
+std::string name_of(const Hosts& hosts) {
+  return fmt::format("{} > {}", format_address(hosts.first), format_address(hosts.second));
+}
+
+std::string name_a_few(std::span<const std::string> names) {
   constexpr size_t most_named = 5;
-  std::vector<std::string> named;
-  size_t count = 0;
-  for (const auto& [sender, receiver] : comparison.at_a) {
-    const bool is_measured =
-        votes.contains(sender) && votes.contains(receiver) && (votes.at(sender) > 0) != (votes.at(receiver) > 0);
-    if (!is_measured && comparison.at_b.contains({sender, receiver}) && ++count <= most_named)
-      named.push_back(fmt::format("{} > {}", format_address(sender), format_address(receiver)));
+  if (names.size() <= most_named) return fmt::to_string(fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.first(most_named), ", "), names.size() - most_named);
+}
+
+/// The traffic that passes both taps, and whose hosts are not on opposite sides.
+std::vector<std::string> undirected_traffic(const Comparison& comparison, const Votes& votes) {
+  std::vector<std::string> names;
+  for (const Hosts& hosts : comparison.at_a) {
+    if (!is_measured(hosts, votes) && comparison.at_b.contains(hosts)) names.push_back(name_of(hosts));
   }
-  if (count == 0) return std::nullopt;
-  return fmt::format(
-      "both captures hold traffic that is not measured, since nothing shows which way it runs: {}{}. Give the sites' "
-      "prefixes in a network file, with --config",
-      fmt::join(named, ", "), count > most_named ? fmt::format(" and {} more", count - most_named) : "");
+  return names;
+}
+
+/// The traffic that the taps see under different addresses, and that is measured under neither. It is not placed, since
+/// a NAT's address may also stand for hosts that are behind neither tap, whose packets would then read as lost.
+Result<std::vector<std::string>> translated_traffic(const Capture& a, const Capture& b, Comparison& comparison,
+                                                    const Votes& votes) {
+  // Fewer may have the same data by chance.
+  constexpr size_t fewest_shared = 3;
+  const auto is_left_out = [&](const Hosts& hosts) { return !is_measured(hosts, votes); };
+  std::vector<std::string> names;
+  if (std::ranges::none_of(comparison.at_a, is_left_out) || std::ranges::none_of(comparison.at_b, is_left_out))
+    return names;
+  uint64_t largest_hash = UINT64_MAX;
+  const uint32_t compared_bytes = comparison.held_by_all;
+  const auto at_a = sight(a, compared_bytes, Also::no_headers, largest_hash, comparison.held_by_all, comparison.tick);
+  SOJOURN_TRY(at_a);
+  const auto at_b = sight(b, compared_bytes, Also::no_headers, largest_hash, comparison.held_by_all, comparison.tick);
+  SOJOURN_TRY(at_b);
+  std::map<std::pair<Hosts, Hosts>, size_t> shared;
+  for (const auto& [hash, one] : *at_a) {
+    const auto other = at_b->find(hash);
+    if (other != at_b->end() && other->second.hosts != one.hosts) ++shared[{one.hosts, other->second.hosts}];
+  }
+  for (const auto& [both, packets] : shared) {
+    if (packets >= fewest_shared && is_left_out(both.first) && is_left_out(both.second))
+      names.push_back(fmt::format("{} ({} at b)", name_of(both.first), name_of(both.second)));
+  }
+  return names;
 }
 
 }  // namespace
 
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us,
                                            const std::function<void(const std::string&)>& warn) {
-  const auto comparison = compare_captures(a, b);
+  auto comparison = compare_captures(a, b);
   SOJOURN_TRY(comparison);
   Votes votes_for_a = votes_of(comparison->leads, comparison->tick, clock_error_us);
   Votes senders;
@@ -406,7 +443,20 @@ Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, s
     if (clock_error_us) text += fmt::format("clock = {{ source = 'declared', max_error_us = {} }}\n", *clock_error_us);
   }
   if (sides.size() < 2) return fail("cannot tell which hosts are on which side; give a network file, with --config");
-  if (const auto left_out = describe_left_out(*comparison, votes_for_a)) warn(*left_out);
+  if (const std::vector<std::string> names = undirected_traffic(*comparison, votes_for_a); !names.empty()) {
+    warn(fmt::format(
+        "both captures hold traffic that is not measured, since nothing shows which way it runs: {}. Give the sites' "
+        "prefixes in a network file, with --config",
+        name_a_few(names)));
+  }
+  const auto translated = translated_traffic(a, b, *comparison, votes_for_a);
+  SOJOURN_TRY(translated);
+  if (!translated->empty()) {
+    warn(fmt::format(
+        "both captures hold traffic that is not measured, since a NAT changes its addresses: {}. Give each site's "
+        "private and public prefixes in a network file, with --config",
+        name_a_few(*translated)));
+  }
   return config::parse_network(text, "the inferred network");
 }
 
