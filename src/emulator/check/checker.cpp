@@ -77,18 +77,21 @@ void RouteChecker::check(Second second, std::span<const Row> rows) {
 }
 
 void RouteChecker::check_next(std::span<const Row> rows) {
-  const Passages passages = truth_.take(second_);
+  Passages passages = truth_.take(second_);
   size_t placed = 0;
   for (const SegmentEnds& ends : segments_of(route_)) {
     const std::vector<size_t>& near_taps = truth_.entrances(ends.segment);
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
     std::vector<Cells> cells(near_taps.size());
+    std::vector<FlowKey> uncontrolled;
+    if (emulation_.scenario().one_in > 1 && !emulation_.scenario().is_auto)
+      uncontrolled = totals.uncontrolled.mark(second_, passages[static_cast<size_t>(ends.segment)]);
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
     const Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
     for (const Row& row : rows) {
       if (row.segment != ends.segment) continue;
       place(row, ends, cells, totals);
-      judge_causes(row, ends, doubts);
+      judge_causes(row, ends, doubts, uncontrolled);
       ++placed;
     }
     for (size_t ordinal = 0; ordinal < cells.size(); ++ordinal) {
@@ -161,8 +164,11 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
   if (has_good_clocks(emulation_.taps()[*from], ends)) score_.report(Fault::good_clocks_degraded, json_of(row));
 }
 
-void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts doubts) {
+void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts doubts,
+                                std::span<const FlowKey> uncontrolled) {
+  const bool lacks_a_control = row.flow ? std::ranges::count(uncontrolled, *row.flow) > 0 : !uncontrolled.empty();
   for (const match::Cause& cause : row.unknown_because) {
+    if (lacks_a_control && cause.reason == Reason::inconclusive && cause.probe != row.from) continue;
     if (truth_.troubles().bear_out(cause, row, ends, doubts)) continue;
     score_.report(Fault::false_cause, fmt::format("{} s in, {} at {} is untrue: {}", second_ - emulation_.start(),
                                                   name_of(cause.reason), cause.probe, json_of(row)));

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "emulator/check/expectation.h"
+#include "emulator/check/uncontrolled.h"
 
 namespace sojourn::emulator {
 
@@ -39,6 +40,7 @@ class RouteChecker {
     Dues dues;  ///< From each second's flow rows. The flows' totals replace it where they are kept.
     bool may_fall_short = false;
     uint64_t losses_beside_strays = 0;
+    UncontrolledLosses uncontrolled;
     bool shed = false;
     bool may_be_withheld = false;
     std::array<Evenness, 2> evenness;  ///< Of the path rows, and of all flow rows together.
@@ -48,7 +50,9 @@ class RouteChecker {
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
   void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
-  void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts);
+  /// `uncontrolled` are the flows of the second's UncontrolledLosses.
+  void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts,
+                    std::span<const FlowKey> uncontrolled);
   void judge_agreement(const Cells& cells);
   [[nodiscard]] bool may_be_withheld(const Cell& path, size_t from) const;
   [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
