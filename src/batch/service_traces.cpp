@@ -7,14 +7,13 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr size_t least_samples = 32;
 constexpr size_t most_service_traces = 48;
 /// With its share of the lists' heads.
 constexpr size_t most_bytes_of_a_trace = 8;
 
 }  // namespace
 
-void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, size_t room_bytes, Level level) {
+void seal_service_traces(std::vector<packet::Trace>& traces, size_t room_bytes, Level level) {
   std::map<uint16_t, std::vector<packet::Trace>> by_service;
   std::erase_if(traces, [&](const packet::Trace& trace) {
     if (packet::is_service_trace(trace)) by_service[trace.port].push_back(trace);
@@ -22,7 +21,7 @@ void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, siz
   });
   const size_t room = room_bytes / most_bytes_of_a_trace;
   const size_t most = std::min(most_service_traces, room - std::min(room, traces.size() + packet::off_lane_kinds));
-  if (samples < least_samples || by_service.size() >= most) return;
+  if (by_service.size() >= most) return;
 
   std::vector<std::vector<packet::Trace>*> quietest_first;
   quietest_first.reserve(by_service.size());

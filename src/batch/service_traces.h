@@ -9,8 +9,7 @@
 
 namespace sojourn::batch {
 
-/// Leaves in `traces` those of the quietest services, or none of them if `room_bytes` may not hold all kinds or the
-/// batch has so few `samples` that witnesses do their job.
-void seal_service_traces(std::vector<packet::Trace>& traces, size_t samples, size_t room_bytes, Level level);
+/// Leaves in `traces` those of the quietest services, or none of them if `room_bytes` may not hold all kinds.
+void seal_service_traces(std::vector<packet::Trace>& traces, size_t room_bytes, Level level);
 
 }  // namespace sojourn::batch

@@ -499,8 +499,8 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
     add_hub_traces(*state.network, header.site, samples, wire_budget_bytes / transit_share, state.traces);
   if (state.network) add_destination_traces(*state.network, header.site, samples, state.traces);
   const size_t room = is_auto ? room_for_all_traces(wire_budget_bytes) : room_for_traces(wire_budget_bytes, used_bytes);
-  seal_service_traces(state.traces, header.one_in_log2 > 0 ? samples.size() : 0,
-                      used_bytes <= wire_budget_bytes ? room : 0, sidelights.level);
+  const bool lists_services = header.one_in_log2 > 0 && !state.drafts.empty() && used_bytes <= wire_budget_bytes;
+  seal_service_traces(state.traces, lists_services ? room : 0, sidelights.level);
   header.traces = encode_traces(state.traces, room, wire_budget_bytes / transit_share);
   header_bytes += header.traces.empty() ? 0 : header.traces.size() + trace_length_bytes;
   if (is_auto) state.auto_rates.note_size(header_bytes + slice_bytes);

@@ -67,13 +67,18 @@ void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
     if (sums_[way] == 0 && !was_quiet_[way]) continue;
     was_quiet_[way] = false;
     const auto [peer, direction] = filing_of(*network_, way);
-    for (size_t first = 0; first < counted_places; first += stride) {
-      uint32_t* const counts = &by_place_[way][first];
+    for (size_t first = 0; first < place_count; first += stride) {
+      uint32_t* const counts = &by_place_[way].counts[first];
       if (std::memcmp(counts, zeros.data(), sizeof zeros) == 0) continue;
       for (size_t index = 0; index < stride; ++index) {
         if (counts[index] == 0) continue;
         out.push_back({stamp, peer, direction, static_cast<Place>(first + index), std::exchange(counts[index], 0)});
       }
+    }
+    for (Place first = 0; uint64_t & hosts : by_place_[way].servers) {
+      for (; hosts != 0; hosts &= hosts - 1)
+        out.push_back({stamp, peer, direction, server_place_of(first + std::countr_zero(hosts)), 1});
+      first += 64;
     }
   }
 }

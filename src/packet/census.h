@@ -41,8 +41,6 @@ class Census {
   static constexpr uint64_t one_packet = uint64_t{1} << 38;
   static constexpr uint64_t busy = uint64_t{1} << 63;
 
-  static constexpr size_t counted_places = first_server_place + places_of_a_kind;
-
   static constexpr uint8_t echo_reply = 0;
   static constexpr uint8_t echo_reply_v6 = 129;
   static constexpr std::array<bool, 256> may_name_host = [] {
@@ -50,6 +48,11 @@ class Census {
     table[protocol::icmp] = table[protocol::icmp6] = table[protocol::esp] = true;
     return table;
   }();
+
+  struct Tallies {
+    std::array<uint32_t, place_count> counts{};
+    std::array<uint64_t, places_of_a_kind / 64> servers{};  // A bit for each.
+  };
 
   struct Pace {
     Nanos since{};
@@ -59,7 +62,7 @@ class Census {
 
   /// ESP counts under its sender alone, since it says nothing of the subnets that are behind a tap.
   [[gnu::always_inline]] void count_places(Way way, const IpPacket& packet) {
-    uint32_t* const counts = by_place_[way].data();
+    uint32_t* const counts = by_place_[way].counts.data();
     // One test lets TCP and UDP pass, where two would often be mispredicted.
     if (may_name_host[packet.proto]) [[unlikely]] {
       const bool is_esp = packet.proto == protocol::esp;
@@ -73,7 +76,8 @@ class Census {
     } else if (packet.held >= 4) {
       // Questions and answers are mixed, so they get no branch.
       const bool is_answer = load_be16(packet.transport) < load_be16(packet.transport + 2);
-      counts[server_place_of(host_place(packet.src, packet.ipv6))] |= is_answer ? 1 : 0;
+      const size_t host = host_place(packet.src, packet.ipv6) % places_of_a_kind;
+      by_place_[way].servers[host / 64] |= uint64_t{is_answer} << host % 64;
     }
     // Sums in a wide type fold into the instruction's address.
     ++counts[size_t{subnet_number(packet.dst, packet.ipv6)}];
@@ -91,8 +95,8 @@ class Census {
   Pace all_;                    // Of all directions together, but for those beyond witnesses.
   uint64_t frames_before_ = 0;  // In the slot before that.
   std::vector<Pace> paces_;
-  std::vector<std::array<uint32_t, counted_places>> by_place_;  // For each way.
-  std::vector<bool> was_quiet_;                                 // At some time since its places were summed up.
+  std::vector<Tallies> by_place_;  // For each way.
+  std::vector<bool> was_quiet_;    // At some time since its places were summed up.
   std::vector<Way> busy_ways_;
   std::vector<const Frame*> singled_out_;
 };

@@ -29,6 +29,8 @@ inline uint32_t core_of_service(const FlowKey& flow, uint64_t from_site, uint64_
   return lasting_core(uint64_t{service} << core_bits, {.dst_port = service, .proto = flow.proto}, from_site, to_site);
 }
 inline constexpr Level level_with_service_cores = 3;
+/// From that level on, multicast is traced too, as if it went to this site.
+inline constexpr uint64_t any_receiver = 0;
 
 /// Two cores that stand for no packet. A batch with the first lists all such packets, but for those of the services
 /// that follow the second, in this batch or an earlier one. The bits after the first are 1 if it has service cores.

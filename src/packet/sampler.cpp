@@ -344,16 +344,18 @@ struct Sampler::State {
     for (const Frame* frame : quiet_services.taken) {
       const Sighting sighting = admission.recall(*frame);
       const auto [from, to] = sighting.route;
+      const bool has_service_cores = level >= level_with_service_cores;
+      const bool is_to_group = has_service_cores && sighting.packet->is_multicast();
       // A tunnel's flow does not show its packets' service, and only a path's two ends compare these.
-      if (sighting.carrier != sighting.packet || std::max(from, to) >= sites.size() ||
-          (sites[from].id != site && sites[to].id != site))
+      if (sighting.carrier != sighting.packet || from >= sites.size() ||
+          (!is_to_group && (to >= sites.size() || (sites[from].id != site && sites[to].id != site))))
         continue;
       const uint16_t id = sighting.packet->id;
-      const bool spares_only_service =
-          level >= level_with_service_cores && !has_varied_datagram(*sighting.packet, hashing);
+      const bool spares_only_service = has_service_cores && !has_varied_datagram(*sighting.packet, hashing);
       const auto [flow, its_digest] = flow_and_digest_of(*frame);
-      const uint32_t core = spares_only_service ? core_of_service(flow, sites[from].id, sites[to].id)
-                                                : lasting_core(its_digest, flow, sites[from].id, sites[to].id);
+      const config::SiteId to_site = is_to_group ? any_receiver : sites[to].id;
+      const uint32_t core = spares_only_service ? core_of_service(flow, sites[from].id, to_site)
+                                                : lasting_core(its_digest, flow, sites[from].id, to_site);
       const uint32_t changing = flow.proto == protocol::udp ? id ^ id >> 14 : core_of(its_digest) >> 8;
       out.traces.push_back(service_trace(frame->stamp, core, changing, service_tag(flow)));
     }

@@ -28,11 +28,9 @@ class SteadyCores {
     Entry& entry = entries_[place];
     if (entry.tag == tag) [[unlikely]]
       return recurs(entry, stamp);
-    if (entry.weight == 0) [[likely]] {
-      entry = {tag};
-    } else if (--entry.weight == 0) {
-      entry.is_steady = false;
-    }
+    // A newcomer outlasts one rival, or two hashes that take turns would never recur. A branch would be mispredicted.
+    const uint64_t worn = std::bit_cast<uint64_t>(entry) - std::bit_cast<uint64_t>(Entry{.weight = 1});
+    entry = std::bit_cast<Entry>(entry.weight == 0 ? std::bit_cast<uint64_t>(Entry{.tag = tag, .weight = 1}) : worn);
     return false;
   }
 
@@ -57,7 +55,7 @@ class SteadyCores {
   [[gnu::noinline]] size_t beside(size_t place, uint32_t tag) {
     const size_t other = place ^ (tag % (table_size - 1) + 1);
     Entry& holder = entries_[place];
-    if (entries_[other].tag != tag && --holder.weight == 0) holder = {};
+    if (entries_[other].tag != tag && holder.weight-- <= 1) holder = {};
     return other;
   }
 

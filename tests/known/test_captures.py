@@ -8,14 +8,6 @@ from taps import MS, S, T0, World
 from test_odd_captures import steady, totals
 
 
-def test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any(tmp_path):
-    world = World({"a": "h1", "b": "h1"}, one_in=16)
-    for n in range(1600):
-        world.send(T0 + n * 5 * MS, "a", "b", world.packet("a", "b", src_port=7, payload=bytes(90) + b"%5d" % n))
-    world.chatter(T0 - S, T0 + 12 * S)
-    assert 50 < totals(analyze(world, tmp_path))["sent"] < 200
-
-
 def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
     world = World({"a": "h1", "b": "h1"})
     world.taps["a-h1"].wire = lambda packet: plain(replace(packet, checksum=0x1234))

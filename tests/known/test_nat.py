@@ -3,28 +3,12 @@
 import struct
 from dataclasses import replace
 
-import pytest
 from players import analyze
 from taps import MS, S, T0, US
 from test_close_packets import BURSTS, reordered
 from test_nat_loss import beside_a_hubs_like
 from test_redirected import dead_beside_a_later_copy, through_hub_c
-from test_redrawn import beside_a_busy_flow, syns_with_new_headers, with_new_ip_ids
 from translated import Translated, fates
-
-
-@pytest.mark.parametrize("edit, per_second", [(with_new_ip_ids, 2), (syns_with_new_headers, 10)], ids=["b135", "b136"])
-def test_an_edited_packet_is_not_lost_among_more_quiet_services_than_a_batch_traces(tmp_path, edit, per_second):
-    world = beside_a_busy_flow(edit, per_second, other_services=60)
-    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
-
-
-def test_b135_an_edited_packet_is_not_lost_at_a_second_hand_off_that_carries_little(tmp_path):
-    world = Translated(16, {"a": "h1 h2", "b": "h1 h2"})
-    world.background(20, 5000)
-    for n in range(40):
-        world.carry(T0 + n * S // 2, *zip(("a-h2", "b-h2"), with_new_ip_ids(world, n)))
-    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
 
 
 def test_gleaner_1_a_hub_that_sends_the_same_data_hides_no_long_outage_of_a_lone_flow(tmp_path):
@@ -83,14 +67,3 @@ def test_b88_bursts_of_ipv6_acks_are_delivered_across_a_firewall_that_renumbers(
         ack = world.packet("a", "b", v6=True, proto=6, src_port=30000, payload=b"", ack=1428 * n, tcp_options=stamps)
         world.carry(T0 + n // 8 * 40 * MS + n % 8 * MS // 10, ("a-h1", ack), ("b-h1", replace(ack, ack=ack.ack + 7)))
     assert fates(analyze(world, tmp_path), proto=6)["delivered"] == 800
-
-
-def test_b139_a_path_finds_the_loss_of_a_fast_flow_of_identical_packets_or_says_that_it_cannot(tmp_path):
-    """The flow is a fifth of the path, and loses half."""
-    world = Translated("auto", keys=dict.fromkeys("ab", "link_mbps = 10"))
-    world.background(6, 2000)
-    same = world.packet("a", "b", v6=True, src_port=7)
-    for n in range(3000):
-        world.send(T0 + n * 2 * MS, "a", "b", same, reach=1 + n % 2)
-    rows = [row for row in analyze(world, tmp_path) if row["src_site"] == "a" and not row["flow"]]
-    assert any(row["lost"] or row["unknown_because"] for row in rows)

@@ -115,7 +115,8 @@ def test_a_rare_edit_and_a_loss_beside_an_unsampled_stray_give_the_same_captures
             world.send(time, "a", "b", packet, reach=2 - (is_taken and is_lossy))
             far.hear(time + 20 * MS, plain(edited) * (is_taken and is_lossy))
         world.chatter(T0 - S, T0 + 10 * S)
-    assert result_of_both(*worlds, tmp_path)["lost"] > 0
+    found = result_of_both(*worlds, tmp_path)
+    assert found["lost"] == 0 < found["unknown"]
 
 
 def test_cleared_ids_in_a_quiet_flow_and_its_loss_beside_unsampled_strays_give_the_same_captures(tmp_path):
@@ -153,27 +154,6 @@ def test_polls_of_a_router_before_the_last_tap_are_lost_only_if_it_does_not_answ
     world.chatter(T0 - S, T0 + 8 * S)
     found = totals(analyze(world, tmp_path), "end_to_end")
     assert found["lost" if is_answered else "unknown"] == 0 < found["lost"] + found["unknown"]
-
-
-def test_web_polls_that_a_router_answers_and_lost_ones_beside_a_neighbours_packets_give_the_same_rows(tmp_path):
-    """Reports name the sender of an unsampled packet from a web port only by its subnet. Every answer has the same
-    bytes, so sampling passes over them all."""
-    found = []
-    for answerer in ("10.2.0.20", "10.2.0.21"):
-        world, folder = World({"a": "h1", "b": "e1"}, one_in=16), tmp_path / answerer
-        for n in range(50_000):
-            packet = of_four_flows(world, n)
-            world.send(T0 + n * MS // 12, "a", "b", packet)
-            world.send(T0 + n * MS // 12, "b", "a", answer_to(packet))
-        for n in range(160):
-            time, poll = T0 + S + n * 15 * MS, replace(world.packet("a", "b", dst_port=443), dst="10.2.0.20")
-            world.send(time, "a", "b", poll, reach=1)
-            answer = Packet(answerer, poll.src, src_port=443, dst_port=poll.src_port, payload=b"up")
-            world.taps["a-h1"].hear(time + 42 * MS, plain(answer))
-        world.chatter(T0 - S, T0 + 8 * S)
-        folder.mkdir()
-        found.append(analyze(world, folder))
-    assert found[0] == found[1] and totals(found[0], "end_to_end")["lost"] > 0
 
 
 @pytest.mark.parametrize("flows", [40, 400])

@@ -136,14 +136,16 @@ def test_a_local_upload_with_few_acknowledgements_hides_no_blocked_port(tmp_path
     assert found["lost"] > 1400 / one_in and found["unknown"] == 0
 
 
-def test_local_logging_at_other_times_hides_no_thin_flows_loss(tmp_path):
+def test_local_logging_hides_only_the_losses_that_were_due_just_then(tmp_path):
+    """Two of the logs come within half a second of a packet, as a relay's would."""
     world = World({"a": "h1", "b": "e1"})
     steady(world, 25)
     for n in range(10):
         packet = world.packet("a", "b", src_port=40_000, dst_port=514)
         world.send(T0 + n * 2 * S + MS, "a", "b", packet, reach=1)
         world.taps["b-e1"].hear(T0 + 700 * MS + n * 2900 * MS, plain(anothers(packet, src="10.2.0.77", dst="10.2.7.7")))
-    assert totals(analyze(world, tmp_path))["lost"] == 10
+    found = totals(analyze(world, tmp_path))
+    assert (found["lost"], found["unknown"]) == (8, 2)
 
 
 def syslog(world, proxy, count, gap, is_proxied):

@@ -77,6 +77,32 @@ def test_an_edited_packet_is_not_lost_though_the_device_spares_nothing_of_it(tmp
     assert fates(analyze(beside_a_busy_flow(edit, per_second), tmp_path), dst_port=5000)["lost"] == 0
 
 
+@pytest.mark.parametrize("edit, per_second", [(with_new_ip_ids, 2), (syns_with_new_headers, 10)])
+def test_an_edited_packet_is_not_lost_among_more_quiet_services_than_a_batch_traces(tmp_path, edit, per_second):
+    world = beside_a_busy_flow(edit, per_second, other_services=60)
+    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
+
+
+def test_an_edited_packet_is_not_lost_at_a_second_hand_off_that_carries_little(tmp_path):
+    world = Translated(16, {"a": "h1 h2", "b": "h1 h2"})
+    world.background(20, 5000)
+    for n in range(40):
+        world.carry(T0 + n * S // 2, *zip(("a-h2", "b-h2"), with_new_ip_ids(world, n)))
+    assert fates(analyze(world, tmp_path), dst_port=5000)["lost"] == 0
+
+
+@pytest.mark.parametrize("src, dst", ["ac", "cb", "ba"])
+def test_an_edited_packet_is_not_lost_though_its_port_is_busy_on_another_path(tmp_path, src, dst):
+    world = Translated(16, {"a": "h1", "b": "h1", "c": "h1"})
+    world.background(20, 2000)
+    for n in range(2000):
+        world.send(T0 + n * 10 * MS, src, dst, world.packet(src, dst, src_port=30000, dst_port=5000))
+    for n in range(160):
+        world.carry(T0 + n * S // 8, *zip(("a-h1", "b-h1"), with_new_ip_ids(world, n)))
+    found = fates(analyze(world, tmp_path), dst_port=5000)
+    assert found["lost"] == 0 < found["unknown"]
+
+
 def test_an_edited_packet_is_not_lost_on_a_slow_path(tmp_path):
     world = busy_path()
     for n in range(38):
@@ -95,7 +121,8 @@ def test_what_arrives_edited_is_not_lost_once_its_server_has_had_a_stranger(tmp_
 
 @pytest.mark.parametrize("edit", [with_new_ip_ids, syns_with_new_headers])
 def test_a_lost_packet_is_lost_though_its_repeat_arrives_unsampled(tmp_path, edit):
-    """The service is at times too busy for traces."""
+    """The service is at times too busy for traces. For a few seconds none of its datagrams that cross is sampled, and
+    a lost one then has no control."""
     world = busy_path()
     for n in range(300):
         time, packet = T0 + n * 60 * MS, edit(world, n)[0]
@@ -104,7 +131,7 @@ def test_a_lost_packet_is_lost_though_its_repeat_arrives_unsampled(tmp_path, edi
         world.carry(time, ("a-h1", packet))
         world.send(time + 200 * MS, "a", "b", replace(again, dscp=1))
     found = fates(analyze(world, tmp_path), dst_port=5000, dscp=0)
-    assert set(found) == {"lost"}
+    assert found["delivered"] == 0 and found["lost"] > 10 and found["unknown"] <= (edit is with_new_ip_ids)
 
 
 def test_a_lost_query_whose_repeat_takes_an_untapped_way_is_not_delivered(tmp_path):

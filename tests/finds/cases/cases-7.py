@@ -1,5 +1,6 @@
 #!/usr/bin/python3 -B
-"""Flows of 480 distinct packets get no sample at 1 in 16. By chance that would happen once in 10^13 flows.
+"""Flows of 480 distinct packets get no sample at 1 in 16, and no row says so. The path's must count the packets that
+had no draw of their own as `undrawn`, or its `companions` must allow for those that were drawn together.
 
 Options: --control, --cluster, --seed N, and --kind:
   acks   IPv6 ACKs, twelve in each tick of their timestamp (the default). The control is IPv4.
@@ -39,9 +40,19 @@ def main():
     rows = taps.analyze(network(16))
     sums = [total(rows, src=f"10.1.3.{1 + flow}") + total(rows, src=f"2001:db8:1::{1 + flow}") for flow in range(flows)]
     kept = sorted(one["sent"] + one["repeats"] for one in sums)
+    paths = [row for row in rows if (row["segment"], row["src_site"], row["flow"]) == ("wan", "a", None)]
+    undrawn, companions = (sum(row.get(count, 0) for row in paths) for count in ("undrawn", "companions"))
+    if CONTROL:
+        is_told = kept[0] >= 5 and kept[-1] <= 70 and undrawn == 0
+    elif option("--kind", "acks") == "acks":
+        is_told = companions == 11 * sum(kept) > 0
+    else:
+        # A hash counts from its twenty-first repeat on.
+        is_told = 0.9 * 480 * kept.count(0) <= undrawn <= 480 * kept.count(0)
     return (
-        kept[0] >= 5 and kept[-1] <= 70,
-        f"{flows} flows are due 30 samples each, and got {kept[0]} to {kept[-1]}; {kept.count(0)} got none",
+        is_told,
+        f"{flows} flows are due 30 samples each, and got {kept[0]} to {kept[-1]}; {kept.count(0)} got none; "
+        f"their path has {undrawn} undrawn packets and {companions} companions",
     )
 
 

@@ -7,7 +7,7 @@
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets to a port that gets none through, where such frames keep time with them.
+/// Makes unknown the missing packets to a port that gets none through, whenever such a frame came in time.
 void excuse_relayed(const Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
 
 }  // namespace sojourn::match
