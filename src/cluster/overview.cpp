@@ -19,6 +19,15 @@ std::optional<Second> earlier(std::optional<Second> one, std::optional<Second> o
   return one && other ? std::min(one, other) : one ? one : other;
 }
 
+/// At least how long what has just come from the peer waited on its way, as while this collector was paused. The beat
+/// before it has the peer's time, and was sent at most a moment earlier.
+Nanos time_held_up(const Peer& peer, Nanos now) {
+  constexpr Nanos between_beats = 200ms;
+  if (peer.clock.noted_at == 0ns) return 0ns;
+  const Nanos beat_sent_by = peer.clock.noted_at - std::max(peer.clock.least - peer.steady_to_wall, 0ns);
+  return std::max(now - beat_sent_by - between_beats, 0ns);
+}
+
 void add_digest(Status& status, const Digest& digest, const Member& member) {
   CollectorView& view = status.collectors.emplace_back(digest.view);
   view.name = member.name;
@@ -58,6 +67,7 @@ Overview::Overview(const Parts& parts)
     : the_(parts), early_digest_(parts.loop, digest_period / 2, [this] { the_.peers.broadcast(digest()); }) {
   the_.peers.greet_with([this](Peer& peer) { the_.peers.send(peer, digest()); });
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
+    for (Hearing& hearing : digest.hearings) hearing.age += time_held_up(peer, the_.loop.steady_now());
     the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
     note_progress(digest.shards, digest.oldest_unfinished);
     const Digest& before = digests_[peer.name];

@@ -42,7 +42,17 @@ Roll::Roll(Loop& loop, Agreement& agreement, const Peers& peers, Ledger& ledger)
   };
   follow();
   agreement.on_charter.listen(follow);
-  repeat(loop, 1s, [this] { end_retirements(); });
+  repeat(loop, 1s, [this] {
+    note_running();
+    end_retirements();
+  });
+}
+
+/// What came while it was paused is read all at once afterwards, and must not make a dead probe seem to be alive.
+Nanos Roll::note_running() {
+  const Nanos now = loop_.steady_now();
+  if (const Nanos before = std::exchange(ran_at_, now); now - before > retired_silence) stood_still_ = {before, now};
+  return stood_still_ && now - stood_still_->second < longest_passing_on ? stood_still_->first : now;
 }
 
 void Roll::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status, Nanos wall) {
@@ -52,7 +62,7 @@ void Roll::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeS
   const Run told{.origin = status.origin,
                  .began = wall - std::chrono::seconds(status.running_seconds),
                  .returned_in = returns ? agreement_.charter().version : 0};
-  note(probe, {agreement_.self(), now, status});
+  note(probe, {agreement_.self(), note_running(), status});
   ledger_.hear(probe, incarnation, told, outlives_current_run(probe, status.origin));
   if (returns) end_retirements();
 }

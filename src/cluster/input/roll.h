@@ -61,6 +61,8 @@ class Roll {
   };
 
   void note(config::ProbeId probe, Heard heard);
+  /// Notes that this collector runs. Returns how early a status may have come that it reads now.
+  Nanos note_running();
   [[nodiscard]] Nanos last_heard(config::ProbeId probe) const;
   [[nodiscard]] bool outlives_current_run(config::ProbeId probe, uint64_t origin) const;
   /// It is listed as retired, but has been heard since.
@@ -72,7 +74,9 @@ class Roll {
   const Peers& peers_;
   Ledger& ledger_;
   Nanos started_;
-  Nanos doubted_at_ = started_;  // The charter changed then, or its reign did not take a status.
+  Nanos ran_at_ = started_;
+  std::optional<std::pair<Nanos, Nanos>> stood_still_;  // The last time: from, and until.
+  Nanos doubted_at_ = started_;                         // The charter changed then, or its reign did not take a status.
   boost::unordered_flat_map<config::ProbeId, std::map<uint64_t, Heard>> heard_;  // By origin.
   std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;
