@@ -6,6 +6,7 @@
 
 #include "api/export/ipfix_exporter.h"
 #include "api/export/redial.h"
+#include "api/export/saved_group_counts.h"
 #include "base/transport.h"
 #include "cli/reading.h"
 #include "reports/source.h"
@@ -81,6 +82,9 @@ void run(ExportOptions& options) {
   std::unique_ptr<api::IpfixExporter> exporter;
   api::Redial redial(options.retry_seconds * 1s);
   bool is_half_closed = false;  // The receiver only shut its own side, and reads on.
+  std::optional<api::SavedGroupCounts> saved_counts;
+  if (!options.rows.cursor_file.empty())
+    saved_counts.emplace(or_throw(api::SavedGroupCounts::open(options.rows.cursor_file, *options.ipfix.group_counts)));
   const auto take = [&](std::span<const results::Row> rows) {
     std::vector<results::Row> final;
     for (const results::Row& row : options.rows.follow ? rows.first(0) : rows) {
@@ -102,6 +106,7 @@ void run(ExportOptions& options) {
       const bool had_read_all = !is_half_closed && exporter->is_closed_by_receiver();
       const Result<> sent = exporter->send(rows);
       if (!reconnects) or_throw(sent);
+      if (saved_counts) or_throw(saved_counts->save());
       is_half_closed = sent && (is_half_closed || (had_read_all && !rows.empty()));
       if (sent) return true;
       exporter = reconnect(options.ipfix, redial, sent.error());

@@ -10,8 +10,28 @@
 
 namespace sojourn::api {
 
+struct GroupPackets {
+  Second time = 0;
+  uint32_t left_by = 0;  ///< The probe or site.
+  results::Segment segment{};
+  FlowKey flow;
+
+  auto operator<=>(const GroupPackets&) const = default;
+};
+
+struct GroupShare {
+  config::SiteId receiver = 0;
+  config::ProbeId from = 0;
+  uint64_t packets = 0;
+};
+
 class GroupCounts {
  public:
+  /// They take about 140 MB. A late receiver's rows may come hours after the others'.
+  static constexpr size_t most_remembered = 1'000'000;
+
+  using Counted = std::pair<GroupPackets, GroupShare>;
+
   /// How many of the row's packets no other receiver's row has stood for. A row that comes again gets the same answer.
   /// One receiver's rows of a flow, second and segment must come together.
   [[nodiscard]] uint64_t share_of(const results::Row& row) {
@@ -19,7 +39,7 @@ class GroupCounts {
     if (!row.flow || !config::is_multicast({row.flow->dst, 128})) return sent;
     // A site with no edge has each receiver's packets under the hand-off by which they left.
     const bool is_the_sites = row.segment == results::Segment::end_to_end;
-    const Packets packets{row.time, config::id_of(is_the_sites ? row.src_site : row.from), row.segment, *row.flow};
+    const GroupPackets packets{row.time, config::id_of(is_the_sites ? row.src_site : row.from), row.segment, *row.flow};
     const config::SiteId receiver = config::id_of(row.dst_site);
     const config::ProbeId from = config::id_of(row.from);
     if (std::exchange(last_, {packets, receiver}) != std::pair(packets, receiver)) sent_by_probe_.clear();
@@ -32,28 +52,32 @@ class GroupCounts {
       counted += one->second.packets;
     }
     if (counted >= its_all) return 0;
+    remember({packets, {receiver, from, its_all - counted}});
+    return its_all - counted;
+  }
+
+  void remember(const Counted& counted) {
     if (order_.size() == most_remembered) {
       shares_.erase(order_.front());
       order_.pop_front();
     }
-    order_.push_back(shares_.emplace(packets, Share{receiver, from, its_all - counted}));
-    return its_all - counted;
+    order_.push_back(shares_.insert(counted));
+    ++ever_counted_;
+  }
+  [[nodiscard]] uint64_t ever_counted() const { return ever_counted_; }
+  /// At most so many, oldest first.
+  [[nodiscard]] std::vector<Counted> newest(size_t most) const {
+    std::vector<Counted> counted;
+    for (size_t at = order_.size() - std::min(most, order_.size()); at < order_.size(); ++at)
+      counted.emplace_back(*order_[at]);
+    return counted;
   }
 
  private:
-  /// They take about 140 MB. A late receiver's rows may come hours after the others'.
-  static constexpr size_t most_remembered = 1'000'000;
-  /// The second item is the probe or site that they left.
-  using Packets = std::tuple<Second, uint32_t, results::Segment, FlowKey>;
-  struct Share {
-    config::SiteId receiver = 0;
-    config::ProbeId from = 0;
-    uint64_t packets = 0;
-  };
-
-  std::multimap<Packets, Share> shares_;
-  std::deque<std::multimap<Packets, Share>::iterator> order_;
-  std::pair<Packets, config::SiteId> last_;
+  uint64_t ever_counted_ = 0;
+  std::multimap<GroupPackets, GroupShare> shares_;
+  std::deque<std::multimap<GroupPackets, GroupShare>::iterator> order_;
+  std::pair<GroupPackets, config::SiteId> last_;
   std::map<config::ProbeId, uint64_t> sent_by_probe_;  // Of the last receiver.
 };
 
