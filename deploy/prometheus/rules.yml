@@ -194,6 +194,10 @@ groups:
       - record: path:sojourn_recounted:bool
         expr: max by (kind, src_site, dst_site, segment, carrier, hub) (sojourn_cluster_recounted_breach{watch=""})
 
+      # A path that leaves its pool soon after a takeover lacks what the other collector pooled. Only its rows count then.
+      - record: path:sojourn_awaits_recount:bool
+        expr: max by (src_site, dst_site, segment, carrier, hub) (sojourn_path_awaits_recount)
+
       - record: site:sojourn_probes:count
         expr: >
           count by (src_site) (label_replace(
@@ -232,9 +236,11 @@ groups:
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool
         expr: >
-          (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
-          or (path:sojourn_own_outage_seconds:increase5m >= 5) / path:sojourn_decided_seconds:increase5m
-            > path:sojourn_max_loss:ratio
+          (
+            (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
+            or (path:sojourn_own_outage_seconds:increase5m >= 5) / path:sojourn_decided_seconds:increase5m
+              > path:sojourn_max_loss:ratio
+          ) unless path:sojourn_awaits_recount:bool
           or max without (kind) (path:sojourn_recounted:bool{kind="loss"})
       # The wan of a path with legs answers only for loss that no leg or transit shows.
       - record: path:sojourn_lossy_in_a_step:bool
@@ -297,6 +303,7 @@ groups:
         expr: >
           (path:sojourn_outage_seconds:increase5m{segment=~"wan|leg|transit"} / path:sojourn_decided_seconds:increase5m
               > path:sojourn_max_loss:ratio
+              unless path:sojourn_awaits_recount:bool
             or max without (kind) (path:sojourn_recounted:bool{kind="suspected"})
             or (
               max by (src_site, dst_site, segment, carrier, hub) (
@@ -323,6 +330,7 @@ groups:
               unless path:sojourn_delivered_packets:increase5m < 100
               or (path:sojourn_slow_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
                 / path:sojourn_bounded_packets:increase5m > 0.01)
+              unless on (src_site, dst_site, carrier, hub) path:sojourn_awaits_recount:bool
             or max without (kind, segment) (path:sojourn_recounted:bool{kind="delay"})
           ) unless on (src_site, dst_site, carrier, hub) (
             path:sojourn_held_up:bool{segment=~"wan|leg|transit"}
@@ -343,6 +351,7 @@ groups:
               unless path:sojourn_delivered_packets:increase5m < 100
               or (path:sojourn_varying_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
                 / path:sojourn_compared_packets:increase5m > 0.01)
+              unless on (src_site, dst_site, carrier, hub) path:sojourn_awaits_recount:bool
             or max without (kind, segment) (path:sojourn_recounted:bool{kind="variation"})
           ) unless on (src_site, dst_site, carrier, hub) (
             path:sojourn_held_up:bool{segment=~"wan|leg|transit"}

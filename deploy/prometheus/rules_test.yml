@@ -748,6 +748,28 @@ tests:
     alert_rule_test:
       - {eval_time: 5m, alertname: SojournPathLoss, exp_alerts: []}
 
+  - name: a path that has left its pool just after a takeover alerts only if its rows do
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 80x5}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 1000x5}
+      - {series: 'sojourn_path_slow_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 80x5}
+      - {series: 'sojourn_path_bounded_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 1000x5}
+      - {series: 'sojourn_path_awaits_recount{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: _x3 1x5}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 80x5}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 1000x5}
+      - {series: 'sojourn_path_slow_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 80x5}
+      - {series: 'sojourn_path_bounded_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 1000x5}
+      - {series: 'sojourn_path_awaits_recount{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 1x5}
+      - {series: 'sojourn_cluster_recounted_breach{kind="loss",src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: _x3 1x5}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SojournPathDelay, exp_alerts: []}
+      - eval_time: 5m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: c, segment: wan, carrier: Blue}
+            exp_annotations: {summary: "Loss from a to c in the wan segment, on Blue"}
+
   - name: a blip within the thresholds raises nothing when a dead probe then stops the counters
     interval: 1m
     input_series:

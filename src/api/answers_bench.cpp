@@ -2,6 +2,7 @@
 
 #include <benchmark/benchmark.h>
 
+#include "api/matrix.h"
 #include "api/metrics/metrics.h"
 #include "api/page.h"
 #include "api/views.h"
@@ -65,7 +66,7 @@ void answer(benchmark::State& state, std::string (*write)(const Mesh&)) {
 const bool registered = [] {
   const std::map<std::string, std::string (*)(const Mesh&)> answers{
       {"paths", [](const Mesh& mesh) { return write_page(mesh.answer, {}); }},
-      {"matrix", [](const Mesh& mesh) { return matrix_json(mesh.query, mesh.answer, *mesh.overview.network); }},
+      {"matrix", [](const Mesh& mesh) { return matrix_json(mesh.query, mesh.answer, mesh.overview); }},
       {"status", [](const Mesh& mesh) { return status_json(mesh.overview.status); }},
       {"metrics", [](const Mesh& mesh) { return metrics_text(mesh.overview, mesh.counters.series(), 1s); }},
       {"report_csv", [](const Mesh& mesh) { return reports::report_csv(mesh.report()); }},

@@ -169,6 +169,8 @@ Result<Page> parse_page(std::string_view body) {
     }
     if (const json::value* progress = answer.as_object().if_contains("progress"))
       page.progress = progress->to_number<double>();
+    if (const json::value* coverage = answer.as_object().if_contains("coverage"))
+      std::ranges::transform(coverage->as_array(), std::back_inserter(page.coverage), results::coverage_from_json);
     page.rows.reserve(answer.at("rows").as_array().size());
     for (const json::value& item : answer.at("rows").as_array()) {
       auto row = results::row_from_json(item);

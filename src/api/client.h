@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "results/coverage.h"
 #include "results/omission.h"
 #include "results/row.h"
 
@@ -31,6 +32,7 @@ struct Page {
   results::Omissions unavailable;
   std::vector<std::pair<std::string, std::string>> unseen;  ///< The paths on which `wan` does not see all packets.
   std::optional<double> progress;
+  std::vector<results::Coverage> coverage;  ///< Of each row, if they are sums.
 };
 
 struct ClientSettings {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/earlier_versions.h"
+#include "cluster/events.h"
 #include "config/history.h"
 
 namespace sojourn::api {
@@ -18,6 +19,9 @@ constexpr Nanos relay_period = 250ms;
 /// After this a query lets the next one start, so that a few long ones keep nobody waiting for minutes.
 constexpr Nanos longest_turn = 10s;
 constexpr size_t most_lingering = 4;
+/// Each collector sends the others its digest twice a second.
+constexpr Nanos next_digests_within = 750ms;
+constexpr Nanos finality_poll = 150ms;
 
 size_t rows_of(const results::Query& query) { return query.limit == results::no_limit ? rows_of_a_sum : query.limit; }
 
@@ -61,14 +65,37 @@ ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& s
                    done(std::make_shared<const config::History>(service_.history()));
                  });
                }),
-      overview_(loop, 250ms, 250ms, std::bind_front(&ClusterReader::fresh_overview, this)) {}
+      overview_(loop, 250ms, 250ms, std::bind_front(&ClusterReader::fresh_overview, this)) {
+  // Multicast must be noted though nobody reads.
+  cluster::repeat(loop, 20s, [this] { overview([](const reports::OverviewPtr&) {}); });
+}
 
 void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done) {
-  service_loop_.post([this, done = back_here(std::move(done))] {
-    service_.status([this, done](cluster::Status status) {
-      done(std::make_shared<const Overview>(
-          Overview{std::move(status), service_.self(), service_.network(), service_loop_.steady_now()}));
+  const auto finish = back_here<Overview>([this, done = std::move(done)](Overview overview) {
+    multicast_.note(overview.status);
+    overview.multicast_seconds = multicast_.seconds();
+    done(std::make_shared<const Overview>(std::move(overview)));
+  });
+  service_loop_.post([this, finish] {
+    service_.status([this, finish](cluster::Status status) {
+      finish({std::move(status), service_.self(), service_.network(), service_loop_.steady_now()});
     });
+  });
+}
+
+void ClusterReader::overview_on_finality(Second end, std::function<void(reports::OverviewPtr)> done) {
+  await_finality(end, deadline(next_digests_within), std::move(done));
+}
+
+void ClusterReader::await_finality(Second end, Nanos until, std::function<void(reports::OverviewPtr)> done) {
+  fresh_overview([=, this](const reports::OverviewPtr& overview) {
+    const cluster::Status& status = overview->status;
+    const bool may_be_final_elsewhere =
+        status.collectors.size() > 1 && end <= status.now / 1s &&
+        std::ranges::none_of(status.holdups, [end](const cluster::Holdup& one) { return one.since < end - 1; });
+    if (status.oldest_unfinished.value_or(end) >= end || !may_be_final_elsewhere || is_past(until))
+      return done(overview);
+    loop_.schedule(finality_poll, [=, this] { await_finality(end, until, done); });
   });
 }
 

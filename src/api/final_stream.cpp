@@ -61,6 +61,10 @@ void FinalStream::wake() {
 
 void FinalStream::advance(const ReaderPtr& reader) {
   if (reader->reply.abandoned()) return;
+  if (!reader->backlog.empty() && !reader->place->empty()) {
+    const auto oldest = results::resume_position({.cursor = reader->backlog});
+    if (oldest) reader->query.start = std::min(reader->start, oldest->time);
+  }
   if (reader->place == place_) {
     reader->unavailable = unavailable_;
     return park(reader);
@@ -85,9 +89,14 @@ bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
   auto piece = std::prev(found.base());
   for (; piece != pieces_.end() && page.rows() < query.limit; ++piece) {
     add_omissions(reader->passed, piece->unavailable);
+    const auto is_asked_for = [&](const Piece::Item& item) {
+      return item.time >= query.start && item.time < query.end;
+    };
+    if (reader->may_miss && !piece->unseen.empty() && std::ranges::any_of(piece->items, is_asked_for))
+      reader->unseen.merge(part_for(query, piece->unseen));
     size_t json_begin = 0;
     for (const Piece::Item& item : piece->items) {
-      if (item.time >= query.start && item.time < query.end && src_site.value_or(item.src_site) == item.src_site &&
+      if (is_asked_for(item) && src_site.value_or(item.src_site) == item.src_site &&
           dst_site.value_or(item.dst_site) == item.dst_site && from.value_or(item.from) == item.from &&
           query.segment.value_or(item.segment) == item.segment) {
         page.add_json(std::string_view(piece->json).substr(json_begin, item.json_end - json_begin));
@@ -142,9 +151,7 @@ SlotRange FinalStream::past_of(const Reader& reader, const results::Answer& page
   if (!reader.may_miss) return {};
   const Second live_from = loop_.wall_now() / 1s - oldest_live_row;
   RangeSet seconds;
-  for (const results::Row& row : page.rows) {
-    if (row.time < live_from) seconds.add(row.time);
-  }
+  for (const results::Row& row : page.rows) seconds.add(row.time);
   if (!reader.place->empty()) return seconds.hull();
   // Time in which all went through a tunnel has no row to go by.
   return {reader.query.start, seconds.empty() ? std::min(reader.query.end, live_from) : seconds.hull().end};
@@ -186,7 +193,7 @@ void FinalStream::follow() {
   query.src_sites = wanted_sites();
   cluster_.query(query, [this, sites = query.src_sites](results::Answer answer) {
     auto render = [answer = std::move(answer), sites]() mutable {
-      Piece piece{.src_sites = std::move(sites)};
+      Piece piece{.src_sites = std::move(sites), .unseen = unseen_in_egress(answer.rows)};
       piece.items.reserve(answer.rows.size());
       piece.json.reserve(answer.rows.size() * usual_row_bytes);
       for (const results::Row& row : std::exchange(answer.rows, {})) {

@@ -24,6 +24,9 @@ class FinalStream {
 
   /// Replies once the query, which must have `after`, has a row, or with none after `wait`. It names `gaps` too.
   /// `unseen` is that of the newest seconds, and is unset if the query's rows can lack nothing.
+  ///
+  /// A reader who starts at the newest results also wants the older seconds that were still waiting then. The query's
+  /// `cursor` is then at the oldest of those, and takes the place of `start` once the reader has a place in the chains.
   void read(results::Query query, Nanos wait, std::optional<Unseen> unseen, const results::Omissions& gaps,
             Reply reply);
   /// Some shard may have a new block.
@@ -51,6 +54,7 @@ class FinalStream {
     std::vector<Item> items;
     std::string json;
     results::Omissions unavailable;
+    Unseen unseen;  ///< By its rows of `egress`.
   };
 
   struct Reader {
@@ -62,10 +66,12 @@ class FinalStream {
     results::Omissions unavailable;
     Timer deadline;
     bool overdue = false;
-    results::Omissions passed;  ///< What was named as its place moved on, and will not be named again.
+    results::Omissions passed;   ///< What was named as its place moved on, and will not be named again.
+    Second start = query.start;  ///< As it was asked for.
+    Bytes backlog = std::exchange(query.cursor, {});
 
     [[nodiscard]] results::Omissions notes() const;
-    [[nodiscard]] Cursor cursor() const { return {query.start, query.end, {}, *place}; }
+    [[nodiscard]] Cursor cursor() const { return {start, query.end, backlog, *place}; }
   };
   using ReaderPtr = std::shared_ptr<Reader>;
 
@@ -73,7 +79,7 @@ class FinalStream {
   void advance(const ReaderPtr& reader);
   [[nodiscard]] bool serve_from_memory(const ReaderPtr& reader);
   void ask_cluster(const ReaderPtr& reader);
-  /// The seconds of a page from the cluster that are too old for the reader's `unseen`.
+  /// The seconds of a page from the cluster, for which the reader's `unseen` may be too old or too new.
   [[nodiscard]] SlotRange past_of(const Reader& reader, const results::Answer& page) const;
   void park(const ReaderPtr& reader);
 

@@ -47,7 +47,8 @@ void PageWriter::add_json(std::string_view row) {
 }
 
 std::string PageWriter::finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
-                               const std::map<results::Direction, double>& unseen, std::optional<double> progress) && {
+                               const std::map<results::Direction, double>& unseen, std::optional<double> progress,
+                               std::string_view coverage) && {
   body_ += fmt::format(R"(],"next":{},{})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
                        omission_members(unavailable));
   boost::json::array paths;
@@ -55,16 +56,17 @@ std::string PageWriter::finish(const std::optional<Cursor>& next, const results:
     paths.push_back({{"src_site", direction.first}, {"dst_site", direction.second}, {"share", share}});
   if (!paths.empty()) body_ += R"(,"unseen":)" + reports::write_json(paths);
   if (progress) body_ += fmt::format(R"(,"progress":{:.2f})", *progress);
+  body_ += coverage;
   body_ += '}';
   return std::move(body_);
 }
 
-std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next,
-                       std::optional<double> progress) {
+std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next, std::optional<double> progress,
+                       std::string_view coverage) {
   PageWriter page;
   page.reserve(answer.rows.size());
   for (const results::Row& row : answer.rows) page.add(row);
-  return std::move(page).finish(next, answer.unavailable, answer.unseen, progress);
+  return std::move(page).finish(next, answer.unavailable, answer.unseen, progress, coverage);
 }
 
 }  // namespace sojourn::api

@@ -16,7 +16,7 @@ inline constexpr size_t usual_row_bytes = 640;
 struct Cursor {
   Second start = 0;
   Second end = 0;
-  Bytes position;                           ///< In /paths and /flows: the cluster's own cursor.
+  Bytes position;                           ///< The cluster's own cursor. In /stream: empty, or its backlog's start.
   std::optional<results::Heights> heights;  ///< In /stream.
 };
 
@@ -31,14 +31,15 @@ class PageWriter {
   [[nodiscard]] size_t rows() const { return rows_; }
   [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const results::Omissions& unavailable,
                                    const std::map<results::Direction, double>& unseen = {},
-                                   std::optional<double> progress = {}) &&;
+                                   std::optional<double> progress = {}, std::string_view coverage = {}) &&;
 
  private:
   std::string body_ = R"({"rows":[)";
   size_t rows_ = 0;
 };
 
+/// `coverage` is what a CoverageWriter made.
 [[nodiscard]] std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next,
-                                     std::optional<double> progress = {});
+                                     std::optional<double> progress = {}, std::string_view coverage = {});
 
 }  // namespace sojourn::api

@@ -1,5 +1,6 @@
 #include "api/routes.h"
 
+#include "api/matrix.h"
 #include "api/page.h"
 #include "api/ranking.h"
 #include "api/views.h"
@@ -171,6 +172,7 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                  cluster_.overview([this, done](const auto& overview) {
                    const Second newest = overview->status.newest_final.value_or(0);
                    std::vector<Series> series = counters_.series(newest);
+                   recount_.take_over(*overview, series);
                    std::ranges::move(watch_counters_.series(newest), std::back_inserter(series));
                    render(
                        metrics_type,
@@ -289,66 +291,67 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
       query.order == results::Order::time &&
       (kind == results::RowKind::path ? query.segment.value_or(results::Segment::wan) == results::Segment::wan
                                       : may_miss);
+  const bool is_full = parameters.choice<size_t>("coverage", {"full"}).has_value();
   read_limit(parameters, query);
   read_waiting(parameters, true);
   const bool resumed = read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
   if (query.step == 0) SOJOURN_TRY(check_one_row(window));
 
-  // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
-  const Result<> names = resumed ? Result<>() : check_names(query, *call.history);
-  with_window(
-      window, std::move(query),
-      [this, open_ended, resumed, names, may_miss, watch, history = call.history, reply = call.reply](
-          results::Query query, results::Omissions notes) {
-        if (open_ended && !resumed && query.step != 0) {
-          query.end = last_second;
-          notes.clear();
-        }
-        add_omissions(notes, foreseen_gaps(query, watch, *history));
-        const Cursor place{query.start, query.end};
-        const bool may_be_renamed =
-            !resumed && (query.src_site || query.dst_site) && !is_remembered(*history, query.start);
-        auto respond = [this, names, place, may_be_renamed, has_steps = query.step != 0, notes, history](
-                           results::Answer answer, std::function<void(Response)> send) {
-          answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
-          if (!names && answer.rows.empty() && answer.next.empty())
-            return refuse_name(names.error(), history->back().network, send);
-          if (may_be_renamed && answer.rows.empty() && answer.next.empty())
-            answer.unavailable.push_back(
-                {"rows under a site's former name: this period's network file is no longer kept",
-                 results::Omission::Kind::forgotten});
-          const auto next =
-              answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
-          const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
-          auto write = [progress = has_steps ? progress_of(next, loop_.wall_now() / 1s) : std::nullopt,
-                        answer = std::move(answer),
-                        next] { return make_response(json_type, write_page(answer, next, progress)); };
-          loop_.compute(pool, std::move(write), std::move(send));
-        };
-        std::string key(text_of(pack({"a query", 1}, query)));
-        cluster_.share_query(std::move(key), query, reply, [this, query, may_miss, respond](auto answer, auto send) {
-          const auto finish = [respond, send = std::move(send)](auto all) { respond(std::move(all), send); };
-          add_final_parts(cluster_, query, std::move(answer), [this, query, may_miss, finish](results::Answer all) {
-            const bool is_noted = query.notes_unseen;
-            if (!may_miss || (is_noted && (query.kind == results::RowKind::path || all.unseen.empty())))
-              return finish(std::move(all));
-            find_unseen(cluster_, query, [finish, is_noted, all = std::move(all)](results::Answer found) mutable {
-              if (is_noted) {
-                drop_blind_paths(all.unseen, found);
-                return finish(std::move(all));
-              }
-              all.unseen = std::move(found.unseen);
-              if (all.unavailable.empty() && !(found.expired.seconds | found.expired.minutes).empty())
-                all.unavailable.push_back({"the share of packets that pass no hand-off: some of its rows have expired",
-                                           results::Omission::Kind::expired,
-                                           found.expired.seconds | found.expired.minutes});
-              finish(std::move(all));
-            });
-          });
-        });
-      });
+  const Listing asked{call.history, resumed ? Result<>() : check_names(query, *call.history), resumed, may_miss,
+                      is_full           ? CoverageDetail::full
+                      : query.step == 1 ? CoverageDetail::none
+                                        : CoverageDetail::of_rows};
+  with_window(window, std::move(query),
+              [this, open_ended, watch, listing = asked, reply = call.reply](results::Query query,
+                                                                             results::Omissions notes) mutable {
+                if (open_ended && !listing.is_resumed && query.step != 0) {
+                  query.end = last_second;
+                  notes.clear();
+                }
+                add_omissions(notes, foreseen_gaps(query, watch, *listing.history));
+                listing.notes = std::move(notes);
+                if (listing.detail == CoverageDetail::none) return list_rows(query, listing, reply);
+                cluster_.overview([this, query, listing, reply](const reports::OverviewPtr& overview) mutable {
+                  listing.overview = overview;
+                  list_rows(query, listing, reply);
+                });
+              });
   return {};
+}
+
+void Routes::list_rows(const results::Query& query, const Listing& listing, const Reply& reply) {
+  std::string key(text_of(pack({"a query", 1}, std::pair(query, listing.detail))));
+  cluster_.share_query(std::move(key), query, reply, [this, query, listing](results::Answer answer, auto send) {
+    const auto finish = [this, query, listing, send = std::move(send)](results::Answer all) {
+      send_rows(query, listing, std::move(all), send);
+    };
+    add_final_parts(cluster_, query, std::move(answer),
+                    [this, query, may_miss = listing.may_miss, finish](results::Answer all) {
+                      may_miss ? add_unseen(cluster_, query, std::move(all), finish) : finish(std::move(all));
+                    });
+  });
+}
+
+void Routes::send_rows(const results::Query& query, const Listing& listing, results::Answer answer,
+                       std::function<void(Response)> send) {
+  answer.unavailable.insert(answer.unavailable.end(), listing.notes.begin(), listing.notes.end());
+  if (answer.rows.empty() && answer.next.empty()) {
+    if (!listing.names) return refuse_name(listing.names.error(), listing.history->back().network, send);
+    if (!listing.is_resumed && (query.src_site || query.dst_site) && !is_remembered(*listing.history, query.start))
+      answer.unavailable.push_back({"rows under a site's former name: this period's network file is no longer kept",
+                                    results::Omission::Kind::forgotten});
+  }
+  const auto next = answer.next.empty() ? std::nullopt : std::optional(Cursor{query.start, query.end, answer.next});
+  const auto progress = query.step != 0 ? progress_of(next, loop_.wall_now() / 1s) : std::nullopt;
+  prepare_coverage(cluster_, listing.detail, listing.overview, query, std::move(answer),
+                   [this, next, progress, send = std::move(send)](results::Answer page, CoverageWriter coverage) {
+                     const Pool pool = page.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
+                     auto write = [next, progress, page = std::move(page), coverage = std::move(coverage)] {
+                       return make_response(json_type, write_page(page, next, progress, coverage(page)));
+                     };
+                     loop_.compute(pool, std::move(write), send);
+                   });
 }
 
 Result<> Routes::stream(const Call& call) {
@@ -369,9 +372,16 @@ Result<> Routes::stream(const Call& call) {
                   results::Query query, const results::Omissions&) {
                 if (window.last) query.end = last_second;
                 const results::Omissions gaps = foreseen_gaps(query, watch, *history);
-                if (!may_miss) return stream_.read(std::move(query), wait, std::nullopt, gaps, reply);
-                lately_unseen_.get([this, query, wait, gaps, reply](const Unseen& all) {
-                  stream_.read(query, wait, part_for(query, all), gaps, reply);
+                const auto read = [=, this](const results::Query& asked) {
+                  if (!may_miss) return stream_.read(asked, wait, std::nullopt, gaps, reply);
+                  lately_unseen_.get(
+                      [=, this](const Unseen& all) { stream_.read(asked, wait, part_for(asked, all), gaps, reply); });
+                };
+                if (window.last != 0) return read(query);
+                cluster_.overview([read, query](const reports::OverviewPtr& overview) mutable {
+                  if (const auto oldest = overview->status.oldest_unfinished; oldest && *oldest < query.start)
+                    query.cursor = results::cursor_at({.time = *oldest});
+                  read(query);
                 });
               });
   return {};
@@ -435,12 +445,11 @@ void Routes::fetch_matrix(Window window, results::Segment segment, const Errand&
                              .with_egress = segment == results::Segment::wan,
                              .focus = ""};
   with_window(window, cells, [this, errand, done](results::Query query, const results::Omissions& notes) {
-    cluster_.query_all_pages(query, errand, [this, query, notes, done](results::Answer answer) {
-      add_omissions(answer.unavailable, notes);
-      auto rows = std::make_shared<const results::Answer>(std::move(answer));
-      cluster_.history([this, query, rows, done](const HistoryPtr& history) {
+    cluster_.overview([=, this](const reports::OverviewPtr& overview) {
+      cluster_.query_all_pages(query, errand, [=, this](results::Answer answer) {
+        add_omissions(answer.unavailable, notes);
         render(
-            json_type, [query, rows, network = history->back().network] { return matrix_json(query, *rows, *network); },
+            json_type, [query, overview, rows = std::move(answer)] { return matrix_json(query, rows, *overview); },
             done);
       });
     });

@@ -1,6 +1,7 @@
 // What each URL means (docs/api.md, and openapi.json beside this file).
 #pragma once
 
+#include "api/covered.h"
 #include "api/final_stream.h"
 #include "api/long_requests.h"
 #include "api/metrics/inherited_ways.h"
@@ -36,6 +37,19 @@ class Routes {
   Result<> paths(const Call& call) { return rows(call, results::RowKind::path); }
   Result<> flows(const Call& call) { return rows(call, results::RowKind::flow); }
   Result<> rows(const Call& call, results::RowKind kind);
+  /// What a request for rows has asked, beyond its query.
+  struct Listing {
+    HistoryPtr history;
+    Result<> names;  ///< A name that has left the network file is a mistake only if nothing is found.
+    bool is_resumed = false;
+    bool may_miss = false;  ///< As may_miss_traffic() says.
+    CoverageDetail detail = CoverageDetail::none;
+    results::Omissions notes;
+    reports::OverviewPtr overview;  ///< From before the query. Null if it wants no coverage.
+  };
+  void list_rows(const results::Query& query, const Listing& listing, const Reply& reply);
+  void send_rows(const results::Query& query, const Listing& listing, results::Answer answer,
+                 std::function<void(Response)> send);
   Result<> stream(const Call& call);
   Result<> evidence(const Call& call);
   Result<> matrix(const Call& call);

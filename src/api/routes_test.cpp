@@ -573,7 +573,7 @@ TEST(Routes, ShareOneMatrixAndShowTheWorstCarrier) {
   for (int reader = 0; reader < 50; ++reader) {
     EXPECT_THAT(
         *rig.get("/api/v1/matrix").body,
-        HasSubstr(R"("cells":[[1,2,23,3,0,0,300,900,null,250,4,0.130435,0.130435,0.130435,23,23,0,0,null,0]])"));
+        HasSubstr(R"("cells":[[1,2,23,3,0,0,300,900,null,250,4,0.130435,0.130435,0.130435,23,23,0,0,null,0,0]])"));
   }
   EXPECT_EQ(rig.service.queries.size(), 1);
 }
@@ -592,7 +592,7 @@ TEST(Routes, FlagACellWhoseOtherCarriersProbeIsLateOrBlind) {
 }
 
 TEST(Routes, GiveAShareOfUnseenPacketsInTheMatrixFromOnePercentUp) {
-  for (const auto& [untimed, share] : {std::pair(1, ",0,0,null,0]"), {1000, ",0.2,0,null,0]"}}) {
+  for (const auto& [untimed, share] : {std::pair(1, ",0,0,null,0,0]"), {1000, ",0.2,0,null,0,1]"}}) {
     Rig rig;
     rig.service.answer.rows = {path_row(990, "north-e1"), path_row(990, "north-h1")};
     rig.service.answer.rows[0].segment = results::Segment::egress;

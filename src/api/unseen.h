@@ -16,9 +16,12 @@ using Unseen = std::map<results::Direction, double>;
 /// Answers with the `unseen` of the query's sites and time.
 void find_unseen(ClusterReader& cluster, const results::Query& query, ClusterReader::Answered done);
 
-/// Flows have no rows for a hand-off's blind time, so what it missed then seems to have passed none. Drops the paths
-/// for which `paths`, an answer of find_unseen(), puts it all down to that.
-void drop_blind_paths(Unseen& of_flows, const results::Answer& paths);
+/// Gives `done` the answer to a query that may_miss_traffic(), with its `unseen` filled in.
+void add_unseen(ClusterReader& cluster, const results::Query& query, results::Answer answer,
+                ClusterReader::Answered done);
+
+/// By path rows of single seconds, in all segments.
+[[nodiscard]] Unseen unseen_in_egress(std::span<const results::Row> rows);
 
 /// Those of the query's sites.
 [[nodiscard]] Unseen part_for(const results::Query& query, Unseen all);

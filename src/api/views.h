@@ -12,8 +12,5 @@ namespace sojourn::api {
 
 [[nodiscard]] std::string status_json(const cluster::Status& status);
 [[nodiscard]] std::string network_json(const config::Network& network);
-/// `answer` has one row for each path and probe over the query's whole window.
-[[nodiscard]] std::string matrix_json(const results::Query& query, const results::Answer& answer,
-                                      const config::Network& network);
 
 }  // namespace sojourn::api

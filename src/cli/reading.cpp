@@ -65,7 +65,7 @@ std::string load_cursor(const std::filesystem::path& file) {
 std::string cursor_before(const api::Page& first, Nanos took) {
   const api::Cursor next = or_throw(api::parse_cursor(first.next.value_or("")));
   const Second late = took > 1s ? took / 1s + 1 : 0;
-  return api::format_cursor({std::max<Second>(next.start - late, 0), next.end, {}, results::Heights()});
+  return api::format_cursor({std::max<Second>(next.start - late, 0), next.end, next.position, results::Heights()});
 }
 
 /// Whether the output is a file that an earlier run left in the middle of a row, as when its disk filled.
@@ -319,6 +319,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
 
   Gaps gaps;
   std::set<std::pair<std::string, std::string>> unseen;
+  std::set<std::string> uncounted;
   const auto began = std::chrono::steady_clock::now();
   while (wanted > 0) {
     const bool seeks_its_start = options.follow && !bookmark.can_go_back();
@@ -330,12 +331,17 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
     // A cursor cannot stand inside one of the stream's pages.
     const auto rows =
         std::span(page.rows).first(std::min(options.cursor_file.empty() ? wanted : SIZE_MAX, page.rows.size()));
+    if (sink.cover) sink.cover(page.coverage);
     if (!sink.take(rows)) {
       parameters["cursor"] = bookmark.go_back();
       continue;
     }
     wanted -= std::min(wanted, rows.size());
     for (const results::Omission& gap : page.unavailable) gaps.note(gap);
+    for (const results::Coverage& one : std::span(page.coverage).first(std::min(rows.size(), page.coverage.size()))) {
+      if (!sink.cover && one.is_uncounted && uncounted.insert(one.why()).second)
+        spdlog::warn("some sums cover only part of their time: {}", one.why());
+    }
     for (const auto& path : page.unseen) {
       if (!unseen.insert(path).second) continue;
       spdlog::warn("{}", unseen_warning(path.first, path.second));
@@ -367,11 +373,16 @@ void add_listing_command(CLI::App& app, results::RowKind kind) {
   add_format_option(command, options->format);
   command.callback([options, kind] {
     std::string text = (options->follow && output_ends_inside_a_line() ? "\n" : "") + results::heading(options->format);
-    read_rows(*options, kind, {[&](std::span<const results::Row> rows) {
-      for (const results::Row& row : rows) results::append_line(text, row, options->format);
+    std::span<const results::Coverage> coverage;
+    RowSink sink{[&](std::span<const results::Row> rows) {
+      for (size_t index = 0; index < rows.size(); ++index)
+        append_line(text, rows[index], options->format,
+                    index < coverage.size() ? coverage[index] : results::Coverage());
       write_out(std::exchange(text, ""));
       return true;
-    }});
+    }};
+    if (options->format == results::TextFormat::table) sink.cover = [&](auto of_rows) { coverage = of_rows; };
+    read_rows(*options, kind, sink);
   });
 }
 

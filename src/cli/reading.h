@@ -82,6 +82,8 @@ struct RowSink {
   Nanos unsure_for{};
   /// How long ago the receiver was last known to run. Only the time until then counts towards `unsure_for`.
   std::function<Nanos()> silent_for = [] { return Nanos(); };
+  /// If set, it is told the coverage of each page's rows before it takes them. Otherwise that is a warning.
+  std::function<void(std::span<const results::Coverage>)> cover;
 };
 
 /// Hands over each page's rows. Throws at the end if some results were out of reach.

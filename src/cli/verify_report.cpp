@@ -72,6 +72,25 @@ std::optional<Attempt> proof_as_of_0_7(const reports::Claims& claims, const Shar
   return attempt.findings.empty() ? std::optional(std::move(attempt)) : std::nullopt;
 }
 
+/// How a report of an earlier release would differ if it were made today, but for the columns that it lacks.
+std::vector<std::string> differences_today(const reports::Claims& claims, const SharedBytes& evidence) {
+  reports::SlaReport today = or_throw(reports::prove_report(evidence, reports::Rules::newest)).report;
+  today.rules = claims.rules();
+  return claims.findings(today);
+}
+
+/// Provisional lines rest on seconds that the sums do not hold yet, or did not then. So do not call them altered.
+void refuse_if_unfinished(const reports::Claims& claims, const reports::ProvenReport& proven) {
+  const reports::SlaReport& truth = proven.report;
+  const size_t open = std::ranges::count(truth.lines, true, &reports::ReportLine::provisional) +
+                      (truth.total && truth.total->provisional ? 1 : 0);
+  if (claims.provisional_lines() == 0 || (!proven.is_unfinished && open >= claims.provisional_lines())) return;
+  throw std::runtime_error(fmt::format(
+      "the report cannot be proved: its period {}, and {} of its {} lines are provisional; make it again {}",
+      proven.is_unfinished ? "is unfinished" : "was unfinished when it was made", claims.provisional_lines(),
+      claims.lines(), proven.is_unfinished ? "once that is final" : "now"));
+}
+
 }  // namespace
 
 void refuse_claims(std::string_view which, std::string_view source, const results::Omissions& unavailable) {
@@ -86,21 +105,30 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
                           const std::optional<SharedBytes>& saved) {
   const auto claims = reports::Claims::read(text);
   if (!claims) throw std::runtime_error(fmt::format("{}: {}", name, claims.error().message));
-  Attempt attempt = saved ? check(*claims, *saved, reports::Rules::newest)
-                          : check_against_cluster(*claims, api, reports::Rules::newest);
-  const std::vector<std::string> differences = attempt.findings;
-  if (!differences.empty())
-    attempt = proof_as_of_0_7(*claims, attempt.evidence, saved ? nullptr : &api).value_or(attempt);
+  const reports::Rules rules = claims->rules();
+  Attempt attempt = saved ? check(*claims, *saved, rules) : check_against_cluster(*claims, api, rules);
+  std::vector<std::string> differences;
+  if (rules != reports::Rules::newest) {
+    differences = differences_today(*claims, attempt.evidence);
+    if (!attempt.findings.empty())
+      attempt = proof_as_of_0_7(*claims, attempt.evidence, saved ? nullptr : &api).value_or(attempt);
+  }
   const auto& [evidence, proven, findings, is_true_unfiltered] = attempt;
+  if (!findings.empty()) refuse_if_unfinished(*claims, proven);
   show(findings);
   if (!findings.empty())
     refuse_claims(fmt::format("{} of {} lines", findings.size(), claims->lines()), "the sums",
                   proven.report.unavailable);
+  if (const std::vector<std::string> notes = claims->missing_notes(proven.report); !notes.empty()) {
+    show(notes);
+    throw std::runtime_error("the lines match the sums, but the report's note of unmeasured traffic differs");
+  }
   // The same bytes come of putting one site's total in the carrier's report, so only saved evidence can vouch for them.
   if (!saved && claims->has_an_unfiltered_total() && !proven.report.filters.empty() && !is_true_unfiltered) {
     const auto& [filter, value] = *proven.report.filters.begin();
     throw std::runtime_error(
-        fmt::format("the total is true only of the paths whose {} is {}, and the file does not say so; no report of "
+        fmt::format("the report cannot be proved: the total is true only of the paths whose {} is {}, and the file "
+                    "does not say so; no report of "
                     "0.7.0 does, so make it again with the same --network-version, or give its saved evidence",
                     filter, value));
   }
@@ -118,7 +146,8 @@ SharedBytes verify_report(const std::string& name, std::string_view text, const 
   for (const std::string& kind : proven.report.unmeasured)
     write_out(fmt::format("no line covers this: {}, which is not measured\n", kind));
   if (!differences.empty())
-    write_out("The report follows rules of 0.7.0 that have since been mended. Made again, it would differ:\n");
+    write_out(fmt::format("The report follows rules of {} that have since been mended. Made again, it would differ:\n",
+                          proven.report.rules == reports::Rules::of_0_7 ? "0.7.0" : "an earlier release"));
   show(differences);
   return evidence;
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "results/availability/up_seconds.h"
 #include "results/variation.h"
 
 namespace sojourn::results {
@@ -465,6 +466,7 @@ void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_
       const Reckoning own = timeline.of(watch).reckon(end, {row.one_in, true}, left_out);
       row.watches.push_back({watch.id, own.sum, stretches_in(own)});
     }
+    add_up_seconds(row, figures.timeline);
   }
   widen_variation(row);
 }

@@ -29,15 +29,9 @@ json::array times_json(const RangeSet& seconds) {
 }
 
 json::object json_of(const Omission& omission) {
-  json::object entry{{"kind", kind_names.at(static_cast<size_t>(omission.kind))},
-                     {"text", omission.text},
-                     {"lanes", nullptr},
-                     {"times", nullptr}};
-  if (omission.seconds) entry["times"] = times_json(*omission.seconds);
+  json::object entry{{"kind", kind_names.at(static_cast<size_t>(omission.kind))}, {"text", omission.text}};
+  write_lanes_and_times(entry, omission);
   if (omission.shard) entry["shard"] = *omission.shard;
-  if (!omission.lanes) return entry;
-  json::array& lanes = entry["lanes"].emplace_array();
-  for (const auto& [site, other_site] : *omission.lanes) lanes.push_back(json::array{site, other_site});
   return entry;
 }
 
@@ -55,6 +49,14 @@ Omission omission_of(const json::value& entry) {
 }
 
 }  // namespace
+
+void write_lanes_and_times(json::object& entry, const Omission& omission) {
+  entry["lanes"] = nullptr;
+  entry["times"] = omission.seconds ? json::value(times_json(*omission.seconds)) : json::value();
+  if (!omission.lanes) return;
+  json::array& lanes = entry["lanes"].emplace_array();
+  for (const auto& [site, other_site] : *omission.lanes) lanes.push_back(json::array{site, other_site});
+}
 
 void write_omissions(json::object& answer, std::span<const Omission> all) {
   answer["unavailable"] = json::value_from(texts_of(all));

@@ -7,6 +7,8 @@
 
 namespace sojourn::results {
 
+/// Sets `lanes` and `times`.
+void write_lanes_and_times(boost::json::object& entry, const Omission& omission);
 /// Sets both fields.
 void write_omissions(boost::json::object& answer, std::span<const Omission> all);
 /// The same, as the text of two members of an object.

@@ -196,6 +196,7 @@ void append_page(Answer& all, Answer page) {
   move_onto(all.rows, page.rows);
   add_gaps(all, page);
   all.sums.merge(page.sums);
+  all.unseen.merge(page.unseen);
   add_omissions(all.unavailable, std::move(page.unavailable));
 }
 

@@ -75,9 +75,10 @@ void append_csv(std::string& out, const Row& row) {
 }
 
 /// Never rounds real loss to none, nor some delivery to none.
-std::string loss_percent_of(const Row& row) {
+std::string loss_percent_of(const Row& row, const Coverage& coverage) {
   const auto share = loss_share(row.estimates(), row.overweight);
   if (!share) return "-";
+  if (coverage.fullness != Fullness::whole && *share <= notable_loss) return "?";
   const double percent = 100 * *share;
   if (row.lost > 0 && percent < 0.001) return "<0.001%";
   if (row.delivered > 0 && percent > 99.999) return ">99.999%";
@@ -105,7 +106,7 @@ std::optional<std::string> loss_range_text(const Row& row) {
   return fmt::format("loss may be {:.1f} to {:.1f}%", std::floor(1000 * least) / 10, std::ceil(1000 * most) / 10);
 }
 
-std::string notes_of(const Row& row) {
+std::string notes_of(const Row& row, const Coverage& coverage) {
   std::vector<std::string> notes;
   if (const auto& flow = row.flow) {
     const std::string proto = flow->proto == 6    ? "tcp"
@@ -126,7 +127,11 @@ std::string notes_of(const Row& row) {
   if (row.extras.undrawn.value > 0)
     notes.push_back(fmt::format("{} identical packets not sampled", row.extras.undrawn.value));
   if (row.extras.reordered > 0) notes.push_back(fmt::format("{} samples reordered", row.extras.reordered));
-  if (auto range = loss_range_text(row)) notes.push_back(std::move(*range));
+  if (coverage.fullness != Fullness::whole) {
+    notes.push_back(fmt::format("covers {:.0f}% of the time and {:.0f}% of its packets: {}",
+                                std::floor(100 * coverage.time), std::floor(100 * coverage.traffic), coverage.why()));
+  }
+  if (auto range = loss_range_text(row); range && !coverage.is_uncounted) notes.push_back(std::move(*range));
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
   if (row.overweight != Estimates()) notes.emplace_back("sampling rates not known");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
@@ -137,17 +142,17 @@ std::string notes_of(const Row& row) {
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
-void append_table(std::string& out, const Row& row) {
+void append_table(std::string& out, const Row& row, const Coverage& coverage) {
   const auto milliseconds = [](double micros) { return fmt::format("{:.3f}", micros / 1000); };
   const bool bounded = row.delay && row.delay->error_bound;
   // The bound is rounded up, so that it still holds.
   const std::string bound = bounded ? milliseconds(std::ceil(*row.delay->error_bound)) : "-";
   fmt::format_to(std::back_inserter(out), table_line, fmt::format("{:%F %T}", fmt::gmtime(row.time)),
                  name_of(row.state), fmt::format("{} > {}", row.src_site, row.dst_site), name_of(row.segment), row.from,
-                 row.sent(), row.lost, loss_percent_of(row), row.unknown, bounded ? milliseconds(row.delay->p50) : "-",
-                 bounded ? milliseconds(row.delay->p99) : "-", bound,
+                 row.sent(), row.lost, loss_percent_of(row, coverage), row.unknown,
+                 bounded ? milliseconds(row.delay->p50) : "-", bounded ? milliseconds(row.delay->p99) : "-", bound,
                  row.variation ? (understates_variation(row) ? ">=" : "") + milliseconds(row.variation->p99) : "-",
-                 notes_of(row));
+                 notes_of(row, coverage));
   out.erase(out.find_last_not_of(' ') + 1);
 }
 
@@ -170,10 +175,10 @@ std::string heading(TextFormat format) {
                      "P50 ms", "P99 ms", "+/- ms", "VAR99 ms", "NOTES\n");
 }
 
-void append_line(std::string& out, const Row& row, TextFormat format) {
+void append_line(std::string& out, const Row& row, TextFormat format, const Coverage& coverage) {
   switch (format) {
     case TextFormat::table:
-      append_table(out, row);
+      append_table(out, row, coverage);
       break;
     case TextFormat::csv:
       append_csv(out, row);

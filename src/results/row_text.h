@@ -4,6 +4,7 @@
 #include <boost/json/fwd.hpp>
 #include <string>
 
+#include "results/coverage.h"
 #include "results/row.h"
 
 namespace sojourn::results {
@@ -18,6 +19,7 @@ enum class TextFormat : uint8_t { table, csv, jsonl };
 
 /// The line that comes before the rows, with its newline, or nothing if the format has none.
 [[nodiscard]] std::string heading(TextFormat format);
-void append_line(std::string& out, const Row& row, TextFormat format);
+/// Only the table shows `coverage`. The others hold rows as `verify` proves them.
+void append_line(std::string& out, const Row& row, TextFormat format, const Coverage& coverage = {});
 
 }  // namespace sojourn::results

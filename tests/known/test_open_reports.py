@@ -85,24 +85,3 @@ def test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident(start_clust
     replay(cluster, world)
     final_rows(cluster, START * S, (START + 120) * S)
     assert cluster.get("incidents", kind="delay", start=START + 70, end=START + 80)["incidents"]
-
-
-def test_b69_a_stream_with_no_window_has_the_backlog_that_was_waiting(start_cluster, tmp_path):
-    world = World({site: "h1" for site in "abc"})
-    for tick in range(600):
-        for destination in "bc":
-            world.send(START * S + tick * 100 * MS, "a", destination)
-    world.chatter((START - 1) * S, (START + 64) * S)
-    world.write(tmp_path)
-    cluster = start_cluster(world.network(), 1)
-
-    def play_until_final(sites, destination):
-        for probe in [cluster.run(f"{site}-h1", "--read", tmp_path / f"{site}-h1.pcap") for site in sites]:
-            probe.wait(60)
-        wait_for(lambda: cluster.rows(start=START + 59, end=START + 60, dst_site=destination, state="final"))
-
-    play_until_final("ab", "b")
-    cursor = cluster.get("stream", segment="wan", wait=0)["next"]
-    play_until_final("c", "c")
-    rows = cluster.get("stream", segment="wan", cursor=cursor, wait=1)["rows"]
-    assert len([row for row in rows if row["dst_site"] == "c"]) == 60

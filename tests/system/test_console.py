@@ -281,23 +281,25 @@ def frozen(collector):
         os.kill(collector["pid"], signal.SIGCONT)
 
 
-@pytest.mark.parametrize("doubt, is_known", [({}, True), ({"pending": 2000}, False), ({"unseen": 0.5}, False)])
-def test_a_quiet_figure_is_not_known_while_packets_could_hide_a_burst(start_cluster, page, doubt, is_known):
+@pytest.mark.parametrize("state, is_known", [("whole", True), ("not_yet", False), ("not_known", False)])
+def test_a_quiet_figure_is_not_known_while_packets_could_hide_a_burst(start_cluster, page, state, is_known):
     cluster = start_cluster(NETWORK, collectors=1)
     play(cluster)
-    figures = {"sent": 10_000, "lost": 4, "unknown": 0, "pending": 0, "unseen": 0, "loss": 0.0004, **doubt}
+    figures = {"sent": 10_000, "lost": 4, "unknown": 0, "pending": 0, "unseen": 0, "loss": 0.0004, "coverage": 0}
     script = """
         const real = window.fetch;
         window.fetch = async (url, ...rest) => {
           const reply = await real(url, ...rest);
           if (!String(url).includes("matrix")) return reply;
           const matrix = await reply.json();
+          matrix.coverage[0].state = "STATE";
           for (const cell of matrix.cells)
             for (const [column, value] of Object.entries(FIGURES)) cell[matrix.columns.indexOf(column)] = value;
           return Response.json(matrix);
         };""".replace(
         "FIGURES", json.dumps(figures)
     )
+    script = script.replace("STATE", state)
     page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
     page.open(cluster.collectors[0]["api"], range=10, end=START + 10)
     assert ("1 not known" not in page.text("main", "beyond chance, of 1")) == is_known

@@ -15,9 +15,9 @@ PATH = {"src_site": "north", "dst_site": "ops"}
 TIME = {"range": 20, "end": START + 20}
 FLOWS = 60
 FAULTS = {
-    "none": "",
-    "dead": 'row.waiting_for = [row.from], row.state = "provisional"',
-    "blind": 'row.blind_seconds = 1, row.unknown_because = [{reason: "capture_drops", probe: row.from}]',
+    "none": '{state: "whole", time: 1, traffic: 1}',
+    "dead": '{state: "not_yet", time: 0.5, traffic: 1, uncounted: true, why: "waiting for north-e1"}',
+    "blind": '{state: "not_known", time: 0.95, traffic: 1, uncounted: true, why: "north-e1 was blind"}',
 }
 
 
@@ -72,11 +72,14 @@ def test_no_screen_is_green_for_time_that_its_entry_probe_did_not_measure(show, 
         said = [text for text in page.texts(selector) if re.search(about, text, re.S)]
         assert {bool(re.search(r"(?<![\d.])0% \(", text)) for text in said} == {fault == "none"}, said
 
-    change = f'for (const row of answer.rows) if (row.from === "north-e1") {{ {FAULTS[fault]} }}'
-    page = show("path", "paths", change, **PATH, segment="egress")
+    change = f"""answer.rows?.forEach((row, index) => {{
+        const own = row.from === "north-e1" ? {FAULTS[fault]} : answer.coverage[index];
+        answer.coverage[index] = {{...own, all_segments: answer.coverage[index].all_segments && {FAULTS[fault]}}};
+    }})"""
+    page = show("path", "api/v1", change, **PATH, segment="egress")
     for selector in ".entry", "#classes tbody tr", "#history tbody tr":
-        assert_judged(page, selector, "north-e1")
-    assert any("b/s" in text for text in page.texts(".entry") if "north-e1" in text) == (fault == "none")
+        assert_judged(page, selector, "(?<!at )north-e1")
+    assert any("b/s" in text for text in page.texts(".entry") if text.startswith("north-e1")) == (fault == "none")
     for segment in "any", "egress":
         assert_judged(show("flows", **PATH, port=7001, segment=segment), "#flows tbody tr", "7001")
     page.click("#flows a.flow")
@@ -92,14 +95,17 @@ def test_a_rate_leaves_out_the_time_before_the_probes_started(show):
     assert rate(3600) == pytest.approx(rate(20), rel=0.3)
 
 
-def test_an_omission_touches_only_its_own_lanes_and_times(show):
+def test_a_gap_touches_only_its_own_lanes_and_times(show):
     def said(lane, start):
-        gap = f'{{kind: "lost", text: "", lanes: [{lane}], times: [{{start: {start}, end: {start + 5}}}]}}'
+        gap = (
+            f'{{state: "not_known", why: "", text: "", lanes: [{lane}], times: [{{start: {start}, end: {start + 5}}}]}}'
+        )
         page = show("flows", **PATH, port=9)
         page.text("#flows", "No sampled packet")
         page.driver.execute_script(
             f"""const real = window.fetch;
-            window.fetch = async (url) => Response.json({{...await (await real(url)).json(), omissions: [{gap}]}});
+            const lacks = {{omissions: [{gap}], gaps: [{gap}]}};
+            window.fetch = async (url) => Response.json({{...await (await real(url)).json(), ...lacks}});
             location.hash += "&proto=17";"""
         )
         page.text(".notice", "Not covered")
@@ -112,10 +118,12 @@ def test_an_omission_touches_only_its_own_lanes_and_times(show):
 
 def test_the_wan_goes_with_its_unseen_share(show):
     change = 'answer.unseen = [{src_site: "north", dst_site: "ops", share: 0.25}];'
-    change += "if (answer.total) answer.total.unseen = 0.1"
+    change += """const partly = {state: "not_known", time: 1, traffic: 0.75, why: "some packets pass no hand-off"};
+        if (answer.total) answer.total.coverage = partly;
+        answer.rows?.forEach((row, index) => row.segment === "wan" && (answer.coverage[index] = partly))"""
     assert show("overview", "api/v1", change).text("#loss b", "n") != "0%"
     page = show("path", **PATH, segment="end_to_end")
-    assert "0% (" not in page.text(".wan .entry")
+    assert "0% (" not in page.text(".wan .entry", "covers 75% of the packets")
     page.text("main", "lack 25% of the packets")
     show("flows", **PATH, segment="wan").text("main", "lack 25% of the packets")
     page.click("#flows a.flow")
@@ -156,3 +164,19 @@ def test_the_leg_that_lost_the_most_on_all_its_carriers_is_marked(show):
         if (wan && url.includes("step=all"))
             answer.rows.push(...legs.map(([from, to, lost]) => ({...wan, segment: "leg", from, to: [to], lost})))"""
     assert "north → west · lost the most" in show("path", "paths", change, **PATH).text(".legs")
+
+
+def test_a_flow_behind_a_nat_is_listed_once(start_cluster):
+    world = World({"a": "e1 h1", "b": "e1 h1"}, wait_ms=500)
+    world.taps["a-h1"].rewrite = lambda packet: replace(packet, src="10.1.200.1")
+    for tick in range(500):
+        world.send(START * S + tick * 20 * MS + MS, "a", "b", world.packet("a", "b", src_port=7000))
+    world.chatter((START - 3) * S, (START + 14) * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 10) * S)
+    with chromium() as driver:
+        page = Page(driver)
+        page.open(cluster.collectors[0]["api"], "flows", range=10, end=START + 10, src_site="a", dst_site="b")
+        assert len(page.column("#flows", "Flow")) == 1
+        assert "10.1.200.1" in page.text("#renamed")

@@ -235,7 +235,7 @@ def test_a_period_whose_seconds_have_expired_is_shown_in_minutes(api, page):
         const needsSeconds = (url) =>
             ["start", "end"].some((name) => new URL(url, location).searchParams.get(name) % 60);
         window.fetch = async (url, options) =>
-            needsSeconds(url) ? Response.json({rows: [], next: null, omissions}) : realFetch(url, options);
+            needsSeconds(url) ? Response.json({rows: [], next: null, gaps: [], omissions}) : realFetch(url, options);
         location.hash = arguments[0]""",
         f"#/flows?port=7001&range=10&end={START + 15}",
     )
@@ -338,3 +338,25 @@ def test_flows_are_ranked_by_packets_lost_though_one_is_watched(start_cluster):
         sampled, watched = page.column("#flows", "Samples lost")
         assert int(sampled) < int(watched) == 75
         assert page.column("#flows", "Packets lost") == [f"about {16 * int(sampled)}", "75"]
+
+
+@pytest.mark.parametrize("first, last", [(1085, 1515), (1030, 1580), (1096, 1604)])
+def test_one_burst_has_one_figure_in_its_incident_its_path_and_its_report(start_cluster, first, last):
+    """It begins and ends inside a second."""
+    world = World({"north": "h1", "ops": "h1"}, wait_ms=500)
+    world.chatter((START - 2) * S, (START + 45) * S)
+    for tick in range(4000):
+        world.send(START * S + tick * 10 * MS, "north", "ops", reach=2 - (first <= tick < last and tick % 3 == 0))
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 40) * S)
+    with chromium() as driver:
+        page, shares = Page(driver), []
+        page.open(cluster.collectors[0]["api"], "incidents", range=40, end=START + 40)
+        shares += page.column("#incidents", "Size")
+        for link, figure in ("a[href^='#/path']", ".finding"), ("a[href*='report']", "body:not(:has(.top)) td"):
+            page.click(f"#incidents {link}")
+            shares.append(page.text(figure, "%"))
+            driver.back()
+    incident, path, report = (float(re.search(r"([\d.]+)%", text)[1]) for text in shares)
+    assert incident == path == pytest.approx(report, abs=0.051)

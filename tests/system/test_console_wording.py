@@ -102,19 +102,19 @@ def test_identical_packets_do_not_make_a_probe_blind(api, page):
 
 
 @pytest.mark.parametrize(
-    "flags, unseen, why",
-    [(3, 0, "not yet known (no records so far)"), (2, 1, "no hand-off saw"), (2, 0, "the tap was blind")],
+    "state, figure", [("not_yet", "not yet known (no records so far)"), ("not_known", "not known (none counted)")]
 )
-def test_a_cell_with_no_samples_gives_its_own_reason(api, page, flags, unseen, why):
-    figures = f"{{sent: 0, lost: 0, unknown: 0, pending: 0, loss: null, flags: {flags}, unseen: {unseen}}}"
+def test_a_cell_with_no_samples_gives_its_own_reason(api, page, state, figure):
+    figures = "{sent: 0, lost: 0, unknown: 0, pending: 0, loss: null, coverage: 0}"
     edit_answers(
         page,
         "matrix",
-        f"""for (const cell of answer.cells)
+        f"""answer.coverage = [{{state: "{state}", time: 0, traffic: 1, why: "its own reason"}}];
+        for (const cell of answer.cells)
           for (const [column, value] of Object.entries({figures})) cell[answer.columns.indexOf(column)] = value""",
     )
     page.open(api, **WHOLE)
-    assert why in page.column("#worst", "Loss")[0]
+    assert figure in page.column("#worst", "Loss")[0] and "its own reason" in page.column("#worst", "State")[0]
 
 
 def test_an_address_with_a_port_is_one_end_of_a_flow(api, page):
@@ -162,7 +162,8 @@ def test_stale_since_is_by_the_collectors_clock(api, page):
 
 
 def test_one_carriers_calm_is_no_figure_for_a_path_whose_other_probe_is_silent(api, page):
-    edit_answers(page, "matrix", 'for (const cell of answer.cells) cell[answer.columns.indexOf("flags")] |= 16')
+    silent = '{state: "not_known", time: 0.5, traffic: 1, uncounted: true, why: "ops-h2 was blind"}'
+    edit_answers(page, "matrix", f"answer.coverage = [answer.total.coverage = {silent}]")
     page.open(api, range=10, end=START + 30)
     assert {text.split(" (")[0] for text in page.column("#worst", "Loss")} == {"not known"}
     assert "not known" in page.text("#loss")

@@ -179,6 +179,9 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
     out.add("path_recently_pooled", "What its pool's counter took of this path in the last 5 minutes.", std::move(own),
             path.recently_pooled.*counter);
   }
+  if (path.awaits_recount)
+    out.add("path_awaits_recount", "Its counters may lack part of the last 5 minutes, so only its rows raise alerts.",
+            labels, 1);
   const auto add = [&, family = std::string(path.watch.empty() ? "path_" : "watch_")](
                        auto name, auto help, double value) { out.add(family + name, help, labels, value); };
   add("delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);

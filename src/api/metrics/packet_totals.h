@@ -93,7 +93,10 @@ struct Series {
   PacketTotals totals;
   std::optional<DelayPercentiles> percentiles;
   std::string hub;
-  PacketTotals recently_pooled;  ///< What its pool counted of it in the last five minutes.
+  PacketTotals recently_pooled;         ///< What its pool counted of it in the last five minutes.
+  bool has_just_left_its_pool = false;  ///< Within those.
+  /// Another collector's pool may have had some of those minutes, so only the rows can tell whether to alert.
+  bool awaits_recount = false;
 };
 
 /// A series as its counters keep it.

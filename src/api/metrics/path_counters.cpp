@@ -8,6 +8,7 @@ namespace {
 /// Chance alone rarely runs up this many packets.
 constexpr double troubling_debt = 8;
 constexpr Second calm_after = 3600;
+constexpr Second alerting_seconds = 300;
 
 double max_loss_of(const config::Sla* sla) {
   return (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
@@ -67,12 +68,12 @@ bool PathCounters::is_troubled(const Addition& addition, Second time, const conf
 
 void PathCounters::pool_calm_paths(Second time) {
   next_sweep_ = time + calm_after / 10;
-  const auto is_calm = [time](const auto& path) { return time - path.second > calm_after; };
+  const auto is_calm = [time](const auto& path) { return time - path.second.end > calm_after; };
   boost::unordered::erase_if(series_, [&](const auto& one) {
-    const auto path = troubled_at_.find({std::get<0>(one.first), std::get<1>(one.first)});
-    return path != troubled_at_.end() && is_calm(*path) && !named_.contains(one.first);
+    const auto path = troubled_.find({std::get<0>(one.first), std::get<1>(one.first)});
+    return path != troubled_.end() && is_calm(*path) && !named_.contains(one.first);
   });
-  boost::unordered::erase_if(troubled_at_, is_calm);
+  boost::unordered::erase_if(troubled_, is_calm);
   boost::unordered::erase_if(pooled_, [time](const auto& path) { return path.second->is_over(time); });
   for (const auto& [path, seconds] : std::exchange(unplaced_, {})) {
     const auto& [src, dst, segment, carrier, hub] = path;
@@ -93,13 +94,13 @@ void PathCounters::add(const match::Verdict& verdict, const config::Network& net
   const std::pair path{config::id_of(verdict.src_site), config::id_of(verdict.dst_site)};
   for (const Addition& one : additions) {
     if (has_pools && is_troubled(one, verdict.time, network) &&
-        (troubled_at_.size() < most_troubled_paths || troubled_at_.contains(path)))
-      troubled_at_[path] = newest_;
+        (troubled_.size() < most_troubled_paths || troubled_.contains(path)))
+      troubled_.try_emplace(path, SlotRange{newest_, newest_}).first->second.end = newest_;
   }
   for (Addition& one : additions) {
     const bool is_named = one.sla != nullptr && one.sla->src_site && one.sla->dst_site;
     if (is_named) named_.insert(one.key);
-    count(std::move(one), verdict.time, has_pools && !is_named && !troubled_at_.contains(path));
+    count(std::move(one), verdict.time, has_pools && !is_named && !troubled_.contains(path));
   }
 }
 
@@ -155,6 +156,9 @@ std::vector<Series> PathCounters::series(Second newest_final) const {
     all.push_back(one.as_of(now));
     if (const auto earlier = pooled_.find(key); earlier != pooled_.end())
       all.back().recently_pooled = earlier->second->as_of(now);
+    const auto trouble = troubled_.find({std::get<0>(key), std::get<1>(key)});
+    all.back().has_just_left_its_pool =
+        trouble != troubled_.end() && !named_.contains(key) && now - trouble->second.begin < alerting_seconds;
   }
   return all;
 }

@@ -47,7 +47,7 @@ class PathCounters {
   boost::unordered_flat_map<Key, KeptSeries> series_;
   boost::unordered_flat_map<Key, Debts> debts_;
   /// By source and destination. The rules set a path's segments against each other, so all leave the pool together.
-  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, Second> troubled_at_;
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, SlotRange> troubled_;  // From first to last.
   boost::unordered_flat_map<Key, std::unique_ptr<RecentTotals>> pooled_;
   /// A pooled path's last down seconds. They wait for its next ones to show whether they are the pool's or its own.
   boost::unordered_flat_map<Key, uint64_t> unplaced_;

@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "api/fake_service_test.h"
+#include "api/metrics/recount.h"
+#include "fakes/world.h"
+#include "store/inventory.h"
+
 namespace sojourn::api {
 namespace {
 
@@ -228,20 +233,33 @@ TEST_F(Pooling, APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong) {
   EXPECT_EQ(own_as_of(1200).lost, 3);
 }
 
-TEST_F(Pooling, DISABLED_Outlets2APathThatLeavesItsPoolAfterATakeoverTakesItsLastFiveMinutesAlong) {
+TEST_F(Pooling, APathThatLeavesItsPoolJustAfterATakeoverIsJudgedByItsRows) {
   PathCounters successor;
-  for (Second time = 600; time < 900; ++time) {
+  for (Second time = 890; time < 900; ++time) {
     const match::Entry entry{
         .from = "p0", .path = {.counts = {.delivered = 100, .lost = time < 896 ? 0U : 20U}}, .circumstances = {{}}};
-    (time < 890 ? counters : successor)
-        .add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+    successor.add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
   }
-  PacketTotals own;
-  for (const PathCounters* collector : {&counters, &successor}) {
-    for (Series& one : collector->series(899))
-      own += one.dst_site == "s2" ? one.totals += one.recently_pooled : PacketTotals();
-  }
-  EXPECT_LT(100 * own.lost, own.delivered + 1);
+  fakes::World world(1);
+  fakes::Host& host = world.boot({Role::collector, "c1"});
+  FakeService service(host);
+  ClusterReader cluster(host, host, service, [] { return true; });
+  Recount recount(host, cluster, host.steady_now() - 1h);
+  Overview overview{.status = {.now = 903s, .newest_final = 899}, .network = network};
+  const auto awaits_recount = [&](Second now) {
+    std::vector<Series> series = successor.series(now);
+    recount.take_over(overview, series);
+    std::ignore = recount.breaches(overview);
+    std::ignore = world.run_until([] { return false; }, 1s);
+    return std::ranges::any_of(series, &Series::awaits_recount);
+  };
+  EXPECT_FALSE(awaits_recount(899)) << "no other collector has led its shard";
+  EXPECT_THAT(service.queries, testing::IsEmpty());
+  overview.status.shards_lately_led_elsewhere = {
+      store::shard_of(config::Lane::between(config::id_of("s0"), config::id_of("s2")))};
+  EXPECT_TRUE(awaits_recount(899));
+  EXPECT_THAT(service.queries, testing::Not(testing::IsEmpty()));
+  EXPECT_FALSE(awaits_recount(1200)) << "its own series now has all five minutes";
 }
 
 TEST_F(Pooling, EndToEndLeavesThePoolWithAnyOtherSegment) {

@@ -8,6 +8,7 @@
 #include "reports/json_values.h"
 #include "reports/sla/report_queries.h"
 #include "results/sketch.h"
+#include "store/inventory.h"
 
 namespace sojourn::api {
 namespace {
@@ -351,6 +352,20 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
 
 Recount::Recount(Loop& loop, ClusterReader& cluster, Nanos started)
     : loop_(loop), cluster_(cluster), needed_until_(started + window * 1s), read_at_(started - longest_use) {}
+
+void Recount::take_over(const Overview& overview, std::span<Series> paths) {
+  // The status lists a shard for two minutes, and this makes up the five.
+  constexpr Nanos after_its_listing = 3min;
+  const Nanos now = loop_.steady_now();
+  for (const results::Shard shard : overview.status.shards_lately_led_elsewhere) led_elsewhere_at_[shard] = now;
+  for (Series& path : paths) {
+    if (!path.has_just_left_its_pool) continue;
+    const auto lane = config::Lane::between(config::id_of(path.src_site), config::id_of(path.dst_site));
+    const auto elsewhere = led_elsewhere_at_.find(store::shard_of(lane));
+    path.awaits_recount = elsewhere != led_elsewhere_at_.end() && now - elsewhere->second < after_its_listing;
+    if (path.awaits_recount) needed_until_ = std::max(needed_until_, now + longest_use);
+  }
+}
 
 std::vector<Breach> Recount::breaches(const Overview& overview) {
   const Nanos now = loop_.steady_now();

@@ -1,11 +1,13 @@
 // What a collector counted since its last scrape goes with it when it stops, and no other can know how much that was.
 // So for five minutes after one has gone or started, the final rows themselves are held against the alerts' thresholds.
+// So they are while a path has just left its pool, and another collector's pool may have had its earlier packets.
 // The counters are left alone, so they still count no packet twice (docs/monitoring.md).
 #pragma once
 
 #include <set>
 
 #include "api/cluster_reader.h"
+#include "api/metrics/packet_totals.h"
 
 namespace sojourn::api {
 
@@ -37,6 +39,8 @@ class Recount {
  public:
   Recount(Loop& loop, ClusterReader& cluster, Nanos started);
 
+  /// Call at each scrape, before breaches(). Sets `awaits_recount`.
+  void take_over(const Overview& overview, std::span<Series> paths);
   /// Call at each scrape. It never waits, so it gives what an earlier call set out to read.
   [[nodiscard]] std::vector<Breach> breaches(const Overview& overview);
 
@@ -56,6 +60,7 @@ class Recount {
   ClusterReader& cluster_;
   Nanos needed_until_;
   std::set<std::string> reachable_;
+  std::map<results::Shard, Nanos> led_elsewhere_at_;
   std::set<std::array<std::string, 4>> seldom_crossing_;  ///< By crossing_key(), at the last reading of paths.
   std::vector<Breach> found_;
   Nanos read_at_;

@@ -67,6 +67,10 @@ bool has_note(const json::object& fields, const char* name) {
   return note.find_first_not_of("[]\", ") != std::string::npos;
 }
 
+bool names_multicast(const json::object& fields) {
+  return field_of(fields, "unmeasured").find("multicast") != std::string::npos;
+}
+
 bool is_a_total(const json::object& line) { return field_of(line, "src_site").empty(); }
 
 std::string describe(const json::object& line) {
@@ -112,6 +116,7 @@ Result<> Claims::read_csv(std::string_view text) {
       return fail("line {} has other filters than those before it", number);
     filters_ = filters_in(line);
     names_gaps_ &= has_note(line, "unavailable");
+    names_multicast_ &= names_multicast(line);
     for (const char* note :
          {"unmeasured", "unavailable", "network_version", "only_src_site", "only_dst_site", "only_from"})
       line.erase(note);
@@ -132,6 +137,7 @@ Result<> Claims::read_json(std::string_view text) {
     return fail("not a report: it has no list of lines");
   if (members_in(text) != members_in(json::serialize(value))) return fail("the report gives a key twice");
   names_gaps_ = has_note(*report, "unavailable");
+  names_multicast_ = names_multicast(*report);
   network_version_ = field_of(*report, "network_version");
   const auto add = [&](const json::value& given, std::initializer_list<const char*> from_the_report) -> Result<> {
     if (!given.is_object()) return fail("not a report: one of its lines is not an object");
@@ -163,6 +169,11 @@ Result<Claims> Claims::read(std::string_view text) {
 
 size_t Claims::provisional_lines() const {
   return std::ranges::count(lines_, "provisional", [](const json::object& line) { return field_of(line, "state"); });
+}
+
+Rules Claims::rules() const {
+  const auto is_new = [](const json::object& line) { return line.contains("silent_seconds"); };
+  return std::ranges::any_of(lines_, is_new) ? Rules::newest : Rules::of_level_2;
 }
 
 bool Claims::has_an_unfiltered_total() const { return filters_.empty() && std::ranges::any_of(lines_, is_a_total); }
@@ -214,6 +225,12 @@ std::vector<std::string> Claims::findings(const SlaReport& truth) const {
     }
   }
   return findings;
+}
+
+std::vector<std::string> Claims::missing_notes(const SlaReport& truth) const {
+  // Earlier releases noted only what probes saw as the report was made.
+  if (names_multicast_ || truth.unmeasured.empty() || truth.rules != Rules::newest) return {};
+  return {"unmeasured does not name multicast, but the evidence has some that is in no line"};
 }
 
 std::string Claims::text() const { return write_json(json::array(lines_.begin(), lines_.end())); }

@@ -15,6 +15,8 @@ class Claims {
   /// A total counts as one.
   [[nodiscard]] size_t lines() const { return lines_.size(); }
   [[nodiscard]] size_t provisional_lines() const;
+  /// The newest that give its columns.
+  [[nodiscard]] Rules rules() const;
   /// Whether it reads as the whole of a carrier's account.
   [[nodiscard]] bool has_an_unfiltered_total() const;
 
@@ -25,6 +27,8 @@ class Claims {
 
   /// A sentence for each line that is not among those of `truth`.
   [[nodiscard]] std::vector<std::string> findings(const SlaReport& truth) const;
+  /// A sentence for each note of `truth` that it lacks. It may have more, since those come and go with the cluster.
+  [[nodiscard]] std::vector<std::string> missing_notes(const SlaReport& truth) const;
   /// All that findings() compares.
   [[nodiscard]] std::string text() const;
 
@@ -34,7 +38,8 @@ class Claims {
 
   ReportFilters filters_;
   bool is_csv_ = false;
-  bool names_gaps_ = true;  ///< False if any line, or the report, leaves `unavailable` blank.
+  bool names_gaps_ = true;       ///< False if any line, or the report, leaves `unavailable` blank.
+  bool names_multicast_ = true;  ///< The same for `unmeasured`.
   std::string network_version_;
   std::vector<json::object> lines_;  ///< Never empty. Each has the report's period and segment.
 };

@@ -1,6 +1,7 @@
 #include "reports/proof/report_evidence.h"
 
 #include "reports/proof/claims.h"
+#include "reports/proof/saved_network.h"
 #include "reports/sla/report_job.h"
 #include "store/archive/query/sums.h"
 
@@ -13,53 +14,12 @@ constexpr Format evidence_format{"the report's evidence", 0x41};
 struct Evidence {
   results::Query query;
   std::optional<std::string> carrier;
-  std::vector<std::pair<Second, config::Network>> history;
+  std::vector<std::pair<Second, SavedNetwork>> history;
   std::vector<config::Maintenance> maintenance;
   Second now = 0;
   decltype(ReportRequest::crossings) crossings;
   ReportInput input;  ///< With no rows.
 };
-
-/// Stands for `secret`, and shows only which others are equal to it.
-template <typename T>
-Prefix stand_in_for(const T& secret, std::map<T, uint32_t>& numbers) {
-  Prefix prefix{{}, 128};
-  boost::endian::store_big_u32(&prefix.address[12], numbers.try_emplace(secret, numbers.size()).first->second);
-  return prefix;
-}
-
-/// Prefixes tell that a site was renamed, and filters that a watch was, so each is replaced by its number.
-config::Network what_reports_need(const config::Network& whole, std::map<Prefix, uint32_t>& prefixes,
-                                  std::map<config::FlowFilter, uint32_t>& filters) {
-  config::Network network{.slas = whole.slas};
-  for (const config::Site& site : whole.sites) {
-    network.sites.push_back({.name = site.name, .id = site.id, .probes = site.probes, .via = site.via});
-    for (const Prefix& prefix : site.prefixes) network.sites.back().prefixes.push_back(stand_in_for(prefix, prefixes));
-  }
-  for (const config::Watch& watch : whole.watches)
-    network.watches.emplace_back(watch).flows = {.src = stand_in_for(watch.flows, filters)};
-  for (const config::Probe& probe : whole.probes) network.probes.emplace_back(probe).clock = {};
-  return network;
-}
-
-/// What the reading of a network file ensures, and a report relies on.
-bool is_sound(const config::Network& network) {
-  const auto has_site = [&](std::optional<config::SiteId> id) { return !id || network.site(*id) != nullptr; };
-  const auto has_probe = [&](config::ProbeId id) { return network.probe(id) != nullptr; };
-  return std::ranges::all_of(network.sites,
-                             [&](const config::Site& site) {
-                               return site.id == config::id_of(site.name) && has_site(site.id) &&
-                                      std::ranges::all_of(site.probes, has_probe) &&
-                                      std::ranges::all_of(site.via, has_site);
-                             }) &&
-         std::ranges::all_of(network.probes,
-                             [&](const config::Probe& probe) {
-                               return probe.id == config::id_of(probe.name) && has_probe(probe.id) &&
-                                      has_site(probe.site);
-                             }) &&
-         std::ranges::all_of(network.slas,
-                             [&](const config::Sla& sla) { return has_site(sla.src_site) && has_site(sla.dst_site); });
-}
 
 bool is_sound(const results::Query& query) {
   return query.segment && static_cast<int>(*query.segment) < match::segment_count && query.start <= query.end &&
@@ -101,10 +61,8 @@ results::Hash hash_of(const ReportInput& input, const SlaReport& report) {
 
 Bytes encode_report_evidence(const ReportRequest& request, const ReportInput& input) {
   Evidence evidence{request.query, request.carrier, {}, request.maintenance, request.now, request.crossings, input};
-  std::map<Prefix, uint32_t> prefixes;
-  std::map<config::FlowFilter, uint32_t> filters;
-  for (const auto& [since, network] : request.history)
-    evidence.history.emplace_back(since, what_reports_need(*network, prefixes, filters));
+  NetworkSaver saver;
+  for (const auto& [since, network] : request.history) evidence.history.emplace_back(since, saver.save(*network));
   evidence.input.paths.rows.clear();
   for (auto& [watch, answer] : evidence.input.watches) answer.rows.clear();
   for (auto& [watch, readings] : evidence.input.readings) {
@@ -119,21 +77,21 @@ Result<ProvenReport> prove_report(const SharedBytes& evidence, Rules rules) {
   auto read = unpack<Evidence>(evidence_format, evidence);
   SOJOURN_TRY(read);
   ReportRequest request{read->query, read->carrier, {}, read->maintenance, read->now, read->crossings, rules};
-  bool is_whole = is_sound(request.query) && !read->history.empty();
-  for (auto& [since, network] : read->history) {
-    is_whole &= is_sound(network);
+  if (!is_sound(request.query) || read->history.empty()) return fail("{} is damaged", evidence_format.name);
+  for (auto& [since, saved] : read->history) {
+    std::optional<config::Network> network = restore_network(std::move(saved));
+    if (!network) return fail("{} is damaged", evidence_format.name);
     // That release took a watch to have been recorded at all times.
-    if (rules == Rules::of_0_7) network.watches.clear();
-    request.history.push_back({since, std::make_shared<const config::Network>(std::move(network))});
+    if (rules == Rules::of_0_7) network->watches.clear();
+    request.history.push_back({since, std::make_shared<const config::Network>(std::move(*network))});
   }
-  if (!is_whole) return fail("{} is damaged", evidence_format.name);
   ReportInput& input = read->input;
   const auto add_rows = [&](const std::string& watch, results::Answer& answer) {
     return rows_of(input.readings[watch]).map([&](std::vector<results::Row> rows) { answer.rows = std::move(rows); });
   };
   SOJOURN_TRY(add_rows("", input.paths));
   for (auto& [watch, answer] : input.watches) SOJOURN_TRY(add_rows(watch, answer));
-  ProvenReport proven{make_report(request, input)};
+  ProvenReport proven{make_report(request, input), input.has_unfinished_seconds || request.query.end > request.now};
   proven.hash = hash_of(input, proven.report);
   return proven;
 }

@@ -10,7 +10,9 @@ namespace sojourn::reports {
 [[nodiscard]] Bytes encode_report_evidence(const ReportRequest& request, const ReportInput& input);
 
 struct ProvenReport {
-  SlaReport report;    ///< Its incidents rest on the cluster's word.
+  SlaReport report;  ///< Its incidents rest on the cluster's word.
+  /// Some seconds of the period were not final, or yet to come, when the evidence was made.
+  bool is_unfinished = false;
   results::Hash hash;  ///< Of the sums, and of the lines made from them.
 };
 

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "config/history.h"
-#include "packet/unmeasured.h"
+#include "config/routes.h"
+#include "reports/coverage/gaps.h"
 #include "reports/incidents/crossings.h"
+#include "reports/multicast_sightings.h"
 #include "reports/sla/hub_windows.h"
 #include "reports/sla/maintenance.h"
 #include "reports/sla/report_queries.h"
@@ -64,14 +66,15 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_status() {
-    cluster_.fresh_overview([self = shared_from_this()](const auto& overview) {
+    cluster_.overview_on_finality(request_.query.end, [self = shared_from_this()](const auto& overview) {
       const cluster::Status& status = overview->status;
       ReportInput& input = self->input_;
-      input.has_unfinished_seconds = status.oldest_unfinished.value_or(INT64_MAX) < self->request_.query.end;
-      for (const cluster::ProbeView& probe : status.probes) {
-        for (const std::string& warning : probe.status.warnings)
-          input.sees_multicast |= warning.starts_with(packet::multicast_warning);
-      }
+      const results::Query& query = self->request_.query;
+      input.has_unfinished_seconds = status.oldest_unfinished.value_or(INT64_MAX) < query.end;
+      self->request_.unreported = unreported_in(status);
+      // What passes now probably did then too, but evidence must not hold that against a report that was made earlier.
+      input.sees_multicast |= overview->multicast_seconds.overlaps({query.start, query.end}) ||
+                              (!query.sums && std::ranges::any_of(status.probes, warns_of_multicast));
       self->ask_for_incidents();
       self->ask_for_paths();
     });
@@ -207,11 +210,16 @@ class Job : public std::enable_shared_from_this<Job> {
                                .with_legs = true};
     auto note = [self = shared_from_this(), paths = std::move(paths), reach](const results::Answer& answer) mutable {
       for (const results::Row& row : answer.rows) {
-        if (!row.waiting_for.empty() && paths.contains(crossing_key(row))) self->note_unknown_ways({crossing_key(row)});
+        if ((!row.waiting_for.empty() || row.pending > 0) && paths.contains(crossing_key(row)))
+          self->note_unknown_ways({crossing_key(row)});
         if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0 && !row.other_carriers.empty())
           self->request_.crossings[crossing_key(row)] = row.other_carriers;
       }
-      if (!paths.empty() && is_out_of_reach(answer)) self->note_unknown_ways(paths);
+      for (const auto& path : paths) {
+        const auto silence = answer.silences.find(directions_of(Paths{path}).front());
+        if (is_out_of_reach(answer) || (silence != answer.silences.end() && !silence->second.awaited.empty()))
+          self->note_unknown_ways({path});
+      }
       self->look_around(std::move(paths), 4 * reach);
     };
     read_all_(query, errand_.part(0, 0), std::move(note));
@@ -219,12 +227,17 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void note_unknown_ways(const Paths& paths) {
     for (const auto& [from, carrier, src_site, dst_site] : paths) {
-      const auto is_another_way = [&, &own = carrier, far = config::id_of(dst_site)](const config::Probe& probe) {
-        return probe.site == far && !probe.carrier.empty() && probe.carrier != own;
-      };
+      const config::SiteId far = config::id_of(dst_site);
+      const config::Lane lane = config::Lane::between(config::id_of(src_site), far);
       for (const config::Version& version :
-           config::versions_during(request_.history, request_.query.start, request_.query.end))
+           config::versions_during(request_.history, request_.query.start, request_.query.end)) {
+        // A leg may end at any site of the path.
+        const bool has_legs = config::has_legs(*version.network, lane);
+        const auto is_another_way = [&, &own = carrier](const config::Probe& probe) {
+          return (has_legs || probe.site == far) && !probe.carrier.empty() && probe.carrier != own;
+        };
         lacks_ways_ |= std::ranges::any_of(version.network->probes, is_another_way);
+      }
     }
   }
 

@@ -14,8 +14,16 @@ using RowSpan = std::span<const results::Row* const>;
 constexpr double usual_min_coverage_percent = 95;
 /// What a limit on the 99th percentile lets through.
 constexpr double slow_percent = 1;
+constexpr double notable_percent = 100 * results::notable_loss;
 
 double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
+
+/// Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
+double sighted_share(const ReportLine& line) {
+  // Every blind second has a row, but a thin path's other seconds have one only if they had a sample.
+  const uint64_t in_use = std::max(line.active_seconds, line.time.seconds() + line.silent_seconds);
+  return in_use == 0 ? 1 : 1 - percent(line.blind_seconds, in_use) / 100;
+}
 
 void add_counts(ReportLine& line, RowSpan rows, results::Missed missed) {
   for (const results::Row* row : rows) {
@@ -38,11 +46,7 @@ void add_counts(ReportLine& line, RowSpan rows, results::Missed missed) {
   if (line.sum.coarsest == 1 && packets.extras.repeats + packets.extras.fragments == 0)
     line.loss_range_percent = {percent(packets.lost, packets.sent()),
                                percent(packets.sent() - packets.delivered, packets.sent())};
-  // Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
-  // Every blind second has a row, but a thin path's other seconds have one only if they had a sample.
-  const uint64_t in_use = std::max(line.active_seconds, line.time.seconds());
-  const double sighted = in_use == 0 ? 1 : 1 - percent(line.blind_seconds, in_use) / 100;
-  line.coverage_percent = percent(decided, packets.sent()) * sighted;
+  line.coverage_percent = percent(decided, packets.sent()) * sighted_share(line);
 }
 
 /// Of a roll-up that kept no timeline, only the worst second tells whether there may have been an outage.
@@ -59,14 +63,17 @@ void add_time(ReportLine& line, RowSpan rows) {
     time += availability_of(*row);
     line.has_unrecorded_time |= row->availability && row->availability->unrecorded > 0;
   }
+  const uint64_t silent = line.silent_seconds;
+  time.available -= silent;
   // With much time undecided, as on a dead circuit that traffic has left, only the range says anything.
   if (const uint64_t decided = time.available + time.unavailable;
-      decided > 0 && percent(decided, time.seconds()) >= usual_min_coverage_percent)
+      decided > 0 && percent(decided + silent, time.seconds() + silent) >= usual_min_coverage_percent)
     line.availability_percent = percent(time.available, decided);
-  // Each end takes only that part of the doubtful time which moves it outwards.
+  // Each end takes only that part of the doubtful time which moves it outwards. The path may have worked in silence,
+  // and a poll once a minute must not make a short outage a breach.
   const results::Availability& doubtful = line.doubtful_time;
   const uint64_t at_worst = time.seconds() + doubtful.seconds() - doubtful.available;
-  const uint64_t at_best = time.seconds() + doubtful.seconds() - doubtful.unavailable;
+  const uint64_t at_best = time.seconds() + silent + doubtful.seconds() - doubtful.unavailable;
   if (time.seconds() > 0)
     line.availability_range_percent = {percent(time.available, at_worst), percent(at_best - time.unavailable, at_best)};
 }
@@ -166,7 +173,8 @@ Outcome judge_time(const ReportLine& line) {
   const uint64_t down = line.time.unavailable + line.time.suspect + doubtful;
   const bool has_limits = sla.max_loss_percent || sla.max_p99_delay || sla.max_p99_variation;
   return has_limits && down > 0 &&
-                 percent(down, line.time.seconds() + doubtful) > sla.max_loss_percent.value_or(slow_percent)
+                 percent(down, line.time.seconds() + line.silent_seconds + doubtful) >
+                     sla.max_loss_percent.value_or(slow_percent)
              ? Outcome::inconclusive
              : Outcome::no_threshold;
 }
@@ -176,6 +184,10 @@ Outcome judge_time(const ReportLine& line) {
 void add_unwatched(ReportLine& line, uint64_t seconds) {
   for (uint64_t* sum : {&line.unwatched_seconds, &line.active_seconds, &line.blind_seconds, &line.time.unknown})
     *sum += seconds;
+}
+
+void add_missing(ReportLine& line, uint64_t seconds) {
+  for (uint64_t* sum : {&line.missing_seconds, &line.blind_seconds, &line.time.unknown}) *sum += seconds;
 }
 
 void add_figures(ReportLine& line, RowSpan rows, results::Missed missed) {
@@ -205,7 +217,35 @@ void allow_for_thinning(ReportLine& line, RowSpan rows, uint32_t one_in) {
   allow_for_untimed(line, unseen_samples * one_in, rows);
 }
 
-void judge(ReportLine& line, Outcome best, Outcome worst) {
+void allow_for_gaps(ReportLine& line, RowSpan rows) {
+  const double sighted = sighted_share(line);
+  const double least_percent = line.thresholds.min_coverage_percent.value_or(usual_min_coverage_percent);
+  line.gap.is_uncounted |= 100 * sighted < least_percent;
+  // While a probe is awaited, the pending packets are just those that would be lost.
+  const bool may_hide_loss = line.gap.is_uncounted || line.coverage_percent < least_percent ||
+                             (line.sum.pending > 0 && percent(line.sum.pending, line.sum.sent()) > notable_percent);
+  if (may_hide_loss && line.loss_percent.value_or(0) <= notable_percent) line.loss_percent.reset();
+  if (!line.gap.is_uncounted) return;
+  // The low end takes the rest of the time to have been as busy, and to have lost nothing.
+  line.loss_range_percent = {line.loss_range_percent.value_or(Bounds()).low * sighted, 100};
+  double longest_ms = 0;
+  double least_delay_ms = 0;
+  double least_variation_ms = 0;
+  for (const results::Row* row : rows) {
+    longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
+    // Half of a tenth of the counted packets must still be over 1% of all.
+    if (row->is_in_doubt || 5 * sighted <= slow_percent) continue;
+    if (row->delay && row->delay->error_bound)
+      least_delay_ms = std::max(least_delay_ms, least_p99_ms(line, *row, *row->delay, *row->delay->error_bound));
+    if (row->variation)
+      least_variation_ms =
+          std::max(least_variation_ms, least_p99_ms(line, *row, *row->variation, row->variation->error_bound));
+  }
+  if (auto& range = line.p99_delay_range_ms) range = {least_delay_ms, std::max(range->high, longest_ms)};
+  if (auto& range = line.p99_variation_range_ms) range = {least_variation_ms, std::max(range->high, longest_ms)};
+}
+
+void judge(ReportLine& line, Outcome best, Outcome worst, Rules rules) {
   config::Sla& sla = line.thresholds;
   if (sla.max_loss_percent || sla.max_p99_delay || sla.max_p99_variation || sla.min_availability_percent)
     sla.min_coverage_percent = sla.min_coverage_percent.value_or(usual_min_coverage_percent);
@@ -218,6 +258,7 @@ void judge(ReportLine& line, Outcome best, Outcome worst) {
   if (sla.min_coverage_percent) {
     const bool covered = line.coverage_percent >= *sla.min_coverage_percent;
     line.outcome = std::max(line.outcome, covered ? Outcome::met : Outcome::inconclusive);
+    if (!covered && rules == Rules::newest) best = Outcome::inconclusive;
   }
   for (const auto check : line_outcomes) {
     if (line.*check != Outcome::no_threshold) line.*check = std::clamp(line.*check, best, worst);

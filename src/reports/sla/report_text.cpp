@@ -26,59 +26,62 @@ double figure(double value) {
 }
 
 /// The columns of both JSON and CSV.
-json::object fields_of(const ReportLine& line) {
+json::object fields_of(const ReportLine& line, Rules rules) {
   const auto low = [](Bounds range) { return figure(range.low); };
   const auto high = [](Bounds range) { return figure(range.high); };
   const auto unless_unknown = [&](uint64_t count) {
     return count == 0 && line.has_unrecorded_time ? json::value() : json::value(count);
   };
-  return {{"src_site", line.src_site},
-          {"dst_site", line.dst_site},
-          {"carrier", or_null(line.carrier)},
-          {"from", fmt::to_string(fmt::join(line.from, " "))},
-          {"state", line.provisional ? "provisional" : "final"},
-          {"outcome", name_of(line.outcome)},
-          {"sent", line.sum.sent()},
-          {"delivered", line.sum.delivered},
-          {"lost", line.sum.lost},
-          {"unknown", line.sum.unknown},
-          {"loss_percent", or_null(line.loss_percent, figure)},
-          {"loss_low_percent", or_null(line.loss_range_percent, low)},
-          {"loss_high_percent", or_null(line.loss_range_percent, high)},
-          {"max_loss_percent", or_null(line.thresholds.max_loss_percent)},
-          {"loss_outcome", name_of(line.loss)},
-          {"worst_second", or_null(line.worst_second, [](auto worst) { return worst.time; })},
-          {"worst_second_lost", or_null(line.worst_second, [](auto worst) { return worst.lost; })},
-          {"mean_delay_ms", or_null(line.mean_delay_ms, figure)},
-          {"p99_delay_ms", or_null(line.p99_delay_ms, figure)},
-          {"p99_delay_low_ms", or_null(line.p99_delay_range_ms, low)},
-          {"p99_delay_high_ms", or_null(line.p99_delay_range_ms, high)},
-          {"delay_error_bound_ms", or_null(line.delay_error_ms, figure)},
-          {"degraded", line.degraded},
-          {"max_p99_delay_ms", or_null(line.thresholds.max_p99_delay, in_millis)},
-          {"delay_outcome", name_of(line.delay)},
-          {"active_seconds", line.active_seconds},
-          {"blind_seconds", line.blind_seconds},
-          {"coverage_percent", figure(line.coverage_percent)},
-          {"min_coverage_percent", or_null(line.thresholds.min_coverage_percent)},
-          {"other_carriers", json::value_from(line.other_carriers)},
-          {"unseen_percent", figure(100 * line.sum.unseen_share())},
-          {"availability_percent", or_null(line.availability_percent, figure)},
-          {"availability_low_percent", or_null(line.availability_range_percent, low)},
-          {"availability_high_percent", or_null(line.availability_range_percent, high)},
-          {"min_availability_percent", or_null(line.thresholds.min_availability_percent)},
-          {"availability_outcome", name_of(line.availability)},
-          {"unavailable_seconds", unless_unknown(line.time.unavailable - line.repeated.unavailable)},
-          {"suspect_seconds", line.time.suspect},
-          {"outages", unless_unknown(line.time.outages - line.repeated.outages)},
-          {"watch", or_null(line.watch)},
-          {"p99_variation_ms", or_null(line.p99_variation_ms, figure)},
-          {"p99_variation_low_ms", or_null(line.p99_variation_range_ms, low)},
-          {"p99_variation_high_ms", or_null(line.p99_variation_range_ms, high)},
-          {"max_p99_variation_ms", or_null(line.thresholds.max_p99_variation, in_millis)},
-          {"variation_outcome", name_of(line.variation)},
-          {"doubtful_sent", line.doubtful.sent()},
-          {"doubtful_lost", line.doubtful.lost}};
+  json::object fields{{"src_site", line.src_site},
+                      {"dst_site", line.dst_site},
+                      {"carrier", or_null(line.carrier)},
+                      {"from", fmt::to_string(fmt::join(line.from, " "))},
+                      {"state", line.provisional ? "provisional" : "final"},
+                      {"outcome", name_of(line.outcome)},
+                      {"sent", line.sum.sent()},
+                      {"delivered", line.sum.delivered},
+                      {"lost", line.sum.lost},
+                      {"unknown", line.sum.unknown},
+                      {"loss_percent", or_null(line.loss_percent, figure)},
+                      {"loss_low_percent", or_null(line.loss_range_percent, low)},
+                      {"loss_high_percent", or_null(line.loss_range_percent, high)},
+                      {"max_loss_percent", or_null(line.thresholds.max_loss_percent)},
+                      {"loss_outcome", name_of(line.loss)},
+                      {"worst_second", or_null(line.worst_second, [](auto worst) { return worst.time; })},
+                      {"worst_second_lost", or_null(line.worst_second, [](auto worst) { return worst.lost; })},
+                      {"mean_delay_ms", or_null(line.mean_delay_ms, figure)},
+                      {"p99_delay_ms", or_null(line.p99_delay_ms, figure)},
+                      {"p99_delay_low_ms", or_null(line.p99_delay_range_ms, low)},
+                      {"p99_delay_high_ms", or_null(line.p99_delay_range_ms, high)},
+                      {"delay_error_bound_ms", or_null(line.delay_error_ms, figure)},
+                      {"degraded", line.degraded},
+                      {"max_p99_delay_ms", or_null(line.thresholds.max_p99_delay, in_millis)},
+                      {"delay_outcome", name_of(line.delay)},
+                      {"active_seconds", line.active_seconds},
+                      {"blind_seconds", line.blind_seconds},
+                      {"coverage_percent", figure(line.coverage_percent)},
+                      {"min_coverage_percent", or_null(line.thresholds.min_coverage_percent)},
+                      {"other_carriers", json::value_from(line.other_carriers)},
+                      {"unseen_percent", figure(100 * line.sum.unseen_share())},
+                      {"availability_percent", or_null(line.availability_percent, figure)},
+                      {"availability_low_percent", or_null(line.availability_range_percent, low)},
+                      {"availability_high_percent", or_null(line.availability_range_percent, high)},
+                      {"min_availability_percent", or_null(line.thresholds.min_availability_percent)},
+                      {"availability_outcome", name_of(line.availability)},
+                      {"unavailable_seconds", unless_unknown(line.time.unavailable - line.repeated.unavailable)},
+                      {"suspect_seconds", line.time.suspect},
+                      {"outages", unless_unknown(line.time.outages - line.repeated.outages)},
+                      {"watch", or_null(line.watch)},
+                      {"p99_variation_ms", or_null(line.p99_variation_ms, figure)},
+                      {"p99_variation_low_ms", or_null(line.p99_variation_range_ms, low)},
+                      {"p99_variation_high_ms", or_null(line.p99_variation_range_ms, high)},
+                      {"max_p99_variation_ms", or_null(line.thresholds.max_p99_variation, in_millis)},
+                      {"variation_outcome", name_of(line.variation)},
+                      {"doubtful_sent", line.doubtful.sent()},
+                      {"doubtful_lost", line.doubtful.lost}};
+  if (rules == Rules::newest)
+    fields.insert({{"silent_seconds", line.silent_seconds}, {"not_covered", or_null(line.gap.why())}});
+  return fields;
 }
 
 std::string escape(std::string_view text) {
@@ -91,6 +94,9 @@ std::string escape(std::string_view text) {
 }
 
 std::string utc(Second time) { return fmt::format("{:%F %T}", fmt::gmtime(time)); }
+
+/// In place of a figure.
+const char* why_none(const ReportLine& line) { return line.gap.is_uncounted ? "unknown" : "no samples"; }
 
 /// A figure, with small print under it.
 std::string cell(std::string_view figure, std::string_view detail = "") {
@@ -118,7 +124,7 @@ std::string loss_cells(const ReportLine& line) {
 
 std::string delay_cells(const ReportLine& line) {
   const std::string limit = limit_cell(in_millis_if_set(line.thresholds.max_p99_delay), " ms", line.delay);
-  if (!line.mean_delay_ms) return cell(line.degraded ? "no clock bound" : "no samples") + cell("") + limit;
+  if (!line.mean_delay_ms) return cell(line.degraded ? "no clock bound" : why_none(line)) + cell("") + limit;
   const auto& range = line.p99_delay_range_ms;
   return cell(fmt::format("{:.3f} ms", *line.mean_delay_ms),
               fmt::format("&plusmn; {:.3f}{}", std::ceil(*line.delay_error_ms * 1000) / 1000,
@@ -158,10 +164,12 @@ std::string coverage_cell(const ReportLine& line) {
   const auto& least = line.thresholds.min_coverage_percent;
   const double unseen = 100 * line.sum.unseen_share();
   return cell(percent_down(line.coverage_percent),
-              fmt::format("{} s with traffic{}{}{}", line.active_seconds,
+              fmt::format("{} s with traffic{}{}{}{}{}", line.active_seconds,
+                          line.silent_seconds > 0 ? fmt::format(", {} s silent", line.silent_seconds) : "",
                           line.from.size() > 1 ? fmt::format(", summed over {} taps", line.from.size()) : "",
                           unseen > 0 ? fmt::format("<br>{:.3g}% not seen at a hand-off", unseen) : "",
-                          least ? fmt::format("<br>needs {:g}%", *least) : ""));
+                          least ? fmt::format("<br>needs {:g}%", *least) : "",
+                          line.gap.reasons.empty() ? "" : "<br>" + escape(line.gap.why())));
 }
 
 std::string table_row(const ReportLine& line) {
@@ -227,8 +235,10 @@ sampled. A fragmented datagram counts once, and the range holds the share of IP 
 <b>Delay</b> is one-way. The range of its 99th percentile allows for both clocks, the histogram, sampling and
 unknown packets. <b>Availability</b> is the share of the time with traffic that was outside outages. An outage loses over
 three quarters of each second's packets, and at least three samples. Senders fall silent in it, so the range runs from the last
-delivery before it to the first after it. <b>Coverage</b> is the share of packets that were decided, times the share of
-seconds in which the sending probe could see. A path that crosses several carriers, or a third site, names them all.
+delivery before it to the first after it. Silence after a delivery is neither available nor down, and counts only in the
+high end. <b>Coverage</b> is the share of packets that were decided, times the share of seconds in which the sending
+probe could see and has reported. If that is too few of the seconds, the ranges allow for any loss and delay in the
+others. A path that crosses several carriers, or a third site, names them all.
 Time that may or may not be a maintenance window's is in the ranges alone.</p>
 <p>A threshold is <b>met</b> or <b>breached</b> only if the whole range lies on one side of it. Otherwise, or if coverage
 is too low to say that it was met, or some records are still awaited, the outcome is <b>inconclusive</b>. So it is if
@@ -246,7 +256,7 @@ json::object maintenance_json(const config::Maintenance& window) {
 
 std::string report_json(const SlaReport& report) {
   json::array lines;
-  for (const ReportLine& line : report.lines) lines.emplace_back(fields_of(line));
+  for (const ReportLine& line : report.lines) lines.emplace_back(fields_of(line, report.rules));
   json::object whole{{"start", report.start},
                      {"end", report.end},
                      {"segment", results::name_of(report.segment)},
@@ -261,7 +271,7 @@ std::string report_json(const SlaReport& report) {
   const auto minutes = [&](Second seconds) {
     return report.has_all_outages ? json::value(in_minutes(seconds)) : json::value();
   };
-  whole.insert({{"total", fields_of(*report.total)},
+  whole.insert({{"total", fields_of(*report.total, report.rules)},
                 {"shared_paths", report.shared_paths},
                 {"outage_minutes", minutes(report.outage_seconds)},
                 {"outage_high_minutes", minutes(report.most_outage_seconds)}});
@@ -272,7 +282,7 @@ std::string report_json(const SlaReport& report) {
 
 std::string report_csv(const SlaReport& report) {
   std::string text = "start,end,segment";
-  for (const auto& [name, value] : fields_of({})) text += fmt::format(",{}", std::string_view(name));
+  for (const auto& [name, value] : fields_of({}, report.rules)) text += fmt::format(",{}", std::string_view(name));
   text += ",network_version,unmeasured,unavailable";
   std::string filters;
   for (const auto& [name, value] : report.filters) {
@@ -287,10 +297,10 @@ std::string report_csv(const SlaReport& report) {
   const std::string notes = fmt::format(",{},{},{}{}\n", report.network_version, unmeasured, unavailable, filters);
   // A heading alone would say that there was no traffic.
   if (report.lines.empty() && !report.total && !unavailable.empty())
-    text += period + std::string(fields_of({}).size(), ',') + notes;
+    text += period + std::string(fields_of({}, report.rules).size(), ',') + notes;
   const auto add_line = [&](const ReportLine& line) {
     text += period;
-    for (const auto& [name, value] : fields_of(line)) {
+    for (const auto& [name, value] : fields_of(line, report.rules)) {
       text += ',';
       if (name == "other_carriers") {
         text += results::csv_cell(crossed(line));

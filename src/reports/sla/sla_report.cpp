@@ -6,6 +6,7 @@
 #include "base/range_set.h"
 #include "config/history.h"
 #include "packet/unmeasured.h"
+#include "reports/coverage/assessor.h"
 #include "reports/sla/line_set.h"
 #include "reports/sla/maintenance.h"
 #include "reports/sla/report_line.h"
@@ -63,7 +64,8 @@ class Reporter {
     SlaReport report{.start = query_.start,
                      .end = query_.end,
                      .segment = query_.segment.value(),
-                     .maintenance = request_.maintenance};
+                     .maintenance = request_.maintenance,
+                     .rules = request_.rules};
     if (query_.src_site) report.filters["src_site"] = *query_.src_site;
     if (query_.dst_site) report.filters["dst_site"] = *query_.dst_site;
     if (query_.from) report.filters["from"] = *query_.from;
@@ -129,17 +131,68 @@ class Reporter {
     });
   }
 
+  [[nodiscard]] RangeSet surely_excluded(const LineKey& key, const Rows& rows) const {
+    return excluded_seconds(sure_exclusions_, {.src_site = key.src_site,
+                                               .dst_site = key.dst_site,
+                                               .segment = rows.empty() ? query_.segment.value() : rows.front()->segment,
+                                               .from = rows.size() == 1 ? rows.front()->from : "",
+                                               .carrier = key.carrier});
+  }
+
   [[nodiscard]] results::Silence silence_of(const LineKey& key, const Rows& rows) const {
     const auto found = input_.paths.silences.find({id_of(key.src_site), id_of(key.dst_site)});
     if (found == input_.paths.silences.end()) return {};
     results::Silence silence = found->second;
-    silence -=
-        excluded_seconds(sure_exclusions_, {.src_site = key.src_site,
-                                            .dst_site = key.dst_site,
-                                            .segment = rows.empty() ? query_.segment.value() : rows.front()->segment,
-                                            .from = rows.size() == 1 ? rows.front()->from : "",
-                                            .carrier = key.carrier});
+    silence -= surely_excluded(key, rows);
     return silence;
+  }
+
+  /// Counts the time for which the line has no figures yet, or none of its own, and says why. `path` are its path's
+  /// rows, which are `rows` unless it is a watch's.
+  void add_gaps(ReportLine& line, const LineKey& key, const Rows& rows, const Rows& path) const {
+    using enum results::Fullness;
+    using enum results::Omission::Kind;
+    const SlotRange period{query_.start, std::min(query_.end, request_.now)};
+    const results::Silence silence = silence_of(key, rows);
+    const RangeSet accounted = surely_excluded(key, rows) | silence.unwatched;
+    RangeSet missing = silence.awaited;
+    for (const results::Omission& one : input_.paths.unavailable) {
+      const Gap gap = gap_of(one, period);
+      if (one.kind != lost || !one.seconds || gap.seconds.empty() || !gap.touches(key.src_site, key.dst_site)) continue;
+      missing |= gap.seconds;
+      line.gap.add_reason(gap.fullness, gap.why);
+    }
+    if (path.empty()) add_missing(line, (missing - accounted).size());
+    for (const results::Row* row : path) {
+      RangeSet own = missing;
+      if (waits_for_its_entry(*row)) {
+        own |= unreported_by(request_.unreported, row->from, period);
+        line.gap.add_reason(not_yet, waiting_for({&row->from, 1}));
+      }
+      add_missing(line, (own - accounted).size());
+      if (row->blind_seconds > 0) line.gap.add_reason(not_known, why_blind(*row));
+      line.silent_seconds += records_.at(key.watch).silent_on(*row, excluded_seconds(exclusions_, *row));
+    }
+    if (!silence.awaited.empty()) line.gap.add_reason(not_yet, gap_of({.kind = awaited}, period).why);
+    if (!silence.unwatched.empty()) line.gap.add_reason(not_known, gap_of({.kind = unwatched}, period).why);
+    for (const results::Row* row : rows) {
+      if (row->unknown + row->pending > 0)
+        line.gap.add_reason(row->pending > 0 ? not_yet : not_known, why_undecided(*row));
+    }
+    if (lines_.unseen_of(key).all > 0) line.gap.add_reason(not_known, "no hand-off saw some packets");
+  }
+
+  /// Whole lines may be missing, so each lane that the answer leaves out counts as one.
+  void add_absent_lines(ReportLine& total) const {
+    using enum results::Omission::Kind;
+    for (const results::Omission& one : input_.paths.unavailable) {
+      const Gap gap = gap_of(one, {query_.start, std::min(query_.end, request_.now)});
+      if (gap.seconds.empty() || !results::has_any({&one, 1}, {provisional, unreachable, expired, lacking, unreadable}))
+        continue;
+      add_missing(total, gap.seconds.size() * std::max<size_t>(one.lanes ? one.lanes->size() : 0, 1));
+      total.gap.is_uncounted = true;
+      total.gap.add_reason(gap.fullness, gap.why);
+    }
   }
 
   /// The rows of a watch's path, whose other packets may have crossed other carriers than its own did.
@@ -224,8 +277,12 @@ class Reporter {
     line.repeated = repeated_outages(path, key.watch);
     const results::Silence silence = silence_of(key, rows);
     add_unwatched(line, silence.unwatched.size() * std::max<int64_t>(std::ssize(path), 1));
+    if (request_.rules == Rules::newest) add_gaps(line, key, rows, path);
     add_figures(line, rows, lines_.unseen_of(key));
     if (!key.watch.empty()) allow_for_thinning(line, rows, sparsest_unsampled(path, key.watch));
+    if (!key.watch.empty() && line.silent_seconds > 0)
+      line.active_seconds = std::min(line.active_seconds, line.time.seconds());
+    if (request_.rules == Rules::newest) allow_for_gaps(line, rows);
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
@@ -241,7 +298,7 @@ class Reporter {
                           silence.awaited.empty() && std::ranges::none_of(rows, is_awaited) &&
                           std::ranges::none_of(path, is_awaited) && !has_forgotten(line);
     judge(line, is_whole && !awaits_edges ? Outcome::met : Outcome::inconclusive,
-          is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
+          is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive, request_.rules);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
     return line;
   }
@@ -297,6 +354,9 @@ class Reporter {
       if (line.watch.empty()) {
         missed = {missed.all + line.sum.missed, missed.bypassing + line.sum.unseen};
         add_unwatched(total, line.unwatched_seconds);
+        add_missing(total, line.missing_seconds);
+        total.silent_seconds += line.silent_seconds;
+        total.gap.take_worst(line.gap);
         total.repeated += line.repeated;
       }
       for (const auto check : line_outcomes) total.*check = std::max(total.*check, line.*check);
@@ -312,7 +372,9 @@ class Reporter {
     };
     if (std::ranges::any_of(request_.history, lacks_one_of))
       total.outcome = std::max(total.outcome, Outcome::inconclusive);
+    if (request_.rules == Rules::newest) add_absent_lines(total);
     add_figures(total, rows, missed);
+    if (request_.rules == Rules::newest) allow_for_gaps(total, rows);
     total.from.clear();
     return total;
   }

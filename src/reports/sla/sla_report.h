@@ -5,6 +5,7 @@
 #pragma once
 
 #include "reports/incidents/incident.h"
+#include "results/coverage.h"
 #include "results/query.h"
 #include "results/row_sum.h"
 
@@ -31,8 +32,13 @@ struct ReportLine {
   uint64_t active_seconds = 0;  ///< This and the next two are summed over the probes in `from`.
   uint64_t blind_seconds = 0;
   results::Availability time;
-  results::Availability repeated;    ///< The part of its outages that is in `time` more than once.
-  uint64_t unwatched_seconds = 0;    ///< They have no rows, and are among the active, the blind and the unknown.
+  results::Availability repeated;  ///< The part of its outages that is in `time` more than once.
+  uint64_t unwatched_seconds = 0;  ///< They have no rows, and are among the active, the blind and the unknown.
+  /// They are awaited or lost, and are among the blind and the unknown. Those that have a row are active too.
+  uint64_t missing_seconds = 0;
+  uint64_t silent_seconds = 0;  ///< Nothing was seen in them, after a second that was up. They are not in `time`.
+  /// Its reasons say why `coverage_percent` is not 100. If it is uncounted, the figures do not stand for the period.
+  results::Coverage gap;
   bool has_unrecorded_time = false;  ///< 0.3.0 rolled it up, so its outages are not known.
   std::optional<results::WorstSecond> worst_second;
   std::optional<double> loss_percent;
@@ -61,6 +67,10 @@ inline constexpr std::array line_outcomes{&ReportLine::loss, &ReportLine::delay,
 /// The API's `src_site`, `dst_site` and `from`, where they were given.
 using ReportFilters = std::map<std::string, std::string>;
 
+/// A report stays provable after the rules that made it have been mended, so a change that alters a line keeps the old
+/// rule under the last release's name, or its newest level. Those serve only to verify.
+enum class Rules : uint8_t { newest, of_0_7, of_level_2 };
+
 struct SlaReport {
   Second start = 0;
   Second end = 0;
@@ -78,11 +88,8 @@ struct SlaReport {
   std::vector<config::Maintenance> maintenance;
   uint64_t network_version = 0;  ///< Of the newest file in the request's history. make_report() cannot tell it.
   ReportFilters filters;
+  Rules rules = Rules::newest;  ///< They decide which columns it has.
 };
-
-/// A report stays provable after the rules that made it have been mended, so a change that alters a line keeps the old
-/// rule under the last release's name. Those serve only to verify.
-enum class Rules : uint8_t { newest, of_0_7 };
 
 struct ReportRequest {
   results::Query query;  ///< Its window, its segment, and any sites and `from`.
@@ -94,6 +101,7 @@ struct ReportRequest {
   /// it.
   std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
   Rules rules = Rules::newest;
+  std::map<std::string, RangeSet> unreported;  ///< As unreported_in() gave it, before the rows were read.
 };
 
 struct SummedReading {
@@ -109,7 +117,7 @@ struct ReportInput {
   /// What the rows of `paths` leave out. Unset if that is just what the network file shows.
   std::optional<std::vector<results::Exclusion>> exclusions;
   bool has_unfinished_seconds = false;  ///< On any path, up to the period's end, before the rows were read.
-  bool sees_multicast = false;          ///< Some probe warns of it now, or it was declared too late.
+  bool sees_multicast = false;          ///< Some probe has warned of it, or it was declared too late.
   /// If the query asks for sums: what the rows were made from, by watch, and under "" for the paths.
   std::map<std::string, std::vector<SummedReading>> readings;
 };

@@ -80,7 +80,9 @@ TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
   EXPECT_DOUBLE_EQ(line.coverage_percent, 40);
   EXPECT_EQ(line.loss, Outcome::inconclusive);
   const ReportLine blind = line_of([](auto& row) { row.blind_seconds = 500; });
-  EXPECT_EQ(blind.loss, Outcome::met);
+  EXPECT_EQ(blind.loss, Outcome::inconclusive);
+  EXPECT_EQ(blind.loss_percent, std::nullopt);
+  EXPECT_EQ(blind.loss_range_percent->high, 100);
   EXPECT_EQ(blind.outcome, Outcome::inconclusive);
 }
 

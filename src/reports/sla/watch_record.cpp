@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "reports/file_terms.h"
+#include "results/availability/up_seconds.h"
 
 namespace sojourn::reports {
 namespace {
@@ -85,6 +86,12 @@ results::WatchTime WatchRecord::time_on(const results::Row& path, const RangeSet
   sum.unknown += unknown;
   sum.available = rest - unknown;
   return joined;
+}
+
+uint64_t WatchRecord::silent_on(const results::Row& path, const RangeSet& left_out) const {
+  uint64_t silent = time_on(path, left_out).availability.available;
+  for (const auto& [name, its_time] : recorded_) silent -= std::min(silent, up_seconds_of(path, name).value_or(silent));
+  return silent;
 }
 
 }  // namespace sojourn::reports

@@ -22,6 +22,8 @@ class WatchRecord {
 
   /// `path` is a report's row of the period, which lacks `left_out`. Time that was not recorded is never available.
   [[nodiscard]] results::WatchTime time_on(const results::Row& path, const RangeSet& left_out) const;
+  /// How many of its available seconds had none of its packets.
+  [[nodiscard]] uint64_t silent_on(const results::Row& path, const RangeSet& left_out) const;
 
  private:
   std::map<std::string, RangeSet> recorded_;  // By name.

@@ -1,5 +1,4 @@
 // The collector's answers, as docs/api.md describes them.
-import type { Absence } from "./absence";
 
 /** Those of every path. One with a hub also has legs and transits, which divide its `wan`. */
 export const segments = ["egress", "wan", "ingress", "end_to_end"] as const;
@@ -18,6 +17,18 @@ export type Direction = Record<"src_site" | "dst_site", string>;
 
 type Figure = number | null;
 
+/** How much of the asked period and traffic a figure rests on. Only the collector can tell, so nothing here infers it. */
+export interface Coverage {
+  state: "whole" | "not_known" | "not_yet";
+  time: number;
+  traffic: number;
+  /** A notable part of the period is missing, so the figure's range does not hold for it. */
+  uncounted?: boolean;
+  why?: string;
+  /** For a flow's row that is shown for the flow in all segments. */
+  all_segments?: Coverage;
+}
+
 /** Counts are of samples. The range is for all packets, and allows for those that are unknown or pending. */
 export interface Losses {
   sent: number;
@@ -34,16 +45,7 @@ export interface Losses {
   /** Where an older release did not keep the rates. */
   overweight?: { loss_known: boolean };
   loss_interval?: [number, number] | null;
-  /** The share of a path's packets that these counts lack, since they passed no hand-off. */
-  unseenShare?: number;
-  /** A probe where packets enter is late or was blind, so the counts lack its packets. */
-  uncounted?: boolean;
-  /** Why, where that is known. coverage.ts sets these three. */
-  gap?: Absence;
-  /** A row's, or a cell's. They tell why there are no samples. */
-  state?: "provisional" | "final";
-  unknown_because?: { reason: string; probe: string }[];
-  marks?: { provisional: boolean; unknown: boolean };
+  coverage: Coverage;
 }
 
 /** In microseconds. A percentile can be off by both errors together. */
@@ -93,10 +95,23 @@ export interface Omission {
   times?: { start: number; end: number }[] | null;
 }
 
+/** Within all of these limits, a missing row does not mean that nothing was sampled. */
+export interface Gap extends Partial<Direction> {
+  state: "not_known" | "not_yet";
+  why: string;
+  lanes: [string, string][] | null;
+  times: { start: number; end: number }[];
+  /** At either end. */
+  site?: string;
+  segment?: Segment;
+  from?: string;
+}
+
 export interface Page {
   rows: Row[];
   next: string | null;
   omissions: Omission[];
+  gaps: Gap[];
   /** The paths on which the WAN's rows lack packets that passed no hand-off. */
   unseen?: { src_site: string; dst_site: string; share: number }[];
 }
@@ -107,7 +122,9 @@ export interface Matrix {
   sites: string[];
   columns: string[];
   cells: Figure[][];
-  total: Losses & { unseen?: number };
+  total: Losses;
+  coverage: Coverage[];
+  gaps: Gap[];
   omissions: Omission[];
 }
 
@@ -251,9 +268,18 @@ export async function get<Answer>(route: string, parameters: Parameters, cancel:
   return reply.json();
 }
 
+/** One page, with each row's coverage in that row. */
+export async function getPage(route: "paths" | "flows", parameters: Parameters, cancel: AbortSignal): Promise<Page> {
+  type Answer = Page & { coverage: Coverage[] };
+  const { coverage, ...page } = await get<Answer>(route, { ...parameters, coverage: "full" }, cancel);
+  return { ...page, rows: page.rows.map((row, index) => ({ ...row, coverage: coverage[index] ?? unstated })) };
+}
+
+export const unstated: Coverage = { state: "not_known", time: 0, traffic: 0, uncounted: true, why: "not stated" };
+
 /** All the pages of an answer, as one. */
 export async function getRows(route: "paths" | "flows", parameters: Parameters, cancel: AbortSignal): Promise<Page> {
-  const page = await get<Page>(route, parameters, cancel);
+  const page = await getPage(route, parameters, cancel);
   if (page.next === null) return page;
   return joinPages([page, await getRows(route, { ...parameters, cursor: page.next }, cancel)]);
 }
@@ -269,5 +295,6 @@ export function joinPages(pages: Page[]): Page {
     });
   }
   const unseen = pages.flatMap((page) => page.unseen ?? []);
-  return { rows: pages.flatMap((page) => page.rows), next: null, omissions: [...omissions.values()], unseen };
+  const gaps = pages.flatMap((page) => page.gaps);
+  return { rows: pages.flatMap((page) => page.rows), next: null, omissions: [...omissions.values()], gaps, unseen };
 }

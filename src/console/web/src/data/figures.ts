@@ -1,5 +1,5 @@
 // Numbers and names as an operator reads them. Shares, ranges and errors are the API's: nothing here adds rows up.
-import type { Direction, Losses, Network, Row, Spread } from "./api";
+import type { Coverage, Direction, Losses, Network, Row, Spread } from "./api";
 
 export const count = (value: number): string => value.toLocaleString("en-US");
 
@@ -93,20 +93,25 @@ export const decided = (losses: Losses): number => losses.sent - losses.unknown 
 /** The loss that stands out from the background. */
 export const notableLoss = 0.003;
 
-/** Null, and not 0%, where packets that are undecided or uncounted could turn a quiet figure into a notable one. */
+/** Null, and not 0%, where what the figure does not cover could turn a quiet one into a notable one. */
 export function lossShare(losses: Losses): number | null {
-  const { sent, lost, unknown, pending, loss, estimated, unseenShare = 0, repeats = 0 } = losses;
-  if (decided(losses) === 0 || (lost === 0 && pending > 0)) return null;
-  if (loss === null || losses.overweight?.loss_known === false) return null;
+  const { lost, loss, estimated, coverage } = losses;
+  if (decided(losses) === 0 || loss === null || losses.overweight?.loss_known === false) return null;
   const share = loss ?? (estimated ? estimated.lost / (estimated.lost + estimated.delivered) : lost / decided(losses));
-  const mayHideLoss = losses.uncounted || (unknown + pending + repeats) / (sent + repeats) + unseenShare > notableLoss;
-  return share <= notableLoss && mayHideLoss ? null : share;
+  return share <= notableLoss && coverage.state !== "whole" ? null : share;
+}
+
+/** Empty if it is whole. */
+export function coverageText({ time, traffic, why }: Coverage): string {
+  const parts = [time < 1 && `${percent(time)} of the time`, traffic < 1 && `${percent(traffic)} of the packets`];
+  const share = parts.filter(Boolean).join(" and ");
+  return why ? `${share && `covers ${share}: `}${why}` : "";
 }
 
 /** Rounded outwards, so that it still holds what the API's does. */
-export function rangeText({ loss_interval, uncounted }: Losses): string {
+export function rangeText({ loss_interval, coverage }: Losses): string {
   if (!loss_interval) return "–";
-  if (uncounted) return "not known";
+  if (coverage.uncounted) return "not known";
   const outwards = (share: number, round: (value: number) => number) => {
     const grain = 10 ** (Math.floor(Math.log10(share || 1)) - 2);
     return percent(round(Number((share / grain).toFixed(6))) * grain);
@@ -115,19 +120,12 @@ export function rangeText({ loss_interval, uncounted }: Losses): string {
   return low === high ? "exact" : `${outwards(low, Math.floor)} to ${outwards(high, Math.ceil)}`;
 }
 
-const isLate = ({ state, marks, gap }: Losses) =>
-  gap ? gap.kind === "provisional" : state === "provisional" || marks?.provisional;
-
-function whyNoCounts(losses: Losses): string {
-  if (isLate(losses)) return "no records so far";
-  if (losses.unseenShare) return "no hand-off saw the packets";
-  return losses.unknown_because?.length || losses.marks?.unknown ? "the tap was blind" : "none";
-}
+const noCounts = { whole: "none", not_known: "none counted", not_yet: "no records so far" };
 
 export function shareText(losses: Losses): string {
   const share = lossShare(losses);
   if (share !== null) return percent(share);
-  if (losses.pending > 0 || ((losses.sent === 0 || losses.uncounted) && isLate(losses))) return "not yet known";
+  if (losses.coverage.state === "not_yet") return "not yet known";
   return decided(losses) > 0 && losses.loss_interval ? rangeText(losses) : "not known";
 }
 
@@ -137,14 +135,14 @@ export const unitOf = ({ one_in }: Losses): string => (one_in === 1 ? "packet" :
 /** The samples are so few that the share of all packets may be a point or more away from theirs. */
 export function isRough(losses: Losses): boolean {
   const [low, high] = losses.loss_interval ?? [0, 0];
-  return losses.one_in !== 1 && lossShare(losses) !== null && !losses.uncounted && high - low > 0.01;
+  return losses.one_in !== 1 && lossShare(losses) !== null && !losses.coverage.uncounted && high - low > 0.01;
 }
 
 /** A second with no row may have been idle, or not measured at all, so a rate leaves it out. */
 const secondsWithTraffic = (row: Row) => Math.max(row.active_seconds || row.seconds, secondsInUse(row));
 
 export const bitRate = (row: Row): number | null =>
-  typeof row.bytes !== "number" || row.uncounted ? null : (8 * row.bytes) / secondsWithTraffic(row);
+  typeof row.bytes !== "number" || row.coverage.uncounted ? null : (8 * row.bytes) / secondsWithTraffic(row);
 
 export const bitRateText = (bits: number): string => scaled(bits, "b/s");
 
@@ -166,7 +164,7 @@ export function countsText(losses: Losses): string {
     pending > 0 && `${pending < losses.sent ? count(pending) : counted(pending, unit)} pending`,
     repeats > 0 && counted(repeats, "repeat"),
   ];
-  return parts.filter(Boolean).join("; ") || whyNoCounts(losses);
+  return parts.filter(Boolean).join("; ") || noCounts[losses.coverage.state];
 }
 
 const ofEveryPath = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };

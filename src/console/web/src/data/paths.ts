@@ -1,6 +1,5 @@
 // The matrix's cells, and the scales on which they are coloured and ranked.
-import type { Losses, Matrix, Row } from "./api";
-import { timeLacked } from "./coverage";
+import { type Losses, type Matrix, type Row, unstated } from "./api";
 import { type Measure, duration, lossShare, notableLoss, percent } from "./figures";
 
 export interface Marks {
@@ -11,8 +10,8 @@ export interface Marks {
 
 export function marksOf(row: Row): Marks {
   return {
-    provisional: row.state === "provisional" || row.gap?.kind === "provisional",
-    unknown: row.unknown > 0 || row.gap?.kind === "unknown" || row.unknown_because.length > 0,
+    provisional: row.state === "provisional" || row.coverage.state === "not_yet",
+    unknown: row.unknown > 0 || row.coverage.state === "not_known" || row.unknown_because.length > 0,
     degraded: row.delay_us?.degraded ?? false,
   };
 }
@@ -27,7 +26,7 @@ export interface Path extends Losses {
   marks: Marks;
 }
 
-export function pathsOf({ sites, columns, cells, omissions, start, end }: Matrix): Path[] {
+export function pathsOf({ sites, columns, cells, coverage }: Matrix): Path[] {
   const places = new Map(columns.map((column, place) => [column, place]));
   return cells.map((cell) => {
     const figure = (column: string) => cell[places.get(column) ?? -1] ?? null;
@@ -36,11 +35,11 @@ export function pathsOf({ sites, columns, cells, omissions, start, end }: Matrix
       figure(column) === null ? null : { us: whole(column), error, understated };
     const flags = whole("flags");
     const [src, dst] = [sites[whole("src")] ?? "", sites[whole("dst")] ?? ""];
-    const gap = timeLacked(omissions, { start, end }, { src_site: src, dst_site: dst }, (flags & 1) === 0);
+    const own = coverage[whole("coverage")] ?? unstated;
     return {
       src,
       dst,
-      gap,
+      coverage: own,
       sent: whole("sent"),
       lost: whole("lost"),
       unknown: whole("unknown"),
@@ -51,8 +50,11 @@ export function pathsOf({ sites, columns, cells, omissions, start, end }: Matrix
       median: measure("delay_p50_us", whole("error_bound_us") + whole("percentile_error_us")),
       variation: measure("variation_p99_us", whole("variation_error_us"), (flags & 8) !== 0),
       unseenShare: whole("unseen"),
-      uncounted: (flags & 16) !== 0 || gap !== undefined,
-      marks: { provisional: (flags & 1) !== 0, unknown: (flags & 2) !== 0, degraded: (flags & 4) !== 0 },
+      marks: {
+        provisional: (flags & 1) !== 0,
+        unknown: (flags & 2) !== 0 || own.state === "not_known",
+        degraded: (flags & 4) !== 0,
+      },
     };
   });
 }

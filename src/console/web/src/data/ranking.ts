@@ -1,5 +1,5 @@
 // One line for each of the worst flows, whose rows may be of several segments.
-import { type Page, type Parameters, type Row, get, joinPages } from "./api";
+import { type Page, type Parameters, type Row, getPage, joinPages } from "./api";
 import { flowName } from "./flows";
 
 export const flowKey = ({ flow, src_site, dst_site }: Row): string =>
@@ -20,6 +20,19 @@ export function worstOfEachFlow(rows: Row[], byLoss: boolean): Row[] {
     if (!known || (byLoss && saysMore(row, known))) worst.set(flowKey(row), row);
   }
   return byLoss ? [...worst.values()].sort((a, b) => packetsLost(b) - packetsLost(a)) : [...worst.values()];
+}
+
+/**
+ * Behind a NAT a flow has one name at the edges and another at the hand-offs, and no row links the two. Where a path's
+ * flows lose their name on the way, this gives the keys of those that only its hand-offs know.
+ */
+export function otherNames(rows: Row[]): Set<string> {
+  const keysIn = (segment: string) => new Set(rows.filter((row) => row.segment === segment).map(flowKey));
+  const [whole, inTheWan] = [keysIn("end_to_end"), keysIn("wan")];
+  const pathOf = (row: Row) => `${row.src_site}\n${row.dst_site}`;
+  const renaming = new Set(rows.filter((row) => whole.has(flowKey(row)) && !inTheWan.has(flowKey(row))).map(pathOf));
+  const atAnEdge = new Set([...whole, ...keysIn("egress")]);
+  return new Set(rows.filter((row) => renaming.has(pathOf(row)) && !atAnEdge.has(flowKey(row))).map(flowKey));
 }
 
 /** The flows that match `common` and any one of `choices`, on `carrier` if that is given. */
@@ -45,7 +58,7 @@ async function worstOn(
   cancel: AbortSignal,
 ): Promise<Page> {
   for (let limit = wanted; ; limit = Math.min(8 * limit, mostRanked)) {
-    const page = await get<Page>("flows", { ...question, limit }, cancel);
+    const page = await getPage("flows", { ...question, limit }, cancel);
     const rows = page.rows.filter((row) => !carrier || row.carrier === carrier);
     if (rows.length >= wanted || page.rows.length < limit) return { ...page, rows };
     const beyond = { kind: "unfinished", text: `flows beyond all carriers' worst ${limit}` };

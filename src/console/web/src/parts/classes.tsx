@@ -2,7 +2,7 @@
 import type { Row } from "../data/api";
 import { counted, entryName, measureOf, unitOf, variationOf } from "../data/figures";
 import { dscpName } from "../data/flows";
-import { Card, Loss, Time } from "./common";
+import { Card, Covers, Loss, Time } from "./common";
 import { type Columns, Table } from "./table";
 
 const wayOf = (row: Row) => `${row.src_site} → ${row.dst_site} by ${entryName(row)}`;
@@ -21,7 +21,11 @@ export function Classes({ sums, linkOf }: { sums: Row[]; linkOf: (sum: Row) => s
         <div class="quiet under">{wayOf(sum)}</div>
       </>
     ),
-    Loss: (sum) => <Loss of={sum} />,
+    Loss: (sum) => (
+      <>
+        <Loss of={sum} /> <Covers of={sum} />
+      </>
+    ),
     Median: (sum) => <Time of={measureOf(sum.delay_us, "p50")} />,
     p99: (sum) => <Time of={measureOf(sum.delay_us, "p99")} />,
     "p99 variation": (sum) => <Time of={variationOf(sum, "p99")} />,
@@ -30,7 +34,7 @@ export function Classes({ sums, linkOf }: { sums: Row[]; linkOf: (sum: Row) => s
   return (
     <Card id="classes" title="By class" note="DSCP as the packets entered, over the whole period">
       <Table
-        items={sums.filter((sum) => sum.sent > 0 || sum.uncounted)}
+        items={sums.filter((sum) => sum.sent > 0 || sum.coverage.uncounted)}
         keyOf={(sum) => `${wayOf(sum)} ${sum.dscp}`}
         columns={columns}
         empty="No class has samples to show."

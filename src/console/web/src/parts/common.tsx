@@ -5,6 +5,7 @@ import {
   type Measure,
   clockTime,
   countsText,
+  coverageText,
   duration,
   errorText,
   isRough,
@@ -61,9 +62,20 @@ export function Loss({ of, hasRangeBeside }: { of: Losses; hasRangeBeside?: bool
         {shareText(of)}
       </span>{" "}
       <small class="quiet">({countsText(of)})</small>
-      {isRough(of) && !hasRangeBeside && <small class="quiet whole">{` range ${rangeText(of)}`}</small>}
+      {isRough(of) && !hasRangeBeside && (
+        <>
+          {" "}
+          <small class="quiet whole">{`range ${rangeText(of)}`}</small>
+        </>
+      )}
     </span>
   );
+}
+
+/** What a figure does not cover, and why. */
+export function Covers({ of }: { of: Losses }) {
+  const text = coverageText(of.coverage);
+  return text ? <small class="quiet covers">{text}</small> : null;
 }
 
 export function Time({ of }: { of: Measure | null }) {

@@ -12,7 +12,7 @@ import {
   unitOf,
 } from "../data/figures";
 import { marksOf } from "../data/paths";
-import { Loss, Tags, Time } from "./common";
+import { Covers, Loss, Tags, Time } from "./common";
 
 export function Entry({ sum, link }: { sum: Row; link: string }) {
   const marks = marksOf(sum);
@@ -56,6 +56,7 @@ export function Entry({ sum, link }: { sum: Row; link: string }) {
           <Tags marks={marks} />
         </span>
       )}
+      <Covers of={sum} />
     </a>
   );
 }

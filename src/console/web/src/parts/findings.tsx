@@ -1,6 +1,15 @@
 // A path's headlines: each spell of loss by itself, with the API's figures for exactly that spell.
 import { holdupsOn } from "../data/absence";
-import { type Direction, type Parameters, type Row, type Segment, getRows, urlOf } from "../data/api";
+import {
+  type Direction,
+  type Incidents,
+  type Parameters,
+  type Row,
+  type Segment,
+  get,
+  getRows,
+  urlOf,
+} from "../data/api";
 import {
   carriersOf,
   clockTime,
@@ -106,6 +115,21 @@ async function sharpened(spell: Spell, period: Period, ends: number[], cancel: A
   return [...sharpest.flat(), ...finer.slice(mostSharpened)];
 }
 
+/** A burst begins and ends inside a second, which may or may not be taken in. Where it is an incident, that decides. */
+async function timedAsItsIncident(spell: Spell, period: Period, cancel: AbortSignal): Promise<Spell> {
+  const { from, ...path } = filtersOf(spell);
+  const { incidents } = await get<Incidents>("incidents", { ...path, segment: undefined, flows: 0 }, cancel);
+  const isOfIt = ({ src_site, dst_site, from: entry }: Direction & { from: string }) =>
+    src_site === path.src_site && dst_site === path.dst_site && entry === from;
+  const same = incidents.find(
+    ({ kind, paths, start, end }) =>
+      ["loss", "outage"].includes(kind) &&
+      paths.some(isOfIt) &&
+      Math.max(Math.abs(start - spell.start), Math.abs(end - spell.end)) <= 2,
+  );
+  return same ? { ...spell, start: Math.max(same.start, period.start), end: Math.min(same.end, period.end) } : spell;
+}
+
 /** `both` are the period's rows in either direction. */
 export async function findingsIn(
   both: Row[],
@@ -125,7 +149,8 @@ export async function findingsIn(
   const rough = spellsOf(rows).sort(urgentFirst);
   const sharp = await Promise.all(rough.slice(0, most).map((spell) => sharpened(spell, period, ends, cancel)));
   const spells = [...sharp.flat().sort(urgentFirst), ...rough.slice(most)];
-  const find = async (spell: Spell) => {
+  const find = async (found: Spell) => {
+    const spell = await timedAsItsIncident(found, period, cancel);
     const sums = await getRows("paths", { ...filtersOf(spell), step: "all" }, cancel);
     const cutAtStart = spell.opensRows && spell.start < period.start + margin;
 
@@ -186,7 +211,9 @@ export function Headlines({ findings, view, aside }: { findings: Findings; view:
           aside={aside}
         />
       ))}
-      {findings.more > 0 && !aside && <p class="more quiet">{`And ${findings.more} more. Zoom in to see them.`}</p>}
+      {findings.more > 0 && (
+        <p class="more quiet">{`And ${findings.more} more${aside ? " in that direction" : ""}. Zoom in to see them.`}</p>
+      )}
     </>
   );
 }

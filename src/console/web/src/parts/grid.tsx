@@ -4,7 +4,7 @@ import type { Absence } from "../data/absence";
 import { percent, rangeText } from "../data/figures";
 import { type Marks, type Metric, type Path, levelOf } from "../data/paths";
 import { go } from "../data/place";
-import { Loss, Tags, Time } from "./common";
+import { Covers, Loss, Tags, Time } from "./common";
 import { colour, useWidth } from "./screen";
 
 interface Props {
@@ -211,7 +211,7 @@ function Summary({ path, absence }: { path?: Path; absence: Absence }) {
       <div>
         p99 variation <Time of={path.variation} />
       </div>
-      <Tags marks={path.marks} />
+      <Tags marks={path.marks} /> <Covers of={path} />
     </>
   );
 }

@@ -117,6 +117,8 @@ function Evidence({ incident }: { incident: Incident }) {
     incident.paths.length > 1 && incident.paths.some((path) => path.step)
       ? { segment: extent.segment, paths: pathsThroughAHub(incident) }
       : { ...extent, from, site: (!extent.src_site && !extent.dst_site && incident.site) || undefined };
+  // Its share of loss is that of these seconds, so the report gives the same.
+  const ownTime = { start: incident.start, end: incident.end };
   const whose = carrier && other_carriers.length === 0 ? { carrier } : { from };
   return (
     <>
@@ -132,7 +134,7 @@ function Evidence({ incident }: { incident: Incident }) {
         >
           Flows hit
         </a>
-        <a href={urlOf("report", { ...extent, ...whose, start, end, format: "html" })}>Report</a>
+        <a href={urlOf("report", { ...extent, ...whose, ...ownTime, format: "html" })}>Report</a>
       </span>
       {flows?.map(({ flow }) => (
         <div key={flowName(flow)} class="under flow quiet">

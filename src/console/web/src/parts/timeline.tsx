@@ -115,7 +115,7 @@ function Strip({ states, index }: { states: string[]; index: number }) {
 
 function reasonsOf(row: Row): string {
   const causes = row.unknown_because.map(({ reason, probe }) => `${words(reason)} at ${probe}`);
-  return [...causes, ...row.waiting_for.map((probe) => `waiting for ${probe}`)].join(", ") || (row.gap?.text ?? "");
+  return [...causes, ...row.waiting_for.map((probe) => `waiting for ${probe}`)].join(", ") || (row.coverage.why ?? "");
 }
 
 function Readings({ tracks, rows, time }: { tracks: Track[]; rows: Slots; time: number }) {

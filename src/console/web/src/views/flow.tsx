@@ -1,11 +1,10 @@
 // One flow: its loss and delay in each segment, and its history in one of them.
-import { absenceOf, blindAmong } from "../data/absence";
-import { type Omission, type Row, getRows, joinPages, segments } from "../data/api";
-import { gapAmong, judgedBy } from "../data/coverage";
+import { absenceIn } from "../data/absence";
+import { type Row, getRows, joinPages, segments } from "../data/api";
 import { entryName, groupBy, isTapped, segmentNames, segmentsIn } from "../data/figures";
 import { dscpName, flowName } from "../data/flows";
 import { useLive } from "../data/live";
-import { type Span, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo, linkWith, pick } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
@@ -24,26 +23,21 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
     getSteps("flows", { ...flow, segment }, period, cancel),
   );
   const { start, end, step } = period;
-  const [sums, paths, pathSums] = await Promise.all([
+  const [sums, paths] = await Promise.all([
     getRows("flows", { ...flow, start, end, step: "all" }, cancel),
     getSteps("paths", sites, period, cancel),
-    getRows("paths", { ...sites, start, end, step: "all" }, cancel),
   ]);
   const { omissions } = joinPages([page, sums, paths]);
-  // A flow has no row where its entry probe was blind or late, but the path's rows tell.
-  const absenceIn = (gaps: Omission[], isOn: (path: Row) => boolean) => {
-    const otherwise = absenceOf(view, gaps);
-    return (span: Span) => gapAmong(paths, span, isOn) ?? otherwise(span, sites.src_site, sites.dst_site);
-  };
   const name = (row: Row) => `by ${entryName(row)}, ${dscpName(row.flow?.dscp ?? 0)}`;
-  const tracks = groupBy(judgedBy(paths, page.rows), name).map(([name, rows]) => {
-    const absence = absenceIn(page.omissions, (path) => path.segment === segment && path.from === rows[0]?.from);
-    return { name, rows, absenceAt: (time: number) => absence({ start: time, end: Math.min(time + step, end) }) };
-  });
+  const tracks = groupBy(page.rows, name).map(([name, rows]) => ({
+    name,
+    rows,
+    absenceAt: (time: number) => absenceIn(page.gaps, { start: time, end: Math.min(time + step, end) }, rows[0]),
+  }));
   const absences = segments.map((stage) => {
     const isOn = (row: Row) => row.segment === stage;
     if (!isTapped(stage, sites, view.network) && !paths.rows.some(isOn)) return "not tapped";
-    const { kind, text } = absenceIn(omissions, isOn)(period);
+    const { kind, text } = absenceIn(sums.gaps, period, { ...sites, segment: stage });
     // What another segment sampled passed this one too, unless it was lost before.
     const mayHavePassed = (sum: Row) => sum.sent > sum.lost || (stage !== "ingress" && sum.segment !== "egress");
     return kind === "none" && sums.rows.some(mayHavePassed) ? underAnotherName : text;
@@ -53,9 +47,9 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
   return {
     period,
     rows: page.rows,
-    blind: blindAmong(paths.rows).filter(isEntry),
-    sums: judgedBy(pathSums, sums.rows),
-    unseen: pathSums.unseen,
+    blind: paths.rows.filter((path) => path.coverage.uncounted && isEntry(path)),
+    sums: sums.rows,
+    unseen: sums.unseen,
     omissions,
     tracks,
     absences,

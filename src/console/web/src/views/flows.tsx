@@ -1,8 +1,7 @@
 // The worst flows that match a filter.
 import { useState } from "preact/hooks";
-import { absenceOf, blindAmong, notKnown, secondsLacked } from "../data/absence";
-import { type Page, type Parameters, type Row, getRows, joinPages } from "../data/api";
-import { judgedAsAWhole, judgedBy, unseenAmong } from "../data/coverage";
+import { absenceIn } from "../data/absence";
+import type { Direction, Page, Parameters, Row } from "../data/api";
 import { saveCsv } from "../data/csv";
 import {
   clockTime,
@@ -10,16 +9,15 @@ import {
   counted,
   countsText,
   decided,
-  distinct,
   entryName,
-  groupBy,
   isoTime,
+  lossShare,
   measureOf,
+  notableLoss,
   rangeText,
   segmentNames,
   segmentsIn,
   shareText,
-  some,
   variationOf,
 } from "../data/figures";
 import { dscpName, flowFilters, flowName } from "../data/flows";
@@ -33,10 +31,11 @@ import {
   getWorst,
   getWorstFlows,
   mostRanked,
+  otherNames,
   packetsLost,
   worstOfEachFlow,
 } from "../data/ranking";
-import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
+import { Card, Caveats, Choice, Covers, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
 import { Holdups, Unseen } from "../parts/reasons";
 import { type Columns, Table } from "../parts/table";
@@ -100,38 +99,12 @@ async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: 
     : undefined;
 }
 
-/** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
-async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
-  const { src_site, dst_site } = view.place.settings;
-  const span = { start: Number(question.start), end: Number(question.end) };
-  let absence = absenceOf(view, page.omissions)(span, src_site, dst_site);
-  if (absence.kind === "none") {
-    const { segment, from, start, end, step } = question;
-    const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
-    const blind = distinct(blindAmong(paths.rows).map((row) => row.from));
-    if (blind.length > 0)
-      absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
-    else if (segment === "wan" && paths.unseen?.length)
-      absence = notKnown("some packets pass no hand-off, as in a tunnel. End to end has them");
-    else if (paths.omissions.some((one) => secondsLacked(one, span, src_site, dst_site) > 0))
-      absence = notKnown("the answer does not cover everything");
-  }
-  if (absence.kind !== "none")
-    return `Nothing to show, and that is ${absence.text.replace("not yet:", "not final yet:")}.`;
-  return "No sampled packet matches. That is no evidence of loss, nor of its absence.";
-}
-
-/** The sums of the paths that these flows took, which tell what their own rows lack. */
-async function pathsUnder(flows: Row[], { start, end }: Period, cancel: AbortSignal): Promise<Page> {
-  const ask = ([src_site, rows]: [string, Row[]]) => {
-    const sole = (values: string[]) => (distinct(values).length === 1 ? values[0] : undefined);
-    return getRows(
-      "paths",
-      { src_site, dst_site: sole(rows.map((row) => row.dst_site)), start, end, step: "all" },
-      cancel,
-    );
-  };
-  return joinPages(await Promise.all(groupBy(flows, (row) => row.src_site).map(ask)));
+function whyNone({ src_site, dst_site }: Settings, { gaps }: Page, period: Period): string {
+  const { kind, text, blind } = absenceIn(gaps, period, { src_site, dst_site });
+  if (blind) return `Nothing to show, and that is ${text}. ${blind} was blind for some of this time.`;
+  return kind === "none"
+    ? "No sampled packet matches. That is no evidence of loss, nor of its absence."
+    : `Nothing to show, and that is ${text.replace("not yet:", "not final yet:")}.`;
 }
 
 async function load(view: ViewProps, cancel: AbortSignal) {
@@ -140,19 +113,22 @@ async function load(view: ViewProps, cancel: AbortSignal) {
   const page = await inKeptSteps(view.period, (period) => getWorstFlows(searchOf(settings, period), mostShown, cancel));
   const search = searchOf(settings, page.period);
   const rows = isAny ? worstOfEachFlow(page.rows, search.common.order === "loss") : page.rows;
-  const empty = rows.length === 0 ? await whyNone(view, search.common, page, cancel) : "";
-  const shown = rows.slice(0, mostShown);
-  const paths = await pathsUnder(shown, page.period, cancel);
-  const byFlow = new Map(groupBy(page.rows, flowKey));
+  // A loss in one segment stands by itself, but a quiet figure speaks for all of them.
+  const inAllSegments = (row: Row) =>
+    (lossShare(row) ?? 0) > notableLoss ? row : { ...row, coverage: row.coverage.all_segments ?? row.coverage };
+  const shown = rows.slice(0, mostShown).map(inAllSegments);
+  const renamed = isAny ? otherNames(page.rows) : new Set();
+  const isInTheWan = ({ segment }: Row) => ["wan", "leg", "transit"].includes(segment);
+  const bearsOnARow = (path: Direction) =>
+    shown.some((row) => isInTheWan(row) && row.src_site === path.src_site && row.dst_site === path.dst_site);
   return {
     ...page,
-    rows: isAny
-      ? shown.map((row) => judgedAsAWhole(paths, row, byFlow.get(flowKey(row)) ?? [], page.period))
-      : judgedBy(paths, shown),
-    unseen: unseenAmong(shown, paths.unseen),
+    rows: shown.filter((row) => !renamed.has(flowKey(row))),
+    underOtherNames: shown.filter((row) => renamed.has(flowKey(row))),
+    unseen: page.unseen?.filter(bearsOnARow),
     isCut: page.isCut || rows.length > mostShown,
     search,
-    empty,
+    empty: whyNone(settings, page, page.period),
     elsewhere: await worseElsewhere(search, rows, cancel),
   };
 }
@@ -226,7 +202,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
     State: (row) => (
       <>
         <Tags marks={marksOf(row)} />
-        {row.gap && <small class="quiet">{row.gap.text} </small>}
+        <Covers of={row} />{" "}
         {row.seconds < end - start && (
           <small class="quiet whole">{`only ${clockTime(row.time)} to ${clockTime(row.time + row.seconds)}`}</small>
         )}
@@ -239,7 +215,12 @@ export function FlowsView(view: ViewProps) {
   const { place, period, status } = view;
   const { segment = "any", order = "loss", src_site, dst_site, site, carrier, paths } = place.settings;
   const live = useLive(JSON.stringify(place.settings), 3 * refreshMs(period, status), (cancel) => load(view, cancel));
-  const { rows = [], elsewhere, search } = live.data ?? {};
+  const { rows = [], underOtherNames = [], elsewhere, search } = live.data ?? {};
+  const table = {
+    keyOf: (row: Row) => `${flowKey(row)} ${entryName(row)} ${row.flow?.dscp} ${row.seconds === 1 && row.time}`,
+    columns: columnsOf(view, order, live.data?.period ?? period),
+    sortedBy: rankedColumns.get(order),
+  };
   return (
     <>
       <div class="toolbar">
@@ -274,15 +255,18 @@ export function FlowsView(view: ViewProps) {
         title={`Worst first, by ${rankedColumns.get(order)?.toLowerCase() ?? order}`}
         note={search && rows.length > 0 && <Export search={search} />}
       >
-        <Table
-          items={rows}
-          keyOf={(row) => `${flowKey(row)} ${entryName(row)} ${row.flow?.dscp} ${row.seconds === 1 && row.time}`}
-          columns={columnsOf(view, order, live.data?.period ?? period)}
-          sortedBy={rankedColumns.get(order)}
-          empty={live.data?.empty ?? noAnswer(live)}
-        />
+        <Table {...table} items={rows} empty={live.data?.empty ?? noAnswer(live)} />
         {live.data?.isCut && <p class="more quiet">These are the worst {rows.length}. Filter or export for more.</p>}
       </Card>
+      {underOtherNames.length > 0 && (
+        <Card
+          id="renamed"
+          title="Named only at the hand-offs"
+          note="A NAT or a tunnel may give the flows above these names, so do not add their losses."
+        >
+          <Table {...table} items={underOtherNames} empty="" />
+        </Card>
+      )}
     </>
   );
 }

@@ -1,14 +1,14 @@
 // Every path at a glance, and the worst of them by name.
 import { useMemo } from "preact/hooks";
-import { absenceOf } from "../data/absence";
+import { absenceIn } from "../data/absence";
 import { type Matrix, type Status, get } from "../data/api";
-import { count, countsText, lossShare, rangeText, segmentsIn, shareText, some } from "../data/figures";
+import { count, countsText, coverageText, lossShare, rangeText, segmentsIn, shareText, some } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Metric, type Path, loss, metrics, pathsOf } from "../data/paths";
 import { inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
 import { ailmentsOf } from "../data/troubles";
-import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
+import { Card, Caveats, Choice, Covers, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { TextField, namesOf } from "../parts/fields";
 import { Grid } from "../parts/grid";
 import { Holdups } from "../parts/reasons";
@@ -32,8 +32,7 @@ function Tile(props: { id: string; label: string; value: string; note: string; l
 
 /** With no paths, `empty` says why. */
 function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Matrix["total"]; empty: string }) {
-  const bypass = paths.some((path) => path.unseenShare > 0) ? "; some packets pass no hand-off" : "";
-  const all = total && { ...total, unseenShare: total.unseen, uncounted: paths.some((path) => path.uncounted) };
+  const counts = total && [countsText(total), coverageText(total.coverage)].filter(Boolean).join("; ");
   const { lossy, unsure, degraded } = useMemo(() => {
     // Among thousands of thin paths, background loss always takes one of some path's few samples.
     const isLossy = (path: Path) => path.lost >= 3 && (path.loss_interval?.[0] ?? 0) > 0.01;
@@ -47,7 +46,7 @@ function PathTiles({ paths, total, empty }: { paths: Path[]; total?: Matrix["tot
   const active = `beyond chance, of ${count(paths.length)}${unsure > 0 ? `; ${count(unsure)} not known` : ""}`;
   return (
     <>
-      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? countsText(all) + bypass : "")} />
+      <Tile id="loss" label="Loss" {...known(total ? shareText(total) : "", counts ?? "")} />
       <Tile id="lossy" label="Paths losing over 1%" {...known(count(lossy), active)} alarm={lossy > 0} />
       <Tile
         id="degraded"
@@ -129,7 +128,11 @@ function WorstPaths(props: {
   const columns: Columns<Path> = {
     Path: (path) => <a href={props.linkOf(path.src, path.dst)}>{`${path.src} → ${path.dst}`}</a>,
     ...Object.fromEntries(metric.columns.map((heading) => [heading, all[heading] ?? String])),
-    State: (path) => <Tags marks={path.marks} />,
+    State: (path) => (
+      <>
+        <Tags marks={path.marks} /> <Covers of={path} />
+      </>
+    ),
   };
   return (
     <Table
@@ -162,11 +165,10 @@ export function Overview(view: ViewProps) {
     const matrix = await inKeptSteps(period, ({ start, end }) =>
       get<Matrix>("matrix", { segment, start, end }, cancel),
     );
-    const absenceAt = absenceOf(view, matrix.omissions);
     return {
       ...matrix,
       paths: pathsOf(matrix),
-      absenceOn: (src?: string, dst?: string) => absenceAt(matrix, src, dst),
+      absenceOn: (src_site?: string, dst_site?: string) => absenceIn(matrix.gaps, matrix, { src_site, dst_site }),
     };
   });
   const metric = metrics.get(metricName) ?? loss;

@@ -1,7 +1,6 @@
 // One pair of sites: which stage and carrier lost or delayed packets, in which direction, and when.
-import { type AbsenceAt, absenceOf } from "../data/absence";
-import { type Direction, type Page, type Row, getRows, joinPages, segments } from "../data/api";
-import { judgedBy, judgedPaths, withUnseen } from "../data/coverage";
+import { absenceIn } from "../data/absence";
+import { type Direction, type Gap, type Page, type Row, getRows, joinPages, segments } from "../data/api";
 import { entryName, groupBy, isTapped, segmentNames, segmentsIn } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Period, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
@@ -18,8 +17,15 @@ import { Timeline, type Track } from "../parts/timeline";
 const flowsLink = (view: ViewProps, { src_site, dst_site, segment, from, dscp }: Row) =>
   linkTo("flows", { src_site, dst_site, segment, from, dscp: dscp ?? undefined, ...sameTime(view.period, 1) });
 
-function Route(props: { src: string; dst: string; sums: Row[]; absence: string; view: ViewProps }) {
+function Route(props: {
+  src: string;
+  dst: string;
+  sums: Row[];
+  absence: (direction: Direction, segment: string) => string;
+  view: ViewProps;
+}) {
   const { src, dst, view } = props;
+  const direction = { src_site: src, dst_site: dst };
   const titles = { ...segmentNames, egress: `Leaving ${src}`, ingress: `Entering ${dst}` };
   const stage = (segment: (typeof segments)[number]) => {
     const sums = props.sums.filter((sum) => sum.src_site === src && sum.segment === segment);
@@ -31,7 +37,7 @@ function Route(props: { src: string; dst: string; sums: Row[]; absence: string; 
         ))}
         {sums.length === 0 && (
           <p class="empty">
-            {isTapped(segment, { src_site: src, dst_site: dst }, view.network) ? props.absence : "not tapped"}
+            {isTapped(segment, direction, view.network) ? props.absence(direction, segment) : "not tapped"}
           </p>
         )}
       </div>
@@ -65,18 +71,16 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
     findings(outward, 3),
     findings(inward, 1),
   ]);
-  const { omissions } = joinPages([page, sums, classes]);
-  const absenceAt = absenceOf(view, page.omissions);
-  const points = judgedPaths(page);
+  const { omissions, gaps } = joinPages([page, sums, classes]);
   const tracks = new Map(
-    Object.keys(segmentNames).map((segment) => [segment, tracksOf(points, segment, period, absenceAt)]),
+    Object.keys(segmentNames).map((segment) => [segment, tracksOf(page.rows, segment, period, page.gaps)]),
   );
-  const absence = absenceOf(view, omissions)(period, src, dst).text;
+  const absence = (direction: Direction, segment: string) => absenceIn(gaps, period, { ...direction, segment }).text;
   return {
     period,
     rows: page.rows,
-    sums: withUnseen(judgedPaths(sums), sums.unseen),
-    classes: withUnseen(judgedBy(sums, classes.rows), sums.unseen),
+    sums: sums.rows,
+    classes: classes.rows,
     unseen: sums.unseen,
     there,
     back,
@@ -86,7 +90,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   };
 }
 
-function tracksOf(rows: Row[], segment: string, { step, end }: Period, absenceAt: AbsenceAt): Track[] {
+function tracksOf(rows: Row[], segment: string, { step, end }: Period, gaps: Gap[]): Track[] {
   const name = (row: Row) => `${row.src_site} → ${row.dst_site} by ${entryName(row)}`;
   return groupBy(
     rows.filter((row) => row.segment === segment),
@@ -94,8 +98,7 @@ function tracksOf(rows: Row[], segment: string, { step, end }: Period, absenceAt
   ).map(([name, rows]) => ({
     name,
     rows,
-    absenceAt: (time) =>
-      absenceAt({ start: time, end: Math.min(time + step, end) }, rows[0]?.src_site, rows[0]?.dst_site),
+    absenceAt: (time) => absenceIn(gaps, { start: time, end: Math.min(time + step, end) }, rows[0]),
   }));
 }
 
