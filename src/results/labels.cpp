@@ -47,7 +47,9 @@ LabelId Labels::intern(Label& label) {
   const auto [found, is_new] = ids_.try_emplace(label, static_cast<LabelId>(labels_.size()));
   if (is_new) {
     const bool blind = std::ranges::any_of(label.unknown_because, [&](const auto& cause) {
-      return cause.second == label.from && cause.first != Reason::identical_packets;
+      // These two name a probe that saw everything, and leave what it saw among the repeats.
+      return cause.second == label.from && cause.first != Reason::identical_packets &&
+             cause.first != Reason::way_unknown;
     });
     labels_.push_back(label);
     facts_.push_back({entrance_of(label), label.carrier, blind});

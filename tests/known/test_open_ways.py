@@ -6,7 +6,6 @@ import pytest
 import test_ways as ways
 from random_ways import FAILS
 from taps import MS, S, T0
-from test_hub_blame import check_a_hubs_drops_in_a_tunnel
 
 
 def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outage():
@@ -18,11 +17,6 @@ def test_sifter_12_a_second_feed_with_the_same_data_on_one_carrier_hides_no_outa
             for tap, delay_ms in list({"a-red": 0, "b-red": 10}.items())[: 2 - is_dropped]:
                 graph.taps[tap].hear(T0 + (20 * tick + delay_ms) * MS, graph.taps[tap].wire(packet))
     assert ways.counts(graph.analyze()[0], "lost").get(("wan", "a-red")) == 600
-
-
-@pytest.mark.parametrize("outer_ttls", [(None, None, 255, 252), (60, 57, None, None)], ids=["begins", "ends"])
-def test_mason_9_a_hub_at_one_end_of_a_tunnel_between_the_paths_ends_has_its_own_drops(outer_ttls):
-    check_a_hubs_drops_in_a_tunnel(outer_ttls, (127, 127, 126, 126))
 
 
 def test_b147_wan_has_the_loss_of_a_copy_that_goes_direct_beside_a_hub_on_both_carriers():

@@ -22,15 +22,12 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
         ("zones", "131000058"),
         ("zones", "131000518"),
         ("overload", "20"),
-        ("routes", "131000387"),
         ("routes", "73"),
         ("routes", "83"),
-        ("routes", "530000167"),
         ("routes", "530000233"),
         ("routes", "550000244"),
         ("routes", "131000066"),
-        ("routes", "131000147"),
-        *(("routes", f"131000{end}") for end in (282, 422, 459, 488, 599, 606)),
+        ("routes", "131000606"),
     ],
 )
 def test_the_seed_keeps_every_promise(mode, seed):

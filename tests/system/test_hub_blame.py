@@ -60,8 +60,20 @@ def check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls):
         ((255, 255, None, None), (254, 254, 253, 253)),
         ((255, 252, None, None), (123, 123, 122, 122)),
         ((None, None, 64, 61), (127, 127, 126, 126)),
+        ((None, None, 255, 252), (127, 127, 126, 126)),
+        ((60, 57, None, None), (127, 127, 126, 126)),
     ],
-    ids=["routes", "routes-on-plain-lines", "renews", "renews-on-plain-lines", "ends", "ends-far-away", "begins"],
+    ids=[
+        "routes",
+        "routes-on-plain-lines",
+        "renews",
+        "renews-on-plain-lines",
+        "ends",
+        "ends-far-away",
+        "begins",
+        "begins-with-more-hops",
+        "ends-with-more-hops",
+    ],
 )
 def test_a_hubs_drops_are_its_own_whatever_it_does_to_a_tunnel(outer_ttls, inner_ttls):
     check_a_hubs_drops_in_a_tunnel(outer_ttls, inner_ttls)
@@ -128,6 +140,12 @@ def test_legs_count_and_decide_the_packets_behind_a_firewall(seed):
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
 @pytest.mark.parametrize("seed", ["7007", "7025", "131000396", "550000526", "550000909"])
 def test_a_group_beside_a_hub_is_lost_and_counted_on_no_other_way_than_its_own(seed):
+    subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
+
+
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+@pytest.mark.parametrize("seed", ["530000167", *(f"131000{end}" for end in (147, 282, 387, 422, 459, 488, 599))])
+def test_each_count_lies_in_its_range_while_one_side_of_a_hub_is_down(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)
 
 

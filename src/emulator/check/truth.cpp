@@ -147,6 +147,7 @@ void RouteTruth::file_spare(const SpareFrame& frame, const Packet& packet) {
   Passage spare{.flow = frame.flow,
                 .from = uint64_t{1} << (place - taps.begin()),
                 .near_copies = static_cast<uint8_t>(frame.copies - 1),
+                .bypassed = packet.bypasses(2),
                 .watch_only = packet.keep == Keep::for_watch,
                 .has_several_ways = true,
                 .is_spare = true};
@@ -210,7 +211,9 @@ void RouteTruth::leave(std::span<const Packet> copies, const SegmentEnds& ends, 
     // A copy that the near stage missed says nothing of the delay of a later one that it saw.
     const bool slipped_in = packet.at[ends.near_stage] < entered - tap_copies_span;
     if (!is_torn) left = std::min(left, packet.at[ends.far_stage]);
-    for (size_t index : route_.stages[ends.far_stage]) {
+    // The leg to a host that has moved to a hub ends there.
+    const bool may_end_at_a_hub = ends.segment == Segment::leg && ends.far_stage == 2 && packet.bypasses(2);
+    for (size_t index : route_.stages[may_end_at_a_hub ? stage_into_hub(0) : ends.far_stage]) {
       const Sighting sighting = sight(emulation_.taps()[index], packet, ends.far_stage);
       frames += frames_of(sighting, packet, ends.far_stage);
       if (sighting.seen && !slipped_in) seen = std::min(seen, packet.at[ends.far_stage] + sighting.late_by);

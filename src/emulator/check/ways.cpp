@@ -180,7 +180,9 @@ void RouteWays::doubt_the_branch(const Packet& packet, const Frames& frames, con
     doubts.spares.push_back({frame, frame.leaves ? Segment::leg : Segment::transit});
   }
   // The receiver's own way out passes for its way in, if that missed the packet.
-  const auto saw_it_come = [&](size_t tap) { return sight(emulation_.taps()[tap], packet, 2).seen; };
+  const auto saw_it_come = [&](size_t tap) {
+    return sight(emulation_.taps()[tap], packet, 2).seen && !troubles.is_absent(tap, packet.at[2]);
+  };
   for (const Frame& frame : frames) {
     if (!is_at_a_hub_of_its_own(frame) && std::ranges::none_of(route_.stages[2], saw_it_come))
       doubts.spares.push_back({frame, Segment::ingress});
@@ -192,7 +194,8 @@ void RouteWays::doubt_lone_frames(const Frames& frames, const Troubles& troubles
   for (const Frame& frame : frames) {
     const size_t hub = emulation_.taps()[frame.tap].site;
     const auto is_its_other_side = [&](const Frame& other) {
-      return emulation_.taps()[other.tap].site == hub && other.leaves != frame.leaves;
+      return emulation_.taps()[other.tap].site == hub && other.leaves != frame.leaves &&
+             !troubles.is_absent(other.tap, other.at);
     };
     std::vector<size_t> taps = route_.stages[into_hub];
     std::erase_if(taps, [&](size_t tap) { return emulation_.taps()[tap].site != hub; });
@@ -223,6 +226,14 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
     if (doubts.is_shared) doubt_the_branch(packet, frames, troubles, doubts);
     if (hubs_may_miss) doubt_lone_frames(frames, troubles, doubts);
     doubts.of_steps |= hubs_may_miss;
+  }
+  // A packet to a host that has moved to a hub comes there as one does that is to cross it.
+  if (hubs_.contains(packet.guest_of) && packet.bypasses(2)) {
+    for (const size_t tap : route_.stages[into_hub]) {
+      if (const Sighting sighting = sight(emulation_.taps()[tap], packet, 2); sighting.seen)
+        doubts.spares.push_back(
+            {{tap, packet.at[2], datagram_at(route_, packet, 2).flow, sighting.copies}, Segment::transit});
+    }
   }
   if (packet.group == 0) return doubts;
   note_arrival(packet, troubles);

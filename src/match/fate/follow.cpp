@@ -53,7 +53,7 @@ class Follower {
     unseen.doubt(followed_.packets);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     doubt_orphaned_copies(window_, changes, followed_.packets);
-    followed_.onward.discount_lone_ones(followed_.packets);
+    followed_.onward.discount_lone_ones(followed_.shedding, followed_.packets);
     followed_.open = patience_.open();
     return std::move(followed_);
   }

@@ -66,8 +66,8 @@ bool fits_the_file(const Route& route, Node sent, const Journey& on_the_way, boo
   return true;
 }
 
-/// A firewall may raise the hop limit. Where the network file and the clocks both give the hubs' sightings another
-/// order, they get their hop limits in that one.
+/// A firewall may raise the hop limit, and so may a tunnel's new header. Where the clocks give the hubs' sightings
+/// another order that fits the network file, they get their hop limits in that one.
 void undo_a_raised_hop_limit(const Route& route, Time slack, Burst& burst) {
   if (burst.sent.size() != 1 || burst.on_the_way.size() < 2 || is_seen_twice(burst) ||
       !fits_the_file(route, burst.sent[0].node(), burst.on_the_way, true))
@@ -77,7 +77,13 @@ void undo_a_raised_hop_limit(const Route& route, Time slack, Burst& burst) {
   // Two carriers may meet, so their names count only beside clocks that are sure.
   const auto are_close = [&](const Visit& one, const Visit& next) { return next.at() - one.at() <= slack; };
   const bool is_sure = std::ranges::adjacent_find(burst.on_the_way, are_close) == burst.on_the_way.end();
-  if (fits_the_file(route, burst.sent[0].node(), by_hops, is_sure)) return;
+  const auto is_one_site = [&](const Visit& one, const Visit& other) {
+    return route.taps[one.node()].site.contains(other.node());
+  };
+  // The two sides of a hub that are on one carrier fit the file in either order.
+  const bool differs_within_hubs = is_sure && std::ranges::equal(by_hops, burst.on_the_way, is_one_site) &&
+                                   !std::ranges::equal(by_hops, burst.on_the_way, {}, &Visit::seen, &Visit::seen);
+  if (!differs_within_hubs && fits_the_file(route, burst.sent[0].node(), by_hops, is_sure)) return;
   const uint8_t highest = by_hops.front().hop_limit;
   for (uint8_t fall = 0; Visit & visit : burst.on_the_way)
     visit.hop_limit = highest - std::min<uint8_t>(fall++, highest - 1);
@@ -498,6 +504,10 @@ void Itinerary::note_gaps(const Journey& journey) {
     const Tap& tap = route_.taps[near.node()];
     // One that was seen no more may have ended where it came.
     if (tap.site.contains(far.node()) || (far.is_guess && index + 2 == journey.size())) continue;
+    // The hub may have dropped it, while a twin left unseen and went direct.
+    if (near.role == Role::comes && route_.arrivals().contains(far.node()) &&
+        ends_blind_[0].find(far.at() - usual_longest_delay, far.at()) != nullptr && may_come_direct(far))
+      continue;
     const auto fits = [&] { return best_affinity(route_, near.nodes, far.nodes) >= 0; };
     NodeSet missed_by = (near.role == Role::comes ? other_side(near, far, fits()) : 0) |
                         (far.role == Role::goes ? other_side(far, near, fits()) : 0);

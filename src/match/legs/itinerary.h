@@ -111,7 +111,7 @@ class Itinerary {
   std::array<Spells, 2> ends_blind_;
   Customs customs_;
   WayFinder way_finder_;
-  PlainJourneys plain_{route_, slots_, way_finder_};
+  PlainJourneys plain_{route_, slots_, slack_, way_finder_};
   Timetable timetable_;
   RoutedMirrors routed_mirrors_;
   bool has_fragments_ = false;  // On the way.

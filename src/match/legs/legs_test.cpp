@@ -330,9 +330,9 @@ TEST(Legs, ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing) {
   const Way going{{"ah-blue", 0ms}, {"hh-blue", 9ms}, {"hh-red", 1ms}, {"kh-red", 9ms}, {"kh-blue", 1ms}};
   std::vector<Lab> truths;
   for (const auto& [way, hop_limit] : {std::pair<Way, uint8_t>(coming, 63), {going, 64}}) {
-    Lab& lab = truths.emplace_back(lab_of({coming, going, {{"bh-red", 0ms}}}));
+    Lab& lab = truths.emplace_back(lab_of({coming, going, {{"bh-red", 0ms}, {"bh-blue", 0ms}}}));
     send(lab, way, 500ms, {.hop_limit = hop_limit});
-    put_out(lab, {"ah-red", "ah-blue", "hh-blue", "kh-red", "bh-red"});
+    put_out(lab, {"ah-red", "ah-blue", "hh-blue", "kh-red", "bh-red", "bh-blue"});
     for (const Segment segment : {Segment::leg, Segment::transit})
       EXPECT_EQ(rows_of(lab.matcher(), segment)["hh-red"].counts, (Counts{.repeats = 1}));
   }

@@ -42,7 +42,7 @@ bool PlainJourneys::find(GroupPair groups, Stops& stops) {
     if (!(role_of_stop(index) == Role::goes ? tap.partners : tap.site).contains(stops[index + 1]->node)) return false;
     // A firewall may have raised its hop limit.
     if (index % 2 == 1 && stops[index + 1]->at() < stops[index]->at() &&
-        fit(stops[index - 1]->node, stops[index]->node) < 0)
+        (stops[index + 1]->at() < stops[index]->at() - slack_ || fit(stops[index - 1]->node, stops[index]->node) < 0))
       return false;
   }
   return true;

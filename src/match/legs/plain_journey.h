@@ -21,7 +21,8 @@ constexpr Role role_of_stop(size_t index) { return index % 2 == 0 ? Role::goes :
 
 class PlainJourneys {
  public:
-  PlainJourneys(const Route& route, SlotRange slots, WayFinder& ways) : route_(route), slots_(slots), ways_(ways) {}
+  PlainJourneys(const Route& route, SlotRange slots, Time slack, WayFinder& ways)
+      : route_(route), slots_(slots), slack_(slack), ways_(ways) {}
 
   /// False unless the packet's is plain, and trace_journey() would give the same. It may lack its arrival, and then has
   /// an odd number of stops.
@@ -34,6 +35,7 @@ class PlainJourneys {
 
   const Route& route_;
   SlotRange slots_;
+  Time slack_;
   WayFinder& ways_;
   Stage source_ = route_.departure_stage();
   Stage destination_ = route_.arrival_stage();

@@ -17,7 +17,10 @@ Blindness why_several(Itinerary& itinerary, const PossibleWays& ways) {
     if (const Blindness* span = blind->find(seen.least - usual_longest_delay, seen.most + copy_spacing, missed_by))
       return *span;
   }
-  const NodeSet leaky = missed_by & itinerary.leaky();
+  // The packets show that a hub misses some, but not always at which of its taps.
+  NodeSet leaky = 0;
+  for_each_node(missed_by & itinerary.leaky(),
+                [&](Node node) { leaky |= itinerary.route().taps[node].site & itinerary.leaky(); });
   return leaky != 0 ? Blindness{.reason = Reason::tap_missed_packets, .nodes = leaky} : of_the_file;
 }
 

@@ -31,7 +31,7 @@ void StepBook::add_steps(const Burst& burst, const Journey& journey, const Packe
     const Visit& from = journey[index];
     if (!is_own(from) || route_.arrivals().contains(from.node())) continue;
     if (from.has_either_role) {
-      add_to_both_segments(burst, from);
+      add_to_both_segments(burst, from, why_it_may_miss(from));
       continue;
     }
     add_step(burst, from, index + 1 < journey.size() ? &journey[index + 1] : nullptr, ruling, is_in_order);
@@ -69,12 +69,16 @@ void StepBook::close() {
   }
 }
 
-/// It began a leg or a transit, so it is among the `repeats` of each.
-void StepBook::add_to_both_segments(const Burst& burst, const Visit& from) {
+Blindness StepBook::why_it_may_miss(const Visit& from) const {
   const NodeSet site = route_.taps[from.node()].site & route_.on_the_way;
   const Blindness* blind = itinerary_.blindness().find(window_.begin(), window_.end(), site);
-  Packet packet{.sent = from.seen, .group = burst.group, .is_repeat = true};
-  blind != nullptr ? packet.give_up(blind->reason, blind->nodes) : packet.give_up(Reason::tap_missed_packets, site);
+  return blind != nullptr ? *blind : Blindness{.reason = Reason::tap_missed_packets, .nodes = site};
+}
+
+void StepBook::add_to_both_segments(const Burst& burst, const Visit& from, const Blindness& why, uint32_t count) {
+  if (!is_own(from)) return;
+  Packet packet{.sent = from.seen, .group = burst.group, .count = count, .is_repeat = true};
+  packet.give_up(why.reason, why.nodes);
   for (Followed& followed : steps_.by_role) followed.packets.push_back(packet);
 }
 
@@ -159,6 +163,16 @@ void StepBook::decide(const Missing& missing) {
   } else {
     decide_without_wan(packet, missing, next, {since, until});
   }
+  if (packet.fate == Fate::lost) {
+    // `wan` may have ruled on another copy. It has weighed the far taps' silences, though.
+    const auto hides_it = [&](const Blindness& span) {
+      return (span.nodes & next) != 0 && span.reason != Reason::tap_silent;
+    };
+    if (const Blindness* blind = itinerary_.ends_blind()[1].find(since, until, hides_it)) {
+      packet.lost_fragments = 0;
+      packet.give_up(blind->reason, blind->nodes);
+    }
+  }
   if (packet.fate == Fate::lost && (next & route_.on_the_way) != 0) {
     if (const NodeSet leaky = next & route_.on_the_way & suspected()) {
       packet.lost_fragments = 0;
@@ -219,7 +233,13 @@ void StepBook::decide_without_wan(Packet& packet, const Missing& missing, NodeSe
     packet.seen_later = ends_there && !packet.group->within(destination_edges, window_.slots).empty();
     packet.fate = packet.seen_later ? Fate::delivered : Fate::lost;
   } else if (missing.ruling && missing.ruling->fate == Fate::unknown) {
-    packet.give_up(missing.ruling->reason, missing.ruling->blamed);
+    const Reason reason = missing.ruling->reason;
+    packet.give_up(reason, missing.ruling->blamed);
+    // Its host may be at this hub, so that it began no transit.
+    const bool may_have_moved = (reason == Reason::address_moved || reason == Reason::inconclusive) &&
+                                missing.from.role == Role::comes &&
+                                !itinerary_.was_to_cross(packet.group->flow, {missing.from});
+    packet.is_repeat |= missing.ruling->is_repeat || may_have_moved;
   } else if (end_blind != nullptr && !missing.ruling) {
     packet.give_up(end_blind->reason, end_blind->nodes);
   } else {

@@ -24,6 +24,8 @@ class StepBook {
   void add_twin(const Burst& burst, const Visit& from, uint32_t count, bool is_repeat, bool is_delivered);
   /// For a step whose fate, or if it `is_repeat` whose very being, the packet's possible ways disagree on.
   void add_doubt(const Burst& burst, const Visit& from, const Blindness& why, bool is_repeat, const Packet* ruling);
+  /// So many frames began a leg or a transit, so they are among the `repeats` of each.
+  void add_to_both_segments(const Burst& burst, const Visit& from, const Blindness& why, uint32_t count = 1);
   /// Decides what needs all that the second's journeys show of the taps.
   void close();
 
@@ -45,7 +47,7 @@ class StepBook {
     bool is_spare = false;
   };
 
-  void add_to_both_segments(const Burst& burst, const Visit& from);
+  [[nodiscard]] Blindness why_it_may_miss(const Visit& from) const;
   void arrive(Packet& packet, const Visit& from, const Visit& to, bool is_in_order);
   bool await(Packet& packet, Time time);
   void doubt_a_direct_leg(Packet& packet) const;

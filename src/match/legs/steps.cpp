@@ -7,6 +7,7 @@
 #include "match/legs/overhearing.h"
 #include "match/legs/sieve.h"
 #include "match/legs/step_book.h"
+#include "match/legs/unicast_steps.h"
 
 namespace sojourn::match {
 namespace {
@@ -345,7 +346,7 @@ class StepFollower {
       unsure.give_up(blind->reason, blind->nodes);
       book_.add_steps(burst, {journey.front()}, &unsure);
       journey.erase(journey.begin());
-      return book_.add_steps(burst, journey, &unsure);
+      return void(book_unicast(book_, itinerary_, burst, journey, &unsure));
     }
     if (ruling.fate == Fate::lost && may_end_with_a_taps_copy(burst, journey)) {
       Packet unsure;
@@ -355,8 +356,7 @@ class StepFollower {
       return book_.add_steps(burst, journey, &unsure);
     }
     if (ruling.fate == Fate::lost && ruling.later_fragments > 0) return datagrams_.follow(burst, journey, ruling);
-    book_.add_steps(burst, journey, &ruling);
-    doubt_the_arrival(journey);
+    if (book_unicast(book_, itinerary_, burst, journey, &ruling)) doubt_the_arrival(journey);
   }
 
   /// A mirror's copy may have a lower hop limit, so that a packet which never reached a hub's other tap seems to have
@@ -493,8 +493,7 @@ class StepFollower {
       Packet unsure;
       unsure.give_up(Reason::inconclusive, only(journey.back().node()));
       datagrams_.follow(burst, journey, unsure);
-    } else {
-      book_.add_steps(burst, journey, nullptr);
+    } else if (book_unicast(book_, itinerary_, burst, journey, nullptr)) {
       doubt_the_arrival(journey);
     }
   }
@@ -614,6 +613,10 @@ class StepFollower {
   /// The first so many of one side's frames are `packets`, and the rest are repeats.
   void add_frames(const Burst& burst, const Journey& side, ptrdiff_t packets, bool are_delivered) {
     for (const Visit& twin : side) {
+      if (const auto why = doubt_of_its_side(itinerary_, burst, twin, window_.slack)) {
+        book_.add_to_both_segments(burst, twin, *why, 1 + twin.extra_copies + route_.through->unrecorded(*twin.seen));
+        continue;
+      }
       for (uint32_t frame = 0; frame <= twin.extra_copies; ++frame)
         book_.add_twin(burst, twin, 1, packets-- <= 0, are_delivered);
       if (const uint32_t more = route_.through->unrecorded(*twin.seen); more > 0)

@@ -111,14 +111,14 @@ bool Claims::has_a_rival(const Group& group, Node exit, NodeSet exits) const {
       });
 }
 
-/// Another hand-off of either end, by which the receiver's own copy may have passed unseen.
-const Blindness* Claims::blind_beside(const Sighting& sent) {
+/// Of both ends' hand-offs.
+const Spells& Claims::blindness() {
   if (!blind_) {
     std::vector<Blindness> spans = window_.blindness(window_.to, window_.slots);
     std::ranges::copy(window_.blindness(window_.from, window_.slots), std::back_inserter(spans));
     blind_.emplace(std::move(spans));
   }
-  return blind_->find(sent.at() - window_.slack, sent.at() + window_.loss_wait + window_.slack, ~only(sent.node));
+  return *blind_;
 }
 
 std::optional<Blindness> Claims::doubt_of(const Group& group, const Sighting& sent) {
@@ -130,7 +130,10 @@ std::optional<Blindness> Claims::doubt_of(const Group& group, const Sighting& se
     return route_.on_the_way == 0 && has_a_rival(group, sent.node, leading_to(entries, flow));
   };
   const Deliveries shown = deliveries_of(flow);
-  if (shown.sole_exits.contains(sent.node) || leads_to(shown.entries)) return std::nullopt;
+  // Beside a blind tap, every packet seems to leave by the other alone.
+  if (leads_to(shown.entries) || (shown.sole_exits.contains(sent.node) &&
+                                  blindness().find(window_.begin(), window_.end(), route_.departures()) == nullptr))
+    return std::nullopt;
   // An idle circuit may be the one that it has joined, but it is awaited only if no other explains the copy.
   const bool is_explained = leads_to(takers_among(route_.arrivals(), flow, false));
   const NodeSet handoffs = is_explained ? route_.arrivals() : with_standbys(route_, window_.to);
@@ -138,7 +141,10 @@ std::optional<Blindness> Claims::doubt_of(const Group& group, const Sighting& se
   const NodeSet vague = takers_among(handoffs, flow, true) & ~takers;
   // Among so many senders that a tap lists none, two may share the hash by which another lists them.
   if (leads_to(takers) && !has_a_rival_for(vague)) return std::nullopt;
-  if (const Blindness* blind = blind_beside(sent); blind != nullptr && !leads_to(takers | vague)) return *blind;
+  // The receiver's own copy may have passed another hand-off unseen.
+  const Blindness* blind =
+      blindness().find(sent.at() - window_.slack, sent.at() + window_.loss_wait + window_.slack, ~only(sent.node));
+  if (blind != nullptr && !leads_to(takers | vague)) return *blind;
   // The signs of its site or group speak for this sender only if they leave no choice. With none at all, the receiver
   // has been cut off since its probes began.
   const NodeSet entries = (takers | vague) != 0 ? vague : route_.arrivals();

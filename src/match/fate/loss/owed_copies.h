@@ -47,7 +47,7 @@ class Claims {
   NodeSet takers_among(NodeSet taps, FlowId flow, bool may_be_vague);
   NodeSet leading_to(NodeSet entries, FlowId flow);
   bool has_a_rival(const Group& group, Node exit, NodeSet exits) const;
-  const Blindness* blind_beside(const Sighting& sent);
+  const Spells& blindness();
 
   Window& window_;
   const Route& route_;

@@ -310,11 +310,14 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
     return !server.second.has_moved && is_a_segment(server.second.suspects.front());
   });
   std::optional<HubSightings> sightings;
-  // With no trace either way. A hub that drops a share of all packets takes whole flows only if they are short.
+  // A hub that drops a share of all packets takes whole flows only if they are short.
+  const auto is_whole = [&](const Server& server, const Packet& packet) {
+    return server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
+  };
+  // With no trace either way.
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
-    const bool is_whole =
-        server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
-    if (has_drops || !is_whole || ledger().matched() == 0 || (taps & window.route.on_the_way) == 0) return false;
+    if (has_drops || !is_whole(server, packet) || ledger().matched() == 0 || (taps & window.route.on_the_way) == 0)
+      return false;
     if (!sightings) sightings.emplace(window);
     if (window.lacking() != 0) return true;
     const Group* passing = window.route.through->groups().find(packet.group->key);
@@ -328,10 +331,9 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
       } else if (!traces.would_list(*packet->group, *packet->sent) &&
                  (server.has_moved || may_have_moved(server, *packet))) {
         packet->give_up(Reason::inconclusive, window.route.stages[window.to]);
-      } else if (const auto blind = server.has_moved || !has_dead_connections
-                                        ? traces.hidden_by(*packet->group, *packet->sent)
-                                        : std::nullopt) {
-        packet->give_up(blind->reason, blind->nodes);
+      } else if (server.has_moved || (!has_dead_connections && is_whole(server, *packet))) {
+        if (const auto blind = traces.hidden_by(*packet->group, *packet->sent))
+          packet->give_up(blind->reason, blind->nodes);
       }
     }
   }

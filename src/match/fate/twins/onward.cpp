@@ -203,7 +203,7 @@ void OnwardCopies::doubt_copies(const Window& window, const Group& group, NodeSe
 void OnwardCopies::set_aside(const Window& window, const Group& group, NodeSet exits) {
   for (const Sighting& sent : group.within(window.from, window.own_slots)) {
     if (!exits.contains(sent.node)) continue;
-    Packet& copy = set_aside_[group.key][sent.node] = {.sent = &sent, .group = &group, .is_repeat = true};
+    Packet& copy = set_aside_[{group.key, +sent.node}] = {.sent = &sent, .group = &group, .is_repeat = true};
     copy.give_up(Reason::way_unknown, window.route.arrivals());
   }
 }
@@ -242,7 +242,11 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   if (!is_wan && (is_single(passed.went) || !window.require(route.arrival_stage()))) return group;
   passed.came = nodes_sighted(group->within(route.arrival_stage(), window.slots));
   if (!group_ways_) group_ways_.emplace(route, window);
-  if (is_wan && own_copy_left_unseen(window, *group_ways_, group->flow, passed)) return nullptr;
+  if (is_wan && own_copy_left_unseen(window, *group_ways_, group->flow, passed)) {
+    // Unless a tap saw the blind one's frame, or the receiver is a hub that was seen only to send it on.
+    set_aside(window, *group, passed.went);
+    return nullptr;
+  }
   if (passed.came != 0 && is_single(passed.went)) return group;
   const NodeSet shown = ways_in(window, group->flow).value_or(0);
   NodeSet entries = group_ways_->entries(group->flow, passed);
@@ -428,11 +432,9 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
   return !lone_.empty() || !halves_.empty() || !unsure_.empty();
 }
 
-void OnwardCopies::discount_lone_ones(std::vector<Packet>& packets) {
-  for (size_t index = 0; !set_aside_.empty() && index < packets.size(); ++index) {
-    if (const auto copies = set_aside_.extract(packets[index].group->key)) {
-      for (const auto& [node, copy] : copies.mapped()) packets.push_back(copy);
-    }
+void OnwardCopies::discount_lone_ones(const Shedding& shedding, std::vector<Packet>& packets) const {
+  for (const auto& [key, copy] : set_aside_) {
+    if (shedding.keeps(*copy.group, *copy.sent)) packets.push_back(copy);
   }
   if (lone_.empty() && halves_.empty() && unsure_.empty() && maybe_others_.empty() && fanned_out_.empty()) return;
   std::erase_if(packets, [&](const Packet& packet) { return lone_.contains(packet.sent); });

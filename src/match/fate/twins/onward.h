@@ -40,7 +40,7 @@ class OnwardCopies {
   /// source sent several copies past one tap.
   [[nodiscard]] bool has_lone_ones(Window& window, std::span<const Group* const> unusual);
   /// Such a packet did not enter by that hand-off. It did arrive, but at a time that nothing shows.
-  void discount_lone_ones(std::vector<Packet>& packets);
+  void discount_lone_ones(const Shedding& shedding, std::vector<Packet>& packets) const;
   /// The probes that were found to have such copies, which their counts of all packets cannot leave out.
   [[nodiscard]] NodeSet mixed() const { return mixed_; }
   /// Those of them that show nothing of the path's own.
@@ -76,7 +76,7 @@ class OnwardCopies {
   std::set<std::pair<Node, Time>> maybe_others_;
   std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
   // By key and probe: the same of packets that arrived by another hand-off.
-  std::map<uint64_t, std::map<Node, Packet>> set_aside_;
+  std::map<std::pair<uint64_t, Node>, Packet> set_aside_;
   NodeSet late_ = 0;  // The hub's hand-offs that the verdict awaits.
   NodeSet arrivals_ = 0;
   NodeSet mixed_ = 0;
