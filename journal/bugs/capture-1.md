@@ -14,4 +14,6 @@ A model tester found it. One port was read by XDP and another by AF_PACKET, and 
 
 **Cost.** A table look-up for each long sample with no finished checksum.
 
-**Left.** A packet whose checksum is finished but wrong still gets two checks, if one tap holds it once whole and once cut. Mending that would put every cut sample in the table (`test_capture_1_a_wrong_checksum_*` in `tests/known`).
+**End.** A finished but wrong checksum still gave two checks. Such frames are now remembered, and cut frames too while the tap has had one in the last second: `CutCopies.AWrongChecksumDoesNotTellThemFromWholeOnes`.
+Giving every long frame its field was simpler, but a damaged packet then had the check of a sound one.
+If a second's first such packet is cut and then whole, it still gets two. A sound packet and its damaged twin give those frames too.

@@ -34,11 +34,18 @@ TEST(CutCopies, AWrongChecksumDoesNotTellThemFromWholeOnes) {
   constexpr size_t checksum_at = 40;
   Bytes bytes = ending_in(1, 17);
   bytes[checksum_at] = 0x12;
-  std::array frames{frame_of(bytes), frame_of(bytes, 1, head)};
-  Sampled out;
-  Sampler(settings_at("a")).sample(frames, out);
-  ASSERT_EQ(out.samples.size(), 2);
-  EXPECT_EQ(out.samples[1].check, out.samples[0].check);
+  Bytes earlier = bytes;
+  earlier[checksum_at] = 0x34;
+  for (const bool is_cut_first : {false, true}) {
+    // An earlier packet shows that checksums are wrong here.
+    std::array frames{frame_of(earlier), frame_of(bytes), frame_of(bytes, 1, head), frame_of(bytes)};
+    if (is_cut_first) std::swap(frames[1], frames[2]);
+    Sampled out;
+    Sampler(settings_at("a")).sample(std::span(frames).subspan(is_cut_first ? 0 : 1), out);
+    ASSERT_EQ(out.samples.size(), is_cut_first ? 4 : 3);
+    EXPECT_EQ(out.samples.end()[-2].check, out.samples.back().check);
+    EXPECT_EQ(out.samples.end()[-3].check, out.samples.back().check);
+  }
 }
 
 TEST(EqualHeads, AskForWholeFramesWhateverElseTheTapCarries) {

@@ -38,7 +38,7 @@ struct Sampler::State {
   struct Pending {
     Trimmings trimmings;
     bool is_trace = false;
-    CheckBasis check_basis = CheckBasis::field;
+    CheckBasis check_basis;
     Trace trace;
     std::optional<Trimmings> as_tunnelled;  ///< For a second trace, in case a tunnel on a lane was its flow.
   };
