@@ -151,6 +151,7 @@ void RouteTruth::file_spare(const SpareFrame& frame, const Packet& packet) {
                 .watch_only = packet.keep == Keep::for_watch,
                 .has_several_ways = true,
                 .is_spare = true};
+  spare.identical = packet.identical || frame.is_a_copy;
   std::tie(spare.first, spare.last) =
       possible_seconds(emulation_, emulation_.taps()[frame.tap], frame.at, time_errors_[frame.tap].allowed_ms);
   for (Second second = spare.first; second <= spare.last; ++second)

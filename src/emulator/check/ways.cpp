@@ -204,6 +204,23 @@ void RouteWays::doubt_lone_frames(const Frames& frames, const Troubles& troubles
   }
 }
 
+/// A mirror's copy with a lower hop limit looks like the packet leaving by the same hand-off. The frame by which
+/// it did leave tells them apart, unless that may be a twin's.
+void RouteWays::doubt_routed_copies(const Packet& packet, const Troubles& troubles, WayDoubts& doubts) const {
+  const bool may_have_a_twin = packet.identical || troubles.has_trouble_within_reach(route_.stages[1], packet.at[1]);
+  for (int stage = into_hub; stage < stage_into_hub(packet.hub_count); stage += 2) {
+    if (!may_have_a_twin && packet.at[stage + 1] != never) continue;
+    for (const size_t tap : route_.stages[into_hub]) {
+      const Sighting sighting = sight(emulation_.taps()[tap], packet, stage);
+      if (!sighting.seen || !sighting.copies_lose_hops || sighting.copies < 2) continue;
+      doubts.spares.push_back({{tap, packet.at[stage] + sighting.late_by + sighting.doubled_after,
+                                datagram_at(route_, packet, stage).flow, static_cast<uint8_t>(sighting.copies - 1)},
+                               Segment::leg,
+                               true});
+    }
+  }
+}
+
 void RouteWays::note_arrival(const Packet& packet, const Troubles& troubles) {
   const FlowKey& flow = packet.sent.flow;
   for (const int stage : {2, 3}) {
@@ -227,6 +244,7 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
     if (hubs_may_miss) doubt_lone_frames(frames, troubles, doubts);
     doubts.of_steps |= hubs_may_miss;
   }
+  if (packet.hub_count > 0 && has_left) doubt_routed_copies(packet, troubles, doubts);
   // A packet to a host that has moved to a hub comes there as one does that is to cross it.
   if (hubs_.contains(packet.guest_of) && packet.bypasses(2)) {
     for (const size_t tap : route_.stages[into_hub]) {

@@ -20,6 +20,7 @@ struct HubFrame {
 /// A frame that begins no step of this segment on the route, though a way that fits says that it does.
 struct SpareFrame : HubFrame {
   results::Segment segment;
+  bool is_a_copy = false;  ///< A tap made it.
 };
 
 struct WayDoubts {
@@ -75,6 +76,7 @@ class RouteWays {
                                    std::optional<uint8_t> ordinal = {}) const;
   void doubt_the_branch(const Packet& packet, const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
   void doubt_lone_frames(const Frames& frames, const Troubles& troubles, WayDoubts& doubts) const;
+  void doubt_routed_copies(const Packet& packet, const Troubles& troubles, WayDoubts& doubts) const;
   void note_arrival(const Packet& packet, const Troubles& troubles);
 
   const Emulation& emulation_;
