@@ -1,9 +1,9 @@
 # hub-false-duplicate-under-auto: a leg counts a twin as a duplicate
 
-State: open.
+State: fixed.
 
 Found by mix 440401 of `scenarios/nat_mix.py`, and again by 450084. It has `auto`, a surge, identical packets and an outage in the hub. In one second the first leg and the transit have `duplicates` 1, where there was none. Their other counts are right.
 
-**Cause.** Not traced.
+**Cause.** The second before had thinned away its twin, so `wan` had no ruling on that. The steps took it for a copy: see [B33](B33.md).
 
-**Test.** `tests/known/mixes/hub-false-duplicate-of-twins-under-auto-440401.toml`.
+**Test.** `tests/system/mended_mixes/hub-false-duplicate-of-twins-under-auto-440401.toml`.

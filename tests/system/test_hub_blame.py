@@ -126,7 +126,7 @@ def test_two_truths_a_receiving_hub_drops_a_group_that_has_just_moved_to_it_or_t
 
 
 def test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub():
-    mix = Path(__file__).parents[1] / "known/mixes/hub-twins-or-copies-242001871.toml"
+    mix = Path(__file__).parent / "mended_mixes/hub-twins-or-copies-242001871.toml"
     table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
     assert "1 runs:" in table and "false_loss" not in table and "missed_loss" not in table
 

@@ -47,6 +47,10 @@ class Itinerary {
   [[nodiscard]] bool lives_there(FlowId flow, const Visit& visit, Role role);
   /// As Residents::was_to_cross(), for a journey that ends at a hub.
   [[nodiscard]] bool was_to_cross(FlowId flow, const Journey& journey);
+  /// As Residents::answers_date_the_move().
+  [[nodiscard]] bool answers_date_the_move(FlowId flow, const Visit& visit) {
+    return residents(Role::comes).answers_date_the_move(route_.track->flow(flow).dst, *visit.seen);
+  }
   /// Whether its delay lies well outside those of the other packets between the two probes, or there are too few.
   [[nodiscard]] bool is_unusual(const Visit& from, const Visit& to);
   /// Whether some packet that no site on the way saw arrived about then.

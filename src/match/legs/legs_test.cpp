@@ -339,7 +339,7 @@ TEST(Legs, ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing) {
   EXPECT_EQ(reports_of(truths[0]), reports_of(truths[1]));
 }
 
-TEST(Legs, TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsInNoTransit) {
+TEST(Legs, TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsARepeatOfTheTransit) {
   std::vector<Lab> truths;
   for (const uint64_t first_after_the_move : {50, 51}) {
     Lab& lab = truths.emplace_back(lab_of({by_hub}));
@@ -351,7 +351,10 @@ TEST(Legs, TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsInNoTrans
         send(lab, {{"hh-red", 11ms}, {"ah-red", 10ms}}, id * 40ms, {.id = id, .backwards = true});
     }
     // The later crossings show that the first of the two was dropped.
-    EXPECT_EQ(rows_of(lab.matcher(), Segment::transit).at("hh-red").counts.sent(), 50);
+    const Counts counts = rows_of(lab.matcher(), Segment::transit).at("hh-red").counts;
+    EXPECT_EQ(counts.sent(), 50);
+    // The first answer passes the hub just after the 52nd packet.
+    EXPECT_EQ(counts.repeats, 2);
   }
   EXPECT_EQ(reports_of(truths[0]), reports_of(truths[1]));
 }

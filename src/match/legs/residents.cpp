@@ -9,10 +9,6 @@
 namespace sojourn::match {
 namespace {
 
-constexpr int fewest_in_an_outage = 3;
-/// Sampling passes over so many in a row once in 3,000 times.
-constexpr ptrdiff_t most_answers_missed = 8;
-
 /// Of a /24 or a /64.
 Address first_in_subnet(Address host) {
   std::fill(host.end() - (is_ipv4(host) ? 1 : 8), host.end(), 0);
@@ -22,7 +18,6 @@ Address first_in_subnet(Address host) {
 }  // namespace
 
 Residents::Residents(const Route& route, Second second, SlotRange slots, const Spells& blind) : taps_(route.taps) {
-  // The answers come first, since they show who is a bystander.
   read(route.reversed(), false, second, slots, blind);
   read(route, true, second, slots, blind);
   for (auto& [subnet, trails] : subnets_) {
@@ -67,14 +62,12 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       const Address& host = is_to_hosts ? flow.dst : flow.src;
       const size_t way = is_to_hosts ? 0 : 1;
       const std::array trails{&hosts_[host][way], &subnets_[first_in_subnet(host)][way]};
-      const bool is_bystander = is_to_hosts && subnets_[first_in_subnet(host)][1].one_sided.empty();
       if (passed(is_to_hosts ? route.arrival_stage() : route.departure_stage()) || translated.contains(&group) ||
           std::ranges::any_of(all.subspan(1), [&](const Sighting& one) { return side_of(one) != side_of(seen); })) {
         for (Trail* trail : trails) {
           trail->first_crossing = std::min(trail->first_crossing, seen.at());
           trail->last_crossing = std::max(trail->last_crossing, seen.at());
         }
-        if (is_bystander) bystanders_[seen.at()] = true;
         // Taps that see each other's frames make one side look like two.
         const auto is_routed = [&](const Sighting& one) { return hop_limit_of(one) != hop_limit_of(seen); };
         if (!is_to_hosts || !(passed(route.arrival_stage()) || std::ranges::any_of(all, is_routed))) return;
@@ -91,7 +84,6 @@ void Residents::read(const Route& route, bool is_to_hosts, Second second, SlotRa
       if (from >= time_of(slots.begin) && to < time_of(slots.end) &&
           blind.find(from, to, taps_[seen.node].site) == nullptr) {
         for (Trail* trail : trails) trail->one_sided.push_back(&seen);
-        if (is_bystander) bystanders_.try_emplace(seen.at(), false);
       }
     });
   }
@@ -108,41 +100,21 @@ bool Residents::has(const Address& host, const Sighting& seen, ptrdiff_t fewest)
 
 bool Residents::was_to_cross(const Address& host, const Sighting& first, const Sighting& seen) const {
   const auto crossed = crossings_.find({host, +first.node});
-  if (crossed != crossings_.end()) {
-    // A very slow packet may cross long after the move, but its source saw it in its turn.
-    const auto [earliest, latest] = crossed->second;
-    if (first.at() > earliest && first.at() < latest && (&first != &seen || latest - first.at() < usual_longest_delay))
-      return true;
-  }
-  // While the hub passes nothing on, the crossings cannot date a move. Only the answers can.
+  if (crossed == crossings_.end()) return false;
+  // A very slow packet may cross long after the move, but its source saw it in its turn.
+  const auto [earliest, latest] = crossed->second;
+  return first.at() > earliest && first.at() < latest && (&first != &seen || latest - first.at() < usual_longest_delay);
+}
+
+bool Residents::answers_date_the_move(const Address& host, const Sighting& seen) const {
   const auto subnet = subnets_.find(first_in_subnet(host));
   if (subnet == subnets_.end()) return false;
   const auto& [to, from] = subnet->second;
-  if (from.one_sided.empty()) return false;
-  if (seen.at() > from.one_sided.back()->at()) return seen.at() < to.last_crossing && is_in_an_outage(seen);
-  // The first answer is to the last packet before it.
-  const auto next = std::ranges::upper_bound(to.one_sided, seen.at(), {}, &Sighting::at);
-  return next != to.one_sided.end() && (*next)->at() < from.one_sided.front()->at() &&
-         (is_in_an_outage(seen) || answers_begin_late(subnet->second));
-}
-
-/// Whether more packets went unanswered at first than chance allows, going by the share that is answered later.
-bool Residents::answers_begin_late(const Trails& trails) {
-  const auto& [to, from] = trails;
-  const auto first_after = [&](Time time) {
-    return std::ranges::upper_bound(trails[0].one_sided, time, {}, &Sighting::at);
-  };
-  const auto answered = first_after(from.one_sided.front()->at());
-  return (answered - first_after(to.last_crossing)) * (std::ssize(from.one_sided) - 1) >
-         most_answers_missed * std::max(to.one_sided.end() - answered, std::ssize(from.one_sided));
-}
-
-bool Residents::is_in_an_outage(const Sighting& seen) const {
-  auto next = bystanders_.lower_bound(seen.at());
-  for (int stopped = 0; stopped < fewest_in_an_outage; ++stopped, ++next) {
-    if (next == bystanders_.end() || next->second) return false;
-  }
-  return true;
+  const bool none_yet = from.one_sided.empty() || seen.at() < from.one_sided.front()->at();
+  const bool no_more = from.one_sided.empty() || seen.at() > from.one_sided.back()->at();
+  // With no crossing and no answer in the window, nothing says that a move is near.
+  if (none_yet && no_more) return to.first_crossing == INT64_MAX;
+  return !none_yet && !(no_more && seen.at() < to.last_crossing);
 }
 
 bool Residents::show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const {

@@ -21,6 +21,9 @@ class Residents {
   /// Whether a packet to the host was still meant to cross the hub, or again, whatever move lies near. `first` is its
   /// first sighting anywhere, and `seen` the hub's.
   [[nodiscard]] bool was_to_cross(const Address& host, const Sighting& first, const Sighting& seen) const;
+  /// False if the sighting lies between the last packet that crossed to the host's subnet and its first answer from the
+  /// hub, or between the last answer and the next crossing. The move may then be before it or after.
+  [[nodiscard]] bool answers_date_the_move(const Address& host, const Sighting& seen) const;
 
  private:
   /// One direction's packets, by when a hub saw them.
@@ -32,8 +35,6 @@ class Residents {
   using Trails = std::array<Trail, 2>;  // To some hosts, and from them.
 
   [[nodiscard]] bool show_a_move(const Trails& trails, const Sighting& seen, ptrdiff_t fewest) const;
-  [[nodiscard]] bool is_in_an_outage(const Sighting& seen) const;
-  [[nodiscard]] static bool answers_begin_late(const Trails& trails);
   void note_crossing(const Address& host, std::span<const Sighting> sightings);
   void read(const Route& route, bool is_to_hosts, Second second, SlotRange slots, const Spells& blind);
 
@@ -42,8 +43,6 @@ class Residents {
   std::map<Address, Trails> subnets_;  // Sampling may leave each host of one that has moved with too few packets.
   /// When a probe saw the first and the last of the packets that crossed to a host.
   std::map<std::pair<Address, Node>, std::pair<Time, Time>> crossings_;
-  /// Whether each packet crossed, of those to the subnets that never answer from a hub.
-  std::map<Time, bool> bystanders_;
 };
 
 }  // namespace sojourn::match

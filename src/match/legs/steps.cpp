@@ -25,6 +25,12 @@ bool passes_once(const Burst& burst, const Journey& journey) {
   return is_whole;
 }
 
+uint32_t frames_in(const Journey& visits) {
+  uint32_t frames = 0;
+  for (const Visit& visit : visits) frames += 1 + visit.extra_copies;
+  return frames;
+}
+
 /// A packet as `wan` counted it.
 struct Sender {
   Visit sent;
@@ -155,11 +161,33 @@ class StepFollower {
       senders.push_back({burst.sent.front(), burst.arrived.front(), {.fate = Fate::delivered, .left_once = true}});
     if (senders.empty() && arrived_translated(burst))
       senders.push_back({burst.sent.front(), std::nullopt, {.fate = Fate::delivered, .left_once = true}});
+    doubt_stand_ins(burst, senders);
+    if (senders.size() == 1) add_thinned_twins(burst, senders);
     if (senders.size() == 1) {
       take_swapped_arrival(burst, senders.front());
       add_copies(burst, senders.front());
     }
     return senders;
+  }
+
+  /// `wan` may call one twin delivered in the place of another, which is in another burst with their arrival.
+  static void doubt_stand_ins(const Burst& burst, Senders& senders) {
+    const auto is_delivered = [](const Sender& one) { return one.ruling.fate == Fate::delivered; };
+    if (!burst.has_twins || std::cmp_less_equal(std::ranges::count_if(senders, is_delivered), frames_in(burst.arrived)))
+      return;
+    for (Sender& one : senders) {
+      if (is_delivered(one) && one.ruling.stands_in) one.ruling.give_up(Reason::identical_packets, one.sent.nodes);
+    }
+  }
+
+  /// Another second's `wan` has no ruling on a twin that its own rate passed over. That is no copy of this one.
+  static void add_thinned_twins(const Burst& burst, Senders& senders) {
+    const Sender ruled = senders.front();
+    if (ruled.ruling.left_once || ruled.ruling.duplicates > 0) return;
+    for (const Visit& sent : burst.sent) {
+      if (sent.node() == ruled.sent.node() && second_of(sent.seen->slot) != second_of(ruled.sent.seen->slot))
+        senders.push_back({sent, std::nullopt, {.fate = Fate::unknown, .is_repeat = true}});
+    }
   }
 
   /// For a packet with no ruling and no arrival. `wan` then paired it with one under other headers, which this longer
@@ -310,6 +338,14 @@ class StepFollower {
            !itinerary_.was_to_cross(burst.group->flow, journey);
   }
 
+  /// For a packet that ended at the hub to which its host has moved. Unless answers date the move, the hub may have
+  /// dropped it just before.
+  void doubt_its_transit(const Burst& burst, const Journey& journey) {
+    const Visit& last = journey.back();
+    if (route_.on_the_way.contains(last.node()) && !itinerary_.answers_date_the_move(burst.group->flow, last))
+      book_.add_doubt(burst, last, {.reason = Reason::address_moved, .nodes = only(last.node())}, true, nullptr);
+  }
+
   void follow(const Burst& burst, const Sender& sender, Journey on_the_way) {
     const Packet& ruling = sender.ruling;
     const Visit* arrival = sender.arrival && ruling.fate == Fate::delivered ? &*sender.arrival : nullptr;
@@ -327,6 +363,7 @@ class StepFollower {
           !itinerary_.was_to_cross(burst.group->flow, journey)) ||
          ends_at_a_hub(burst, journey))) {
       const bool is_torn = route_.on_the_way.contains(journey.back().node()) && itinerary_.is_torn(journey.back());
+      doubt_its_transit(burst, journey);
       journey.pop_back();
       return book_.add_steps(burst, journey, is_torn ? &ruling : &got_across);
     }
@@ -474,7 +511,10 @@ class StepFollower {
     const Journey journey =
         itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
-    if (ends_at_a_hub(burst, journey)) return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
+    if (ends_at_a_hub(burst, journey)) {
+      doubt_its_transit(burst, journey);
+      return book_.add_steps(burst, {journey.begin(), journey.end() - 1}, &got_across);
+    }
     const bool arrives_twice = has_copies_apart(burst.arrived, in_micros(batch::fold_window)) &&
                                !(is_single(arrival->nodes) && makes_copies(arrival->node()));
     // With no departure to count them by, one tap's copies may be identical packets that were sent back to back.
@@ -512,11 +552,6 @@ class StepFollower {
       book_.add_twin(burst, sender.sent, sender.ruling.count, !is_sure(sender), all_arrived && !may_be_swapped);
     const Journey journey = itinerary_.put_in_order(burst, &senders.front().sent, burst.on_the_way,
                                                     burst.arrived.empty() ? nullptr : &burst.arrived.front());
-    const auto frames_in = [](const Journey& visits) {
-      uint32_t frames = 0;
-      for (const Visit& visit : visits) frames += 1 + visit.extra_copies;
-      return frames;
-    };
     const ptrdiff_t sure = std::ranges::count_if(senders, is_sure);
     // A tap's copies could make up for a twin that went another way, or that it missed.
     const auto has_all = [&](const Journey& side) {
@@ -582,6 +617,12 @@ class StepFollower {
     return std::ranges::any_of(burst.sent, fits) && !std::ranges::all_of(burst.sent, fits);
   }
 
+  [[nodiscard]] static bool passes_several_taps(const Burst& burst, NodeSet site) {
+    NodeSet taps = 0;
+    for (const Visit& one : burst.on_the_way) taps |= only(one.node());
+    return size_of(taps & site) > 1;
+  }
+
   /// The sightings of twins at each side of each site on the way, with their roles. `journey` has them all as one.
   [[nodiscard]] std::vector<Journey> sides_of(const Burst& burst, const Journey& journey) const {
     std::vector<Journey> sides;
@@ -601,6 +642,10 @@ class StepFollower {
       const bool came_by_itself = !is_routed && !alike.is_guess && left_by_its_carrier(burst, twin) &&
                                   itinerary_.customs().usual_role_of(twin) != Role::goes;
       twin.role = known.value_or(came_by_itself ? Role::comes : alike.role);
+      // It did not, if other packets that come by that tap pass a router.
+      if (!is_routed && left_by_its_carrier(burst, twin) && itinerary_.customs().before_the_router(twin.node()) != 0 &&
+          passes_several_taps(burst, site))
+        twin.role = Role::comes;
       twin.is_guess = !known && alike.is_guess;
       const auto side = std::ranges::find_if(sides, [&](const Journey& one) {
         return one.front().role == twin.role && site.contains(one.front().node());
