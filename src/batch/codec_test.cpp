@@ -72,6 +72,7 @@ class Maker {
     for (PlaceCount& one : places)
       one = {static_cast<packet::Place>(random_() % packet::place_count), rarely(200) + 1U};
     made.places = Places(places);
+    made.headcount.resize(rarely(20), 7);
     if (rarely(1) == 1) made.witness_zero_bits = rarely(32);
     const auto word = [&] { return static_cast<uint32_t>(random_()); };
     for (int left = rarely(8); left > 0; --left) {

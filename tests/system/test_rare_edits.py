@@ -4,7 +4,6 @@ import random
 from dataclasses import replace
 
 import pytest
-from frames import plain
 from players import analyze
 from taps import MS, S, T0, US, World
 from test_cover_limits import of_four_flows
@@ -22,8 +21,11 @@ def busy_world(is_edited=lambda n: False, is_dropped=lambda n: False, delay=lamb
     return world
 
 
-def test_rare_edits_that_the_far_tap_does_not_sample_are_not_loss(tmp_path):
-    found = totals(analyze(busy_world(is_edited=lambda n: n % 400 == 0), tmp_path))
+@pytest.mark.parametrize("jitter", [1, 300 * US], ids=["in-order", "some-overtake"])
+def test_rare_edits_that_the_far_tap_does_not_sample_are_not_loss(tmp_path, jitter):
+    chance = random.Random(1)
+    world = busy_world(is_edited=lambda n: n % 400 == 0, delay=lambda n: 20 * MS + chance.randrange(jitter))
+    found = totals(analyze(world, tmp_path))
     assert found["lost"] == 0 < found["unknown"]
 
 
@@ -53,12 +55,3 @@ def test_equal_counts_hide_no_loss_where_packets_overtake_or_are_copied(tmp_path
         far.frames += [(time + 50 * US, frame) for time, frame in far.frames if chance.random() < 0.02]
     found = totals(analyze(world, tmp_path))
     assert found["lost"] > 30 and found["unknown"] == 0
-
-
-def test_a_lost_packet_is_unknown_only_if_a_stray_takes_its_place_in_the_count(tmp_path):
-    world = busy_world(is_dropped=lambda n: n % 400 == 0)
-    for n in range(0, PACKETS, 400):
-        stray = replace(of_four_flows(world, n), payload=b"censored")
-        world.taps["b-h1"].hear(T0 + n * MS // 5 + 60 * MS + 100 * US, plain(stray))
-    found = totals(analyze(world, tmp_path))
-    assert found["lost"] > 0 == found["unknown"]

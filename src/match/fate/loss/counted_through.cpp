@@ -1,5 +1,6 @@
 #include "match/fate/loss/counted_through.h"
 
+#include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <map>
 
@@ -9,8 +10,14 @@
 namespace sojourn::match {
 namespace {
 
-/// A surplus on either side of a lost sample hides it. Under one gap in so many, that leaves 99% of losses found.
-constexpr size_t gaps_for_each_surplus = 200;
+/// 99% of losses must be found.
+constexpr size_t losses_for_each_hidden = 100;
+/// The most milestones on each side of a sample that are averaged.
+constexpr size_t widest_span = 64;
+/// Counts that differ by more than this are too ragged for even those to show one packet.
+constexpr double most_ragged = 8;
+/// Halfway between no loss and one.
+constexpr double half_a_packet = 0.5;
 
 /// A block's records in order of time, with their ordinals. It is empty if the block has none.
 class NumberedRecords {
@@ -53,8 +60,22 @@ class NumberedRecords {
 struct Milestone {
   Node far = 0;
   uint16_t lack = 0;  ///< The near tap's count less the far one's. Only its changes mean anything.
+};
 
-  bool operator==(const Milestone&) const = default;
+/// Where a search for milestones has got to among one probe's records.
+struct Walk {
+  Node node = 0;
+  int step = 0;  ///< -1 or 1.
+  Slot slot = 0;
+  std::optional<size_t> turn;  ///< The last one read in that slot.
+};
+
+/// The milestones from one near probe to one far probe, from the window's start as far as they have been read.
+struct LackHistory {
+  Walk walk;
+  int64_t lack = 0;
+  std::vector<int64_t> sums{0};      ///< Running sums of their lacks.
+  std::map<size_t, bool> is_steady;  ///< By span.
 };
 
 class TapCounts {
@@ -62,8 +83,24 @@ class TapCounts {
   explicit TapCounts(const Window& window) : window_(window) {}
 
   [[nodiscard]] bool lack_nothing_around(const Sighting& sent) {
-    const std::optional<Milestone> before = next_milestone(sent, -1);
-    return before && before == next_milestone(sent, 1) && keep_step(static_cast<Node>(sent.node), before->far);
+    const auto node = static_cast<Node>(sent.node);
+    const NumberedRecords* own = records_of(window_.from, sent.slot, node);
+    if (own == nullptr || own->size() == 0) return false;
+    Walk back{node, -1, sent.slot, own->turn_of(sent)};
+    Walk on{node, 1, sent.slot, own->turn_of(sent)};
+    int64_t rises = 0;
+    for (size_t span = 1; span <= widest_span; ++span) {
+      const std::optional<Milestone> before = next_milestone(back);
+      const std::optional<Milestone> after = next_milestone(on);
+      if (!before || !after || before->far != after->far) return false;
+      rises += static_cast<int16_t>(after->lack - before->lack);
+      const double rise = std::abs(static_cast<double>(rises) / static_cast<double>(span));
+      if (rise > most_ragged) return false;
+      // A span that is steady by a hair may only seem so, and twice that has a margin. One milestone needs none.
+      if (std::has_single_bit(span) && rise < half_a_packet && is_steady(node, before->far, (span + 1) / 2))
+        return true;
+    }
+    return false;
   }
 
  private:
@@ -86,47 +123,57 @@ class TapCounts {
     return Milestone{far, static_cast<uint16_t>(*left - *arrived)};
   }
 
-  /// The nearest before that sample, with a `step` of -1, or after it. A long run with none is no rare edit.
-  std::optional<Milestone> next_milestone(const Sighting& sent, int step) {
-    size_t passed = 0;
-    for (Slot slot = sent.slot; window_.slots.contains(slot); slot += step) {
-      const NumberedRecords* near = records_of(window_.from, slot, static_cast<Node>(sent.node));
-      if (near == nullptr) continue;
-      const size_t first = slot == sent.slot ? near->turn_of(sent) + step : step > 0 ? 0 : near->size() - 1;
+  /// Nothing at the window's end, or after a long run of samples that are none, as in an outage.
+  std::optional<Milestone> next_milestone(Walk& walk) {
+    for (size_t passed = 0; passed < long_run && window_.slots.contains(walk.slot);) {
+      const NumberedRecords* near = records_of(window_.from, walk.slot, walk.node);
+      const size_t records = near != nullptr ? near->size() : 0;
       // Going back, it wraps round.
-      for (size_t turn = first; turn < near->size(); turn += step) {
-        if (const auto milestone = milestone_of(*near, turn)) return milestone;
-        if (++passed == long_run) return std::nullopt;
+      walk.turn = walk.turn ? *walk.turn + walk.step : walk.step > 0 ? 0 : records - 1;
+      if (*walk.turn >= records) {
+        walk.slot += walk.step;
+        walk.turn.reset();
+      } else if (const auto milestone = milestone_of(*near, *walk.turn)) {
+        return milestone;
+      } else {
+        ++passed;
       }
     }
     return std::nullopt;
   }
 
-  /// Whether the far tap next to never counts more packets than the near one did.
-  bool keep_step(Node near_node, Node far_node) {
-    const auto [known, is_new] = keep_step_.try_emplace({near_node, far_node});
-    if (!is_new) return known->second;
-    const size_t most_gaps = records_in(window_.route.track->blocks(window_.from, window_.slots));
-    size_t gaps = 0;
-    size_t surpluses = 0;
-    std::optional<Milestone> last;
-    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
-      const NumberedRecords* near = records_of(window_.from, slot, near_node);
-      for (size_t turn = 0; near != nullptr && turn < near->size(); ++turn) {
-        const std::optional<Milestone> next = milestone_of(*near, turn);
-        if (!next || next->far != far_node) continue;
-        gaps += last ? 1 : 0;
-        surpluses += last && static_cast<int16_t>(next->lack - last->lack) < 0 ? 1 : 0;
-        if (surpluses * gaps_for_each_surplus > most_gaps) return false;
-        last = next;
-      }
+  /// Reads on until it has so many sums. False if the window ends first.
+  bool extend(LackHistory& history, Node far, size_t sums) {
+    while (history.sums.size() < sums && window_.slots.contains(history.walk.slot)) {
+      const std::optional<Milestone> next = next_milestone(history.walk);
+      if (!next || next->far != far) continue;
+      history.lack += static_cast<int16_t>(next->lack - history.lack);
+      history.sums.push_back(history.sums.back() + history.lack);
     }
-    return known->second = gaps >= std::max(long_run, surpluses * gaps_for_each_surplus);
+    return history.sums.size() >= sums;
+  }
+
+  /// Whether the mean lack of so many milestones falls by half a packet so rarely that next to no loss is hidden.
+  bool is_steady(Node near, Node far, size_t span) {
+    LackHistory& history = histories_.try_emplace({near, far}, Walk{near, 1, window_.slots.begin}).first->second;
+    const auto [known, is_new] = history.is_steady.try_emplace(span);
+    if (!is_new) return known->second;
+    // A missing sample lies between two gaps, and a fall in either would hide it.
+    constexpr size_t places_for_each_fall = 2 * losses_for_each_hidden;
+    const size_t most_places = records_in(window_.route.track->blocks(window_.from, window_.slots));
+    size_t places = 0;
+    size_t falls = 0;
+    for (; falls * places_for_each_fall <= most_places && extend(history, far, places + 2 * span + 1); ++places) {
+      const std::span sums = std::span(history.sums).subspan(places);
+      const auto rise = static_cast<double>(sums[2 * span] - 2 * sums[span] + sums[0]);
+      falls += rise <= -half_a_packet * static_cast<double>(span) ? 1 : 0;
+    }
+    return known->second = places >= std::max(long_run * span, falls * places_for_each_fall);
   }
 
   const Window& window_;
   std::map<const Block*, NumberedRecords> records_;
-  std::map<std::pair<Node, Node>, bool> keep_step_;
+  std::map<std::pair<Node, Node>, LackHistory> histories_;
 };
 
 }  // namespace

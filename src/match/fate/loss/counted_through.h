@@ -2,8 +2,9 @@
 // slot's totals blur by more than that. But each record has its ordinal, its place in its tap's count of the direction
 // (batch/headcount.h). Between two samples that crossed, the two taps' counts are exact.
 //
-// If both counted as many packets between a missing sample's neighbours, none was lost there, unless another took its
-// place. Copies and overtaking do that, and they show elsewhere in the window (journal/ordinals.md).
+// If the far tap lacks as many packets after a missing sample as before it, none was lost there. Where packets overtake
+// each other, that lack is ragged, and is averaged over more samples on each side. The rest of the window shows how
+// many it takes for a real loss to stand out. Where copies make up for losses, no number does (journal/ordinals.md).
 #pragma once
 
 #include "match/fate/packet.h"
