@@ -1,6 +1,6 @@
 # B135: a quiet flow whose IP IDs change on a busy path is lost
 
-State: fixed, but for probes with many quiet services.
+State: fixed.
 
 Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
@@ -12,6 +12,8 @@ Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
 **Rejected.** Counts by subnet could prove that nothing is lacking, but reports round them to powers of two.
 
-**Left.** A batch with over 46 quiet services traces none of them, and nor does one with under 32 samples, as at a second hand-off that carries little. Only the first fix then applies. So it is if the port is busy on another path of either probe. Nor is a datagram recognised whose data is one repeated byte, since its core holds its ID.
+**Last fix.** Where no trace was kept, [a loss needs a control](../a-loss-needs-a-control.md). A datagram with no varied data is traced by its service alone.
 
-**Tests.** `test_redrawn.py`, and for what is left the `b135` cases in `tests/known/test_nat.py`.
+**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger.
+
+**Tests.** `test_redrawn.py`.

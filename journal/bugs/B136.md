@@ -1,6 +1,6 @@
 # B136: a SYN whose addresses, numbers and timestamps all change is lost
 
-State: fixed, but for probes with many quiet services.
+State: fixed.
 
 Found by reading, and now shown by a test.
 
@@ -12,6 +12,8 @@ Found by reading, and now shown by a test.
 
 **Rejected.** Counts by subnet could prove that nothing is lacking, but reports round them to powers of two.
 
-**Left.** A batch with over 46 quiet services traces none of them, and nor does one with under 32 samples, as at a second hand-off that carries little. Only the first fix then applies. Nor is a SYN recognised whose ports change too.
+**Last fix.** Where no trace was kept, [a loss needs a control](../a-loss-needs-a-control.md). A SYN is traced by its service, so its client's port may change too.
 
-**Tests.** `test_redrawn.py`, and for what is left the `b136` cases in `tests/known/test_nat.py`.
+**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger.
+
+**Tests.** `test_redrawn.py`.

@@ -1,6 +1,6 @@
 # B137: A thin relayed flow reads as lost beside local logging
 
-State: open.
+State: fixed.
 
 The project's own runs found it. Half of the flow is truly lost, and the far site logs to the same port at other times. In the test, all 10 packets that arrived read as lost.
 
@@ -10,4 +10,6 @@ The project's own runs found it. Half of the flow is truly lost, and the far sit
 
 A test of chance would not do either. Local frames cover three quarters of the time, so the half of the packets that have one are fewer than chance gives.
 
-**Test.** `test_b137_*` in `tests/known/test_overruled_signs.py`.
+**Fix.** The test of timing is gone: any local frame that came in time will do. See [a loss needs a control](../a-loss-needs-a-control.md). The test that the failed attempt broke now has 2 of its 10 losses unknown.
+
+**Test.** `test_a_thin_relayed_flow_that_loses_half_*` in `tests/system/test_devices_between.py`.

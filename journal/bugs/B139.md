@@ -1,6 +1,6 @@
 # B139: under `auto`, a path mostly misses the loss of a fast flow of identical packets
 
-State: open.
+State: fixed.
 
 Recorded from the project's own runs. Such a flow has one digest, so thinning keeps all of it or none.
 
@@ -8,6 +8,6 @@ Recorded from the project's own runs. Such a flow has one digest, so thinning ke
 
 **Failed attempt.** Asking for a shortfall of only a tenth did not make the test pass: a second has too few samples to show a fifth beyond chance.
 
-**Not tried.** A probe could count the packets of each repeated digest that it thins away, and the row could then say so however small the share. That needs a new field in the slice.
+**Fix.** The probe [counts them](../undrawn-packets.md). The path's row has them as `undrawn`, and its range holds their loss.
 
-**Test.** `test_b139_*` in `tests/known/test_nat.py`.
+**Test.** `tests/system/test_undrawn.py`.

@@ -1,6 +1,6 @@
 # K62: A flow whose first 72 bytes never change is sampled wholly or not at all
 
-State: open.
+State: the flow is still not sampled, but no row is wrong for it.
 
 Recorded from the project's own runs and reading, up to 0.5.0. A flow whose first 72 bytes never change is sampled wholly or not at all.
 
@@ -16,7 +16,7 @@ Selection would have to hash bytes that not every tap holds, or a checksum that 
 
 The two ends no longer choose the same packets, in flows that were right. So it was not kept.
 
-**Test of what is open.** `test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any`.
-
 **Since selection hashes only the core** ([why](../hashing-the-core.md)), this also takes in a UDP flow in which only the length varies,
 and a TCP flow in which only the numbers vary, beside a constant timestamp or a constant IP ID other than 0.
+
+**Fix.** The probe [counts them](../undrawn-packets.md), and the path's row has such packets as `undrawn`. Its range holds their loss, and a watch measures them. The test is `tests/system/test_undrawn.py`.

@@ -1,6 +1,6 @@
 # cases-7: more flows are sampled whole or not at all
 
-State: partly fixed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -22,4 +22,4 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** A path that is mostly one constant flow needs a watch before a report can say `met`.
 
-**Left.** The packets still get no draw of their own, so the script fails. They differ only in what a NAT or firewall changes, or in bytes that not every tap holds ([K62](K62.md)). Selecting by those brings back false loss behind such devices. A row cannot tell if they are under a quarter of the path.
+**Last fix.** The packets still get no draw of their own ([K62](K62.md)), but the probe [counts them](../undrawn-packets.md) at any share. The script now asks for the rule's second half. `pings` has 28,257 of 28,800 as `undrawn`, and `tail` 26,121 of 27,840. The bursts of `acks` each get a fair draw, and `companions` allows for them.

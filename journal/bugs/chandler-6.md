@@ -1,6 +1,6 @@
 # chandler-6: a quiet flow whose IP IDs change is still lost if its port is busy on any other path
 
-State: open.
+State: fixed.
 
 A model tester found it, in a variation of [B135](B135.md) that its entry does not list as left. 0.7.0 has it too.
 
@@ -10,3 +10,5 @@ A model tester found it, in a variation of [B135](B135.md) that its entry does n
 - **Cause:** `QuietServices` (src/packet/quiet_services.h) counts by port alone, over all of a probe's lanes and both directions. So the service rests, and leaves no traces on the quiet path.
 
 **Test.** `tests/finds/chandler/chandler-6.py`.
+
+**Fix.** A service that rests has no traces, and so [a loss needs a control](../a-loss-needs-a-control.md) of another kind. The test is `test_an_edited_packet_is_not_lost_though_its_port_is_busy_on_another_path`.

@@ -33,3 +33,5 @@ Samples that read as lost, in six model-made captures of 60 s for each line:
 
 **Since 0.6.0.** Each proxied datagram now leaves a trace, so only the lost ones are lost. See [cover](../cover.md).
 The test is `test_heavy_loss_makes_no_false_loss_of_a_proxied_flow_beside_local_logging`.
+
+**Since [B137](B137.md).** A relay that changes the data has no false loss beside local logging either: `test_a_relayed_flow_has_no_false_loss_beside_heavy_local_logging[lossy]`.

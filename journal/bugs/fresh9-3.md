@@ -50,3 +50,5 @@ Left: `test_fresh9_3_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss`
 
 **Since 0.6.0.** A trace shows a proxied datagram's own data, which local logging does not have. See [cover](../cover.md).
 The test is `test_a_proxied_flow_that_is_all_that_a_lane_carries_is_not_loss`.
+
+**Since [B137](B137.md).** A relay that changes the data has no false loss beside local logging either: `test_a_relayed_flow_has_no_false_loss_beside_heavy_local_logging[thin]`.

@@ -22,3 +22,5 @@ flows that lose packets. That uncovered false loss which the blame had masked: a
 
 **Since 0.6.0.** `edited.h` has this rule now ([cover](../cover.md)). Edits of headers are paired one by one. Edits of the data that are too rare for the far stage to sample are a limit:
 `test_a_rare_edit_and_a_loss_beside_an_unsampled_stray_give_the_same_captures`.
+
+**Since level 3.** [Ordinals](../ordinals.md) end what was left, but for [B22](B22.md)'s own remainder: `test_edits_of_flows_that_share_nothing_are_not_loss_beside_more_real_loss`.
