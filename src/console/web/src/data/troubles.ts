@@ -64,11 +64,15 @@ export function clockFaultsOf({ degraded, probes }: Status): ClockFault[] {
   });
 }
 
+/** Its clock may be sound: the probe takes its site's time from packets, and a second's packets can tell it badly. */
+const isRoughlyLent = ({ text }: ClockFault) =>
+  /has no clock source, and (its hops|too little traffic)|nothing shows that a queue did it/.test(text);
+
 /** A probe with no source borrows its site's time, so it is not at fault where those that lend it are. */
 function rootClockFaultsOf(status: Status): ClockFault[] {
   const sites = new Map(status.probes.map(({ name, site }) => [name, site]));
   const siteOf = ({ probes: [probe = ""] }: ClockFault) => sites.get(probe);
-  const borrows = ({ text }: ClockFault) => text.includes(" has no clock source");
+  const borrows = (fault: ClockFault) => isRoughlyLent(fault) || fault.text.includes(" has no clock source");
   const faults = clockFaultsOf(status);
   const lenders = new Set(faults.filter((fault) => !borrows(fault)).map(siteOf));
   return faults.filter((fault) => !borrows(fault) || !lenders.has(siteOf(fault)));
@@ -238,8 +242,9 @@ function clockTroubles(status: Status): Trouble[] {
   return groupBy([...rootClockFaultsOf(status), ...reported], siteOf).map(([site, faults]) => {
     const paths = distinct(faults.flatMap((fault) => fault.paths));
     const names = paths.map((path) => `${path.src_site} → ${path.dst_site}`);
+    const what = faults.every(isRoughlyLent) ? "Borrowed time is rough" : "Bad clock";
     return {
-      cause: site ? `Bad clock at ${site}` : "Clocks and declared delays disagree",
+      cause: site ? `${what} at ${site}` : "Clocks and declared delays disagree",
       details: faults.map((fault) => fault.text),
       effect: paths.length
         ? `Delay is degraded on ${status.unlisted_degraded > 0 ? "at least " : ""}${counted(paths.length, "path")}: ${some(names, 3)}. Loss and variation still hold.`
@@ -256,7 +261,7 @@ export function troublesOf(status: Status): Trouble[] {
 
 /** What is wrong with each probe that is in service and has a fault. */
 export function ailmentsOf(status: Status): Map<string, string> {
-  const blamed = new Set(rootClockFaultsOf(status).flatMap((fault) => fault.probes));
+  const blamed = new Set(rootClockFaultsOf(status).flatMap((fault) => (isRoughlyLent(fault) ? [] : fault.probes)));
   const ailmentOf = (probe: ProbeStatus) => {
     if (probe.state === "silent") return `silent for ${lengthText(probe.silent_seconds ?? 0)}`;
     if (probe.state !== "ok") return probe.state !== "retired" && words(probe.unhealthy ?? probe.state);
