@@ -1,6 +1,6 @@
 # B65: an incident that is over can still change
 
-State: open.
+State: fixed.
 
 Model testers found it: see [incidents-in-flux](incidents-in-flux.md) and [fresh12-4](fresh12-4.md).
 
@@ -16,6 +16,8 @@ Model testers found it: see [incidents-in-flux](incidents-in-flux.md) and [fresh
 
 **Cost.** Up to seven more passes over a path's first hours.
 
-**Left.** An incident within a path's first 3,000 samples can still go, and one near the threshold can move or go until its hour is over. Two collectors' lists can differ for 6 s. A finished `blind_tap` can gain a path that works in bursts, once that sends again: seeds 48203 and 48406 of `load.py --plan probes` had that. Until then `is_a_ragged_end` takes a brief spell after the path's last sample for the end of a capture, and one path's trace cannot tell the two apart. That has a test in `tests/known/test_readers_left.py`. `test_b65_an_incident_in_a_paths_first_3000_samples_stays_as_it_was`, in `tests/known/test_open_reports.py`, is expected to fail.
+**Then.** An incident is `provisional` until its hour is final, and a blind spell after a path's last sample looks no further than that ([the journal](../incidents-that-say-what-they-lack.md)).
+
+**Left.** On thin paths that always lose 2%, a final incident can still change: 17 differences among 1,027. `tests/known/test_incident_grouping.py` is expected to fail.
 
 **Tests.** `tests/system/test_lasting_incidents.py`, and `Incidents.LaterLossOnANewPathLeavesAnEarlierBurstAsItWas`.

@@ -17,6 +17,6 @@ A report on the segment `leg` read no `wan`, and so still listed the false incid
 
 **The script was replaced.** Its short cut took 20 s of 70, which made 25 ms the path's usual delay, as the manual defines that. The rise back to 40 ms was then a true incident of `wan`, with no carrier. The run now lasts 110 s. It still allows no `delay` incident at all, and also reads a report on legs.
 
-**Left.** Hours do not say where a leg led in each second. So a true rise during a short cut is missed while the path stays faster than usual: `test_delays_5_a_leg_that_slows_during_a_short_cut_is_an_incident`, in `tests/known/test_open_reports.py`.
+**Then.** Hours do not say where a leg led in each second. So a true rise during a short cut is missed while the path stays faster than usual. The answer now names that path as unjudged: `tests/system/test_unjudged_paths.py`.
 
 **Test.** `Routes.BlameNoCarrierForALegThatGrewByAShortCut`, and the script delays-5.

@@ -10,6 +10,6 @@ A lead said that collectors list different incidents while input flows.
 
 **Fix.** An incident is also ongoing while the final seconds of one of its paths end in it, and the clock is the cluster's. No cost.
 
-**Left.** Each collector keeps its list for 1 to 6 s, so two that are asked together can differ by the seconds that turned final meanwhile. In that run a finished loss also moved its start by 1 s, and its count by 3 of 248, as the hour's background was learnt. No fix was tried for either.
+**Then.** Each collector keeps its list for 1 to 6 s, so two that are asked together can differ by the seconds that turned final meanwhile. In that run a finished loss also moved its start by 1 s, and its count by 3 of 248, as the hour's background was learnt. Such incidents are now `provisional`: see [B65](B65.md).
 
 **Test.** `Routes.CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal`.

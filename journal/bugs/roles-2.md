@@ -15,6 +15,6 @@ A model tester found it, and read the cause in the code.
 
 **Fix.** A loss that mostly lies outside an outage joins it only if it could be half of that path's samples during the outage.
 
-**Left.** A thin path that does join still brings its whole episode's counts. `test_roles_2_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Then.** A thin path that did join still brought its whole episode's counts. If most of that lies outside, it now adds none, and is marked `"counted": false`: `Incidents.AnOutageCountsOnlyWhatAThinPathSentInItsTime`.
 
 **Test.** `Incidents.AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown`, and the script roles-2.

@@ -24,6 +24,7 @@ constexpr Second usual_rows_window = 60;
 constexpr Second usual_matrix_window = 10;
 constexpr Second usual_report_window = 86'400;
 constexpr int64_t usual_incident_flows = 5;
+constexpr int64_t usual_unjudged_paths = 100;
 constexpr size_t most_matrices = 64;
 constexpr double matrix_busy_share = 0.25;
 /// A page of up to this many rows does not queue behind large ones.
@@ -135,10 +136,14 @@ results::Omissions foreseen_gaps(const results::Query& query, const std::optiona
   return gaps;
 }
 
-std::string incidents_json(const results::Query& period, const reports::IncidentList& list) {
+std::string incidents_json(const results::Query& period, const reports::IncidentList& list, int64_t most_unjudged) {
   json::array incidents;
   for (const reports::Incident& incident : list.incidents) incidents.emplace_back(json_of(incident));
   json::object answer{{"start", period.start}, {"end", period.end}, {"incidents", std::move(incidents)}};
+  json::array& unjudged = answer["unjudged"].emplace_array();
+  for (const reports::UnjudgedPath& path : list.unjudged | std::views::take(most_unjudged))
+    unjudged.emplace_back(json_of(path));
+  answer["unjudged_count"] = most_unjudged == 0 ? json::value() : json::value(list.unjudged.size());
   write_omissions(answer, list.unavailable);
   return reports::write_json(answer);
 }
@@ -511,20 +516,22 @@ Result<> Routes::incidents(const Call& call) {
   const Window window = read_window(parameters, usual_report_window);
   const results::Query ends{.src_site = parameters.text("src_site"), .dst_site = parameters.text("dst_site")};
   const auto site = parameters.text("site");
+  const int64_t unjudged = parameters.integer("unjudged", 0, INT32_MAX).value_or(usual_unjudged_paths);
   const reports::IncidentQuery wanted{
       .carrier = parameters.text("carrier"),
       .segment = read_segment(parameters),
       .kind =
           parameters.choice<results::Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock", "moved"}),
       .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows)),
-      .names_overdue_time = true};
+      .names_overdue_time = true,
+      .names_unjudged_paths = unjudged > 0};
   SOJOURN_TRY(parameters.check());
   Result<> names = check_names(ends, *call.history, wanted.carrier);
   if (site && !check_names({.src_site = site}, *call.history))
     names = fail("site: the network file has no site named \"{}\"", *site);
   with_window(
       window, ends,
-      [this, wanted = wanted, site, names, history = call.history, reply = call.reply](
+      [this, wanted = wanted, unjudged, site, names, history = call.history, reply = call.reply](
           const results::Query& period, const results::Omissions& notes) mutable {
         wanted.start = period.start;
         wanted.end = period.end;
@@ -536,7 +543,8 @@ Result<> Routes::incidents(const Call& call) {
           add_omissions(list.unavailable, notes);
           auto mark = [gaps = list.unavailable, reply](Response page) { reply(marked_by(gaps, std::move(page))); };
           render(
-              json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, std::move(mark));
+              json_type, [period, unjudged, list = std::move(list)] { return incidents_json(period, list, unjudged); },
+              std::move(mark));
         });
       });
   return {};

@@ -262,7 +262,7 @@ TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   crossing.other_carriers = {"Red"};
   rig.service.answer = {{crossing}};
   std::string body;
-  const auto sink = rig.send("/api/v1/incidents?start=0&end=1900&carrier=Blue&flows=0",
+  const auto sink = rig.send("/api/v1/incidents?start=0&end=1900&carrier=Blue&flows=0&unjudged=0",
                              [&](const Response& response) { body = *response.body; });
   results::Answer expired{
       .unavailable = {{"minutes past their retention have expired", results::Omission::Kind::expired}}};

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <ranges>
 
 #include "cli/reading.h"
 #include "reports/json_values.h"
@@ -22,8 +23,10 @@ std::string table_of(const json::array& incidents) {
     const auto start = incident.at("start").to_number<Second>();
     const std::string lasted = fmt::format("{} s{}", incident.at("end").to_number<Second>() - start,
                                            incident.at("ongoing") == true ? "+" : "");
+    const json::value* provisional = incident.as_object().if_contains("provisional");
+    const bool may_change = provisional != nullptr && *provisional == true;
     text += fmt::format(line, fmt::format("{:%F %T}", fmt::gmtime(start)), lasted, text_of(incident.at("kind")),
-                        text_of(incident.at("summary")));
+                        text_of(incident.at("summary")) + (may_change ? " [provisional]" : ""));
     if (incident.at("flows").is_null()) continue;
     for (const json::value& hit : incident.at("flows").as_array()) {
       const auto end = [&flow = hit.at("flow")](const std::string& side) {
@@ -37,13 +40,30 @@ std::string table_of(const json::array& incidents) {
   return text;
 }
 
+/// A collector of an earlier release names none.
+std::string note_on_unjudged(const json::object& answer) {
+  constexpr size_t most_named = 5;
+  if (!answer.contains("unjudged") || answer.at("unjudged").as_array().empty()) return "";
+  std::vector<std::string> names;
+  for (const json::value& path : answer.at("unjudged").as_array() | std::views::take(most_named)) {
+    names.push_back(fmt::format("{} > {} ({})", text_of(path.at("src_site")), text_of(path.at("dst_site")),
+                                text_of(path.at("reason"))));
+  }
+  const size_t more = answer.at("unjudged_count").to_number<size_t>() - names.size();
+  return fmt::format("Incidents may be missed on {}{}", fmt::join(names, ", "),
+                     more == 0 ? "" : fmt::format(" and {} more", more));
+}
+
 std::string csv_of(const json::array& incidents) {
   constexpr std::array columns{"kind", "start",     "end",          "ongoing",        "segment",  "carrier",
                                "site", "direction", "probe",        "reason",         "src_site", "dst_site",
-                               "sent", "lost",      "loss_percent", "added_delay_ms", "summary"};
+                               "sent", "lost",      "loss_percent", "added_delay_ms", "summary",  "provisional"};
   std::string text = fmt::format("{}\n", fmt::join(columns, ","));
   for (const json::value& incident : incidents) {
-    for (const char* column : columns) text += results::csv_cell(text_of(incident.at(column))) + ',';
+    for (const char* column : columns) {
+      const json::value* cell = incident.as_object().if_contains(column);
+      text += results::csv_cell(cell != nullptr ? text_of(*cell) : "") + ',';
+    }
     text.back() = '\n';
   }
   return text;
@@ -74,7 +94,8 @@ void add_incidents_command(CLI::App& app) {
            {"carrier", "Only those on this carrier alone"},
            {"segment", "egress, wan, ingress, end_to_end, leg or transit"},
            {"kind", "outage, loss, delay, moved, blind_tap or bad_clock"},
-           {"flows", "How many of each one's worst flows to name [default: 5]"}}) {
+           {"flows", "How many of each one's worst flows to name [default: 5]"},
+           {"unjudged", "0 does not look for paths that cannot be judged"}}) {
     pass_on(command, options->parameters, name, help);
   }
   add_format_option(command, options->format);
@@ -84,6 +105,7 @@ void add_incidents_command(CLI::App& app) {
     using enum results::TextFormat;
     const auto write = options->format == table ? table_of : options->format == csv ? csv_of : lines_of;
     write_out(write(answer.at("incidents").as_array()));
+    if (const std::string note = note_on_unjudged(answer.as_object()); !note.empty()) spdlog::info("{}", note);
     const json::array& gaps = answer.at("unavailable").as_array();
     for (const json::value& gap : gaps) spdlog::warn("unavailable: {}", text_of(gap));
     if (!gaps.empty()) throw std::runtime_error("the answer is incomplete: see the warnings");

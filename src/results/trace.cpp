@@ -4,11 +4,11 @@
 
 #include "base/bits.h"
 #include "clock/solver.h"
+#include "results/episodes/find.h"
 
 namespace sojourn::results {
 namespace {
 
-constexpr uint64_t most_samples_for_a_loss = 200;
 constexpr int64_t highest_level = 1 << 20;
 constexpr unsigned count_order = 5;
 

@@ -3,5 +3,5 @@
 from test_disabled_units import passes
 
 
-def test_b64_every_incident_of_a_day_on_thin_paths_is_found():
-    assert passes("reports_test", "B64")
+def test_b65_a_final_incident_stays_as_it_was_on_thin_paths_that_always_lose_two_percent():
+    assert passes("reports_test", "B65")

@@ -98,7 +98,7 @@ def test_an_outage_before_one_of_two_hubs_is_not_placed_at_the_paths_end(start_c
         if has_own_traffic and tick % 5 == 0:
             send(world, tick / 20 + 0.02, ["a-h-red", "x-h-red"], 1 if 400 <= tick < 1100 else None)
     (outage,) = play(start_cluster, world, ["x", "y"]).get("incidents", kind="outage", **MINUTE)["incidents"]
-    assert outage["summary"].startswith(f"Outage from a to {'x' if has_own_traffic else 'x or y'},")
+    assert outage["summary"].startswith(f"Outage from a to {'x' if has_own_traffic else 'x or y (a leg of a to z)'},")
 
 
 def test_a_move_to_another_carrier_ends_an_outage(start_cluster):

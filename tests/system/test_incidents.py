@@ -2,6 +2,7 @@
 
 from players import final_rows, replay
 from taps import S, T0, World
+from test_multicast import Feed
 
 HOUR = T0 // S // 3600 * 3600 + 7200
 
@@ -33,3 +34,19 @@ def test_one_packet_on_another_carrier_takes_none_of_many_outages_from_its_own(s
     final_rows(cluster, (HOUR + end - 10) * S, (HOUR + end) * S)
     found = cluster.get("incidents", start=HOUR, end=HOUR + end, carrier="Blue", kind="outage", flows=0)
     assert len(found["incidents"]) == outages
+
+
+def test_a_way_that_stays_unknown_is_no_incident(start_cluster):
+    """Both hubs send the group on, and nothing shows whose copy d gets."""
+    world = Feed(b="e1 h1 h2", c="e1 h1 h2", d="h2")
+    world.extra_settings = '[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["d"]\n'
+    world.keys["d"] = 'via = ["b", "c"]'
+    world.run(lambda _: {"a-e1": 0, "a-h1": 1, "b-h1": 3, "b-h2": 4, "c-h1": 5, "c-h2": 6, "d-h2": 8})
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 20 * S)
+    period = {"start": T0 // S, "end": T0 // S + 20}
+    legs = cluster.get("paths", segment="leg", dst_site="d", **period)["rows"]
+    assert sum(row["repeats"] for row in legs) == 800
+    assert {why["reason"] for row in legs for why in row["unknown_because"]} == {"way_unknown"}
+    assert cluster.get("incidents", **period)["incidents"] == []

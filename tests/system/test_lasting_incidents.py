@@ -30,3 +30,20 @@ def test_later_loss_on_a_new_path_leaves_an_earlier_incident_as_it_was(start_clu
     play(cluster, 60, 400, lost=lambda tick: tick % 30 == 0)
     time.sleep(2)  # A collector keeps its list for a second.
     assert finished_losses(cluster) == before
+
+
+def test_an_incident_is_provisional_until_its_hour_is_final_and_then_stays(start_cluster):
+    """It lies in the path's first 3,000 samples, so later loss in its hour could make it usual."""
+
+    def listed():
+        return cluster.get("incidents", kind="loss", start=START, end=START + 30, flows=0)["incidents"]
+
+    cluster = start_cluster(network_of(ONE_PATH, ""), 1)
+    play(cluster, 0, 25, lost=lambda tick: 250 <= tick < 750 and tick % 20 == 0)
+    wait_for(lambda: finished_losses(cluster))
+    assert [one["provisional"] for one in listed()] == [True]
+    play(cluster, 3600, 3610)
+    settled = wait_for(lambda: [one for one in listed() if not one["provisional"]])
+    play(cluster, 3660, 4000, lost=lambda tick: tick % 30 == 0)
+    time.sleep(2)  # A collector keeps its list for a second.
+    assert listed() == settled

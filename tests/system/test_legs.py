@@ -67,7 +67,11 @@ def test_loss_is_laid_to_its_own_step_in_rows_reports_and_incidents(start_cluste
         assert (line["outcome"], len(report["incidents"])) == (("breached", 1) if carrier == guilty else ("met", 0))
     (incident,) = cluster.get("incidents", **period)["incidents"]
     assert (incident["segment"], incident["carrier"]) == (STEPS[step][0], guilty)
-    place = {1: "from north to hub, on Red", 2: "on the way through hub", 3: "from hub to ops, on Blue"}[step]
+    place = {
+        1: "from north to hub (a leg of north to ops), on Red",
+        2: "on the way through hub",
+        3: "from hub to ops (a leg of north to ops), on Blue",
+    }[step]
     assert incident["summary"].endswith(place)
 
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "config/history.h"
 #include "match/carriers.h"
+#include "reports/incidents/likeness.h"
 #include "reports/incidents/spates.h"
 
 namespace sojourn::reports {
@@ -22,8 +22,7 @@ using Doubts = std::map<std::pair<SlotRange, results::Segment>, std::vector<Doub
 
 /// Whether the far site had a hand-off on the row's own carrier.
 bool could_have_kept_to_one(const results::Row& row, Second time, const config::History& history) {
-  const config::Network& network = *config::versions_during(history, time, time + 1).front().network;
-  const auto [own, others] = match::carriers_of(network, row.segment, row.from, row.dst_site, {});
+  const auto [own, others] = match::carriers_of(network_at(time, history), row.segment, row.from, row.dst_site, {});
   return own == row.carrier && others.empty();
 }
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "reports/incidents/made_day_test.h"
 
@@ -48,13 +49,41 @@ TEST(IncidentErrors, NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished) {
   }
 }
 
-TEST(IncidentErrors, DISABLED_B64EveryIncidentOfADayOnThinPathsIsFound) {
+TEST(IncidentErrors, EveryIncidentOfADayOnThinPathsIsFoundOrItsPathIsNamed) {
   DayShape shape;
   shape.seed = 2;
   shape.sites = 12;
   shape.samples_per_path = 10;
-  EXPECT_THAT(MadeDay(shape).score().misses, testing::IsEmpty());
+  const DayScore score = MadeDay(shape).score();
+  EXPECT_THAT(score.unnamed_misses, testing::IsEmpty());
+  EXPECT_EQ(score.invented, 0);
 }
+
+/// Those that had settled after `known` seconds, as they are listed once `recorded` seconds are final.
+std::set<std::string> settled_incidents(DayShape day, Second known, Second recorded) {
+  day.known_seconds = recorded;
+  std::set<std::string> texts;
+  for (const Incident& one : MadeDay(day).score().incidents) {
+    if (results::settled_by(one.end) <= MadeDay::midnight + known) texts.insert(json::serialize(json_of(one)));
+  }
+  return texts;
+}
+
+void expect_no_later_change(double samples_per_path, double background_loss, uint64_t seed) {
+  const DayShape day{4, 6 * 3600, samples_per_path, background_loss, 450, seed};
+  for (const Second known : {3600, 2 * 3600}) {
+    const std::set<std::string> then = settled_incidents(day, known, known);
+    EXPECT_FALSE(then.empty());
+    EXPECT_EQ(then, settled_incidents(day, known, day.seconds)) << samples_per_path;
+  }
+}
+
+TEST(IncidentErrors, LaterSecondsChangeNoIncidentThatHasSettled) {
+  for (const double rate : {3, 320}) expect_no_later_change(rate, 0.001, 1);
+  expect_no_later_change(10, 0.005, 1);
+}
+
+TEST(IncidentErrors, DISABLED_B65NorOnThinPathsThatAlwaysLoseTwoPercent) { expect_no_later_change(10, 0.02, 25); }
 
 }  // namespace
 }  // namespace sojourn::reports

@@ -5,10 +5,6 @@
 // The path that lost the most, or has the most samples, gives an incident its times, unless another was down for
 // longer. Paths with no site in common make one incident if they join three pairs of sites or more, and are alike in
 // times and loss. Loss takes in no outage that it could not explain.
-//
-// Another segment explains loss in `end_to_end` if its trouble covers most of that time and is heavy enough, or lost
-// about half as many of the path's packets, beyond what other edge probes lost there. Packets lost in `wan` do not
-// count so if the edge sent enough through a tunnel to make up half of its loss.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,7 +14,9 @@
 
 #include "config/history.h"
 #include "config/routes.h"
+#include "reports/incidents/explained.h"
 #include "reports/incidents/incident.h"
+#include "reports/incidents/likeness.h"
 #include "reports/incidents/spates.h"
 #include "reports/leg_sites.h"
 #include "results/episodes/find.h"
@@ -30,46 +28,8 @@ using results::Episode;
 using results::Row;
 using results::Segment;
 
-/// How far two paths' times for one cause may lie apart.
-constexpr Second slack = 3;
 /// A tap's or a clock's episodes this close are one incident.
 constexpr Second longest_lull = 10;
-/// This many paths that share no site with the strongest show that the carrier itself failed.
-constexpr size_t least_paths_elsewhere = 3;
-
-/// With no more, a few stray losses can stretch an episode by minutes.
-constexpr uint64_t most_vague_losses = 40;
-constexpr Second longest_stretching = 600;
-/// One cause's shares lost on two paths differ by no more.
-constexpr double widest_ratio = 3;
-
-const config::Network& network_at(Second time, const config::History& history) {
-  return *config::versions_during(history, time, time + 1).front().network;
-}
-
-bool is_vague(const Episode& episode) { return episode.trouble == Trouble::loss && episode.lost <= most_vague_losses; }
-
-double share_lost(const Episode& episode) {
-  return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
-}
-
-double share_of_time_in(const Episode& episode, const Episode& other) {
-  const Second shared = std::min(episode.end, other.end) - std::max(episode.start, other.start);
-  return shared <= 0 ? 0 : static_cast<double>(shared) / static_cast<double>(episode.end - episode.start);
-}
-
-SlotRange time_of(const auto& one) { return {one.start - slack, one.end + slack}; }
-
-/// Whether `seconds` hold most of it. An outage was one throughout, where a burst's ends may be stray losses.
-bool is_mostly_in(const Episode& episode, const RangeSet& seconds) {
-  const auto inside = static_cast<Second>((seconds & SlotRange{episode.start, episode.end}).size());
-  return 4 * inside >= (episode.trouble == Trouble::outage ? 3 : 2) * (episode.end - episode.start);
-}
-
-bool overlap(const auto& one, const auto& other) {
-  return one.start < other.end + slack && other.start < one.end + slack;
-}
-
 /// A path on one carrier says more about it than one that crosses two.
 bool is_stronger(const Item* a, const Item* b) {
   const auto key = [](const Item* item) {
@@ -236,15 +196,17 @@ void add_paths(Incident& incident, Items items) {
   std::ranges::stable_sort(items, is_stronger);
   for (std::map<std::array<std::string_view, 3>, size_t> places; Item * item : items) {
     item->taken = true;
-    incident.sent += item->episode->sent;
-    incident.lost += item->episode->lost;
-    incident.lost_before |= item->episode->lost_before;
-    incident.lost_after |= item->episode->lost_after;
     const Row& row = item->path();
     const auto [place, is_new] = places.try_emplace({row.src_site, row.dst_site, row.from}, incident.paths.size());
     if (is_new) incident.paths.push_back({row.src_site, row.dst_site, row.from});
     if (is_new && item->on_path != nullptr) incident.paths.back().step = {item->row->src_site, item->row->dst_site};
     const Episode& own = *item->episode;
+    // Stray losses may have stretched it, and its samples cannot be divided by the second.
+    if (item != items.front() && !is_mostly_in(own, time_of(incident))) {
+      incident.paths[place->second].is_uncounted.value = true;
+    } else {
+      incident.count(own);
+    }
     const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
     const Second end = is_outage && item->quiet_until() >= incident.end ? std::max(own.end, incident.end) : own.end;
     incident.paths[place->second].troubled |= SlotRange{own.start, end};
@@ -267,7 +229,8 @@ void set_times_of_an_outage(Incident& incident, const Items& items) {
   incident.end = resumed.value_or(incident.end);
 }
 
-Incident incident_of(const Item& seed, Items items) {
+/// `time` replaces the seed's.
+Incident incident_of(const Item& seed, Items items, std::optional<SlotRange> time = {}) {
   const Episode& episode = *seed.episode;
   Incident incident{
       .kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.path().segment};
@@ -280,6 +243,8 @@ Incident incident_of(const Item& seed, Items items) {
     incident.other_carriers.insert(incident.other_carriers.begin(), seed.row->carrier);
   }
   if (incident.kind == Trouble::outage) set_times_of_an_outage(incident, items);
+  if (time) std::tie(incident.start, incident.end) = std::pair(time->begin, time->end);
+  incident.is_timed_end_to_end.value = seed.is_timed_end_to_end;
   if (seed.is_delay()) {
     incident.added_delay_ms = static_cast<double>(episode.added_us) / 1000;
   } else if (episode.loss_share) {
@@ -299,7 +264,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   for (const Item* seed : seeds) {
     if (seed->taken || seed->is_faint()) continue;
     const Second end = std::max(seed->episode->end, seed->quiet_until()) + slack;
-    const Second earliest = 2 * (seed->episode->start - slack) - end - longest_stretching;
+    const Second earliest = 2 * (seed->episode->start - slack) - end - results::longest_stretching;
     Items fellows;
     auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
     for (; next != items.end() && (*next)->episode->start < end; ++next) {
@@ -311,87 +276,6 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
     });
     incidents.push_back(incident_of(*seed, std::move(fellows)));
   }
-}
-
-/// Whether `cause` is heavy enough to account for the episode, where their times are the same.
-bool could_account_for(const Episode& cause, const Episode& episode, size_t paths) {
-  if (cause.trouble == Trouble::outage) return true;
-  return (episode.trouble == Trouble::loss && share_lost(episode) <= widest_ratio * share_lost(cause)) ||
-         results::could_explain(cause, episode, paths);
-}
-
-/// Whether the loss that `cause` had in the item's time could be half of the item's, or more by chance. What its path's
-/// other `edges` lost is not the item's, unless they lost it in its other `parts`.
-bool has_its_packets(const Item& part, const Item& item, const Items& parts, const Items& edges) {
-  const Episode& cause = *part.episode;
-  const auto lost_meanwhile = [&](const Items& all, const Item& except) {
-    double sum = 0;
-    for (const Item* one : all) {
-      if (one->row->from != except.row->from)
-        sum += static_cast<double>(one->episode->lost) * share_of_time_in(*one->episode, cause);
-    }
-    return sum;
-  };
-  const double lost =
-      static_cast<double>(cause.lost) - std::max(lost_meanwhile(edges, item) - lost_meanwhile(parts, part), 0.0);
-  const double due = lost * share_of_time_in(cause, *item.episode);
-  return due > 0 && 2 * std::min(due + 2 * std::sqrt(due) + 1, lost) >= static_cast<double>(item.episode->lost);
-}
-
-bool lists_its_sites(std::span<const PathHit> paths, const Row& row) {
-  return std::ranges::any_of(
-      paths, [&](const PathHit& path) { return path.src_site == row.src_site && path.dst_site == row.dst_site; });
-}
-
-bool may_be_part_of(const Incident& incident, const Item& item) {
-  if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) return false;
-  const bool is_everywhere = incident.site.empty() && incident.paths.size() > least_paths_elsewhere;
-  if (!is_everywhere && !item.touches(incident.site) && !lists_its_sites(incident.paths, *item.row)) return false;
-  const Episode cause{.trouble = incident.kind,
-                      .start = incident.start,
-                      .end = incident.end,
-                      .sent = incident.sent,
-                      .lost = incident.lost};
-  return item.is_faint() || could_account_for(cause, *item.episode, incident.paths.size());
-}
-
-/// For an item of end_to_end that is left out as a repeat. With a blind hand-off, no other segment shows its path.
-void note_its_path(const Item& item, std::span<Incident> incidents) {
-  Incident* host = nullptr;
-  for (Incident& incident : incidents) {
-    if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) continue;
-    if (lists_its_sites(incident.paths, *item.row) || lists_its_sites(incident.end_to_end_paths, *item.row)) return;
-    if (host == nullptr && may_be_part_of(incident, item)) host = &incident;
-  }
-  if (host != nullptr) host->end_to_end_paths.push_back({item.row->src_site, item.row->dst_site, item.row->from});
-}
-
-/// end_to_end repeats what the other segments show: the incidents at its sites, and its own path's `parts`. Its
-/// edge probe sent `tunnelled` samples past no hand-off.
-bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {},
-                  const Items& edges = {}, uint64_t tunnelled = 0) {
-  const Episode& own = *item.episode;
-  RangeSet seconds;
-  for (const Incident& incident : incidents) {
-    if (may_be_part_of(incident, item)) seconds |= time_of(incident);
-  }
-  uint64_t lost_in_parts = 0;
-  for (const Item* part : parts) {
-    const Episode& cause = *part->episode;
-    if (!part->taken || !overlap(cause, own)) continue;
-    // If a tunnel may have had half of these packets, what a hand-off lost meanwhile may be other traffic.
-    if (part->row->segment == Segment::wan && 2 * tunnelled > own.lost && !could_account_for(cause, own, 1)) continue;
-    const bool is_inside = cause.start >= own.start - slack && cause.end <= own.end + slack;
-    // One edge probe's outage may be a small share of what the hand-off sees.
-    const bool has_as_many =
-        is_inside ? 2 * cause.lost >= own.lost : !own.suspected && has_its_packets(*part, item, parts, edges);
-    if (could_account_for(cause, own, 1) || has_as_many) seconds |= time_of(cause);
-    if (is_inside) lost_in_parts += cause.lost;
-  }
-  // Diluted by a second carrier's packets, brief trouble can run on into the background.
-  if (own.trouble == Trouble::loss && lost_in_parts > 0 && 2 * lost_in_parts >= own.lost) return true;
-  return item.is_faint() || is_vague(own) ? seconds.overlaps(SlotRange{own.start, own.end})
-                                          : is_mostly_in(own, seconds);
 }
 
 /// Each spate that no incident accounts for is one, with those that fell on other sites at the same time.
@@ -415,9 +299,7 @@ void add_spate_incidents(Items faint, std::vector<Incident>& incidents) {
     }
     std::ranges::sort(own);
     own.erase(std::ranges::unique(own).begin(), own.end());
-    Incident& incident = incidents.emplace_back(incident_of(seed, std::move(own)));
-    incident.start = spate.start;
-    incident.end = spate.end;
+    incidents.push_back(incident_of(seed, std::move(own), SlotRange{spate.start, spate.end}));
   }
 }
 
@@ -449,6 +331,28 @@ bool shows_in_a_step(const Item& item, const Items& steps) {
   return item.is_delay() || item.is_faint() ? !alike.empty() : is_explained(item, {}, alike);
 }
 
+/// `wan` can lose packets that no step is sure to have lost. If a hub on its way was dropping as many at the very same
+/// time, the path is noted in that incident. One on a carrier takes in no such path, which may not have crossed it.
+bool note_at_its_hub(const Item& item, std::span<Incident> incidents, const config::History& history) {
+  if (item.is_delay() || item.is_faint()) return false;
+  const Row& row = *item.row;
+  const auto hubs =
+      config::sites_on_the_way(network_at(item.episode->start, history),
+                               config::Lane::between(config::id_of(row.src_site), config::id_of(row.dst_site)));
+  const auto host = std::ranges::find_if(incidents, [&](const Incident& incident) {
+    const Episode cause = incident.as_an_episode();
+    return incident.segment == Segment::transit && incident.kind != Trouble::delay &&
+           std::ranges::count(hubs, config::id_of(incident.site)) > 0 &&
+           (is_vague(*item.episode) ? is_mostly_in(*item.episode, time_of(cause)) &&
+                                          share_lost(*item.episode) <= widest_ratio * share_lost(cause)
+                                    : are_alike({&row, &cause}, item));
+  });
+  if (host == incidents.end()) return false;
+  if (!lists_its_sites(host->end_to_end_paths, row) && !lists_its_sites(host->paths, row))
+    host->end_to_end_paths.push_back({row.src_site, row.dst_site, row.from});
+  return true;
+}
+
 /// `items` are all of whole paths, or all of one watch, in order of their start.
 std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row> rows,
                                          const config::History& history) {
@@ -469,10 +373,13 @@ std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row
   for (const Row& row : rows) {
     if (row.segment == Segment::egress) tunnelled[{row.from, row.dst_site}] = row.extras.unseen;
   }
+  for (const Item* item : end_to_end) complete_egress_outage(*item, lossy[{item->row->src_site, item->row->dst_site}]);
+  std::ranges::stable_sort(in_parts, {}, [](const Item* item) { return item->episode->start; });
   std::vector<Incident> incidents;
   add_segments_incidents(in_parts, incidents);
   std::erase_if(with_legs, [&](Item* item) {
-    return item->taken = shows_in_a_step(*item, in_steps[{item->row->src_site, item->row->dst_site}]);
+    return item->taken = shows_in_a_step(*item, in_steps[{item->row->src_site, item->row->dst_site}]) ||
+                         note_at_its_hub(*item, incidents, history);
   });
   add_segments_incidents(std::move(with_legs), incidents);
   const auto is_repeated = [&](const Item& item) {

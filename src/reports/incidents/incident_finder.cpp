@@ -137,6 +137,15 @@ Second reported_until(const std::string& site, const Overview& overview) {
   return until;
 }
 
+/// No second before this is still to come. All paths count, since any of them may join an incident.
+Second final_until(const Overview& overview, Second lately) {
+  Second until = std::min(lately, overview.status.oldest_unfinished.value_or(lately));
+  for (const cluster::ProbeView& probe : overview.status.probes) {
+    if (!probe.retired && probe.reported_through) until = std::min(until, second_of(*probe.reported_through));
+  }
+  return until;
+}
+
 /// A leg that led to several sites has no one usual delay: it grows if the path takes a short cut past a hub. So its
 /// rise counts only where the path's `wan` rose too, or timed nothing that could tell.
 void drop_rises_of_short_cuts(std::vector<results::Row>& rows, const config::Network& network) {
@@ -157,17 +166,18 @@ void drop_rises_of_short_cuts(std::vector<results::Row>& rows, const config::Net
   }
 }
 
-/// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
+/// Its start and end are multiples of `unit`. It takes in the seconds around the incident that had some of its loss.
 results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
-  const Second start = std::max<Second>(incident.counted_start(), 0) / unit * unit;
+  const SlotRange time = incident.with_edges();
+  const Second start = std::max<Second>(time.begin, 0) / unit * unit;
   return {.kind = results::RowKind::flow,
           .start = start,
-          .end = start + std::min((incident.counted_end() - start + unit - 1) / unit * unit, longest_search_for_flows),
+          .end = start + std::min((time.end - start + unit - 1) / unit * unit, longest_search_for_flows),
           .step = 0,
           .src_site = worst.src_site,
           .dst_site = worst.dst_site,
-          .segment = incident.segment,
+          .segment = incident.is_timed_end_to_end.value ? results::Segment::end_to_end : incident.segment,
           .from = worst.from,
           .order = incident.kind == Trouble::delay ? results::Order::delay : results::Order::loss,
           .limit = flows};
@@ -200,20 +210,20 @@ struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
 
   void search(Source& cluster, Incident& incident, Second unit) {
     const results::Query query = flows_of(incident, flows, unit);
-    cluster.query(query,
-                  [self = shared_from_this(), &cluster, &incident, unit, end = query.end](results::Answer answer) {
-                    // Minutes are kept far longer than seconds.
-                    if (answer.rows.empty() && unit == 1 && !shares_its_minutes(incident, self->context->incidents))
-                      return self->search(cluster, incident, 60);
-                    if (incident.kind != Trouble::delay)
-                      std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
-                    incident.flows_partial =
-                        !answer.unavailable.empty() || end < incident.end ||
-                        (unit > 1 && (incident.counted_start() % unit != 0 || incident.counted_end() % unit != 0));
-                    if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
-                    self->search_next(cluster);
-                    if (--self->running == 0) self->done(std::move(self->list));
-                  });
+    cluster.query(
+        query, [self = shared_from_this(), &cluster, &incident, unit, end = query.end](results::Answer answer) {
+          // Minutes are kept far longer than seconds.
+          if (answer.rows.empty() && unit == 1 && !shares_its_minutes(incident, self->context->incidents))
+            return self->search(cluster, incident, 60);
+          if (incident.kind != Trouble::delay)
+            std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+          incident.flows_partial =
+              !answer.unavailable.empty() || end < incident.end ||
+              (unit > 1 && (incident.with_edges().begin % unit != 0 || incident.with_edges().end % unit != 0));
+          if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
+          self->search_next(cluster);
+          if (--self->running == 0) self->done(std::move(self->list));
+        });
   }
 
   IncidentList list;
@@ -227,6 +237,11 @@ struct FlowSearch : std::enable_shared_from_this<FlowSearch> {
 }  // namespace
 
 void IncidentFinder::find(const IncidentQuery& query, const Errand& errand, Done done) {
+  if (query.names_unjudged_paths) {
+    done = [=, this, then = std::move(done)](IncidentList list) {
+      add_unjudged_paths(std::move(list), query, errand, then);
+    };
+  }
   // What begins late in the period may show only with what follows. A whole day's stored episodes have two hours of
   // that.
   const bool ends_with_a_day = query.end % (24 * hour) == 0 && query.end - query.start >= 24 * hour;
@@ -264,7 +279,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   };
   auto& list = lists_.try_emplace(context, loop_, 1s, 1s, fetch_anew, busy_share).first->second;
   list.get(errand, [this, query, context, widenings, errand, done = std::move(done)](const Shared& all) {
-    IncidentList wanted{.unavailable = all->unavailable};
+    IncidentList wanted{.unavailable = all->unavailable, .overview = all->overview};
     if (query.names_overdue_time) add_omissions(wanted.unavailable, overdue_time(query, *all->overview));
     Context wider = context;
     const Second more = 3 * (context.end - context.start);
@@ -325,17 +340,56 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
   const auto group = [rows, history, overview, lately] {
     IncidentList list{group_incidents(rows->rows, *history), rows->unavailable, overview};
     const auto heard_until = [&](const std::string& site) { return std::min(reported_until(site, *overview), lately); };
-    std::ranges::move(group_moves(rows->rows, heard_until), std::back_inserter(list.incidents));
+    std::ranges::move(group_moves(rows->rows, *history, heard_until), std::back_inserter(list.incidents));
     std::ranges::stable_sort(list.incidents, std::greater(), &Incident::start);
     const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
     if (std::ranges::any_of(rows->rows, is_old))
       list.unavailable.push_back({"time that a release up to 0.3.0 rolled up, in or just before this period",
                                   results::Omission::Kind::unrecorded});
-    for (Incident& incident : list.incidents)
+    const Second settled = final_until(*overview, lately);
+    for (Incident& incident : list.incidents) {
       incident.ongoing = incident.end >= lately || is_cut_short(incident, *overview);
+      incident.is_provisional.value = incident.ongoing || results::settled_by(incident.end) > settled;
+    }
     return std::make_shared<const IncidentList>(std::move(list));
   };
   loop_.compute(Pool::read, group, done);
+}
+
+void IncidentFinder::add_unjudged_paths(IncidentList list, const IncidentQuery& query, const Errand& errand,
+                                        Done done) {
+  if (!list.overview) return done(std::move(list));
+  const results::Query paths{.start = query.start,
+                             .end = query.end,
+                             .step = 0,
+                             .src_site = sole(query.src_site),
+                             .dst_site = sole(query.dst_site),
+                             .segment = query.segment,
+                             .limit = results::no_limit};
+  results::Query legs = paths;
+  legs.start = std::max<Second>(results::hour_of(query.start) - results::usual_span, 0);
+  legs.segment = results::Segment::leg;
+  const auto is_unwanted = [query](const results::Row& row) {
+    const bool may_cross_it = !query.carrier || row.carrier.empty() || row.carrier == query.carrier;
+    return !may_cross_it || !wants_path(query, row.src_site, row.dst_site);
+  };
+  const auto all = std::make_shared<IncidentList>(std::move(list));
+  const auto rows_of = [all, is_unwanted](results::Answer answer) {
+    using enum results::Omission::Kind;
+    // The list has the other kinds already.
+    for (const results::Omission& one : answer.unavailable) {
+      if (results::has_any({&one, 1}, {unreadable, unreachable, unfinished, busy})) add_omission(all->unavailable, one);
+    }
+    std::erase_if(answer.rows, is_unwanted);
+    return std::move(answer.rows);
+  };
+  cluster_.query_all_pages(paths, errand.part(1, 1), [=, this](results::Answer of_paths) {
+    cluster_.query_all_pages(
+        legs, errand.part(1, 1), [=, rows = rows_of(std::move(of_paths))](results::Answer of_legs) {
+          all->unjudged = unjudged_paths(rows, rows_of(std::move(of_legs)), *all->overview->network);
+          done(std::move(*all));
+        });
+  });
 }
 
 void IncidentFinder::add_flows(IncidentList list, Shared context, uint32_t flows, Done done) {

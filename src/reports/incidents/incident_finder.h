@@ -3,6 +3,7 @@
 #pragma once
 
 #include "reports/incidents/incident.h"
+#include "reports/incidents/unjudged.h"
 #include "reports/source.h"
 
 namespace sojourn::reports {
@@ -33,12 +34,14 @@ struct IncidentQuery {
   uint32_t flows = 0;  ///< How many of its worst flows each of the newest incidents names.
   PathFilter only;     ///< Incidents are made from these paths alone, so their times and figures are no other's.
   bool names_overdue_time = false;  ///< In `unavailable`, since seconds that are not final show no incident.
+  bool names_unjudged_paths = false;
 };
 
 struct IncidentList {
   std::vector<Incident> incidents;  ///< The newest first.
   results::Omissions unavailable;
   OverviewPtr overview;  ///< From before the rows were read.
+  std::vector<UnjudgedPath> unjudged;
 };
 
 /// Use only on the loop's thread.
@@ -69,6 +72,7 @@ class IncidentFinder {
              std::function<void(Shared)> done);
   void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
                  const OverviewPtr& overview, const std::function<void(Shared)>& done);
+  void add_unjudged_paths(IncidentList list, const IncidentQuery& query, const Errand& errand, Done done);
   void add_flows(IncidentList list, Shared context, uint32_t flows, Done done);
 
   Loop& loop_;

@@ -53,6 +53,24 @@ std::string place_of(const Incident& incident) {
   return fmt::format("on {}", paths);
 }
 
+/// A leg's own two sites need not name the paths that suffered, and the path between them may have had no trouble. This
+/// names the ends that all those share, as in "a leg of east to ops". It is empty if the place says as much.
+std::string part_of(const Incident& incident) {
+  if (incident.segment == results::Segment::transit) return "";
+  const auto shared = [&](auto end) {
+    const std::string& first = std::invoke(end, incident.paths.front());
+    return std::ranges::count(incident.paths, first, end) == std::ssize(incident.paths) ? first : "";
+  };
+  const std::string source = shared(&PathHit::src_site);
+  const std::string destination = shared(&PathHit::dst_site);
+  if ((source.empty() || source == shared(&PathHit::near_site)) &&
+      (destination.empty() || destination == shared(&PathHit::far_site)))
+    return "";
+  if (source.empty()) return "all to " + destination;
+  if (destination.empty()) return "all from " + source;
+  return fmt::format("a leg of {} to {}", source, destination);
+}
+
 json::value flow_json(const results::Row& row) {
   std::string text;
   results::append_json(text, row);
@@ -70,8 +88,10 @@ std::string summary_of(const Incident& incident) {
   if (incident.kind == Trouble::bad_clock) return fmt::format("The clock of {} degraded its delays", probes);
   if (incident.reason) return fmt::format("The tap of {} was blind: {}", probes, sojourn::name_of(*incident.reason));
   if (incident.kind == Trouble::moved) {
-    return fmt::format("Traffic {} moved from {} to {}", place_of(incident),
-                       incident.carrier.empty() ? incident.paths.front().from : incident.carrier,
+    const bool is_partial = incident.is_partial.value;
+    const std::string left = !incident.carrier.empty() || is_partial ? incident.carrier : incident.paths.front().from;
+    return fmt::format("{} {} moved {}to {}", is_partial ? "Some traffic" : "Traffic", place_of(incident),
+                       left.empty() ? "" : fmt::format("from {} ", left),
                        incident.moved_to.empty() ? "another circuit" : incident.moved_to);
   }
   const std::string what = incident.suspected                 ? "Suspected outage"
@@ -80,8 +100,10 @@ std::string summary_of(const Incident& incident) {
                            : incident.loss_percent   ? fmt::format("{:.3g}% loss", *incident.loss_percent)
                                                      : "Loss";
   const std::string carriers = carriers_of(incident);
-  return fmt::format("{}{}{} {}{}{}", what, incident.watch.empty() ? "" : " of watch ", incident.watch,
-                     place_of(incident), carriers.empty() ? "" : ", on ", carriers);
+  const std::string whole = part_of(incident);
+  return fmt::format("{}{}{} {}{}{}{}", what, incident.watch.empty() ? "" : " of watch ", incident.watch,
+                     place_of(incident), whole.empty() ? "" : fmt::format(" ({})", whole),
+                     carriers.empty() ? "" : ", on ", carriers);
 }
 
 json::object json_of(const Incident& incident) {
@@ -91,6 +113,7 @@ json::object json_of(const Incident& incident) {
     for (const PathHit& path : hits) {
       json::object one{{"src_site", path.src_site}, {"dst_site", path.dst_site}, {"from", path.from}};
       if (path.step) one["step"] = {{"src_site", path.near_site()}, {"dst_site", path.far_site()}};
+      if (path.is_uncounted.value) one["counted"] = false;
       paths.emplace_back(std::move(one));
     }
     return paths;
@@ -116,14 +139,17 @@ json::object json_of(const Incident& incident) {
       {"start", incident.start},
       {"end", incident.end},
       {"ongoing", incident.ongoing},
+      {"provisional", incident.is_provisional.value},
       {"suspected", incident.suspected},
       {"segment", or_null(incident.segment, segment_name)},
       {"carrier", or_null(incident.carrier)},
       {"other_carriers", json::value_from(incident.other_carriers)},
       {"moved_to", or_null(incident.moved_to)},
+      {"partial", incident.is_partial.value},
       {"watch", or_null(incident.watch)},
       {"site", or_null(incident.site)},
       {"direction", or_null(direction_of(incident))},
+      {"part_of", or_null(part_of(incident))},
       {"probe", or_null(incident.probes.size() == 1 ? incident.probes.front() : "")},
       {"reason", or_null(incident.reason, [](Reason reason) { return sojourn::name_of(reason); })},
       {"src_site", worst.src_site},

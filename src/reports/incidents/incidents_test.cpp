@@ -40,16 +40,17 @@ TEST(Incidents, LaterLossOnANewPathLeavesAnEarlierBurstAsItWas) {
   for (const Second seconds : {100, 400, 3600, 20'000}) EXPECT_EQ(first_after(seconds), first_after(40)) << seconds;
 }
 
-TEST(Incidents, DISABLED_B65ABlindSpellAfterAPathsLastBurstIsListedBeforeItsNext) {
-  const auto episodes = [](bool sends_again) {
+TEST(Incidents, ABlindSpellAfterAPathsLastBurstIsListedOrNotOnceItHasSettled) {
+  const auto episodes = [](std::optional<Second> next_burst) {
     results::Trace trace;
     for (Second time = 0; time < 20; ++time) trace.add_counts(time, 100, 0);
     for (Second time = 25; time < 30; ++time) trace.add_fault(time, Reason::not_capturing, "b-h");
-    if (sends_again) trace.add_counts(70, 100, 0);
+    if (next_burst) trace.add_counts(*next_burst, 100, 0);
     trace.settle();
     return results::find_episodes(trace, {}).size();
   };
-  EXPECT_EQ(episodes(false), episodes(true));
+  EXPECT_EQ(episodes(results::settled_by(30) - 1), 1);
+  EXPECT_EQ(episodes(results::settled_by(30)), episodes(std::nullopt));
 }
 
 TEST(Incidents, ANewPathsSteadyLossIsNoneWhereverInAMinuteItBegins) {
@@ -447,12 +448,89 @@ TEST(Incidents, AnOutageTakesInAThinPathsLossOnlyIfThatPathMayHaveBeenDown) {
   EXPECT_EQ(paths_hit(60), 2);
 }
 
-TEST(Incidents, DISABLED_Roles2AnOutageCountsOnlyWhatAThinPathSentInItsTime) {
+TEST(Incidents, AnOutageCountsOnlyWhatAThinPathSentInItsTime) {
   std::array<results::Row, 2> rows{{{.src_site = "a", .dst_site = "b"}, {.src_site = "b", .dst_site = "a"}}};
   rows[0].episodes = {{Trouble::outage, 114, 119, 119, 100, 100}};
   rows[1].episodes = {{.start = 100, .end = 138, .sent = 76, .lost = 12}};
   const Incident outage = group_incidents(rows, blank_history()).at(0);
   EXPECT_LE(outage.sent, 100 + 2 * (outage.counted_end() - outage.counted_start()));
+  EXPECT_EQ(std::pair(outage.counted_start(), outage.counted_end()), std::pair(Second{114}, Second{119}));
+  EXPECT_EQ(json_of(outage).at("paths").at(1).at("counted"), false);
+}
+
+TEST(Incidents, CountedTimeTakesInEveryPathThatIsCounted) {
+  const std::array rows{row_with("ab", results::Segment::wan, {.start = 100, .end = 120, .sent = 9000, .lost = 900}),
+                        row_with("ac", results::Segment::wan, {.start = 97, .end = 126, .sent = 2900, .lost = 200})};
+  const Incident loss = group_incidents(rows, blank_history()).at(0);
+  EXPECT_EQ(std::tuple(loss.lost, loss.counted_start(), loss.counted_end()), std::tuple(1100U, 97, 126));
+}
+
+TEST(Incidents, AnOutageBeforeATunnelHasItsWholeTimeThoughEgressShowsOnlyMost) {
+  const std::array rows{row_with("wo", results::Segment::end_to_end, outage(100, 120, 950)),
+                        row_with("wo", results::Segment::egress, outage(107, 120, 910))};
+  const std::vector<Incident> all = group_incidents(rows, blank_history());
+  ASSERT_EQ(all.size(), 1);
+  EXPECT_EQ(summary_of(all[0]), "Outage on the way out of w");
+  EXPECT_EQ(std::tuple(all[0].start, all[0].end, all[0].lost), std::tuple(100, 120, 19'000U));
+}
+
+TEST(Incidents, ACarrierAnswersForNoTimeThatOnlyEndToEndWasDown) {
+  const std::array rows{row_with("wo", results::Segment::end_to_end, outage(100, 120, 950)),
+                        row_with("wo", results::Segment::wan, outage(107, 120, 950))};
+  std::vector<std::pair<std::string, Second>> starts;
+  for (const Incident& one : group_incidents(rows, blank_history())) starts.emplace_back(one.carrier, one.start);
+  EXPECT_THAT(starts, testing::ElementsAre(testing::Pair("Blue", 107), testing::Pair("", 100)));
+}
+
+TEST(Incidents, ACarriersLossHidesNoneBeforeItsTunnel) {
+  const auto count_with = [](uint64_t lost_inside, uint32_t outer_one_in) {
+    std::array rows{
+        row_with("wo", results::Segment::end_to_end, {.start = 100, .end = 125, .sent = 23'750, .lost = lost_inside}),
+        row_with("wo", results::Segment::wan,
+                 {.start = 100, .end = 125, .sent = 24'000U / outer_one_in, .lost = 480U / outer_one_in})};
+    rows[1].one_in = outer_one_in;
+    return group_incidents(rows, blank_history()).size();
+  };
+  EXPECT_EQ(count_with(475 + 229, 1), 2);
+  EXPECT_EQ(count_with(500, 1), 1);
+  EXPECT_EQ(count_with(475 + 229, 16), 1) << "30 samples of the carrier's loss could be of so many packets";
+}
+
+TEST(Incidents, NameTheWholePathsWhereALegsSitesDoNot) {
+  using Step = std::pair<std::string, std::string>;
+  const auto summary = [](const char* site, std::vector<PathHit> paths) {
+    return summary_of({.segment = results::Segment::leg, .carrier = "Blue", .site = site, .paths = std::move(paths)});
+  };
+  const PathHit onward{"east", "ops", "north-h", {}, Step{"north", "ops"}};
+  EXPECT_EQ(summary("", {onward}), "Loss from north to ops (a leg of east to ops), on Blue");
+  EXPECT_EQ(summary("", {onward, {"north", "ops", "north-h"}}), "Loss from north to ops, on Blue");
+  EXPECT_EQ(summary("north", {{"east", "north", "east-h"}, onward}),
+            "Loss on 2 paths to and from north (all from east), on Blue");
+}
+
+TEST(Incidents, LossThatNoStepIsSureOfJoinsItsHubsButNoCarriers) {
+  std::string text;
+  for (int number = 0; const char* site : {"a", "b", "c", "h"}) {
+    text += fmt::format(
+        "[[site]]\nname = '{0}'\nprefixes = ['10.{1}.0.0/16']\n{2}\n"
+        "[[probe]]\nname = '{0}-h'\nsite = '{0}'\nposition = 'handoff'\ncarrier = 'Blue'\n",
+        site, ++number, *site == 'a' ? "via = ['h']" : "");
+  }
+  const config::History history{{0, config::parse_network(text, "network.toml").value()}};
+  const results::Episode loss{.start = 100, .end = 125, .sent = 1000, .lost = 300};
+  const auto beside = [&](results::Segment step, const results::Episode& unplaced) {
+    std::array rows{row_with("ab", step, loss), row_with("ac", results::Segment::wan, unplaced)};
+    rows[0].from = "h-h";
+    rows[0].carrier = step == results::Segment::leg ? "Blue" : "";
+    rows[1].from = "a-h";
+    rows[1].carrier = "";
+    return group_incidents(rows, history);
+  };
+  const std::vector<Incident> one = beside(results::Segment::transit, loss);
+  ASSERT_EQ(one.size(), 1);
+  EXPECT_EQ(std::tuple(one[0].site, one[0].lost, one[0].end_to_end_paths.size()), std::tuple("h", 300U, 1U));
+  EXPECT_EQ(beside(results::Segment::leg, loss).size(), 2);
+  EXPECT_EQ(beside(results::Segment::transit, {.start = 20, .end = 400, .sent = 15'000, .lost = 4500}).size(), 2);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "reports/incidents/incident.h"
+#include "reports/incidents/unjudged.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::reports {
@@ -23,6 +24,7 @@ struct DayShape {
   double background_loss = 0.001;
   Second planted_every = 600;  ///< 0 for none.
   uint64_t seed = 1;
+  Second known_seconds = INT32_MAX;  ///< The rest of the day is drawn, but not yet recorded.
 };
 
 struct DayScore {
@@ -36,10 +38,14 @@ struct DayScore {
   int invented = 0;
   double bytes_per_hour = 0;  ///< Of one path's trace.
   std::vector<std::string> misses;
+  std::vector<std::string> unnamed_misses;  ///< Those that hit no path which the list names as unjudged.
+  std::vector<Incident> incidents;
 };
 
 class MadeDay {
  public:
+  static constexpr Second midnight = 1'767'225'600;
+
   explicit MadeDay(DayShape shape) : shape_(shape), random_(shape.seed) {
     for (Second time = 300; shape.planted_every > 0 && time + shape.planted_every < shape.seconds;
          time += shape.planted_every)
@@ -53,19 +59,20 @@ class MadeDay {
       }
     }
     const config::History history = blank_history();
+    unjudged_ = unjudged_paths(sums_, {}, *history.back().network);
     std::vector<bool> answered(planted_.size());
     std::vector<Incident> incidents = group_incidents(rows_, history);
     std::ranges::stable_sort(incidents, std::greater(), &Incident::sent);
     for (const Incident& incident : incidents) judge(incident, answered);
     for (size_t index = 0; index < planted_.size(); ++index) {
-      if (!answered[index]) score_.misses.push_back(describe(planted_[index]) + ": not seen");
+      if (!answered[index]) miss(planted_[index], "not seen");
     }
+    score_.incidents = std::move(incidents);
     score_.bytes_per_hour /= 3.0 * shape_.sites * (shape_.sites - 1) * static_cast<double>(shape_.seconds) / 3600;
     return score_;
   }
 
  private:
-  static constexpr Second midnight = 1'767'225'600;
   static constexpr std::array<const char*, 2> carriers{"Blue", "Red"};
   enum Scope : uint8_t { one_path, out_of_a_site, at_a_site, everywhere };
 
@@ -90,6 +97,7 @@ class MadeDay {
   struct Path {
     results::Trace hour;
     uint64_t lost_in_hour = 0;
+    uint64_t sent = 0;
     results::Trace trace;
     results::Timeline timeline;
   };
@@ -155,13 +163,16 @@ class MadeDay {
   }
 
   void record(Path& path, Second time, const Seen& seen) {
+    const Second end = midnight + std::min(shape_.seconds, shape_.known_seconds);
+    if (time >= end) return;
+    path.sent += seen.fates.sent;
     path.timeline.add(time, seen.fates);
     path.lost_in_hour += seen.fates.lost;
     path.hour.add_counts(time, seen.fates.sent, seen.fates.lost);
     if (seen.fates.delivered > 0 && seen.median_us)
       path.hour.add_delay(time, std::llround(*seen.median_us), seen.degraded ? 900us : 50us);
     if (!seen.blind.empty()) path.hour.add_fault(time, Reason::capture_drops, seen.blind);
-    if ((time + 1) % 3600 != 0 && time + 1 != midnight + shape_.seconds) return;
+    if ((time + 1) % 3600 != 0 && time + 1 != end) return;
     ByteWriter out;
     path.hour.settle();
     path.hour.write(out, results::hour_of(time));
@@ -203,7 +214,9 @@ class MadeDay {
                        .to = {probe_name(dst, index)}};
       row.segment = index < 2 ? results::Segment::wan : results::Segment::end_to_end;
       if (index < 2) row.carrier = carriers.at(index);
-      row.active_seconds = static_cast<uint32_t>(shape_.seconds);
+      row.active_seconds = static_cast<uint32_t>(std::min(shape_.seconds, shape_.known_seconds));
+      sums_.push_back(row);
+      sums_.back().delivered = path.sent;
       ++index;
       path.trace.settle();
       row.episodes = results::find_episodes(path.trace, path.timeline);
@@ -225,6 +238,14 @@ class MadeDay {
     return incident.carrier == carriers.at(one.carrier) && right.at(one.scope);
   }
 
+  void miss(const Planted& one, const std::string& how) {
+    score_.misses.push_back(fmt::format("{}: {}", describe(one), how));
+    const auto is_hit = [&](const UnjudgedPath& path) {
+      return one.hits(std::stoi(path.src_site.substr(1)), std::stoi(path.dst_site.substr(1)), one.carrier);
+    };
+    if (std::ranges::none_of(unjudged_, is_hit)) score_.unnamed_misses.push_back(score_.misses.back());
+  }
+
   void judge(const Incident& incident, std::vector<bool>& answered) {
     const auto one = std::ranges::find_if(
         planted_, [&](const Planted& any) { return incident.start < any.end + 5 && any.start < incident.end + 5; });
@@ -233,9 +254,7 @@ class MadeDay {
     if (one == planted_.end() || answered[one - planted_.begin()] || incident.kind != one->kind ||
         !is_in_place(incident, *one)) {
       ++(one == planted_.end() ? score_.invented : score_.repeats);
-      score_.misses.push_back(one == planted_.end() ? "invented: " + text
-                                                    : fmt::format("{}: also {}", describe(*one), text));
-      return;
+      return one == planted_.end() ? score_.misses.push_back("invented: " + text) : miss(*one, "also " + text);
     }
     answered[one - planted_.begin()] = true;
     DayScore::Tally& tally = score_.by_kind[one->name];
@@ -247,7 +266,7 @@ class MadeDay {
     if (incident.start >= one->start - 2 && incident.start <= latest_start && std::abs(incident.end - one->end) <= 2) {
       ++tally.found;
     } else {
-      score_.misses.push_back(fmt::format("{}: timed as {}", describe(*one), text));
+      miss(*one, "timed as " + text);
     }
   }
 
@@ -256,6 +275,8 @@ class MadeDay {
   std::normal_distribution<> normal_;
   std::vector<Planted> planted_;
   std::vector<results::Row> rows_;
+  std::vector<results::Row> sums_;
+  std::vector<UnjudgedPath> unjudged_;
   DayScore score_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "reports/incidents/likeness.h"
 #include "reports/incidents/spates.h"
 #include "results/episodes/find.h"
 
@@ -15,10 +16,25 @@ constexpr Second move_slack = 5;
 bool is_near(Second one, Second other) { return std::abs(one - other) <= move_slack; }
 
 struct Move {
-  const results::Row* left = nullptr;
+  const results::Row* left = nullptr;   ///< Null if that circuit kept other traffic of the path.
   const results::Row* taken = nullptr;  ///< Null if that circuit had other traffic of the path already.
   SlotRange time;
 };
+
+/// If `leaving` ends a spell in which its circuit stood in for one that was never left silent, this is that spell. Then
+/// only a part of the path's traffic had come, and it is now going back.
+const Item* partial_relief_before(const Item& leaving, const Items& items) {
+  const auto relief = std::ranges::find_if(items, [&](const Item* other) {
+    return other->row == leaving.row && other->episode->trouble == Trouble::relief && !other->episode->suspected &&
+           other->episode->start < leaving.episode->start && is_near(other->episode->end, leaving.episode->start);
+  });
+  if (relief == items.end()) return nullptr;
+  const auto came_from = [&](const Item* other) {
+    return other->episode->trouble == Trouble::moved && other->row->from != leaving.row->from &&
+           is_near(other->episode->start, (*relief)->episode->start);
+  };
+  return std::ranges::any_of(items, came_from) ? nullptr : *relief;
+}
 
 /// `items` are one direction's, in order of their start.
 void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves) {
@@ -30,7 +46,7 @@ void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves)
              other->row->from == item->row->from && is_near(other->episode->start, own.start);
     };
     const auto is_the_way_back = [&](const Move& earlier) {
-      return earlier.left->from != item->row->from && is_near(earlier.time.end, own.start);
+      return earlier.left != nullptr && earlier.left->from != item->row->from && is_near(earlier.time.end, own.start);
     };
     if (own.trouble != Trouble::moved || std::ranges::any_of(items, is_told_by_its_leg) ||
         std::ranges::any_of(std::span(moves).subspan(first), is_the_way_back))
@@ -48,6 +64,12 @@ void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves)
     if (own.suspected && !is_relieved) continue;
     // A flow that is spread over two circuits leaves one of them first, when it simply ends or pauses.
     if (!is_relieved && find_relief(true) != items.end()) continue;
+    if (const Item* spell = partial_relief_before(*item, items)) {
+      // Chance can give a circuit a flow's packets for as long as it can give it none.
+      if (own.start - spell->episode->start > own.quiet_until - own.start)
+        moves.push_back({nullptr, item->row, {spell->episode->start, own.start}});
+      if (!is_relieved) continue;
+    }
     // A thin one's end looks like any of its silences.
     if (own.end == results::not_back_yet && !is_relieved &&
         own.quiet_until - own.start > results::longest_steady_silence)
@@ -68,8 +90,24 @@ std::string shared_site(std::span<const PathHit> paths) {
   return shares_source ? paths.front().src_site : paths.front().dst_site;
 }
 
-void add_to_an_incident(const Move& move, std::vector<Incident>& incidents) {
-  const results::Row& row = *move.left;
+/// Stands for the row of the circuit that kept some of the traffic. It is known if the site has only one other.
+results::Row row_left_for(const results::Row& taken, const config::Network& network) {
+  results::Row row{
+      .src_site = taken.src_site, .dst_site = taken.dst_site, .segment = taken.segment, .from = taken.from};
+  const config::Probe* standby = network.probe(config::id_of(taken.from));
+  if (standby == nullptr) return row;
+  std::vector<const config::Probe*> others;
+  for (const config::ProbeId id : network.site(standby->site)->probes) {
+    const config::Probe* other = network.probe(id);
+    if (other != standby && other->position == standby->position) others.push_back(other);
+  }
+  if (others.size() == 1) std::tie(row.from, row.carrier) = std::tie(others.front()->name, others.front()->carrier);
+  return row;
+}
+
+void add_to_an_incident(const Move& move, const config::History& history, std::vector<Incident>& incidents) {
+  const bool is_partial = move.left == nullptr;
+  const results::Row row = is_partial ? row_left_for(*move.taken, network_at(move.time.begin, history)) : *move.left;
   auto incident = std::find_if(incidents.rbegin(), incidents.rend(), [&](const Incident& one) {
     // A hub's own traffic has no legs, and moves along with what passes through.
     const bool is_alike =
@@ -82,6 +120,7 @@ void add_to_an_incident(const Move& move, std::vector<Incident>& incidents) {
         {.kind = Trouble::moved, .start = move.time.begin, .segment = row.segment, .carrier = row.carrier});
     incident = incidents.rbegin();
   }
+  incident->is_partial.value |= is_partial;
   incident->end = std::max(incident->end, move.time.end);
   incident->paths.push_back({row.src_site, row.dst_site, row.from, move.time});
   if (move.taken != nullptr && incident->moved_to.empty()) {
@@ -92,7 +131,7 @@ void add_to_an_incident(const Move& move, std::vector<Incident>& incidents) {
 
 }  // namespace
 
-std::vector<Incident> group_moves(std::span<const results::Row> rows,
+std::vector<Incident> group_moves(std::span<const results::Row> rows, const config::History& history,
                                   const std::function<Second(const std::string& site)>& heard_until) {
   std::vector<Item> all;
   for (const results::Row& row : rows) {
@@ -107,7 +146,7 @@ std::vector<Incident> group_moves(std::span<const results::Row> rows,
   for (const auto& [sites, items] : by_direction) add_moves(items, heard_until(sites.first), moves);
   std::ranges::stable_sort(moves, {}, [](const Move& move) { return move.time.begin; });
   std::vector<Incident> incidents;
-  for (const Move& move : moves) add_to_an_incident(move, incidents);
+  for (const Move& move : moves) add_to_an_incident(move, history, incidents);
   for (Incident& incident : incidents) incident.site = shared_site(incident.paths);
   return incidents;
 }

@@ -11,6 +11,18 @@ namespace {
 
 using Uses = std::function<bool(Second)>;
 
+config::History two_circuits() {
+  std::string text;
+  for (int number = 0; const char* site : {"north", "ops"}) {
+    text += fmt::format("[[site]]\nname = '{}'\nprefixes = ['10.{}.0.0/16']\n", site, ++number);
+    for (const char* carrier : {"Red", "Green"}) {
+      text += fmt::format("[[probe]]\nname = '{0}-{1}'\nsite = '{0}'\nposition = 'handoff'\ncarrier = '{2}'\n", site,
+                          carrier[0] == 'R' ? "red" : "green", carrier);
+    }
+  }
+  return {{0, config::parse_network(text, "network.toml").value()}};
+}
+
 /// Ten minutes of one flow each way. Each function says in which seconds its carrier has it.
 std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
   std::vector<results::Row> rows;
@@ -26,12 +38,14 @@ std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
     }
     timeline.settle();
     for (const auto& [src, dst] : {std::pair("north", "ops"), std::pair("ops", "north")}) {
-      rows.push_back(
-          {.src_site = src, .dst_site = dst, .from = fmt::format("{}-{}", src, carrier), .carrier = carrier});
+      rows.push_back({.src_site = src,
+                      .dst_site = dst,
+                      .from = fmt::format("{}-{}", src, carrier[0] == 'R' ? "red" : "green"),
+                      .carrier = carrier});
       rows.back().episodes = results::find_episodes({}, timeline);
     }
   }
-  return group_moves(rows, [](const std::string&) { return 700; });
+  return group_moves(rows, two_circuits(), [](const std::string&) { return 700; });
 }
 
 std::vector<Incident> moves_of(const Uses& green) { return moves_of(std::not_fn(green), green); }
@@ -44,6 +58,18 @@ TEST(Moves, AFailoverAndItsWayBackAreOneIncident) {
   EXPECT_EQ(moves[0].end, 330);
 }
 
+TEST(Moves, AFailoverOfSomeFlowsIsNotListedAsItsWayBack) {
+  const std::vector<Incident> moves =
+      moves_of([](Second) { return true; }, [](Second time) { return time >= 100 && time < 120; });
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(summary_of(moves[0]), "Some traffic both ways between north and ops moved from Red to Green");
+  EXPECT_EQ(std::pair(moves[0].start, moves[0].end), std::pair(Second{100}, Second{120}));
+}
+
+TEST(Moves, AStrayPacketOnAStandbyIsNone) {
+  EXPECT_THAT(moves_of([](Second) { return true; }, [](Second time) { return time == 100; }), testing::IsEmpty());
+}
+
 TEST(Moves, AHubsOwnTrafficAndWhatPassesThroughAreOneIncident) {
   std::vector<results::Row> rows(2, {.src_site = "hub",
                                      .dst_site = "ops",
@@ -52,7 +78,7 @@ TEST(Moves, AHubsOwnTrafficAndWhatPassesThroughAreOneIncident) {
                                      .episodes = {{Trouble::moved, 100, 200, 103}}});
   rows[1].src_site = "north";
   rows[1].segment = results::Segment::leg;
-  const std::vector<Incident> moves = group_moves(rows, [](const std::string&) { return 700; });
+  const std::vector<Incident> moves = group_moves(rows, two_circuits(), [](const std::string&) { return 700; });
   ASSERT_EQ(moves.size(), 1);
   EXPECT_EQ(moves[0].paths.size(), 2);
 }

@@ -197,8 +197,8 @@ std::string events_html(const SlaReport& report) {
                     in_minutes(report.outage_seconds),
                     has_a_range ? fmt::format(" to {:g}", in_minutes(report.most_outage_seconds)) : "");
     for (auto one = report.incidents.rbegin(); one != report.incidents.rend(); ++one) {
-      text += fmt::format("<li>{} UTC, for {} s: {}</li>\n", utc(one->start), one->end - one->start,
-                          escape(summary_of(*one)));
+      text += fmt::format("<li>{} UTC, for {} s: {}{}</li>\n", utc(one->start), one->end - one->start,
+                          escape(summary_of(*one)), one->is_provisional.value ? " (provisional)" : "");
     }
     text += "</ul>\n";
   }

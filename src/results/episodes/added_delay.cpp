@@ -12,8 +12,6 @@ namespace {
 /// In steps of a trace. Three steps are over 4 ms, and any 6 ms make three.
 constexpr int32_t least_rise = 3;
 constexpr Second longest_dip = 3;
-/// In samples a second. The median of fewer is as noisy as single packets.
-constexpr double busy_rate = 20;
 constexpr Second least_seconds_if_busy = 3;
 constexpr Second least_seconds_if_thin = 5;
 

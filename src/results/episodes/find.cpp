@@ -167,11 +167,13 @@ void add_edges(const Trace& trace, std::vector<Episode>& episodes) {
   }
 }
 
-/// Captures do not all begin and end in the same second.
+/// Captures do not all begin and end in the same second. They are taken to have ended if the path has no later sample
+/// in the time that may still change an episode.
 bool is_a_ragged_end(const Trace::Fault& fault, const Trace& trace) {
-  return fault.cause.reason == Reason::not_capturing && fault.end - fault.begin <= longest_lull &&
-         (trace.volumes.empty() || fault.begin <= trace.volumes.front().begin + 1 ||
-          fault.end + 1 >= trace.volumes.back().end);
+  if (fault.cause.reason != Reason::not_capturing || fault.end - fault.begin > longest_lull) return false;
+  const auto later = std::ranges::upper_bound(trace.volumes, fault.end + 1, {}, &Trace::Volume::end);
+  return later == trace.volumes.end() || later->begin >= settled_by(fault.end) ||
+         fault.begin <= trace.volumes.front().begin + 1;
 }
 
 void add_blind_taps(const Trace& trace, std::vector<Episode>& episodes) {

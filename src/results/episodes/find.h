@@ -12,6 +12,19 @@ namespace sojourn::results {
 /// Whether chance would let that loss take the outage's samples in a row, on one of `paths` that are as thin.
 [[nodiscard]] bool could_explain(const Episode& loss, Episode outage, size_t paths);
 
+/// A trace keeps a second that lost one sample in so many. Slighter loss makes no episode.
+inline constexpr uint64_t most_samples_for_a_loss = 200;
+
+/// Stray losses can stretch a thin path's episode by so much.
+inline constexpr Second longest_stretching = 600;
+
+/// Once a path's seconds before this are final, later ones no longer change an episode that ended at `end`. What is
+/// usual is learnt from all of its hour, and trouble that follows soon after may be joined to it.
+[[nodiscard]] constexpr Second settled_by(Second end) { return hour_of(end + longest_stretching) + 3600; }
+
+/// In samples a second. The median of fewer is as noisy as single packets.
+inline constexpr double busy_rate = 20;
+
 // The parts of that.
 
 /// About how many samples a path had in any stretch of time.

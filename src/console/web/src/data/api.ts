@@ -133,10 +133,13 @@ export interface Incident {
   kind: "outage" | "loss" | "delay" | "moved" | "blind_tap" | "bad_clock";
   start: number;
   end: number;
-  /** With the second on either side, if that had some of its loss. */
+  /** These take in all the loss that it counts. */
   counted_start: number;
   counted_end: number;
   ongoing: boolean;
+  provisional: boolean;
+  partial: boolean;
+  part_of: string | null;
   segment: Segment | null;
   carrier: string | null;
   other_carriers: string[];
@@ -162,6 +165,8 @@ export interface Incidents {
   start: number;
   end: number;
   incidents: Incident[];
+  unjudged: (Direction & { reason: "few_samples" | "leg_has_moved" })[];
+  unjudged_count: number | null;
   omissions: Omission[];
 }
 

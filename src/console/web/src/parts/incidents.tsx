@@ -111,6 +111,7 @@ function Evidence({ incident }: { incident: Incident }) {
   } = incident;
   if (kind === "blind_tap") return <Advice text={remedyFor(reason ?? "")} />;
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
+  if (incident.partial) return <>Some flows left their circuit for a while. Its carrier or your routers can say why.</>;
   if (kind === "moved") return <>The circuit carried none of this traffic. Ask its carrier why.</>;
   const { from, ...extent } = extentOf(incident);
   const hit =
@@ -163,15 +164,23 @@ export function IncidentList({ incidents, view, empty }: { incidents: Incident[]
             .filter(Boolean)
             .join(": ")}
         </a>
+        {incident.part_of && ` (${incident.part_of})`}
       </>
     ),
     Size: sizeOf,
     When: spanText,
-    Lasted: ({ start, end, ongoing }) =>
+    Lasted: ({ start, end, ongoing, provisional }) =>
       ongoing ? (
         <b class="bad whole">{lengthText(end - start)} so far</b>
       ) : (
-        <span class="whole">{lengthText(end - start)}</span>
+        <>
+          <span class="whole">{lengthText(end - start)}</span>
+          {provisional && (
+            <div class="under quiet" title="It may still change, until its hour is final.">
+              provisional
+            </div>
+          )}
+        </>
       ),
     "Follow up": (incident) => <Evidence incident={incident} />,
   };

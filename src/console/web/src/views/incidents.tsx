@@ -12,6 +12,7 @@ import { TimeBar } from "../parts/time_bar";
 
 const mostShown = 200;
 const mostRecent = 4;
+const mostUnjudged = 8;
 const recentRange = 3600;
 /** The collector reads the whole period for each answer. */
 const everyMs = (range: number) => (range > recentRange ? 30_000 : 10_000);
@@ -20,13 +21,27 @@ function noneText(answer: Incidents): string {
   return answer.omissions.length > 0 ? "None in the part that could be read." : "None in the final results.";
 }
 
+const unjudgedWhy = { few_samples: "few samples", leg_has_moved: "a leg has moved" };
+
+function Unjudged({ unjudged, unjudged_count }: Incidents) {
+  const named = unjudged.slice(0, mostUnjudged);
+  const names = named.map((path) => `${path.src_site} → ${path.dst_site} (${unjudgedWhy[path.reason]})`);
+  const more = (unjudged_count ?? 0) - named.length;
+  return named.length === 0 ? null : (
+    <p id="unjudged" class="quiet">
+      Incidents may be missed on {names.join(", ")}
+      {more > 0 && ` and ${counted(more, "more path")}`}.
+    </p>
+  );
+}
+
 /** For the overview: the hour up to the end of its period, or all of a longer one. */
 export function RecentIncidents({ view }: { view: ViewProps }) {
   const { range, end } = sameTime(view.period, recentRange);
   const live = useLive(`${range} ${end}`, everyMs(range), (cancel) =>
     get<Incidents>(
       "incidents",
-      { start: Math.max(0, view.period.end - range), end: view.period.end, flows: 0 },
+      { start: Math.max(0, view.period.end - range), end: view.period.end, flows: 0, unjudged: 0 },
       cancel,
     ),
   );
@@ -87,6 +102,7 @@ export function IncidentsView(view: ViewProps) {
           </p>
         )}
       </Card>
+      {live.data && <Unjudged {...live.data} />}
     </>
   );
 }
