@@ -24,4 +24,13 @@ Pauses were first passed on under the reason `inconclusive`, which a mirror's re
 **Limits.** A lane with under three samples in the later halves of a window's pauses shows nothing. Where a tap's traffic runs one way, pauses under 100 ms are not listed ([B24](B24.md)).
 A model tester found that a carrier's protection switches were hidden too (mason-3). So a pause under a second counts only if another is within 2 s, and the lane's answers do not rule it out.
 
-**Left.** With twelve copies of the script on four busy cores, its sender stalls, and the fibre's frames lose their rhythm. The dark spells then read as loss in 8 of 12 runs, wholly or in part. We did not find out whether those captures still hold a sign.
+**Senders that stall.** On a busy machine the script's sender stalled, and the dark spells read as loss in 8 of 12 runs. The captures do hold a sign: the other fibre goes on. But stalls of the whole tap had taught the dark one long pauses.
+`dark_among_stalls` builds that with 25 stalls of up to 400 ms, on 40 seeds.
+
+| Change | Seeds with false loss |
+|---|---|
+| Pauses in which the other fibres had under four frames teach no habit. The burst at a stall's end has more, so 8 seeds gave just what they had without it. Not kept. | 19 |
+| The time for which the other fibres were busy has a habit of its own | 3 |
+| Also, a silence passes for a timeout only if the answers stopped for all of it. Without the second change, that mended none. | 2 |
+
+**Left.** A spell that lies mostly in a stall: `test_capture_3_*` in `tests/known/test_dark_and_merged_frames.py`.

@@ -3,28 +3,37 @@
 import json
 import struct
 from dataclasses import replace
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 from frames import CaptureFormat, Packet, plain
 from harness import sojourn
+from players import Stream, final_rows
 from taps import MS, S, T0, US, World
+from test_leaky_taps import soon
 from test_odd_captures import totals
 
 BFD = Packet("10.2.255.1", "10.2.255.2", src_port=49_152, dst_port=3784)
 HELLO = T0 + 50_009 * US, plain(BFD)[0]
 
 
-def analyze_interfaces(world, folder, interfaces, in_one_file=True):
-    """`interfaces` has the far tap's frames, as a list for each."""
-    arguments, form = world.write(folder)[:-2], CaptureFormat(pcapng=True)
+def as_pcapng(interfaces):
+    """The header, and the records with their times."""
+    form = CaptureFormat(pcapng=True)
     section = form.header()[:28]
     records = sorted(
         (time, number, form.record(time, frame)) for number, frames in enumerate(interfaces) for time, frame in frames
     )
-    numbered = b"".join(record[:8] + struct.pack("<I", number) + record[12:] for _, number, record in records)
-    files = [section + form.header()[len(section) :] * len(interfaces) + numbered]
-    if not in_one_file:
-        files = [form.header() + b"".join(one[2] for one in records if one[1] == n) for n in range(len(interfaces))]
+    numbered = [(time, record[:8] + struct.pack("<I", number) + record[12:]) for time, number, record in records]
+    return section + form.header()[len(section) :] * len(interfaces), numbered
+
+
+def analyze_interfaces(world, folder, interfaces, in_one_file=True):
+    """`interfaces` has the far tap's frames, as a list for each."""
+    arguments = world.write(folder)[:-2]
+    captures = [as_pcapng(interfaces)] if in_one_file else [as_pcapng([frames]) for frames in interfaces]
+    files = [header + b"".join(record for _, record in records) for header, records in captures]
     for number, content in enumerate(files):
         (folder / f"far-{number}").write_bytes(content)
         arguments += ["--capture", f"b-h1={folder}/far-{number}"]
@@ -32,19 +41,19 @@ def analyze_interfaces(world, folder, interfaces, in_one_file=True):
     return [json.loads(line) for line in done.stdout.splitlines()]
 
 
-def fibres(is_lost=lambda n: False):
+def fibres(is_lost=lambda n: False, start=T0):
     """A lane with 250 packets a second each way, and the far tap's frames by direction. Both fibres have BFD."""
     world = World({"a": "h1", "b": "h1"})
     far, ways = world.taps["b-h1"], []
     for src, dst in "ab", "ba":
         for n in range(4000):
-            time = T0 + n * 4 * MS + (src == "b") * MS
+            time = start + n * 4 * MS + (src == "b") * MS
             world.send(time, src, dst, world.packet(src, dst, src_port=7000), reach=2 - (src == "a" and is_lost(n)))
-        for time in range(T0 - S + len(ways) * 7 * US, T0 + 20 * S, 50 * MS):
+        for time in range(start - S + len(ways) * 7 * US, start + 20 * S, 50 * MS):
             far.hear(time + 500 * US, plain(BFD))
         ways.append(far.frames)
         far.frames = []
-    world.chatter(T0 - S, T0 + 20 * S)
+    world.chatter(start - S, start + 20 * S)
     return world, *ways
 
 
@@ -147,3 +156,40 @@ def test_what_a_dark_fibre_with_no_hellos_misses_is_not_lost(tmp_path):
     world, arriving, leaving = fibres()
     arriving = [one for one in arriving if one[1] != HELLO[1] and not T0 + 5 * S < one[0] < T0 + 10 * S]
     assert totals(analyze_interfaces(world, tmp_path, [arriving, leaving]))["lost"] == 0
+
+
+def test_a_stream_doubts_what_its_dark_fibre_misses_and_finds_the_other_losses(start_cluster):
+    cluster = start_cluster(World({"a": "h1", "b": "h1"}).network(), 1)
+    start = soon()
+    world, arriving, leaving = fibres(lambda n: n > 2500 and n % 100 == 50, start)
+    arriving = [one for one in arriving if not start + 4 * S < one[0] < start + 8 * S]
+    header, records = as_pcapng([arriving, leaving, []])
+    near, far = world.taps["a-h1"], SimpleNamespace(name="b-h1", format=SimpleNamespace(header=lambda: header))
+    for stream in [Stream(cluster, near, list(near.records())), Stream(cluster, far, records)]:
+        stream.finish()
+    found = totals(final_rows(cluster, start, start + 16 * S))
+    assert found["lost"] == 15 and 990 < found["unknown"] < 1010
+
+
+def dark_among_stalls(folder, seed):
+    """The totals when a fibre goes dark four times, and the senders stall now and then.
+    What was due in a stall comes at its end, both ways. There are no hellos."""
+    world, chance = World({"a": "h1", "b": "h1"}), Random(seed)
+    stalls = [(begin, begin + chance.randrange(20, 400) * MS) for begin in chance.sample(range(0, 22 * S, MS), 25)]
+    far, ways = world.taps["b-h1"], []
+    for src, dst in "ab", "ba":
+        for n in range(12_000):
+            due = n * 2 * MS + (src == "b") * MS
+            time = max([due] + [end + (due - begin) // 100 for begin, end in stalls if begin <= due < end])
+            world.send(T0 + time, src, dst, world.packet(src, dst, src_port=7000))
+        ways.append(far.frames)
+        far.frames = []
+    spells = [(5000, 5270), (9000, 9500), (13_000, 13_900), (17_000, 18_700)]
+    arriving = [one for one in ways[0] if not any(begin <= (one[0] - T0) // MS < end for begin, end in spells)]
+    return totals(analyze_interfaces(world, folder, [arriving, ways[1]]))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_fibre_whose_senders_stall_now_and_then_gives_no_loss_when_it_goes_dark(tmp_path, seed):
+    found = dark_among_stalls(tmp_path, seed)
+    assert found["lost"] == 0 and found["unknown"] > 1000

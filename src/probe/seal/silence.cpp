@@ -126,6 +126,25 @@ bool SilenceWatch::others_go_on(Nanos silence) const {
   return frames >= frames_of_going_on;
 }
 
+Nanos SilenceWatch::time_alone(Nanos until) const {
+  std::vector<Nanos> heard;
+  for (const Tick& tick : others_) {
+    if (tick.stamp > last_frame_ && tick.stamp < until) heard.push_back(tick.stamp);
+  }
+  std::ranges::sort(heard);
+  Nanos alone{};
+  for (size_t next = 1; next < heard.size(); ++next) {
+    if (const Nanos gap = heard[next] - heard[next - 1]; gap < least_pause) alone += gap;
+  }
+  return alone;
+}
+
+bool SilenceWatch::is_dark_among_stalls(Nanos silence, Nanos alone) const {
+  const Nanos usual = lone_pauses_.usual_pause();
+  const bool stalls = std::max(silence - alone, pauses_.usual_pause() - usual) >= 2 * least_pause;
+  return stalls && alone >= frames_missing_in_long * recent_spacing() && alone > 2 * std::max(usual, least_pause);
+}
+
 bool SilenceWatch::would_miss_many(int64_t recent, Nanos silence) const {
   return recent * silence >= frames_missing_each_way * recent_time();
 }
@@ -189,7 +208,8 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   const bool was_overdue = reported_until_ > last_frame_ || silence > overdue_after();
   const bool is_flapping = silence > least_overdue / 2 && !busy_spacing() && resumed_spacing();
   const std::optional<Nanos> tolerated = silence >= least_pause ? tolerance() : std::nullopt;
-  const bool suspect = tolerated && silence > *tolerated;
+  const Nanos alone = tolerated ? time_alone(until) : 0ns;
+  const bool suspect = tolerated && (silence > *tolerated || is_dark_among_stalls(silence, alone));
   if (silence > least_overdue / 2 && !is_flapping) sparse_gaps_.add(until, silence, suspect || was_overdue);
   if (suspect || was_overdue) report(until, out);
   if (suspect) return_ = {until, busy_spacing().value_or(return_ ? return_->spacing_before : 0ns)};
@@ -198,6 +218,7 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   // An idle spell says nothing about the rhythm of the traffic that follows it.
   if (after_burst && silence <= most_tolerance) {
     if (silence >= least_pause) pauses_.add(until, silence, suspect);
+    if (alone >= least_pause) lone_pauses_.add(until, alone, suspect);
     const bool blink = !suspect && silence <= long_silence && is_blink(silence);
     if (blink) blinks_.push_back(blink_until(until));
     brief_pauses_.add(until, silence, suspect || blink);
@@ -212,7 +233,7 @@ void SilenceWatch::distrust_pause(Nanos begin, Nanos end) {
   flowing_since_ = std::max(flowing_since_, end);
   // A bursty tap's first pauses are reported too, and it has no other way to show its habit.
   const bool may_be_bursty = steady_until_ < end - rhythm_window;
-  for (Habit* habit : {&pauses_, &brief_pauses_}) habit->distrust(end, may_be_bursty);
+  for (Habit* habit : {&pauses_, &brief_pauses_, &lone_pauses_}) habit->distrust(end, may_be_bursty);
 }
 
 SilenceWatch::Blink SilenceWatch::blink_until(Nanos end) const {
@@ -288,9 +309,8 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
     recent_millis_ -= recent_.size() == 1 || are_apart(recent_[0], recent_[1]) ? 1 : 0;
     count(recent_.front(), -1);
   }
-  pauses_.forget_before(last_frame_ - habit_window);
-  brief_pauses_.forget_before(last_frame_ - habit_window);
-  reported_blinks_.forget_before(last_frame_ - habit_window);
+  for (Habit* habit : {&pauses_, &brief_pauses_, &lone_pauses_, &reported_blinks_})
+    habit->forget_before(last_frame_ - habit_window);
   sparse_gaps_.forget_before(last_frame_ - rhythm_window);
 }
 

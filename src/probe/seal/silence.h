@@ -105,6 +105,11 @@ class SilenceWatch {
   [[nodiscard]] std::optional<Nanos> tolerance() const;
   /// Whether the tap's other interfaces still had frames in the second half of a silence of this length.
   [[nodiscard]] bool others_go_on(Nanos silence) const;
+  /// For how much of the silence that ends then the tap's other interfaces were busy.
+  [[nodiscard]] Nanos time_alone(Nanos until) const;
+  /// Stalls of the whole tap teach each interface long pauses, and nothing goes on as before among them. So there, the
+  /// part of a silence that an interface spent `alone` decides by itself.
+  [[nodiscard]] bool is_dark_among_stalls(Nanos silence, Nanos alone) const;
   /// Whether a silence of this length would take many frames, of a kind of which so many came lately.
   [[nodiscard]] bool would_miss_many(int64_t recent, Nanos silence) const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
@@ -141,6 +146,7 @@ class SilenceWatch {
   int64_t recent_new_senders_ = 0;
   Habit pauses_;
   Habit brief_pauses_;
+  Habit lone_pauses_;      // The time_alone() of each.
   Habit reported_blinks_;  // They show no habit, but a timeout may follow one.
   Habit sparse_gaps_;
   size_t ticks_seen_ = 0;

@@ -322,7 +322,10 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
                             near_blind.find(from - window.slack, to + back.delays().most + window.slack) == nullptr;
     // The answers must not have paused for a reason of their own, while the lane's packets went on arriving.
     const auto arrival = std::ranges::upper_bound(arrivals, from + usual_gap);
-    return would_show && to - from > 2 * usual_gap && to - from <= longest_pause + usual_gap &&
+    // Nor may they have gone on for some of the silence, as they do beside a dark fibre.
+    const Time room = usual_gap + (back.has_witnesses() ? batch::witness_step_us : 0);
+    const bool fills_it = from <= span.begin + room && (next == answers.end() || to >= span.end - room);
+    return would_show && fills_it && to - from > 2 * usual_gap && to - from <= longest_pause + usual_gap &&
            (arrival == arrivals.end() || *arrival >= to - usual_gap);
   });
 }
