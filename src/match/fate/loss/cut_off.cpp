@@ -71,13 +71,16 @@ class Inquiry {
     const packet::Place answerer = packet::place_of(host, packet::host_place);
     if (usual().left(answerer) > 0) return std::nullopt;
     // A router's answer that is lost on its way back has still passed its site's hand-offs.
-    if (usual().is_behind(host) && usual().strangers(answerer, window_.slots) == 0 &&
+    if (usual().is_behind(host) && usual().strangers(answerer, window_.slots, false) == 0 &&
         at_destination_handoffs(*window_.route.reverse)[answerer].peak() == 0)
       return std::nullopt;
     const Whereabouts* counts = deep();
     if (counts == nullptr || counts->left(answerer) > 0) return std::nullopt;
     if (counts->strangers(answerer, window_.deep_slots()) > 0 && counts->sees_the_way_back(host))
       return CutOffExcuse{Reason::address_moved};
+    // The far stage was blind when it answered, and has never seen it since.
+    if (counts->strangers(answerer, window_.deep_slots(), false) > 0 && counts->sees_the_way_back(host))
+      return CutOffExcuse{.is_for_blindness = true};
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
     return inconclusive_if(!counts->is_behind(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
                                                         signs().askers_hearing_outside(host, window_.slots, 0) > 0));
