@@ -60,7 +60,7 @@ All but the first line have since been [mended](untrue-reasons.md), and that ent
 
 | Mixes | What is wrong |
 |---|---|
-| 62000365, 52005775 | A limit. The first tap misses a twin, its sibling is lost, and no neighbour makes the delay odd (`test_a_lost_packet_whose_twin_the_first_tap_misses_looks_delivered`). In the second, the tap has a notice. Heeding it there too would make every thin lane's lone packets unknown beside a leak. |
+| 62000365, 52005775 | A limit. The first tap misses a twin, its sibling is lost, and no neighbour makes the delay odd (`test_a_lost_packet_whose_twin_the_first_tap_misses_looks_delivered`). In the second, the tap has a notice. It is now heeded there too, at the cost of a thin lane's lone packets beside a leak (`mended_mixes/a-noticed-tap-*`). |
 | 52007811, 52002009 | Beside a leak, delays in `egress` are about 10 µs outside their bound, or good clocks are degraded. We think that hop samples pair two packets of one run. Not traced. The tests are `tests/known/mixes/k16-a-leak-*`. |
 | `k16-a-fast-beat-hides-*` | False loss and a double count in a capture's first second. The edge's probe has not yet stated its habit. |
 | `k16-a-lost-beat-takes-*` | One lost beat is delivered in `ingress`, as an outage ends. |

@@ -31,6 +31,14 @@ The probation is the scout's memory, and reaches verdicts as a notice. A collect
 
 A leak that only a lesser lane would show, such as a filter of one VLAN, is still missed while that lane's site is away.
 
+## What it hides
+
+300 fresh mixes from 931000000 ran before and after all of these changes but the two at the end of this section. Both found 99.391% of 292,444 owed losses, and had the same three mixes with an untrue `inconclusive`. Five mixes had up to 2% fewer packets decided.
+The counted work of both scenarios moved by under 1.5%, and etcd's writes by 2.
+
+500 thin mixes with a leak, from 932000000, then had one false loss, which the release before has too. In 932001256 a router answers a ping as the captures begin, and only the hand-off sees that. An answer that the edge may have missed while blind was no sign at all. It now makes the ping `inconclusive`.
+The other late change is for [senders that stall](bugs/capture-3.md).
+
 ## Answers that show nothing
 
 Mix 912000311 has a mirror that is dark for 0.7 s, and the probe said so. The matcher set that aside as a timeout, since no answer from that time was a stranger. But the answers left through a public NAT, where a missed one arrives on no lane.

@@ -1,6 +1,6 @@
 # B16: A last tap leaks, and too few strangers show it
 
-State: fixed for its two known mixes.
+State: fixed.
 
 The project's random mixes found it. Seven to ten strangers on the way back were too few, or were put down to declared drops, so the leak read as loss.
 
@@ -11,3 +11,5 @@ The project's random mixes found it. Seven to ten strangers on the way back were
 **Tried.** Strangers from before a tap's capture began counted too, and hid the first seconds' loss in the live fault tests.
 
 **The second mix.** In `nat-false-loss-214003549` the way back went behind a public NAT just as the leak began. Its matches seemed to show that the leak had ended, though a miss there leaves no stranger. Rewritten flows no longer count for that (`shown_sound_at`).
+
+**The third mix.** 553002660 did hold a sign, and so does a leak that lasts through a long outage. See [vouching](../vouching.md). Both are in `mended_mixes/a-leak-that-*`.

@@ -1,9 +1,11 @@
 # B19: A leak that only an absent third site would show reads as loss
 
-State: open.
+State: fixed, with B20.
 
 The project's own tests found it. A verdict reads only its two sites, and a review stops waiting for a third.
 
-**Why it stays.** The other choice is to call all loss into a site unknown while any third site is cut off, which is when loss matters most. No fix was tried.
+**Fix.** Only a lane with no way back, into a site with one stage, rests on a third site. Its loss waits for the tap's review, and is unknown if that closed without the site to which the tap sends most. See [vouching](../vouching.md).
 
-**Test.** `test_b19_*` in `tests/known/test_overruled_signs.py`. B20's second half, a loss wait that ends before the notice comes, is the same choice: `test_b20_*` in `tests/known/test_left_at_taps.py`.
+**Tests.** In `tests/system/test_leaky_taps.py`, those that name a third or fourth site, and for B20 `test_a_short_loss_wait_misses_no_leak_that_analyze_allows_for`.
+
+**Left.** A leak over 2 s before its first stranger has the same captures as loss and then a leak.

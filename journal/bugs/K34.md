@@ -32,3 +32,5 @@ With one pair in 400 merged at 1 in 16, TCP had 2 false losses and has none, and
 That is a limit, like a virtual link and the first seven cut merges: `TwoTruths.ASampleThatIsMergedWithNoSign*` builds both, down to equal counts of packets and bytes.
 
 **Tests.** `Merges.*`, `test_a_merge_that_sampling_passes_over_is_not_loss`, whose merged frames now have Linux's checksum, and `test_datagrams_that_the_senders_nic_will_split_are_not_lost`.
+
+**B27 is no case of two truths.** The reports are the same, but the captures differ: the far tap has every byte of the stream, and an IP ID is skipped. A lost bare ACK skips one too, and IPv6 has none. An exact sign needs the merged frame cut up again and its pieces traced, which was not built. The test is `test_b27_*` in `tests/known/test_dark_and_merged_frames.py`.

@@ -1,9 +1,12 @@
 # auto-untrue-reason-behind-a-nat: `ingress` is `inconclusive` with no cause
 
-State: open.
+State: no reason is untrue, but some losses stay hidden.
 
 Found by mix 450107 of `scenarios/nat_mix.py`: `auto`, thin links, a NAT in the source's site and an outage in the far one. Four lost packets are unknown, though nothing rewrites within `ingress`. No count is wrong.
 
 **Cause.** Not traced. It may be that of [thinned-outage](thinned-outage.md).
 
 **Test.** `tests/known/mixes/auto-untrue-reason-behind-a-nat-450107.toml`.
+
+**Mix 760073.** Two packets arrived just as a window began, and had left before it, when their flows were thinned further. Behind a NAT the ledger asked only the window's own slots for those rates. So they were strangers, and proved a leak.
+It now asks the slots before too: `mended_mixes/auto-thins-*`. About 1% of that mix's losses are still unknown.

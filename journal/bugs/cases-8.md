@@ -15,4 +15,4 @@ A tap that sees the way back only under a public NAT's address first passed for 
 
 **Cost.** Beside a tap that sees only arrivals, a one-way outage is `inconclusive`.
 
-**Left.** The tap's other lanes get no notice.
+**Other lanes.** The scout now sends a notice of it: `test_a_tap_that_sees_only_a_share_of_arrivals_gives_no_loss_on_a_lane_with_no_way_back`.

@@ -1,6 +1,6 @@
 # ledger4-4: after all streams have ended, time that restarted probes spool reads as no traffic
 
-State: a limit.
+State: fixed.
 
 A model tester found it, on real processes. It is what was left of [ledger-2](ledger-2.md). Both sites' streams ended, and the probes came back out of reach. `/paths`
 had no rows for ten of those seconds and named nothing. Later they had 6,039 packets. No data is lost, and no row is wrong.
@@ -15,7 +15,6 @@ who asks for a little more than the measurement, or for all time, is far more co
 **Rejected, not built.** Naming only the time beyond a margin fails for the reader who asks up to the present. Naming only periods that begin after the end would call a
 period whole and a part of it incomplete. A probe cannot say at its end whether it will be started again.
 
-docs/api.md now states the exception.
+**Fix (B70).** Silence is not "no traffic". Past the gaps that close the streams' last seconds, the time is named as `awaited`, as for any probe that is not heard. A reader who gives no `end` is not told, and one who asks for 2 s more is within those gaps. Judging is unchanged.
 
-**Tests.** The two truths are `Silences.AMeasurementThatIsOverNamesNothingAfterItsEnd` and `Silences.TimeThatIsSpooledAfterAllStreamsHaveEndedLooksLikeAMeasurementThatIsOver`.
-The second also shows that the rows come whole once a probe is heard.
+**Tests.** `Silences.AMeasurementThatIsOverNamesLaterTimeOnlyToAReaderWhoAsksAboutIt`, and the one after it.

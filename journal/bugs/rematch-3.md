@@ -20,3 +20,5 @@ at a tap with a partner, had all 1,000 packets unknown where it had 16 lost and 
 **Test.** `test_every_tap_takes_anothers_mirror_between_sites_for_a_flow`.
 
 **End.** What was left is a limit. Taps that are fed by ERSPAN, with every packet sent over both carriers, give the same rows: `test_two_truths_a_standby_that_sees_only_anothers_mirror_takes_it_for_its_feed`. The outer addresses differ, but no report carries them.
+
+**Since.** The network file now tells the two apart ([B45](B45.md)).

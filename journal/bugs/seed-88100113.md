@@ -16,3 +16,5 @@ State: fixed.
 
 **Since [reigns](../reigns.md).** The hole ends at the sent mark, so nothing is counted and no backlog is waited for.
 See `Recovery.ABacklogThatIsHeldUpHidesNoLostReportBehindIt`.
+
+So nothing is left of it. A later list of wrong answers still had the paragraph "Left", which was out of date. That test passes, and the status needs no new field.

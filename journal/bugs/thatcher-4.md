@@ -18,4 +18,4 @@ So a silence counts only until another interface takes over one of its lanes. `t
 
 **A wrong first try** did not ask for a hello. An interface with nothing but the lane's arrivals then seemed dark when the traffic ended, and `unread-interface.pcapng` lost two of its three losses.
 
-**Left.** A stream of several interfaces is judged as a whole. So, in a file, are a fibre with no hellos, one that is dark from the start, and one member of a bundle: `test_thatcher_4_*` in `tests/known/test_dark_interfaces.py`.
+**The rest.** A stream's interfaces, a fibre with no hellos, one that is dark from the start and a bundle's member are now watched too, and the hello is no longer asked for. See [vouching](../vouching.md). The tests are in the same file.
