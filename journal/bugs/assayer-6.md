@@ -1,6 +1,6 @@
 # assayer-6: one-way flows that a hub's load balancer sends elsewhere are all lost
 
-State: partly fixed.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -26,4 +26,4 @@ The cost is that a long outage of such a path waits for the hub's probes, after 
 **Third fix.** With `--local` only the hub's edge sees the new address, and the hand-offs see just what they would if the hub's firewall dropped the flow. A lane now seats the hub's edges, in no stage, and reads their traces for a packet that came and never left. `--local` passes, also with `--live`.
 The cost is that a flow which the hub drops whole makes `wan` wait for the hub's edges, as it already did for its hand-offs ([mason-8](mason-8.md)). On a cluster with a frozen edge, such a path's rows named it in `waiting_for`, and had their losses once it went on. With no such flow they did not wait. 100 fresh mixes with hubs gave the same totals as before.
 
-**Left.** The first 14 s are still lost when a balancer begins to move a whole path that crossed. So is a server with one sample in a window. Both are `test_assayer_6_*` in `tests/known/test_nat.py`.
+**Fourth fix.** The hub is asked about the last packets of any datagram flow, however few, and from the first second of a one-way path's silence ([the costs](../unicast-gates.md#a-hubs-balancer)). The tests are in `test_redirected.py`.

@@ -29,4 +29,6 @@ A first version went by flow, and found nothing where each datagram has a port o
 
 **What that costs.** A hub may send the same bytes, and then also take the flow in by an untapped circuit and translate it. Traces show one packet where there are two, so that reads as an outage. It did so for 3 s before, and now does for 12. In 400 model-made networks with such hubs, the losses found rose from 14,841 to 28,953, and the false ones from 6,140 to 6,772. The fix was kept because an outage beside such a hub takes fewer conditions.
 
-**Left.** That false loss, and an outage beyond its first 12 s, which is unknown. Both are `test_gleaner_1_*` in `tests/known/test_nat.py`.
+**Third fix.** A probe lists a trace twice if two of a hub's addresses sent the datagram. Only one can be the hub's own, so a flow whose missing packets have such traces may have been moved. The test is in `test_nat_loss.py`.
+
+**Left.** An outage beyond its first 12 s is unknown: `test_gleaner_1_*` in `tests/known/test_nat.py`. And a NAT that takes over just as the hub's own like stops still reads as an outage.

@@ -16,4 +16,6 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** Up to 27 bytes in a batch for each multicast flow that has witnesses.
 
-**Left.** The source's probe must be of this release. One refused sender of a group that is otherwise wanted is not told apart.
+**Second fix.** A batch names the witnesses' senders too, in the room that their groups leave, so one refused sender is told apart. The test is in `test_owed_copies.py`.
+
+**Left.** The source's probe must be of this release.

@@ -15,4 +15,4 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Using the inner limit wherever the outer one is fresh: a tunnel that comes over a plain line is fresh at the way in.
 
-**Left.** A hub that begins a tunnel under the two ends' addresses with a higher limit than the packet's, or ends one with a lower, since no number can lie both below a plain coming and above a plain going (`test_mason_9_*` in tests/known/test_open_ways.py).
+**Second fix.** A hub that begins or ends a tunnel can raise the limit, so by [a gate](../unicast-gates.md) sure clocks give the order. Both cases are in the same test.

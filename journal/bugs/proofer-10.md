@@ -12,4 +12,4 @@ Found by a model tester. All 297 of Blue's drops were on Red. It came with [the 
 
 **Cost.** Such seconds wait for the receiver's edge probes.
 
-**Left.** A receiver with no edge probe, or whose edge probe restarted too, has nothing to show this.
+With no edge probe the packets are unknown, and the carrier that was left has no loss: `test_after_a_restart_with_no_edge_*`.

@@ -12,4 +12,4 @@ Found by a model tester. With no loss, that circuit has 372 lost. It came with [
 
 **Cost.** A carrier that drops every true copy for over 3 s, and nothing else, has `repeats` in place of loss. Its batches are those of flooding.
 
-**Left.** Flooding for over 3 s to the tap of a carrier that takes nothing else that way reads as its outage.
+**Two truths.** Flooding for over 3 s to the tap of a carrier that takes nothing else that way reads as its outage. Unknown would hide the outage of a carrier of copies: `test_two_truths_a_dead_carrier_*`.

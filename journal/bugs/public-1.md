@@ -21,4 +21,4 @@ Also `test_a_group_that_arrives_in_a_wrapping_is_not_lost`.
 
 **Cost.** Unlisted groups use the budget for traces.
 
-**Left.** A group with several receivers whose source becomes an address of some other site is on another lane, and is still lost: `tests/known/test_open_ways.py`.
+**Second fix.** Receivers [trace each of a group's flows](../owed-copies.md#a-sender-under-another-sites-address), so a sender under another site's address is not lost either.

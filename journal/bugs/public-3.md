@@ -17,4 +17,4 @@ Wrong answer; plain use. P69, P7; also P218.
 
 **Test.** `tests/finds/public/public-3.py`.
 
-**Left.** The other copies still count as `duplicates` (`test_public_3_*` in `tests/known/test_open_ways.py`). Two copies at a tap with no unicast on the path pass for a tap that doubles, if they are over a third of its records.
+**Second fix.** Such copies are no `duplicates`. A tap passes for one that doubles only if its other records show that. The test is in `test_owed_copies.py`.

@@ -1,6 +1,6 @@
 # sawyer-11: a mirror's routed copies put a hub's outage on a leg
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** not traced in full. `may_end_with_a_taps_copy` (src/match/legs/steps.cpp) needs packets in the window that left by another tap, and an outage leaves none. It does not ask whether the tap's circuit leads on.
 
 **Test.** `tests/finds/sawyer/sawyer-11.py`.
+
+**Fix.** By [a gate](../unicast-gates.md), a leg loses nothing by an exit that leads only back. The drops are unknown in the transit, and `wan` has them.

@@ -1,6 +1,6 @@
 # sawyer-12: a sender that was pruned at a probe that is off is lost on a carrier that never took it
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** not traced in full. The source no longer sends a copy by Blue, so none lies on the way that is due, and `GroupWays::way` (src/match/ways/group_ways.cpp) falls back on every copy. The named circuits keep Blue's blindness from excusing Red's.
 
 **Test.** `tests/finds/sawyer/sawyer-12.py`.
+
+**Fix.** By [the rule of owed copies](../owed-copies.md), a copy that leads to no hand-off with a sign of its sender is a repeat, for the blind probe's reason.

@@ -1,6 +1,6 @@
 # sawyer-13: while a receiver's mirror is dead, a group that it joined there is lost on the carrier that it never took
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `absent_among` (src/match/ways/signs.cpp) counts only a probe with no batch. One whose tap is silent lists no sign either, so `GroupWays::takers_among` owes the group to all.
 
 **Test.** `tests/finds/sawyer/sawyer-13.py`.
+
+**Fix.** By [the rule of owed copies](../owed-copies.md), a copy that leads to no hand-off with a sign of its sender is a repeat, for the blind probe's reason.

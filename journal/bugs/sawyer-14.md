@@ -1,6 +1,6 @@
 # sawyer-14: as a receiver's probe stops, one second of its sender is lost on the other carrier
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** it seems that this second's window holds just one batch of that probe. It is then neither in `absent_among` nor does it pass `lists_every_channel` (src/match/ways/signs.cpp), so `receivers_choice` does not go by sender.
 
 **Test.** `tests/finds/sawyer/sawyer-14.py`.
+
+**Fix.** By [the rule of owed copies](../owed-copies.md), a copy that leads to no hand-off with a sign of its sender is a repeat, for the blind probe's reason.

@@ -1,6 +1,6 @@
 # sawyer-15: a leg whose far probe is off has loss, if a second copy goes direct
 
-State: open.
+State: fixed.
 
 A model tester found it.
 
@@ -10,3 +10,5 @@ A model tester found it.
 - **Cause:** not traced. The leg seems to take the fate of Red's copy.
 
 **Test.** `tests/finds/sawyer/sawyer-15.py`.
+
+**Fix.** By [a gate](../unicast-gates.md), no step loses a packet while a tap that ends it is off, whichever copy `wan` ruled on.

@@ -1,6 +1,6 @@
 # sawyer-5: a hub that renews a tunnel's header still has its drops charged to a leg if the sender is five routers away
 
-State: open.
+State: fixed.
 
 A model tester found it, and read the cause in the code.
 
@@ -10,3 +10,5 @@ A model tester found it, and read the cause in the code.
 - **Cause:** `rank_of_hops` (src/packet/admission.cpp) counts at most five inner hops. From there on, the fresh outer limit alone orders the hub's two sides.
 
 **Test.** `tests/finds/sawyer/sawyer-5.py`.
+
+**Fix.** By [a gate](../unicast-gates.md), sure clocks order a hub's two sides. All 602 drops are in the transit. With poor clocks such drops are repeats of both steps.

@@ -13,4 +13,4 @@ A model tester found it, and read the cause in the code.
 
 **Test.** `tests/finds/sifter/sifter-10.py`.
 
-**Left.** Routers' prunes are not saved, since they prune every sender that falls silent (`tests/known/test_open_ways.py`). After a restart, only a join by name or an arrival ends a saved refusal.
+**Second fix.** Routers' prunes are still not saved. By [the rule of owed copies](../owed-copies.md), the sender is `never_joined` after a restart. The test is in `test_owed_copies.py`.

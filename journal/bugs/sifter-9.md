@@ -15,4 +15,4 @@ A model tester found it, and read the cause in the code.
 
 A sender that begins later is refused too: the tap lists one refusal for all that the hosts did not name (`test_a_sender_that_begins_after_the_hosts_chose_another_is_lost_only_if_it_is_wanted`).
 
-**Left.** That refusal is not kept across a restart, and a router's prune of all sources gives none. `test_sifter_9_*` in `tests/known/test_left_at_taps.py` shows the second.
+**Second fix.** By [the rule of owed copies](../owed-copies.md), a sender that no standing join covers, and that never arrived, is `never_joined`. That needs no refusal to be kept. The test is in `test_owed_copies.py`.

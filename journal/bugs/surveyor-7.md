@@ -17,4 +17,4 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** One more entry for each sender, which takes turns with the channels.
 
-**Left.** A tap that has seen more senders than fill two batches lists none, and is owed them all again: `test_surveyor_7_*` in `tests/known/test_left_at_taps.py`.
+**Second fix.** Where a tap lists no senders, a missing copy with a rival is a repeat, by [the rule of owed copies](../owed-copies.md). The test is in `test_owed_copies.py`.

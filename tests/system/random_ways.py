@@ -378,7 +378,9 @@ def main():
             f"{sum('false_loss' in one.faults for one in some)} with false loss,",
             f"{sum(one.placed for one in some)} of {sum(one.dropped for one in some)} drops on their own step",
         )
-    return any(one.faults for one in outcomes) or not (TWISTS.get(options.twist) or places_enough(outcomes))
+    # With no PIM, a tree that moves leaves no sign, so some drops have two ways.
+    is_excused = TWISTS.get(options.twist) or options.twist == "no-pim"
+    return any(one.faults for one in outcomes) or not (is_excused or places_enough(outcomes))
 
 
 if __name__ == "__main__":

@@ -5,10 +5,11 @@ from dataclasses import replace
 from random import Random
 
 import pytest
+from frames import ethernet, fragments, ip
 from players import analyze, final_rows, replay
 from random_ways import GROUP, counts_of
 from taps import MS, S, T0
-from test_ways import graph_of, send
+from test_ways import counts, graph_of, send
 
 PACKETS = 600
 # The taps, the hubs, and the way to b. With other receivers, the second way is c's.
@@ -63,8 +64,8 @@ def test_each_sighting_begins_one_step_and_the_steps_lose_what_wan_does(tmp_path
         assert wan["sent"] == 1 and wan["lost"] == (len(stops) < len(way)), port
         assert steps["lost"] <= wan["lost"] <= steps["lost"] + steps["unknown"] + steps["repeats"], port
         sightings = Counter(name for name, is_seen in stops if is_seen and name != way[-1])
-        for name, counts in shown[port].items():
-            assert counts["sent"] <= sightings[name] and (not counts["lost"] or name == stops[-1][0]), (port, name)
+        for name, row in shown[port].items():
+            assert row["sent"] <= sightings[name] and (not row["lost"] or name == stops[-1][0]), (port, name)
         for name, count in sightings.items():
             assert shown[port][name]["sent"] + shown[port][name]["repeats"] >= count, (port, name)
 
@@ -84,3 +85,16 @@ def test_lasting_repeats_on_steps_are_no_incident_no_verdict_and_no_blind_tap(st
         assert any(line["from"] == "h-red" for line in lines)
         for line in lines:
             assert (line["outcome"], line["blind_seconds"]) == ("inconclusive" if line["from"] == "h-red" else "met", 0)
+
+
+def test_a_datagram_that_the_first_leg_cuts_up_and_tears_is_lost_there_alone():
+    graph = graph_of("a-red h-red h-blue b-blue", b="h")
+    for tick in range(500):
+        packet = replace(graph.packet("a", "b", src_port=5000), payload=graph.random.randbytes(1300))
+        for hop, tap in enumerate(graph.taps.values()):
+            seen = replace(packet, ttl=64 - hop // 2)
+            pieces = fragments(seen, 600) if hop else [ip(seen)]
+            pieces = pieces[::2] if hop and tick % 10 == 5 else pieces
+            tap.hear(T0 + (20 * tick + 5 * hop) * MS, [ethernet(piece) for piece in pieces])
+    lost = counts(graph.analyze()[0], "lost")
+    assert lost == {(segment, "a-red"): 50 for segment in ("wan", "end_to_end", "leg")}

@@ -67,7 +67,7 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
 @pytest.mark.parametrize(
     "seed, twist",
     [
-        *product([60000, 60050], TWISTS),
+        *product([60000, 60050, *range(8200000, 8200012)], TWISTS),
         (60018, "low-ttl"),
         (60026, "blind-tap"),
         (60034, "blind-tap"),

@@ -31,6 +31,8 @@ Doubts doubts_among(std::span<const Passage> passages) {
     doubts.near_a_leave = doubts.near_a_leave || passage.is_near_a_leave;
     doubts.multicast = doubts.multicast || config::is_multicast({passage.flow.dst, 128});
     doubts.bypassed = doubts.bypassed || passage.bypassed;
+    doubts.missing_datagram = doubts.missing_datagram || (!passage.delivered && passage.flow.proto != proto_tcp &&
+                                                          !config::is_multicast({passage.flow.dst, 128}));
     doubts.several_ways = doubts.several_ways || passage.has_several_ways;
     doubts.unjoined = doubts.unjoined || passage.is_unjoined;
   }

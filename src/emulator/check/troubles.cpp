@@ -244,6 +244,10 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
     if (doubts.multicast && ends.far_stage >= 2 && std::ranges::any_of(route_.stages[stage], is_named_and_absent))
       return bear_out_between(cause, row, {ends.segment, ends.near_stage, stage}, doubts);
   }
+  // Only a hub's taps could show that its balancer did not move a datagram.
+  if (doubts.missing_datagram && crosses_wan(ends) && cause.reason != Reason::inconclusive &&
+      names_a_tap_of(cause, {stage_into_hub(0)}) && !is_step(ends.segment))
+    return bear_out_between(cause, row, {ends.segment, 1, stage_into_hub(0)}, doubts);
   if (!is_step(ends.segment)) return bear_out_between(cause, row, ends, doubts);
   // A packet that is missing from a leg may have gone by any of the route's hand-offs.
   const int hubs = stage_into_hub(0);

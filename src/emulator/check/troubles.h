@@ -58,6 +58,7 @@ struct Doubts {
   bool bypassed = false;
   bool multicast = false;
   bool near_a_leave = false;
+  bool missing_datagram = false;
   bool several_ways = false;
   bool unjoined = false;  ///< One is of a group that its receiver has not been seen to get.
 };

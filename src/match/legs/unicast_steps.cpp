@@ -68,6 +68,16 @@ void book_a_doubtful_exit(StepBook& book, const Route& route, const Burst& burst
   came ? book.add_doubt(burst, last, why, true, nullptr) : book.add_to_both_segments(burst, last, why);
 }
 
+/// For a datagram that left whole, and that a hub saw with a fragment missing. `wan` says nothing of what was left.
+void book_a_tear(StepBook& book, const Route& route, const Burst& burst, const Journey& before, const Journey& after,
+                 const Packet& ruling) {
+  book.add_steps(burst, before, &ruling);
+  for (const Visit& visit : after) {
+    if (route.on_the_way.contains(visit.node()))
+      book.add_doubt(burst, visit, {.reason = Reason::inconclusive, .nodes = only(visit.node())}, true, nullptr);
+  }
+}
+
 }  // namespace
 
 std::optional<Blindness> doubt_of_its_side(const Itinerary& itinerary, const Burst& twins, const Visit& frame,
@@ -91,6 +101,13 @@ bool book_unicast(StepBook& book, Itinerary& itinerary, const Burst& burst, cons
   const Route& route = itinerary.route();
   const auto is_lone = [&](const Visit& visit) { return is_a_lone_visit(route, journey, visit); };
   const bool is_lost = ruling != nullptr && ruling->fate == Fate::lost;
+  const auto is_torn = [&](const Visit& visit) {
+    return route.on_the_way.contains(visit.node()) && itinerary.is_torn(visit);
+  };
+  if (const auto torn = is_lost ? std::ranges::find_if(journey, is_torn) : journey.end(); torn != journey.end()) {
+    book_a_tear(book, route, burst, {journey.begin(), torn}, {torn, journey.end()}, *ruling);
+    return false;
+  }
   if (!itinerary.hubs_see_all() && std::ranges::any_of(journey, is_lone)) {
     const Burst one = without_copies(route, burst, journey);
     if (const PossibleWays ways = keeping_to_carriers(route, itinerary.possible_ways(one)); !ways.empty()) {

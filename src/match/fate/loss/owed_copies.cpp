@@ -159,13 +159,17 @@ void excuse_unowed_copies(Window& window, std::span<Packet> packets) {
   Claims claims(window);
   const bool is_wan = window.from == source_handoffs && window.to == destination_handoffs;
   for (Packet& packet : packets) {
-    if (packet.fate != Fate::missing || !is_multicast(route, packet.group->flow)) continue;
+    // Any tunnel may hold a group that was never seen in the clear, but that it was not is the nearer reason.
+    const bool is_in_doubt = packet.fate == Fate::unknown && packet.reason == Reason::inconclusive &&
+                             packet.group->within(window.to, window.slots).empty();
+    if ((packet.fate != Fate::missing && !is_in_doubt) || !is_multicast(route, packet.group->flow)) continue;
     NodeSet exits = 0;
     for (const Sighting& copy : packet.group->within(source_handoffs, window.slots))
       exits |= !is_wan || copy.node == packet.sent->node ? only(copy.node) : 0;
     if (!claims.is_wanted(packet.group->flow, packet.sent->at(), exits)) {
       packet.give_up(Reason::never_joined, route.stages[std::max(window.to, route.arrival_stage())]);
-    } else if (const auto doubt = is_wan ? claims.doubt_of(*packet.group, *packet.sent) : std::nullopt) {
+    } else if (const auto doubt =
+                   is_wan && !is_in_doubt ? claims.doubt_of(*packet.group, *packet.sent) : std::nullopt) {
       packet.give_up(doubt->reason, doubt->nodes);
       packet.is_repeat = true;
     }

@@ -289,6 +289,10 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   Servers servers = singled_out(ledger(), ends);
   // Any other server answers a segment, and that shows where it went.
   const auto is_a_segment = [&](const Packet* one) { return ledger().account_of(one->group->flow).is_tcp(); };
+  // Connections that die with them show that they were dropped, whatever a blind tap may have missed.
+  const bool has_dead_connections = std::ranges::any_of(ends, [&](const Packet* one) {
+    return is_a_segment(one) && ledger().account_of(one->group->flow).trail.missing > 1;
+  });
   std::erase_if(ends, is_a_segment);
   if ((servers.empty() && ends.empty()) || !window.require(taps | source_taps_of(window), window.slots)) return;
   const HubTraces traces(window, taps);
@@ -305,10 +309,6 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   }
   if (servers.empty() || (ledger().matched() == 0 && !has_a_balancer)) return;
   const bool has_drops = note_signs(window, ledger(), traces, servers);
-  // Connections that die with them show that they were dropped, whatever a blind tap may have missed.
-  const bool has_dead_connections = std::ranges::any_of(servers, [&](const auto& server) {
-    return !server.second.has_moved && is_a_segment(server.second.suspects.front());
-  });
   std::optional<HubSightings> sightings;
   // A hub that drops a share of all packets takes whole flows only if they are short.
   const auto is_whole = [&](const Server& server, const Packet& packet) {
