@@ -1,6 +1,6 @@
 # carter-8: with six collectors, a carrier's total that one calls final is provisional on another
 
-State: open.
+State: fixed.
 
 A model tester's record of clients found it.
 
@@ -12,3 +12,5 @@ A model tester's record of clients found it.
 **Why it stays.** No fix was built. Going by the replicas' fresh answers alone would miss the open seconds that only a leader knows of, such as those that are to get blind rows, and could call a total final too soon. Waiting for the next digests would slow every provisional report, and still fail when one is late.
 
 **Test.** `tests/finds/carter/carter-8.py`.
+
+**How it ended.** A report whose period has ended, and has no holdup, asks for the status again for up to 750 ms before it says provisional. The script passes, as does `ReportFinality.ATotalWaitsForTheOtherCollectorsNextWord`. A digest that is later than that still gives the fault, and such a provisional report takes that much longer.

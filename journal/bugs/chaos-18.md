@@ -1,6 +1,6 @@
 # chaos-18: a collector that was paused or cut off shows a dead probe as `ok` for a few seconds
 
-State: open.
+State: fixed.
 
 A model developer's run of `tests/finds/chaos/load.py --plan chaos` found it. Seed 48606 with six collectors had one such answer.
 
@@ -11,4 +11,4 @@ A model developer's run of `tests/finds/chaos/load.py --plan chaos` found it. Se
 
 **Why it stays.** It was found too late for a tested fix. A digest would have to carry the time at which it was sent.
 
-**Test.** `test_chaos_18_word_of_a_probe_that_was_held_up_does_not_shorten_its_silence`, in `tests/known/test_readers_left.py`, is expected to fail.
+**How it ended.** No message changed. The beat before a digest has its sender's time, and the clock vote knows the offset, so the digest's wait follows. The first try went by that beat's own wait alone, and failed 5 of 12 runs: the first message read after a pause can be a digest, whose beat came in time. With the time since that beat as well, 16 of 16 passed. A status that a paused collector had from the probe itself is dated to the pause's start. That was argued and not shown: its case passed before the change too. The tests are in `tests/system/test_probe_silence.py`.

@@ -16,3 +16,5 @@ A model tester found it, and read the cause in the code.
 `verify` no longer says that the figures differ. It finds the filter, says that the total is true only under it, and how to make the report again.
 
 outlets-11 had been passing only because its forged line had a cell too many. It now forges what 0.7.0 would write.
+
+It now begins with "the report cannot be proved". The script still fails, since it asks for exit 0.

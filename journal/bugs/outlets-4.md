@@ -18,6 +18,8 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** 312 bytes and a table entry for each pooled segment of a path with traffic.
 
-**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together. `test_outlets_2_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Left.** What another collector pooled before a takeover is not brought along. A pool can still alert on its paths' first few losses together.
 
 **Test.** `Pooling.APathThatLeavesItsPoolTakesItsLastFiveMinutesAlong`, cases in `rules_test.yml`, and the script outlets-4.
+
+**How it ended.** A path that leaves its pool within five minutes of a takeover has `path_awaits_recount`. Its counters then raise no alert, and its rows are recounted: see [coverage](../coverage.md#alerts-after-a-takeover). The tests are `Pooling.APathThatLeavesItsPoolJustAfterATakeoverIsJudgedByItsRows` and a case in `rules_test.yml`. A pool can still alert on its paths' first few losses together, which is true of the pool.

@@ -14,6 +14,8 @@ A model tester found it, and read the cause in the code.
 
 **Rejected.** Choosing the receiver by the network file: a filter or an edit would leave no record with the count.
 
-**Left.** The export remembers a million rows, and nothing across a restart. `test_outlets_5_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Left.** The export remembers a million rows, and nothing across a restart.
 
 **Test.** The script outlets-5.
+
+**How it ended.** With `--cursor-file`, the shares are appended to a file beside the cursor before it moves. The tests are `SavedGroupCounts` and `test_groups_in_exports_and_reports.py`. The limit of a million rows stays.

@@ -14,6 +14,8 @@ Plain use. P132, P134.
 
 **Fix.** A segment with no row, beside one that sampled the flow, says that a NAT or a tunnel may have changed its name. One with no tap says so.
 
-**Left.** The page does not find the other name, and Flows lists the flow under both. `test_screens_10_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Left.** The page does not find the other name, and Flows lists the flow under both.
 
 **Test.** `tests/system/test_console_coverage.py`, and the script screens-10.
+
+**How it ended.** Flows lists a path's flows under their names at the edge. Where those vanish on the way, the names that only hand-offs know are in a card of their own, so none is hidden. The test is `test_a_flow_behind_a_nat_is_listed_once`. The flow's page still does not find the other name.

@@ -14,4 +14,6 @@ A model tester found it, on real processes of 0.7.0. Outage minutes with no tota
 
 A key that is given twice is now refused too, and so is a blank `unavailable` where time was lost or unwatched (`tests/system/test_reader_faults.py`).
 
-**Left.** `unmeasured` and the other notes change with the cluster's state, so `verify` prints its own and does not compare them. `test_sums_7_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Left.** `unmeasured` and the other notes change with the cluster's state, so `verify` prints its own and does not compare them.
+
+**How it ended.** Evidence has the note only for a period in which multicast was seen or was declared too late, and `verify` exits 1 for a report that lacks it. The test is in `test_groups_in_exports_and_reports.py`. The first try took a probe's last report with no warning as clear, and failed once in a few runs: in a replay the warning comes after all of the file's batches.

@@ -10,4 +10,6 @@ A model tester found it, on real processes of 0.7.0. The omission went away with
 
 **Test.** `Routes.NameTheTimeBeforeAGroupWasDeclared`.
 
-**Left.** A report's warning of a group that was never declared still rests on what the probes see now. `test_upkeep_6_*`, in `tests/known/test_readers_left.py`, is expected to fail.
+**Left.** A report's warning of a group that was never declared still rests on what the probes see now.
+
+**How it ended.** Each collector remembers when probes warned, and a report on such a time has the note. The test is in `test_groups_in_exports_and_reports.py`. A collector forgets when it restarts. Keeping it for good needs the warning in saved input.

@@ -73,9 +73,7 @@ def assert_nothing_is_quiet(cluster, page, start, end):
     for carrier in "Red", "Blue":
         report = cluster.get("report", carrier=carrier, **PATH, start=start, end=end)
         for line in [*report["lines"], report["total"]]:
-            # Each leg lost over 3%. A final line may give the share of its decided packets, if that is nearly all.
-            is_nearly_whole = line["state"] == "final" and line["coverage_percent"] >= 95 and line["not_covered"]
-            assert line["loss_high_percent"] > 3 and (line["loss_percent"] != 0 or is_nearly_whole), line
+            assert line["loss_percent"] != 0 and line["loss_high_percent"] > 3, line  # Each leg lost that much.
             assert "met" not in (line["outcome"], line["loss_outcome"]), line
 
 

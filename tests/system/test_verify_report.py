@@ -90,6 +90,8 @@ def test_one_sites_total_does_not_pass_for_the_carriers(start_cluster):
     report.pop("only_src_site", None)
     refused = sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report), check=False)
     assert refused.returncode == 1 and "true only of the paths whose src_site is good-a" in refused.stderr, refused
+    # A true report of 0.7.0 has the same bytes, so it must not be called altered.
+    assert "cannot be proved" in refused.stderr and "do not match" not in refused.stderr
 
 
 def test_a_carriers_report_with_one_source_has_the_hash_of_that_sources_sums(start_cluster):

@@ -221,9 +221,13 @@ void allow_for_gaps(ReportLine& line, RowSpan rows) {
   const double sighted = sighted_share(line);
   const double least_percent = line.thresholds.min_coverage_percent.value_or(usual_min_coverage_percent);
   line.gap.is_uncounted |= 100 * sighted < least_percent;
-  // While a probe is awaited, the pending packets are just those that would be lost.
-  const bool may_hide_loss = line.gap.is_uncounted || line.coverage_percent < least_percent ||
-                             (line.sum.pending > 0 && percent(line.sum.pending, line.sum.sent()) > notable_percent);
+  // Where a far probe is awaited or was blind, the undecided packets are just those that would be lost. A long report
+  // nearly always has some that are unknown, so those count only if they could breach the limit.
+  const results::Estimates& packets = line.sum.packets;
+  const auto exceeds = [&](uint64_t open, double limit) { return open > 0 && percent(open, packets.sent()) > limit; };
+  const bool may_hide_loss =
+      line.gap.is_uncounted || line.coverage_percent < least_percent || exceeds(packets.pending, notable_percent) ||
+      exceeds(packets.open(), std::max(line.thresholds.max_loss_percent.value_or(slow_percent), notable_percent));
   if (may_hide_loss && line.loss_percent.value_or(0) <= notable_percent) line.loss_percent.reset();
   if (!line.gap.is_uncounted) return;
   // The low end takes the rest of the time to have been as busy, and to have lost nothing.

@@ -86,6 +86,27 @@ TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
   EXPECT_EQ(blind.outcome, Outcome::inconclusive);
 }
 
+TEST(SlaReport, GivesNoQuietLossIfTheUnknownPacketsCouldBreachTheLimit) {
+  EXPECT_EQ(line_of([](auto& row) { row.unknown = 500; }).loss_percent, 0);
+  EXPECT_EQ(line_of([](auto& row) { row.unknown = 3000; }).loss_percent, std::nullopt);
+}
+
+TEST(SlaReport, StillShowsABreachThatItsBlindTimeCouldNotUndo) {
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 10'000, row.blind_seconds = 500; }).loss, Outcome::breached);
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 1500, row.blind_seconds = 500; }).loss, Outcome::inconclusive);
+}
+
+TEST(SlaReport, KeepsTheColumnsAndRulesOfLevel2ForVerify) {
+  results::Row row = good_row();
+  row.blind_seconds = 500;
+  ReportRequest request{{.end = 1000, .segment = results::Segment::wan}, {}, {{0, test_network()}}};
+  request.rules = Rules::of_level_2;
+  const SlaReport report = make_report(request, {{{row}}});
+  EXPECT_EQ(report.lines.back().loss, Outcome::met);
+  EXPECT_EQ(report.lines.back().loss_percent, 0);
+  EXPECT_THAT(report_csv(report), HasSubstr(",doubtful_lost,network_version,"));
+}
+
 TEST(SlaReport, WeighsAThinPathsBlindSecondsAgainstAllOfItsTime) {
   const ReportLine line = line_of([](auto& row) {
     row.active_seconds = 70, row.blind_seconds = 10;
