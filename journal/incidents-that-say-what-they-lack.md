@@ -35,6 +35,7 @@ An episode has one count, and not one for each second. For a thin path whose epi
 
 A detector misses some, so the answer names the paths where it may have. A mark in each path's episodes would have cost no second reading, but episodes are stored and cross between releases.
 So the route sums the period's paths as well, and the legs from two hours before. "Thin" is the search's own 20 samples a second. Reports and the overview do not ask.
+On 60 sites with hubs, a minute into the demo and on a busy host, the answer took 0.49 to 0.69 s, against 0.16 to 0.31 s with `unjudged=0`, in three runs each.
 
 ## Three cases from a real kernel's traffic
 

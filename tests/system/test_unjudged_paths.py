@@ -47,4 +47,4 @@ def test_a_leg_that_slows_during_a_short_cut_is_named_as_unjudged(start_cluster)
     replay(cluster, world)
     final_rows(cluster, START * S, (START + 120) * S)
     found = cluster.get("incidents", kind="delay", start=START + 70, end=START + 80)
-    assert found["unjudged"] == [{"src_site": "north", "dst_site": "ops", "reason": "leg_has_moved"}]
+    assert found["unjudged"] == [{"src_site": "north", "dst_site": "ops", "reason": "forked_leg"}]

@@ -18,9 +18,10 @@ std::vector<UnjudgedPath> unjudged_paths(std::span<const results::Row> paths, st
   }
   for (const results::Row& row : legs) {
     if (!row.to.empty() && sites_of_step(row, network).far.size() > 1)
-      lost[{leg_has_moved, row.src_site, row.dst_site}] = UINT64_MAX;
+      lost.try_emplace({forked_leg, row.src_site, row.dst_site});
   }
   std::vector<UnjudgedPath> all;
+  all.reserve(lost.size());
   for (const auto& [path, samples] : lost) all.push_back(path);
   std::ranges::stable_sort(all, std::greater(), [&](const UnjudgedPath& path) { return lost.at(path); });
   return all;
@@ -29,7 +30,7 @@ std::vector<UnjudgedPath> unjudged_paths(std::span<const results::Row> paths, st
 json::object json_of(const UnjudgedPath& path) {
   return {{"src_site", path.src_site},
           {"dst_site", path.dst_site},
-          {"reason", path.why == UnjudgedPath::Why::few_samples ? "few_samples" : "leg_has_moved"}};
+          {"reason", path.why == UnjudgedPath::Why::few_samples ? "few_samples" : "forked_leg"}};
 }
 
 }  // namespace sojourn::reports

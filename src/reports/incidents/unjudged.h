@@ -9,8 +9,8 @@ namespace sojourn::reports {
 
 struct UnjudgedPath {
   enum class Why : uint8_t {
-    few_samples,    ///< Brief or mild trouble looks like chance.
-    leg_has_moved,  ///< It led to several sites, so it has no one usual delay.
+    few_samples,  ///< Brief or mild trouble looks like chance.
+    forked_leg,   ///< It led to several sites, so it has no one usual delay.
   };
 
   Why why = Why::few_samples;
@@ -21,7 +21,7 @@ struct UnjudgedPath {
 };
 
 /// `paths` are sums of the period. `legs` are sums of the time from which its usual delay is learnt. Each path is named
-/// once for each reason. Those with a leg that moved come first, and then those that lost the most.
+/// once for each reason. The thin paths that lost the most come first.
 [[nodiscard]] std::vector<UnjudgedPath> unjudged_paths(std::span<const results::Row> paths,
                                                        std::span<const results::Row> legs,
                                                        const config::Network& network);

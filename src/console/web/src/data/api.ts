@@ -165,7 +165,7 @@ export interface Incidents {
   start: number;
   end: number;
   incidents: Incident[];
-  unjudged: (Direction & { reason: "few_samples" | "leg_has_moved" })[];
+  unjudged: (Direction & { reason: "few_samples" | "forked_leg" })[];
   unjudged_count: number | null;
   omissions: Omission[];
 }

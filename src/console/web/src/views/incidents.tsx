@@ -21,7 +21,7 @@ function noneText(answer: Incidents): string {
   return answer.omissions.length > 0 ? "None in the part that could be read." : "None in the final results.";
 }
 
-const unjudgedWhy = { few_samples: "few samples", leg_has_moved: "a leg has moved" };
+const unjudgedWhy = { few_samples: "few samples", forked_leg: "a leg leads to several sites" };
 
 function Unjudged({ unjudged, unjudged_count }: Incidents) {
   const named = unjudged.slice(0, mostUnjudged);
