@@ -17,4 +17,7 @@ Wrong answer, small; plain use. P220.
 
 **Cost.** None.
 
-**Left.** Packets that arrive in one microsecond still tie, since a plain packet keeps only the time of its arrival. So do those that left together under different DSCPs. `test_public_6_*` in `tests/known/test_nat.py` show both.
+**Arrivals.** Those in one microsecond tied too, since a plain packet keeps only the time of its arrival. A tie is now looked up in the far probe's list (`rows/photo_finish.cpp`), at 1 in 1 and outside the steps.
+That reads the tied slot's records once more. A rank in each sighting would have needed bits that it lacks.
+
+**Left.** Packets that left in one microsecond under different DSCPs still tie. A slice lists each DSCP apart, so their order would need a new field. `test_public_6_*` in `tests/known/test_nat.py` shows it.

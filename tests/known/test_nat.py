@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from players import analyze
 from taps import MS, S, T0, US
-from test_close_packets import BURSTS, reordered
+from test_close_packets import BURSTS
 from test_nat_loss import beside_a_hubs_like
 from test_redirected import dead_beside_a_later_copy, through_hub_c
 from translated import Translated, fates
@@ -30,10 +30,6 @@ def test_chandler_8_a_dead_flow_is_lost_beside_others_though_a_hub_with_one_tap_
         world.carry(time + 200 * MS, ("c-h1", replace(dead, src=world.host("c", v6=True))))
     world.chatter(T0 - S, T0 + 12 * S)
     assert fates(analyze(world, tmp_path), dst_port=514)["lost"] == 400
-
-
-def test_public_6_packets_that_arrive_in_one_microsecond_have_an_order(tmp_path):
-    assert reordered(tmp_path, (0, 1, 2, 4, 3, 5, 6, 7), 107)[0] == BURSTS
 
 
 def test_public_6_packets_that_leave_in_one_microsecond_under_different_dscps_have_an_order(tmp_path):

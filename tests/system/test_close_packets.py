@@ -34,3 +34,8 @@ def test_a_burst_that_keeps_its_order_is_not_reordered(tmp_path, gap, one_in):
 
 def test_packets_that_left_in_one_microsecond_have_an_order(tmp_path):
     assert reordered(tmp_path, (0, 1, 2, 4, 3, 5, 6, 7), 5 * US) == [BURSTS, 0, 0, BURSTS]
+
+
+@pytest.mark.parametrize("turns, overtaken", [((0, 1, 2, 4, 3, 5, 6, 7), 1), ((1, 2, 3, 0, 4, 7, 6, 5), 5)])
+def test_so_do_those_that_arrive_in_one(tmp_path, turns, overtaken):
+    assert reordered(tmp_path, turns, 107)[0] == overtaken * BURSTS

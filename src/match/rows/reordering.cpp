@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/scratch.h"
+#include "match/rows/photo_finish.h"
 
 namespace sojourn::match {
 namespace {
@@ -49,11 +50,15 @@ class Race {
     leads_[flow] = {INT64_MAX, never, never};
   }
 
-  [[gnu::always_inline]] bool is_overtaken(FlowId flow, int64_t left, Place arrival, List list) {
+  /// `loses_a_tie` is asked if a later trip came in the same microsecond, and none before.
+  [[gnu::always_inline]] bool is_overtaken(FlowId flow, int64_t left, Place arrival, List list,
+                                           const auto& loses_a_tie) {
     Lead& lead = leads_[flow];
     if (!comes_before(arrival, lead.arrival, 0)) [[unlikely]] {
       const bool left_earlier = left < lead.left || (list != no_list && list == lead.list);
-      return comes_before(left_earlier ? lead.arrival : lead.former, arrival, doubt_);
+      if (comes_before(left_earlier ? lead.arrival : lead.former, arrival, doubt_)) return true;
+      return left_earlier && arrival.node == lead.arrival.node && turn_of(arrival) == turn_of(lead.arrival) &&
+             loses_a_tie();
     }
     if (left < lead.left) lead.former = lead.arrival;
     lead.left = left;
@@ -116,6 +121,28 @@ std::vector<bool> keys_listed_in_parts(const Window& window, const PlainEntry& p
   return in_parts;
 }
 
+/// How many of the others left in the first one's microsecond, and came in the same one as it.
+size_t followers_of(std::span<const PlainTrip> trips) {
+  const PlainTrip& first = trips.front();
+  size_t followers = 0;
+  for (const PlainTrip& later : trips.subspan(1)) {
+    if (later.key() != first.key() || later.sent_us() != first.sent_us()) break;
+    followers += turn_of(later.arrival()) == turn_of(first.arrival()) ? 1 : 0;
+  }
+  return followers;
+}
+
+/// The same, for the last of some trips that run from the last to leave to the first.
+size_t followers_of(std::span<const Trip> trips) {
+  const Trip& last = trips.back();
+  size_t followers = 0;
+  for (const Trip& later : std::views::reverse(trips.first(trips.size() - 1))) {
+    if (later.flow != last.flow || later.left != last.left) break;
+    followers += turn_of(later.arrival) == turn_of(last.arrival) ? 1 : 0;
+  }
+  return followers;
+}
+
 /// The same trips, with each flow's in order of leaving. They last until the next call.
 std::span<const PlainTrip> in_order(std::span<const PlainTrip> trips, const std::vector<bool>& in_parts) {
   if (in_parts.empty()) return trips;
@@ -166,24 +193,39 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
     flow_of[flow.key] = flow.flow;
     race.enter(flow.flow.id(), first_of(flow.to));
   }
+  // A sample's count is no exact one anyway, and a step's arrivals are in no one list.
+  const bool breaks_ties = window.one_in_log2(from) == 0 && window.pursuers == nullptr;
+  PhotoFinish finish(window, from);
   const auto run_others = [&](FlowId flow, int64_t that_left_after) {
     for (uint32_t& next = next_of[flow]; next != 0 && others[next - 1].left > that_left_after;) {
       const Trip& trip = others[next - 1];
-      if (race.is_overtaken(flow, trip.left, trip.arrival, list_of(window, trip.packet)) && trip.packet != nullptr)
+      const auto loses_a_tie = [&] {
+        return breaks_ties && trip.packet != nullptr &&
+               finish.is_overtaken(trip.flow, *trip.packet->sent, trip.arrival,
+                                   followers_of(std::span<const Trip>(others).first(next)));
+      };
+      if (race.is_overtaken(flow, trip.left, trip.arrival, list_of(window, trip.packet), loses_a_tie) &&
+          trip.packet != nullptr)
         overtaken.push_back({trip.flow, trip.packet});
       next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
     }
   };
   const std::vector<bool> in_parts = keys_listed_in_parts(window, plain);
   for (const PlainRun& run : std::views::reverse(std::span(plain.runs.data(), plain.runs.size()))) {
-    for (const PlainTrip& one : std::views::reverse(in_order(run.trips, in_parts))) {
+    const std::span<const PlainTrip> trips = in_order(run.trips, in_parts);
+    for (const PlainTrip& one : std::views::reverse(trips)) {
       const MarkedFlow flow = flow_of[one.key().id()];
       const int64_t left = turn_of(run.slot, one.sent_us());
       const uint32_t next = next_of[flow.id()];
       if (left < lefts[next]) [[unlikely]]
         run_others(flow.id(), left);
       const List list = in_parts.empty() || !in_parts[one.key().id()] ? plain_list : no_list;
-      if (race.is_overtaken(flow.id(), left, one.arrival(), list)) overtaken.push_back({flow, nullptr, one.is_extra()});
+      const auto loses_a_tie = [&] {
+        return breaks_ties && finish.is_overtaken(flow, {.offset_us = one.sent_us(), .slot = run.slot}, one.arrival(),
+                                                  followers_of(trips.subspan(&one - trips.data())));
+      };
+      if (race.is_overtaken(flow.id(), left, one.arrival(), list, loses_a_tie))
+        overtaken.push_back({flow, nullptr, one.is_extra()});
     }
   }
   for (const Trip& trip : others) run_others(trip.flow.id(), INT64_MIN);
