@@ -54,3 +54,21 @@ The 76 runs of built-in cases with twins found the same loss as before.
 
 The first trial of the neighbours' rule counted only packets that arrived. That would hide the loss of twins at an outage's end, so lost neighbours count too.
 The first trial of the rule for drops took every extra frame for a repeat. That left 430 of 2,771 copies in one kept mix, which its hand-offs could vouch for.
+
+## On fresh mixes
+
+300 mixes from 977000000 had identical packets, no tunnel or NAT, and mostly a tap with late copies. Three in ten had a hub, a standby or a group. Each figure is one run, and "after" also has the other rules of that day.
+
+| | Before | After |
+|---|---|---|
+| Mixes with a wrong count | 2 | 0 |
+| With an untrue reason, or good clocks degraded | 1 | 2 |
+| Paths short of their goals, of 6,678 | 34 | 51 |
+| Owed loss found | 99.89% | 99.85% |
+
+The new short paths that were read had over 1% of their copies left as repeats.
+
+## Not reproduced
+
+A live run of the backbone load, at `--fraction 0.005 --seed 60622`, had 2 false duplicates. The same network and seed gave none through `analyze`, in 2.6 million packets.
+Nor did 12 seeds of a cut with 48 sites and ten times the twins. One of those had a false delivery on a leg, which is mended ([B33](bugs/B33.md)).

@@ -12,7 +12,7 @@ Models found them with the simulation.
 | 530000167 | One packet is lost in a transit as its group is about to move there. | Fixed by the search of ways |
 | 530000233 | A served leg has delays 29 µs from those that the saved batches give, within a bound of 18 ms. Not traced. | Open |
 | 131000396 | A group moves to a hub, as in [B35](B35.md) | Open |
-| 131000066 | A leg has a twin delivered that was lost, while the source misses half its packets. Not traced. | Open |
+| 131000066 | A leg has a twin delivered that was lost, while the source misses half its packets. The hub saw its missed twin before it left. | Fixed. Five packets of the seed stay undecided. |
 
 The open ones are in `tests/known/test_seeds.py`. 300 mixes with a firewall or NAT through `analyze` did not show the first cause.
 

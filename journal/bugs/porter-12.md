@@ -12,6 +12,6 @@ A model tester found it, and read the cause in the code.
 
 **Tried.** With no demand for a copy in the window, a packet that was merely slow lost its delay (`Properties.DistinctPacketsGetWhatASlowMatcherGives`).
 
-**Left.** Copies so rare that the window has none look like slow packets.
+**End.** Copies so rare that the window has none were still timed. Now a packet is untimed if it is slower than any usual delay between its probes, and the far tap was blind when it would have come at that one: `Copies.TheOnlyOneIsNotTimedAsItsPacketWhenTheFarTapReturns`.
 
 **Test.** `tests/finds/porter/porter-12.py`.

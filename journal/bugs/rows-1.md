@@ -24,3 +24,5 @@ docs/identical-packets.md lists the limits.
 **Tests.** `Doubling.*`.
 
 **End.** A few packets that pass the first tap again a round trip later are a limit. The product takes them for losses and retransmissions, which are far commoner: `test_a_few_packets_that_pass_the_first_tap_again_look_lost_and_sent_again`.
+
+Such repeats now count as copies only on proof: see [copies or resends](../copies-or-resends.md). The few that look lost stay so, since to doubt them would hide every loss that is followed by a resend.

@@ -27,3 +27,5 @@ two have two carriers, one names a healthy tap, and one has a duplicate too many
 **Tests.** `TrailingTaps.*`, `Trailing.*`, and in `tests/system/mended_mixes`: `copies-trail-on-thin-lanes`, `late-copies-*`, `laps-of-close-twins`, `runs-behind-a-doubled-edge`.
 
 **End.** The probe now learns the habit from all its frames, which mends thin lanes (`k16-false-loss-of-a-beat-at-a-thin-trailing-edge`). Of 400 fresh mixes of this kind, 6 were wrong and 5 are: see [repeats](../repeats.md).
+
+After [copies or resends](../copies-or-resends.md), 300 fresh mixes with identical packets, over half of them with such a tap, had no wrong count. Two had one before.

@@ -138,6 +138,13 @@ def test_legs_count_and_decide_the_packets_behind_a_firewall(seed):
 
 
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+def test_a_twin_that_a_hub_saw_before_the_packet_left_does_not_deliver_it():
+    done = subprocess.run([SIMULATE, "--mode", "routes", "--seeds", "131000066"], capture_output=True, text=True)
+    broken = [line for line in (done.stdout + done.stderr).splitlines() if " breaks " in line]
+    assert "rows read" in done.stdout and all(line.endswith("packets undecided") for line in broken)
+
+
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
 @pytest.mark.parametrize("seed", ["7007", "7025", "131000396", "550000526", "550000909"])
 def test_a_group_beside_a_hub_is_lost_and_counted_on_no_other_way_than_its_own(seed):
     subprocess.run([SIMULATE, "--mode", "routes", "--seeds", seed], check=True, timeout=300)

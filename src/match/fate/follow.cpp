@@ -38,7 +38,7 @@ class Follower {
     const std::vector<Blindness> changes = spans_of_orphaned_copies(window_);
     const bool has_odd_copies = followed_.onward.has_lone_ones(window_, others_) || !changes.empty() ||
                                 !copied.empty() || may_have_thinned_a_run(blocks);
-    const bool follows_all = has_odd_copies || !unseen.empty();
+    const bool follows_all = has_odd_copies || !unseen.empty() || may_be_second_copies_;
     if (follows_all) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.plain_fragments = fragments_of_plain_packets(window_, followed_.shedding, others_);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
@@ -139,7 +139,10 @@ class Follower {
     bool has_copies = false;
     track_.groups().find_irregular(so_far, any_scatter,
                                    [&](const Group& group) { return has_copies = arrives_twice(group, so_far); });
-    FlowSet flows = has_copies ? flows_under_way_in_blindness(far_blind) : FlowSet();
+    FlowSet flows = flows_under_way_in_blindness(far_blind);
+    // With no copy in sight, only those that are slower than others are in doubt.
+    may_be_second_copies_ = !flows.empty();
+    if (!has_copies) flows.clear();
     for (const Group* group : others_) {
       if (arrives_twice(*group, window_.slots)) flows.insert(group->flow);
     }
@@ -394,6 +397,7 @@ class Follower {
   const Track& track_;
   Followed followed_;
   std::vector<const Group*> others_;
+  bool may_be_second_copies_ = false;
   bool times_first_copies_ = false;  // Of those that the source sent over several carriers, to hand-offs.
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.even_extremes()};

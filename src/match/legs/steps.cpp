@@ -378,7 +378,9 @@ class StepFollower {
       return follow_stranger(burst);
     }
     // A twin may have left while the source was blind, and be what the hub saw.
-    if (const Blindness* blind = passes_a_hub && arrival == nullptr ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
+    const bool may_be_anothers =
+        passes_a_hub && (arrival == nullptr || journey[1].at() + window_.slack < journey[0].at());
+    if (const Blindness* blind = may_be_anothers ? hiding_a_twin(journey[0], journey[1]) : nullptr) {
       Packet unsure;
       unsure.give_up(blind->reason, blind->nodes);
       book_.add_steps(burst, {journey.front()}, &unsure);

@@ -21,6 +21,16 @@ TEST(Copies, TapsThatDoubleEverythingCountOnce) {
   }
 }
 
+TEST(Copies, TheOnlyOneIsNotTimedAsItsPacketWhenTheFarTapReturns) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 200; ++n) lab.cross(n * 40ms, 60ms, {.id = 10 + n, .src_port = 8});
+  lab.blind("bh", 3400ms, 3530ms);
+  lab.cross(3500ms, 35ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{.delivered = 1});
+  EXPECT_THAT(lab.flow().delays_us, testing::IsEmpty());
+}
+
 TEST(Copies, ThatTrailCountOnceWhileTheOtherProbesAreLate) {
   Lab lab({"ah", "bh", "be"});
   for (uint64_t n = 0; n < 100; ++n) {
