@@ -51,10 +51,13 @@ uint32_t blind_seconds_of(const Row& path) {
 void add_traffic_of(Coverage& coverage, const results::RowSum& sum, double unseen, std::span<const Row* const> rows) {
   const uint64_t open = sum.unknown + sum.pending + sum.repeats;
   const double undecided = fraction_of(open, sum.sent() + sum.repeats);
-  coverage.traffic = (1 - undecided) * (1 - unseen);
+  const uint64_t undrawn_packets = sum.packets.extras.undrawn.value;
+  const double undrawn = fraction_of(undrawn_packets, sum.packets.sent() + undrawn_packets);
+  coverage.traffic = (1 - undecided) * (1 - unseen) * (1 - undrawn);
   // Losses are decided last, so until then even a few pending packets may be all of them.
-  if (undecided + unseen <= notable_loss && (sum.pending == 0 || sum.lost > 0)) return;
+  if (undecided + unseen + undrawn <= notable_loss && (sum.pending == 0 || sum.lost > 0)) return;
   if (unseen > 0) coverage.add_reason(Fullness::not_known, "some packets pass no hand-off, as in a tunnel");
+  if (undrawn > 0) coverage.add_reason(Fullness::not_known, "a flow of identical packets needs a watch");
   for (const Row* row : rows) {
     if (row->unknown + row->pending + row->extras.repeats > 0)
       coverage.add_reason(row->pending > 0 ? Fullness::not_yet : Fullness::not_known, why_undecided(*row));

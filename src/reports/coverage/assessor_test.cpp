@@ -46,6 +46,15 @@ TEST_F(Assessing, AHealthyMinuteIsWhole) {
   EXPECT_TRUE(of_flows().gaps().empty());
 }
 
+TEST_F(Assessing, UndrawnPacketsAreNotCovered) {
+  results::Row& wan = paths.rows[1];
+  wan.extras.undrawn.value = wan.estimates().sent() / 1000;
+  EXPECT_EQ(of_wan().fullness, Fullness::whole);
+  wan.extras.undrawn.value = wan.estimates().sent();
+  EXPECT_EQ(of_wan(),
+            (results::Coverage{Fullness::not_known, 1, 0.5, false, {"a flow of identical packets needs a watch"}}));
+}
+
 TEST_F(Assessing, ADeadEntryProbeLeavesItsTimeUncounted) {
   kill("north-h1", 945);
   for (results::Answer* answer : {&paths, &flows}) answer->rows[1].state = results::State::provisional;
