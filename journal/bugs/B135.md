@@ -1,6 +1,6 @@
 # B135: a quiet flow whose IP IDs change on a busy path is lost
 
-State: fixed.
+State: fixed, but for one flow of a busy service on a path whose counts do not compare.
 
 Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
@@ -14,6 +14,6 @@ Found in the project's [trials on real traffic](../selecting-by-the-id.md).
 
 **Last fix.** Where no trace was kept, [a loss needs a control](../a-loss-needs-a-control.md). A datagram with no varied data is traced by its service alone.
 
-**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger.
+**Left.** A device that edits one flow of a busy service, while others of that service cross unchanged, is still taken for loss until the flow has a stranger, unless [ordinals](../ordinals.md) show it. `tests/known/test_uncounted_edits.py` has that case.
 
 **Tests.** `test_redrawn.py`.
