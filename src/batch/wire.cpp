@@ -48,6 +48,14 @@ uint64_t read_numbers(BitReader& in, std::span<uint32_t> numbers, auto on_number
   return next;
 }
 
+/// The far end wants a word for each run, in a front that has lost its keys and may have a shorter shape.
+bool holds_its_runs(const SliceFront& front) {
+  ByteReader in(front.rest);
+  static_cast<void>(in.sized());
+  const size_t runs = front.runs[0] + size_t{front.runs[1]};
+  return !in.failed() && in.rest().size() >= front.bytes_of_keys() + runs * sizeof(uint64_t);
+}
+
 /// `bytes` with another shape. `front` and `shape` were read from them.
 Bytes with_shape(ByteView bytes, const SliceFront& front, ByteView shape, ByteView other) {
   ByteWriter out;
@@ -113,12 +121,8 @@ struct WireEncoder::State {
   void write(const EncodedSlice& slice, bool peer_is_new, ByteWriter& out) {
     ByteView bytes = slice.bytes.view();
     std::optional<SliceFront> front;
-    if (!bytes.empty() && bytes[0] == slice_version) {
-      front = SliceFront::read(bytes.subspan(1));
-      if (front &&
-          front->rest.size() < front->bytes_of_keys() + (front->runs[0] + size_t{front->runs[1]}) * sizeof(uint64_t))
-        front.reset();
-    }
+    if (!bytes.empty() && bytes[0] == slice_version) front = SliceFront::read(bytes.subspan(1));
+    if (front && !holds_its_runs(*front)) front.reset();
     const auto shape = front
                            ? ListCoder::shape_with_lists(front->rest.first(front->rest.size() - front->bytes_of_keys()))
                            : std::nullopt;
