@@ -2,6 +2,7 @@
 
 #include "batch/copy_habit.h"
 #include "batch/reassembly.h"
+#include "match/fate/loss/ledger.h"
 #include "packet/fragment_finder.h"
 
 namespace sojourn::match {
