@@ -39,6 +39,7 @@ Saving joins across a restart was rejected by argument: a leave may pass while t
 - **A sign anywhere in the window counted.** The seconds before a first join were then lost. Signs must now be older than the packet.
 - That made a sender's very first packet unknown, and five tests failed by one packet. A sender whose packets arrive from its first slot on was wanted before it began.
 - **A packet that left by one hand-off alone and arrived proved that hand-off,** so that two carriers may meet. Beside a blind tap every packet seems to do so, and seed 8200040 kept its false loss. It now proves nothing there.
+- **A hand-off that had once had the sender still took it.** With no PIM, a receiver that moved lost another's copies on its old carrier: 599 in seed 9500036. A hand-off that heard no join, and stops while another goes on, now claims no copy that has a rival. So a long outage of one of two shared carriers is then `repeats`.
 - **A sender in a tap's list was a sure sign.** With 3,600 senders two packets were still lost. We infer that two shared their 24 bits, since they went once a rival at a crowded tap was heeded.
 
 ## Copies that may be another's

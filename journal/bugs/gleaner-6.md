@@ -11,4 +11,4 @@ The manual allows 1 s after a join before loss counts. Likely cause: `newcomers`
 
 **Test.** `tests/finds/gleaner/gleaner-6.py`.
 
-**Left.** The legs through a hub leave those copies out.
+**Left.** If a hub makes the second copy and it goes missing, no leg has it: `test_gleaner_6_*` in `tests/known/test_open_ways.py`.

@@ -12,4 +12,4 @@ Found by a model tester. Blue dropped 352 packets, and had no row. It came with 
 
 **Cost.** Copies that really were for others are unknown too, while the source sends none on the receiver's way.
 
-**Left.** The change is to `wan` only. The legs through a hub still leave such a packet out.
+The legs have such a packet too, since they list its ways: `test_an_outage_after_a_failover_*`.

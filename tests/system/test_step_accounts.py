@@ -98,3 +98,10 @@ def test_a_datagram_that_the_first_leg_cuts_up_and_tears_is_lost_there_alone():
             tap.hear(T0 + (20 * tick + 5 * hop) * MS, [ethernet(piece) for piece in pieces])
     lost = counts(graph.analyze()[0], "lost")
     assert lost == {(segment, "a-red"): 50 for segment in ("wan", "end_to_end", "leg")}
+
+
+def test_an_outage_after_a_failover_that_no_tap_saw_is_on_its_leg():
+    graph = graph_of("a-red a-blue h-red h-blue h-green b-green b-blue c-green c-blue", "bc", b="h", c="h")
+    dropped = send(graph, "a-red h-red h-green b-green, a-red h-red h-green c-green", "a-blue")
+    rows, _ = graph.analyze()
+    assert sum(counts(rows, name).get(("leg", "a-blue"), 0) for name in ("lost", "unknown", "repeats")) == dropped

@@ -72,6 +72,7 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
         (60026, "blind-tap"),
         (60034, "blind-tap"),
         (8200040, "blind-tap"),
+        (9500036, "no-pim"),
         (8200083, "restart"),
         (8200149, "restart"),
         (910354, "1-in-16"),

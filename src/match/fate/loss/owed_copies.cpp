@@ -1,8 +1,18 @@
 #include "match/fate/loss/owed_copies.h"
 
+#include "match/fate/loss/ledger.h"
 #include "match/fate/loss/renamed_senders.h"
 
 namespace sojourn::match {
+namespace {
+
+/// The group at hand has only the copies that were taken for this receiver's, on one carrier.
+const Group& whole_of(const Route& route, const Group& group) {
+  const Group* whole = route.track->groups().find(group.key);
+  return whole != nullptr ? *whole : group;
+}
+
+}  // namespace
 
 Claims::Sender Claims::sender_of(FlowId flow) const {
   const FlowKey& key = route_.track->flow(flow);
@@ -89,6 +99,25 @@ NodeSet Claims::takers_among(NodeSet taps, FlowId flow, bool may_be_vague) {
   return takers;
 }
 
+/// The hand-offs that heard no join, and have not had the sender since then while another went on getting it. The
+/// receiver may have moved with no sign.
+NodeSet Claims::forsaken_by(FlowId flow, Time sent) {
+  Time newest = 0;
+  for_each_node(route_.arrivals(), [&](Node tap) {
+    const Claim& claim = claim_at(tap, flow);
+    newest = std::max(newest, claim.is_vague ? 0 : claim.own.last_arrival());
+  });
+  NodeSet forsaken = 0;
+  for_each_node(route_.arrivals(), [&](Node tap) {
+    const Claim& claim = claim_at(tap, flow);
+    const Time last = claim.own.last_arrival();
+    const bool was_joined = !claim.own.joins.empty() || !claim.of_any_sender.joins.empty();
+    const bool has_stopped = last > 0 && last < sent + usual_longest_delay && last + slot_time < newest;
+    forsaken |= !claim.is_vague && !was_joined && has_stopped ? only(tap) : 0;
+  });
+  return forsaken;
+}
+
 /// The hand-offs on some chain of circuits or carriers to these.
 NodeSet Claims::leading_to(NodeSet entries, FlowId flow) {
   NodeSet leading = 0;
@@ -103,12 +132,9 @@ NodeSet Claims::leading_to(NodeSet entries, FlowId flow) {
 
 /// Whether the source also sent the packet on another carrier, by one of `exits`.
 bool Claims::has_a_rival(const Group& group, Node exit, NodeSet exits) const {
-  // The group at hand has only the copies that were taken for this receiver's.
-  const Group* whole = route_.track->groups().find(group.key);
-  return std::ranges::any_of(
-      (whole != nullptr ? *whole : group).within(window_.from, window_.slots), [&](const Sighting& other) {
-        return exits.contains(other.node) && route_.taps[other.node].probe->carrier != route_.taps[exit].probe->carrier;
-      });
+  return std::ranges::any_of(whole_of(route_, group).within(window_.from, window_.slots), [&](const Sighting& other) {
+    return exits.contains(other.node) && route_.taps[other.node].probe->carrier != route_.taps[exit].probe->carrier;
+  });
 }
 
 /// Of both ends' hand-offs.
@@ -129,6 +155,13 @@ std::optional<Blindness> Claims::doubt_of(const Group& group, const Sighting& se
   const auto has_a_rival_for = [&](NodeSet entries) {
     return route_.on_the_way == 0 && has_a_rival(group, sent.node, leading_to(entries, flow));
   };
+  const Blindness of_the_file{.reason = Reason::way_unknown, .nodes = route_.arrivals()};
+  if (const NodeSet forsaken = forsaken_by(flow, sent.at()); leads_to(forsaken) && !has_two_ends(route_, sent.node)) {
+    const NodeSet others = route_.arrivals() & ~forsaken;
+    // If no copy arrived, one that leads to the new hand-off too stands for the one that was lost.
+    const bool stands_in = leads_to(others) && whole_of(route_, group).within(window_.to, window_.slots).empty();
+    if (!stands_in && has_a_rival(group, sent.node, leading_to(others, flow))) return of_the_file;
+  }
   const Deliveries shown = deliveries_of(flow);
   // Beside a blind tap, every packet seems to leave by the other alone.
   if (leads_to(shown.entries) || (shown.sole_exits.contains(sent.node) &&
@@ -149,7 +182,7 @@ std::optional<Blindness> Claims::doubt_of(const Group& group, const Sighting& se
   // has been cut off since its probes began.
   const NodeSet entries = (takers | vague) != 0 ? vague : route_.arrivals();
   if (leads_to(entries) && !has_a_rival_for(entries | takers)) return std::nullopt;
-  return Blindness{.reason = Reason::way_unknown, .nodes = route_.arrivals()};
+  return of_the_file;
 }
 
 void excuse_unowed_copies(Window& window, std::span<Packet> packets) {

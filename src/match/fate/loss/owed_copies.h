@@ -45,6 +45,7 @@ class Claims {
   bool was_arriving(FlowId flow, Time sent);
   bool is_wanted_at(NodeSet taps, FlowId flow, Time sent);
   NodeSet takers_among(NodeSet taps, FlowId flow, bool may_be_vague);
+  NodeSet forsaken_by(FlowId flow, Time sent);
   NodeSet leading_to(NodeSet entries, FlowId flow);
   bool has_a_rival(const Group& group, Node exit, NodeSet exits) const;
   const Spells& blindness();
