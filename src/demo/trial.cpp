@@ -48,17 +48,6 @@ void forget_time_errors(match::Verdict& verdict) {
   }
 }
 
-/// The checker knows one error for each capture. A row that states the right one for its second is given that.
-void state_largest_time_errors(match::Verdict& verdict, const analyze::TimeErrors& errors) {
-  for (match::SegmentVerdict& segment : verdict.segments) {
-    for (match::Entry& entry : segment.entries) {
-      const auto error = errors.find(entry.from);
-      if (error != errors.end() && entry.time_error_ms == error->second.most_ms_at(verdict.time))
-        entry.time_error_ms = error->second.most_ms_anywhere();
-    }
-  }
-}
-
 double percent(uint64_t part, uint64_t whole) {
   return whole == 0 ? 100 : 100 * static_cast<double>(part) / static_cast<double>(whole);
 }
@@ -122,19 +111,18 @@ Result<Score> run_trial(const Scenario& scenario, uint64_t seed, Guesses guesses
   }
   std::optional<emulator::VerdictChecker> checker;
   emulator::Mishaps mishaps{.secret = secret};
-  analyze::TimeErrors announced;
   const auto on_placed = [&](const analyze::TimeErrors& errors) {
-    announced = errors;
     mishaps.guesses.clear();
     for (size_t tap = 0; tap < captures.size(); ++tap) {
       const auto error = errors.find(captures[tap].label);
-      if (guesses == Guesses::within_stated_error && error != errors.end())
-        mishaps.guesses[tap] = {error->second.most_ms_anywhere(), error->second.shifts};
+      if (guesses != Guesses::within_stated_error || error == errors.end()) continue;
+      const analyze::TimeError& stated = error->second;
+      mishaps.guesses[tap] = {stated.most_ms_anywhere(), stated.shifts, stated.ends.until, stated.ends.from,
+                              stated.most_ms};
     }
   };
   const auto on_verdict = [&](match::Verdict verdict) {
     if (!checker) checker.emplace(emulation, mishaps);
-    state_largest_time_errors(verdict, announced);
     if (guesses == Guesses::within_tolerance) forget_time_errors(verdict);
     checker->add(verdict);
   };

@@ -142,7 +142,7 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
   if (row.state != results::State::final || row.pending > 0) score_.report(Fault::not_final, json_of(row));
   if (row.unknown + row.extras.repeats > 0 && row.unknown_because.empty())
     score_.report(Fault::unknown_without_cause, json_of(row));
-  if (row.time_error_ms != truth_.time_error_ms(*from))
+  if (row.time_error_ms != truth_.time_error_ms(*from, second_))
     score_.report(Fault::false_cause, "not the time error that was announced: " + json_of(row));
 
   Cells& own = cells[from - near_taps.begin()];

@@ -196,6 +196,21 @@ TEST_F(Checking, AStatedTimeErrorExcusesOnlyWhatTheGuessTrulyMissedBy) {
   EXPECT_EQ(earliest_second({2000, {-3500ms}}), -2);
 }
 
+TEST_F(Checking, ASecondThatStatesLessThanTheLargestTimeErrorIsHeldToThat) {
+  start(or_throw(parse_scenario("clock = [{ source = 'none' }]", "free")));
+  const Route& route = emulation->routes().front();
+  const auto seconds_of_a_packet = [&](Second surer_from, Second surer_until) {
+    Mishaps mishaps;
+    for (size_t tap = 0; tap < emulation->taps().size(); ++tap)
+      mishaps.guesses[tap] = {9000, {-3s}, emulation->start() + surer_from, emulation->start() + surer_until, 0};
+    RouteTruth truth(*emulation, route, mishaps);
+    const Passage earliest = truth.take(emulation->start())[static_cast<size_t>(Segment::wan)].at(0);
+    return std::pair(earliest.first - emulation->start(), earliest.last - emulation->start());
+  };
+  EXPECT_EQ(seconds_of_a_packet(0, 0), std::pair(Second{-3}, Second{3}));
+  EXPECT_EQ(seconds_of_a_packet(0, 100), std::pair(Second{-3}, Second{0}));
+}
+
 TEST_F(Checking, GoodClocksMayNotBeDegraded) {
   start("plain");
   lossy_row(false).delay->error_bound = 201;

@@ -27,8 +27,16 @@ struct SegmentEnds {
 
 /// What analyze announces of a capture that it places by a guess.
 struct GuessedPlace {
-  uint32_t stated_error_ms = 0;
-  std::vector<Nanos> shifts;  ///< Each stamp is moved by one of these.
+  uint32_t stated_error_ms = 0;  ///< The largest.
+  std::vector<Nanos> shifts;     ///< Each stamp is moved by one of these.
+  /// The rows of the seconds from `surer_from`, up to `surer_until`, state only `surer_error_ms`.
+  Second surer_from = 0;
+  Second surer_until = 0;
+  uint32_t surer_error_ms = 0;
+
+  [[nodiscard]] uint32_t stated_at(Second second) const {
+    return surer_from <= second && second < surer_until ? surer_error_ms : stated_error_ms;
+  }
 };
 
 /// Faults that the scenario does not play, such as those of a simulated cluster.

@@ -88,14 +88,23 @@ RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mis
       widest_shift_(widest_shift(emulation, mishaps)),
       segments_(segments_of(route)) {
   for (const SegmentEnds& ends : segments_) entrances_[static_cast<size_t>(ends.segment)] = entrances_of(route, ends);
-  for (const auto& [tap, guess] : mishaps.guesses)
-    time_errors_[tap] = {guess.stated_error_ms, misplacement_ms(emulation, tap, guess)};
+  for (const auto& [tap, guess] : mishaps.guesses) time_errors_[tap] = {guess, misplacement_ms(emulation, tap, guess)};
   if (mishaps.secret && emulation.scenario().is_auto) {
     selection_.emplace(packet::SamplerSettings{.network = or_throw(emulation.network()),
                                                .site = config::id_of(emulation.sites()[route.src].name),
                                                .secret = *mishaps.secret,
                                                .hashed_transport_bytes = transport_bytes_held(emulation)});
   }
+}
+
+std::pair<Second, Second> RouteTruth::seconds_for(size_t tap, Nanos time) const {
+  const TimeError& error = time_errors_[tap];
+  const auto within = [&](double millis) { return possible_seconds(emulation_, emulation_.taps()[tap], time, millis); };
+  auto [first, last] = within(error.allowed_ms);
+  // A second whose rows state less than the largest error is held to that.
+  while (first < last && first < within(error.guess.stated_at(first)).first) ++first;
+  while (first < last && last > within(error.guess.stated_at(last)).second) --last;
+  return {first, last};
 }
 
 uint64_t RouteTruth::strays() const {
@@ -152,8 +161,7 @@ void RouteTruth::file_spare(const SpareFrame& frame, const Packet& packet) {
                 .has_several_ways = true,
                 .is_spare = true};
   spare.identical = packet.identical || frame.is_a_copy;
-  std::tie(spare.first, spare.last) =
-      possible_seconds(emulation_, emulation_.taps()[frame.tap], frame.at, time_errors_[frame.tap].allowed_ms);
+  std::tie(spare.first, spare.last) = seconds_for(frame.tap, frame.at);
   for (Second second = spare.first; second <= spare.last; ++second)
     seconds_[second][static_cast<size_t>(frame.segment)].push_back(spare);
 }
@@ -186,14 +194,12 @@ Nanos RouteTruth::enter(std::span<const Packet> copies, const SegmentEnds& ends,
       const Nanos time = packet.at[stage] + sighting.late_by;
       if (time < entered) passage.flow = datagram_at(route_, packet, stage).flow;
       entered = std::min(entered, time);
-      const auto [first, last] = possible_seconds(emulation_, tap, time, time_errors_[index].allowed_ms);
+      const auto [first, last] = seconds_for(index, time);
       passage.first = std::min(passage.first, first);
       // A copy that nothing tells from a packet is a repeat in its own second.
       const Nanos copy_after = (packet.is_duplicated_at(stage) ? packet.duplicate_after : 0ns) +
                                (sighting.copies - 1) * sighting.doubled_after;
-      passage.last =
-          std::max({passage.last, last,
-                    possible_seconds(emulation_, tap, time + copy_after, time_errors_[index].allowed_ms).second});
+      passage.last = std::max({passage.last, last, seconds_for(index, time + copy_after).second});
       passage.from |= uint64_t{1} << (std::ranges::find(entrances, index) - entrances.begin());
       passage.may_be_absent = passage.may_be_absent || sighting.merged;
     }

@@ -62,8 +62,10 @@ class RouteTruth {
     return entrances_[static_cast<size_t>(segment)];
   }
 
-  /// What the rows of the packets that entered at a tap must state.
-  [[nodiscard]] uint32_t time_error_ms(size_t tap) const { return time_errors_[tap].stated_ms; }
+  /// What the rows of the packets that entered at a tap in that second must state.
+  [[nodiscard]] uint32_t time_error_ms(size_t tap, Second second) const {
+    return time_errors_[tap].guess.stated_at(second);
+  }
 
   /// How many sampled packets the strays so far could stand for, if they were rewritten ones.
   [[nodiscard]] uint64_t strays() const;
@@ -73,10 +75,12 @@ class RouteTruth {
 
  private:
   struct TimeError {
-    uint32_t stated_ms = 0;
+    GuessedPlace guess;
     double allowed_ms = 0;
   };
 
+  /// The first and last second whose rows may hold a frame that passed the tap at that true time.
+  [[nodiscard]] std::pair<Second, Second> seconds_for(size_t tap, Nanos time) const;
   /// `copies` are those of one packet, on different carriers.
   void file(std::span<const Packet> copies, const SegmentEnds& ends);
   /// Each of its legs, or its way across each hub.
