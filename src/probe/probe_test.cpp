@@ -106,12 +106,14 @@ TEST_F(ProbeTest, AStreamWithNoFrameHoldsUpNoRowAndMayStillBeginInThePast) {
 }
 
 TEST_F(ProbeTest, AVeryThinLinkStillCarriesASample) {
-  for (const auto& [mbps, least_records] : {std::pair(20, 50), std::pair(40, 250)}) {
+  const Level newest = levels_of_this_release().newest;
+  for (const auto& [mbps, level, least_records] : {std::tuple(20, first_level, 50), std::tuple(40, first_level, 250),
+                                                   std::tuple(20, newest, 47), std::tuple(40, newest, 250)}) {
     link_mbps = mbps;
     TestProbe& probe = add_probe(network_text(1, declared_clock, mbps));
-    const auto at_first_level =
-        std::make_shared<const batch::Directory>(batch::Directory{{{1, 0, probe.settings.network->text}}});
-    for (const auto& [name, collector] : collectors) collector->published = at_first_level;
+    const auto directory = std::make_shared<const batch::Directory>(
+        batch::Directory{.revisions = {{1, 0, probe.settings.network->text}}, .level = level});
+    for (const auto& [name, collector] : collectors) collector->published = directory;
     probe.packets_per_second = 700;
     probe.boot();
     world.run_for(10s);

@@ -349,10 +349,10 @@ def outcome_of(seed, twist=None, compares=False):
     return Trial(seed, twist).run(compares)
 
 
-def places_enough(outcomes):
+def places_enough(outcomes, share=0.99):
     """With named two-ended circuits, 99% of drops must be lost on their own step."""
     provable = [one for one in outcomes if "named-two-ended" in one.traits]
-    return sum(one.placed for one in provable) >= 0.99 * sum(one.dropped for one in provable)
+    return sum(one.placed for one in provable) >= share * sum(one.dropped for one in provable)
 
 
 def main():
@@ -379,8 +379,8 @@ def main():
             f"{sum(one.placed for one in some)} of {sum(one.dropped for one in some)} drops on their own step",
         )
     # With no PIM, a tree that moves leaves no sign, so some drops have two ways.
-    is_excused = TWISTS.get(options.twist) or options.twist == "no-pim"
-    return any(one.faults for one in outcomes) or not (is_excused or places_enough(outcomes))
+    share = 0.95 if options.twist == "no-pim" else 0.99
+    return any(one.faults for one in outcomes) or not (TWISTS.get(options.twist) or places_enough(outcomes, share))
 
 
 if __name__ == "__main__":

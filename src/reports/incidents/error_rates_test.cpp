@@ -56,6 +56,7 @@ TEST(IncidentErrors, EveryIncidentOfADayOnThinPathsIsFoundOrItsPathIsNamed) {
   shape.samples_per_path = 10;
   const DayScore score = MadeDay(shape).score();
   EXPECT_THAT(score.unnamed_misses, testing::IsEmpty());
+  EXPECT_LE(score.misses.size(), 5) << "naming a path is no leave to find less";
   EXPECT_EQ(score.invented, 0);
 }
 

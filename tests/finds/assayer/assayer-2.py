@@ -13,8 +13,9 @@ def case():
     send(n, FLOW, lambda t: "a-edge a-blue b-blue, a-edge a-red" + " b-red" * (t < 8), 100, even=True)
     rows = [row for row in rows_of(n) if not row["flow"] and 10 <= row["time"] - n.t0 < 25]
     red = table(rows)["a", "b", "wan", "a-red"]
-    # Red's tap might only see Blue's frames, so its copies may be repeats.
-    return red["delivered"] or red["lost"] + red["repeats"] < 1485, (
+    # Once no verdict reads Red's last delivery, its tap might only see Blue's frames, so its copies may be repeats.
+    least_lost = 1485 if CONTROL else 400
+    return red["delivered"] or red["lost"] < least_lost or red["lost"] + red["repeats"] < 1485, (
         f"Red dropped all of 1,500 packets; its rows have {red['sent']} sent, {red['delivered']} delivered, "
         f"{red['lost']} lost, {red['unknown']} unknown and {red['repeats']} repeats"
     )

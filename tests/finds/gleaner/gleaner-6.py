@@ -25,7 +25,8 @@ def shows():
     rows, dropped = cluster(g) if "--cluster" in sys.argv else g.analyze()[0], taken[f"{red}, a-blue"]
     print("Blue dropped", dropped, "and has loss from", min(r["time"] - T0 // S for r in rows if r["lost"]))
     row = table(rows)["wan", "a-blue"]
-    return row["lost"] + row["unknown"] + row["repeats"] < dropped
+    # Only a copy in the join's first second may be another's.
+    return row["lost"] + row["unknown"] + row["repeats"] < dropped or row["repeats"] > 30
 
 
 main(shows)

@@ -35,7 +35,9 @@ def body():
     got = total(n.rows())
     assert got["sent"] > 400
     is_untrue = set(got["why"]) - {"inconclusive@b-h1"} or got["lost"] > got["sent"] / 20
-    return is_untrue, f"2% were lost, and both taps are healthy; wan says {got}"
+    # Three datagrams in ten are cut, and no other that arrives may be unknown.
+    hides_too_much = got["unknown"] > got["sent"] * (0.01 if CONTROL else 0.35)
+    return is_untrue or hides_too_much, f"2% were lost, and both taps are healthy; wan says {got}"
 
 
 main(body)

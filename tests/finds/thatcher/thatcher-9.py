@@ -11,7 +11,7 @@ def body():
     stop(n, "b-h1" if CONTROL else "b-h2")
     delays = [row["delay_us"] for row in later_rows(n, n.analyze(), "end_to_end")]
     said = n.warnings
-    is_explained = "b-h2, which is off" in said and "max_error_us" not in said
+    is_explained = not CONTROL and "b-h2, which is off" in said and "max_error_us" not in said
     return any(one["degraded"] for one in delays) and not is_explained, f"end_to_end says {delays[-1]}, since: {said}"
 
 
