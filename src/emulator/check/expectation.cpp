@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "config/routes.h"
+
 namespace sojourn::emulator {
 namespace {
 
@@ -64,6 +66,9 @@ void Expectation::count(const Passage& passage, bool sure) {
   if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
   seeming_lost_ += passage.seems_lost ? 1 : 0;
   identical_ += passage.identical ? 1 : 0;
+  const bool is_wayless =
+      passage.has_several_ways && !passage.measurable && config::is_multicast({passage.flow.dst, 128});
+  wayless_ += is_wayless && !passage.identical && !passage.expired ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;
   measurable_ += sure && passage.measurable ? 1 : 0;
@@ -127,7 +132,7 @@ std::optional<Fault> Expectation::judge_delays(const results::Row& row) {
 uint64_t Expectation::left_out(const Claim& claim) const { return excess(sure_delivered_ + sure_lost_, claim.sent()); }
 
 uint64_t Expectation::distinct_undecided(const Claim& claim, uint64_t passed_over) const {
-  return excess(claim.undecided + left_out(claim) - passed_over, identical_ + expired_);
+  return excess(claim.undecided + left_out(claim) - passed_over, identical_ + expired_ + wayless_);
 }
 
 Dues Expectation::dues(const Claim& claim) const {

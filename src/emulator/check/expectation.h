@@ -33,7 +33,7 @@ class Expectation {
   [[nodiscard]] std::optional<Fault> judge_delays(const results::Row& row);
 
   /// Packets with no twin that the claim leaves undecided or leaves out, beyond `passed_over`. Twins are taken to be
-  /// those first.
+  /// those first, and so are the packets of a group whose way only `fed_by` or the circuits could show.
   [[nodiscard]] uint64_t distinct_undecided(const Claim& claim, uint64_t passed_over) const;
   [[nodiscard]] uint64_t left_out(const Claim& claim) const;
   /// Packets that are owed no fate are taken to be the undecided ones first.
@@ -53,6 +53,7 @@ class Expectation {
   uint64_t seeming_lost_ = 0;
   uint64_t expired_ = 0;
   uint64_t identical_ = 0;
+  uint64_t wayless_ = 0;
   uint64_t near_copies_ = 0;
   uint64_t far_copies_ = 0;
   uint64_t measurable_ = 0;
