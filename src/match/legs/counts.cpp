@@ -50,9 +50,23 @@ NodeSet PassingCounts::entrances(Role role, uint64_t packets_sent) const {
   return nodes;
 }
 
+/// Samples do not show the ways of the packets that thinning left out, so a probe may have the other role too. But a
+/// router leaves its mark on what it sends back out, and a leg with no samples would leave a carrier's report in doubt.
+bool PassingCounts::may_begin(Segment segment, Node node) const {
+  const Customs& customs = itinerary_.customs();
+  if (customs.role_of(node).value_or(role_in(segment)) == role_in(segment)) return true;
+  if (segment == Segment::transit)
+    return best_affinity(route_, route_.departures() | (carrying_ & ~route_.taps[node].site), only(node)) >= 0;
+  if (customs.before_the_router(node) == 0) return leads_to_any_packet(node);
+  bool has_routed_packets = false;
+  for_each_node(customs.mates_of(node) & carrying_,
+                [&](Node exit) { has_routed_packets |= hops_[exit] != 0 && hops_[node] >= hops_[exit]; });
+  return has_routed_packets;
+}
+
 NodeSet PassingCounts::entrances_in_use(Segment segment) const {
-  // Samples do not show the ways of the packets that thinning left out.
-  NodeSet nodes = carrying_;
+  NodeSet nodes = 0;
+  for_each_node(carrying_, [&](Node node) { nodes |= may_begin(segment, node) ? only(node) : 0; });
   if (segment == Segment::transit) return nodes;
   for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.own_slots))
     nodes |= shows_packets(block) ? only(block.node) : 0;

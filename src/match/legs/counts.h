@@ -22,6 +22,7 @@ class PassingCounts {
   [[nodiscard]] NodeSet recent_exits() const;
   [[nodiscard]] NodeSet ahead_of(Node source, NodeSet going) const;
   [[nodiscard]] bool leads_to_any_packet(Node exit) const;
+  [[nodiscard]] bool may_begin(Segment segment, Node node) const;
 
   const Route& route_;
   const Window& window_;

@@ -71,11 +71,11 @@ class ThinnedLegs : public testing::Test {
   std::map<std::pair<std::string, Slot>, Counted> counted;
 };
 
-TEST_F(ThinnedLegs, RowsOfWaysThatNoSampleTookClaimNoPackets) {
-  for (const Entry& entry : {entries(Segment::leg).at("hh1"), entries(Segment::transit).at("hh2")}) {
-    EXPECT_EQ(entry.path.counts, Counts());
-    EXPECT_FALSE(entry.traffic);
-  }
+TEST_F(ThinnedLegs, OneWayAcrossAHubGivesNoOtherLegAndClaimsNoOtherTransit) {
+  EXPECT_THAT(entries(Segment::leg), ElementsAre(Key("ah"), Key("hh2")));
+  const Entry back = entries(Segment::transit).at("hh2");
+  EXPECT_EQ(back.path.counts, Counts());
+  EXPECT_FALSE(back.traffic);
 }
 
 TEST_F(ThinnedLegs, TheOppositeWayKeepsItsRows) { expect_rows_of_a_way_without_samples("hh2", "hh1"); }
