@@ -210,7 +210,9 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
     });
   }
   for (auto& [flow, miss] : passed) {
-    if (found == 0 || absence.is_of_whole_flows()) miss.reason = Reason::inconclusive;
+    // Beside a tap that says it was blind, a miss accuses neither that one nor its siblings.
+    if (found == 0 || absence.is_of_whole_flows() || blind.find(miss.begin, miss.end) != nullptr)
+      miss.reason = Reason::inconclusive;
     if (!are_apart || flows.contains(flow)) misses.push_back(miss);
   }
 }
