@@ -77,6 +77,9 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
         (8200149, "restart"),
         (910354, "1-in-16"),
         (920030, "1-in-16"),
+        (8200016, "blind-tap"),
+        (8200055, "blind-tap"),
+        (8200114, "blind-tap"),
     ],
 )
 def test_nor_has_one_with_a_twist(seed, twist):

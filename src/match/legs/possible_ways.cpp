@@ -74,7 +74,7 @@ bool WayFinder::left_only_for_others(const Burst& burst) {
   Passed passed{.sent = burst.sent.front().at()};
   for (const Visit& sent : burst.sent) passed.went |= sent.nodes;
   const FlowId flow = burst.group->flow;
-  return group_ways_.way(flow, group_ways_.entries(flow, passed), passed, false) == 0;
+  return group_ways_.way(flow, group_ways_.entries(flow, passed), passed) == 0;
 }
 
 WayQuestion WayFinder::question_on(FlowId flow, std::span<const Visit> visits) const {

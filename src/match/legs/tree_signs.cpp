@@ -111,7 +111,13 @@ void TreeSigns::note_arrival(const Group& group, Node entry) {
   NodeSet seers = hubs_blind_.nodes(sent.front().at() - window_.slack, arrived.front().at() + window_.slack);
   for (const Sighting& seen : sent) seers |= only(seen.node);
   if (const Group* passing = route_.through->groups().find(group.key)) {
-    for (const Sighting& seen : passing->within(passing_stage, window_.slots)) seers |= route_.taps[seen.node].site;
+    const auto passed = passing->within(passing_stage, window_.slots);
+    for (const Sighting& seen : passed) {
+      // A hub's only frame may be its own copy.
+      const auto is_there = [&](const Sighting& other) { return route_.taps[seen.node].site.contains(other.node); };
+      const bool is_half_blind = (route_.taps[seen.node].site & seers) != 0;
+      seers |= is_half_blind || std::ranges::count_if(passed, is_there) > 1 ? only(seen.node) : 0;
+    }
   }
   arrivals.belie_fed_by |= (declared & seers) == 0;
 }

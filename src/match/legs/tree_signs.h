@@ -31,7 +31,7 @@ class TreeSigns {
   [[nodiscard]] bool looks_like_a_going(FlowId flow, const Visit& visit);
   /// Whether a hub saw another packet of the flow only like that, and so may miss both sides of one.
   [[nodiscard]] bool seems_to_leak(FlowId flow, NodeSet hub);
-  /// Whether some packet of the flow arrived that no site in its receiver's `fed_by` saw.
+  /// Whether some packet of the flow arrived that no site in its receiver's `fed_by` was seen to send.
   [[nodiscard]] bool belies_fed_by(FlowId flow);
   /// Whether the file leaves the copy that was seen there no other receiver than the route's destination.
   [[nodiscard]] bool is_its_own(FlowId flow, Node tap, Role role);

@@ -103,9 +103,9 @@ class WaySearch {
                             : hub.taps;
     NodeSet unseen = 0;
     const auto cross = [&](Node entrance, const Visit* came, const Visit* went) {
-      if (reads_signs && !fits_the_signs(entrance, exit, next, came, went, tail)) return;
       WayTail longer = tail;
       if (!add(went, exit, Role::goes, longer) || !add(came, entrance, Role::comes, longer)) return;
+      if (reads_signs && !fits_the_signs(entrance, exit, next, came, went, tail)) return;
       if (came == nullptr && went == nullptr) return void(unseen |= only(entrance));
       longer.passed |= hub.taps;
       walk_back(only(entrance), std::move(longer));

@@ -21,7 +21,7 @@ bool Unowed::has(const Block& block, const batch::Witness& witness, NodeSet came
   const Time sent = time_of(block.slot) + witness.offset_us;
   if (window_.from == source_handoffs && !is_single(route.departures())) {
     const Passed passed{came & route.arrivals(), listers_of(window_, witness.id), sent};
-    const NodeSet way = ways_.way(flow, ways_.entries(flow, passed), passed, false);
+    const NodeSet way = ways_.way(flow, ways_.entries(flow, passed), passed);
     // If no copy is the receiver's, it lacks the packet all the same, which `end_to_end` must show.
     if (!way.contains(block.node) && (way != 0 || window_.segment == Segment::wan)) {
       mixed_ |= only(block.node);

@@ -54,12 +54,13 @@ bool may_pass_on(const Route& route, FlowId flow) {
 }
 
 bool may_feed_other_receivers(const Route& route, FlowId flow, Node tap) {
+  const config::SiteId hub = site_of(route, only(tap));
+  const auto lists_it = [&](config::SiteId site) {
+    return std::ranges::binary_search(route.network->site(site)->via, hub);
+  };
   return any_other_receiver(route, flow, [&](config::SiteId receiver) {
     const config::SiteId source = site_of(route, route.departures());
-    const config::SiteId site = site_of(route, only(tap));
-    return site == source ||
-           std::ranges::count(config::sites_on_the_way(*route.network, config::Lane::between(source, receiver)), site) >
-               0;
+    return hub == source || (hub != receiver && (lists_it(source) || lists_it(receiver)));
   });
 }
 

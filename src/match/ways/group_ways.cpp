@@ -8,8 +8,6 @@ namespace {
 
 using SignsByTap = std::map<Node, Signs>;
 
-NodeSet preferring(NodeSet nodes, NodeSet better) { return (nodes & better) != 0 ? nodes & better : nodes; }
-
 NodeSet taps_where(const SignsByTap& by_tap, NodeSet among, const auto& holds) {
   NodeSet taps = 0;
   for_each_node(among, [&](Node tap) { taps |= holds(by_tap.at(tap)) ? only(tap) : 0; });
@@ -277,36 +275,27 @@ NodeSet GroupWays::entries(FlowId flow, Passed passed) {
   return entries != 0 ? entries : route_->arrivals();
 }
 
-NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs) {
+NodeSet GroupWays::chains_to(FlowId flow, NodeSet entries) {
   NodeSet way = 0;
-  NodeSet hubs = 0;
-  while (entries != 0) {
-    const Node entry = first_of(entries);
-    entries &= ~only(entry);
-    const NodeSet exits = preferring(feeders(flow, only(entry)), passed.came.contains(entry) ? passed.went : 0);
-    way |= only(entry) | exits;
-    for_each_node(exits & route_->on_the_way, [&](Node exit) {
-      const NodeSet hub = route_->taps[exit].site & route_->on_the_way & ~hubs;
-      hubs |= hub;
-      if ((hub & passed.came) != 0) {
-        entries |= hub & passed.came;
-      } else if (hub != 0) {
-        entries |= reads_hubs ? entries_of_hub(flow, hub, passed.sent) : hub;
-      }
-    });
+  for (NodeSet hubs = 0; entries != 0;) {
+    const NodeSet exits = feeders(flow, entries);
+    way |= entries | exits;
+    entries = 0;
+    for_each_node(exits & route_->on_the_way,
+                  [&](Node exit) { entries |= route_->taps[exit].site & route_->on_the_way & ~hubs; });
+    hubs |= entries;
   }
   return way;
 }
 
-NodeSet GroupWays::way(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs) {
+NodeSet GroupWays::way(FlowId flow, NodeSet entries, Passed passed) {
   const NodeSet left = passed.went & route_->departures();
-  NodeSet way = reads_hubs ? chains_to(flow, entries, passed, true) : 0;
-  if ((way & left) == 0) way = chains_to(flow, entries, {}, false);
+  NodeSet way = chains_to(flow, entries);
   if ((way & left) != 0) return way;
   if ((passed.came & route_->arrivals()) != 0) return ~NodeSet{0};
   if (is_for_others(flow, left, way)) return 0;
   // The entries may be another source's, as after a restart. Copies that lead to the receiver still beat the rest.
-  if (!receivers_takers(flow, true).is_sure) way = chains_to(flow, route_->arrivals(), {}, false);
+  if (!receivers_takers(flow, true).is_sure) way = chains_to(flow, route_->arrivals());
   return (way & left) != 0 ? way : ~NodeSet{0};
 }
 

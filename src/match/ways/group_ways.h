@@ -34,9 +34,9 @@ class GroupWays {
   /// Those at which a leave applies to the packet, or which joined only after it left.
   [[nodiscard]] NodeSet pruned_entries(FlowId flow, Passed passed);
 
-  /// The hand-offs on some chain from the source to one of `entries`. The packet's own sightings narrow the chains, and
-  /// so do the hubs' signs if it `reads_hubs`. Empty if it left only for other receivers, and all if nothing fits.
-  [[nodiscard]] NodeSet way(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
+  /// The hand-offs on some chain from the source to one of `entries`, by the network file. Empty if the packet left
+  /// only for other receivers, and all if nothing fits.
+  [[nodiscard]] NodeSet way(FlowId flow, NodeSet entries, Passed passed);
 
   /// As feeders_of() and sole_ends_of().
   [[nodiscard]] NodeSet feeders(NodeSet entries);
@@ -81,7 +81,7 @@ class GroupWays {
   /// What the receiver's hand-offs say, less those that take the group only from the site's other senders.
   Choice receivers_choice(FlowId flow, Passed passed);
   size_t flows_of_its_group(FlowId flow);
-  NodeSet chains_to(FlowId flow, NodeSet entries, Passed passed, bool reads_hubs);
+  NodeSet chains_to(FlowId flow, NodeSet entries);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);
 
   const Route* route_;

@@ -30,7 +30,7 @@ size_t frames_at(Node node, std::span<const Sighting> sightings) {
 NodeSet one_copy_for_each(const Route& route, GroupWays& ways, FlowId flow, NodeSet entries, Passed passed) {
   NodeSet chosen = 0;
   for_each_node(entries, [&](Node entry) {
-    const NodeSet way = ways.way(flow, only(entry), {only(entry), passed.went}, false);
+    const NodeSet way = ways.way(flow, only(entry), {only(entry), passed.went});
     if (way == 0 || way == ~NodeSet{0}) return;
     const auto fit = [&](Node exit) { return std::pair(affinity(route, exit, entry), !chosen.contains(exit)); };
     Node best = first_of(way & passed.went);
@@ -47,7 +47,7 @@ NodeSet one_copy_for_each(const Route& route, GroupWays& ways, FlowId flow, Node
 /// Whether an arrival can have come only from hand-offs that were blind, so that those which saw it had others' copies.
 bool own_copy_left_unseen(const Window& window, GroupWays& ways, FlowId flow, Passed passed) {
   if (passed.came == 0 || (ways.feeders(passed.came) & passed.went) != 0) return false;
-  const NodeSet way = ways.way(flow, passed.came, {passed.came, window.route.departures()}, false);
+  const NodeSet way = ways.way(flow, passed.came, {passed.came, window.route.departures()});
   const Time reach = window.slack + copy_spacing;
   return (way & passed.went) == 0 &&
          Spells(window.blindness(window.from, window.slots)).find(passed.sent - reach, passed.sent + reach, way) !=
@@ -257,13 +257,13 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   }
   // A hand-off whose probe is off lists no sign, and may have brought the copy that arrived.
   if (!is_wan && passed.came == 0) entries |= absent_among(window, route.arrivals());
-  NodeSet owed = group_ways_->way(group->flow, entries, passed, false) & passed.went;
+  NodeSet owed = group_ways_->way(group->flow, entries, passed) & passed.went;
   // The receiver lacks it all the same, which `end_to_end` must show.
   if (owed == 0 && !is_wan) return group;
   if (owed == 0) {
     // No copy took the known way. One that can reach the receiver may have been its own, after a join that no tap saw.
     const NodeSet usable = with_standbys(route, route.arrival_stage());
-    const NodeSet possible = group_ways_->way(group->flow, usable, passed, false) & passed.went;
+    const NodeSet possible = group_ways_->way(group->flow, usable, passed) & passed.went;
     if (possible == 0) return nullptr;
     group = with_only(window, *group, window.from, possible);
     doubt_copies(window, *group, possible);
@@ -311,21 +311,40 @@ std::optional<NodeSet> OnwardCopies::ways_in(const Window& window, FlowId flow) 
 void OnwardCopies::find_halves(const Window& window) {
   const Spells blind(window.blindness(handoffs, window.slots));
   if (blind.empty()) return;
-  std::map<std::pair<FlowId, Node>, int> highest;
-  std::vector<std::tuple<FlowId, const Sighting*, int>> while_blind;
+  std::map<std::pair<FlowId, Node>, std::pair<int, size_t>> flows;  // The highest hop limit, and how many packets.
+  std::vector<std::tuple<FlowId, const Sighting*, int, const Blindness*>> while_blind;
   for (const Block& block : window.route.track->blocks(handoffs, window.slots)) {
     for (const Group* group : block.groups) {
       if (!is_multicast(window, *group)) continue;
       const int limit = seers_of(window, *group).highest;
-      int& usual = highest[{group->flow, block.node}];
-      usual = std::max(usual, limit);
+      auto& [highest, packets] = flows[{group->flow, block.node}];
+      highest = std::max(highest, limit);
+      ++packets;
       const Sighting& seen = group->within(handoffs, window.slots).front();
-      if (blind.find(seen.at() - copy_spacing, seen.at(), only(seen.node)) != nullptr)
-        while_blind.emplace_back(group->flow, &seen, limit);
+      if (const Blindness* spell = blind.find(seen.at() - copy_spacing, seen.at(), only(seen.node)))
+        while_blind.emplace_back(group->flow, &seen, limit, spell);
     }
   }
-  for (const auto& [flow, seen, limit] : while_blind) {
-    if (limit < highest[{flow, +seen->node}]) halves_.insert(seen);
+  for (const auto& [flow, seen, limit, spell] : while_blind) {
+    const auto [highest, packets] = flows[{flow, +seen->node}];
+    // A flow's only sample has no other to show its usual limit.
+    if (limit < highest || (packets == 1 && may_pass_on(window.route, flow))) add_half(window, *seen, *spell);
+  }
+}
+
+void OnwardCopies::add_half(const Window& window, const Sighting& going, const Blindness& why) {
+  if (halves_.insert(&going).second && window.from == handoffs) unsure_.emplace(&going, why);
+}
+
+/// The source sent a packet both towards a hand-off that may have missed it, and on the carrier of those that saw it.
+/// If they were its way out, the second copy was for another receiver.
+void OnwardCopies::doubt_copies_to(const Window& window, const Group& group, NodeSet seers, const Blindness& blind) {
+  const auto sent = group.within(window.from, window.slots);
+  for (const Sighting& copy : sent) {
+    const NodeSet others = nodes_sighted(sent) & ~only(copy.node);
+    if (best_affinity(window.route, only(copy.node), seers) >= 0 &&
+        best_affinity(window.route, others, blind.nodes) >= 0)
+      for_ways_out_.emplace(std::pair(+copy.node, copy.at()), blind);
   }
 }
 
@@ -383,10 +402,8 @@ bool OnwardCopies::has_lone_ones(Window& window, std::span<const Group* const> u
 bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> unusual) {
   if (!ends_at_a_hub(window)) return false;
   find_halves(window);
-  for (const Sighting* going : find_turned_round(window)) {
-    if (halves_.insert(going).second && window.from == handoffs)
-      unsure_.emplace(going, Blindness{.reason = Reason::way_unknown, .nodes = only(going->node)});
-  }
+  for (const Sighting* going : find_turned_round(window))
+    add_half(window, *going, {.reason = Reason::way_unknown, .nodes = only(going->node)});
   const bool has_unusual =
       std::ranges::any_of(unusual, [&](const Group* group) { return is_multicast(window, *group); });
   if (has_unusual && window.from == handoffs) find_renamed_goings(window);
@@ -421,6 +438,10 @@ bool OnwardCopies::finds_goings(Window& window, std::span<const Group* const> un
     const bool usually_leaves = (seers.all & ~usual.out) == 0;
     const OtherWayIn other = usually_leaves ? OtherWayIn() : source.other_way_in(*group, seers.all);
     if (usually_leaves || other.blind != nullptr) goings_.insert(group->key);
+    if (window.segment == Segment::wan && (usually_leaves || other.blind != nullptr)) {
+      const Blindness missed{.reason = Reason::way_unknown, .nodes = window.route.stages[handoffs] & ~seers.all};
+      doubt_copies_to(window, *group, seers.all, usually_leaves ? missed : *other.blind);
+    }
     for (const Sighting& seen : group->within(handoffs, window.slots)) {
       if (usually_leaves || other.fits_better) {
         lone_.insert(&seen);
@@ -452,6 +473,12 @@ void OnwardCopies::discount_lone_ones(const Shedding& shedding, std::vector<Pack
     } else if (unsure != unsure_.end() && packet.fate != Fate::pending) {
       packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
       packet.give_up(unsure->second.reason, unsure->second.nodes);
+    }
+    const auto anothers = for_ways_out_.find({+packet.sent->node, packet.sent->at()});
+    if (anothers != for_ways_out_.end() && packet.fate == Fate::delivered) {
+      packet = {.sent = packet.sent, .group = packet.group, .count = packet.count, .is_repeat = true};
+      packet.give_up(anothers->second.reason, anothers->second.nodes);
+      if ((packet.blamed & late_) != 0) packet.fate = Fate::pending;
     }
     // Another rule may have taken its arrival away already.
     if (packet.fate != Fate::delivered || !goings_.contains(packet.group->key)) continue;

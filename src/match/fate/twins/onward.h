@@ -59,6 +59,8 @@ class OnwardCopies {
   void find_fanned_out(const Window& window);
   bool finds_goings(Window& window, std::span<const Group* const> unusual);
   void find_halves(const Window& window);
+  void add_half(const Window& window, const Sighting& going, const Blindness& why);
+  void doubt_copies_to(const Window& window, const Group& group, NodeSet seers, const Blindness& blind);
   void find_renamed_goings(const Window& window);
   void doubt_copies(const Window& window, const Group& group, NodeSet exits);
   void set_aside(const Window& window, const Group& group, NodeSet exits);
@@ -77,7 +79,8 @@ class OnwardCopies {
   std::set<std::pair<Node, Time>> fanned_out_;  // Likewise.
   // By key and probe: the same of packets that arrived by another hand-off.
   std::map<std::pair<uint64_t, Node>, Packet> set_aside_;
-  NodeSet late_ = 0;  // The hub's hand-offs that the verdict awaits.
+  std::map<std::pair<Node, Time>, Blindness> for_ways_out_;  // Likewise.
+  NodeSet late_ = 0;                                         // The hub's hand-offs that the verdict awaits.
   NodeSet arrivals_ = 0;
   NodeSet mixed_ = 0;
   std::set<std::pair<Node, FlowId>> left_out_;
