@@ -1,6 +1,6 @@
 # B108: the loss of a zone breaks the 10 s
 
-State: open. No fix has been tried.
+State: the lateness is open. The false loss was [B35](B35.md), as far as `scenarios` can show, and that is fixed.
 
 Found by the project's own runs.
 

@@ -1,6 +1,6 @@
 # B35: a group goes direct beside a hub on the same carrier, or moves to a hub that drops it
 
-State: open.
+State: fixed, by [listing every way](../possible-ways.md). The rest of this entry is how it stood before.
 
 Models found it with the emulator. Of 800 mixes from `scenarios/group_mix.py`, 142 have a wrong row (162 before [moved-groups](moved-groups.md)), and eight have false loss. None of them names its circuits.
 
@@ -12,4 +12,4 @@ Models found it with the emulator. Of 800 mixes from `scenarios/group_mix.py`, 1
 
 **Failed attempt.** Four arrivals that the hub never had were taken to show a direct way. A route that changes within the window gives those too: 216 mixes were then wrong, and 44 had false loss.
 
-**Tests.** `group-*` and `hub-seems-to-feed-*` in `tests/known/mixes`, and `routes` seeds 7007, 7025 and 131000396.
+**Tests.** `group-*` and `hub-seems-to-feed-*` in `tests/system/mended_mixes/decided`, `tests/system/test_possible_ways.py`, and `routes` seeds 7007, 7025 and 131000396 in `test_hub_blame.py`.

@@ -1,6 +1,6 @@
 # B40: a thin way back across a bridging hub has no row in seconds with no sample
 
-State: partly fixed.
+State: fixed.
 
 A model found it by reading the code, after [missing-rows-on-a-full-machine](missing-rows-on-a-full-machine.md).
 
@@ -12,4 +12,4 @@ A model found it by reading the code, after [missing-rows-on-a-full-machine](mis
 
 **Cost.** Under thinning, direct traffic on that carrier gives the hub's other taps rows with no packets.
 
-**Left.** A few packets that turn round at a routing hub's exit: `test_b40_*` in `tests/known/test_open_ways.py`.
+**Then left,** and since fixed: a few packets that turn round at a routing hub's exit. Under thinning, each hand-off to which the file lets packets come now has a transit row (`test_a_thinned_way_that_turns_*` in `test_hub_blame.py`).

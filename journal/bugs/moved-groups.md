@@ -1,6 +1,6 @@
 # A group that moves to a hub has its loss in the hub, or on its old carrier
 
-State: fixed, but for [B35](B35.md).
+State: fixed. The rules below have since given way to [listing every way](../possible-ways.md).
 
 A model found it with `scenarios/group_mix.py`: 31 of 800 mixes had false loss on a leg or in a transit. Eight do now.
 
@@ -24,4 +24,4 @@ A model found it with `scenarios/group_mix.py`: 31 of 800 mixes had false loss o
 
 **Another, from 2,000 fresh random networks (2300733).** On the way to a receiving hub, a second hub's exits were dropped from the packets that arrived before they were noted. In an outage they then seemed new, and 92 drops went to their carrier. There any tap that saw those packets now counts as known. Noting the exits first mended the seed too, but left more unknown in five of 800 mixes.
 
-**Left.** Seed 2301949 has 277 drops in the transit of a hub that the group no longer turns round at, though a second hub is seen to send it on. It and five lesser ones are in `tests/known/test_open_ways.py`.
+**Then left,** and since fixed: seed 2301949 had 277 drops in the transit of a hub that the group no longer turned round at. It and five lesser ones are in `tests/system/test_ways.py`.
