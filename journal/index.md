@@ -8,6 +8,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The job, the target and the baseline](00-the-job.md)
 - [Aligned slots, and logic that is handed its world](slots-and-interfaces.md)
 - [Closing the wrong answers: before and after](closing-wrong-answers.md)
+- [The wrong answers that are left](wrong-answers-left.md)
 - [Fresh mixes after the speed work](fresh-mixes.md)
 - [Yardsticks for the collectors, and where their time goes](yardsticks.md)
 - [Figures from before 0.4.0](earlier-figures.md)
@@ -24,6 +25,8 @@ Single bugs have [their own index](bugs/index.md).
 - [Frames that a tap cannot read](unreadable-frames.md)
 - [Sealing a capture whose clock and writer cannot be trusted](sealing-live-streams.md)
 - [What a probe says beyond its samples](evidence.md)
+- [Ordinals](ordinals.md)
+- [Undrawn packets](undrawn-packets.md)
 - [What probes gained in memory and CPU after 0.6.0](probe-growth.md)
 - [Capture, clocks, packaging and IPFIX against what is documented](outside-facts-capture.md)
 
@@ -60,9 +63,12 @@ Single bugs have [their own index](bugs/index.md).
 - [False loss at the edges of tunnels](tunnel-edges.md)
 - [The tail of the cover rules](cover-tail.md)
 - [Whose tunnel is it?](whose-tunnel.md)
+- [Packets that an unlisted tunnel could have carried](unlisted-tunnels.md)
+- [A loss needs a control](a-loss-needs-a-control.md)
 - [A subnet that has moved, and a router that is pinged](hosts-elsewhere.md)
 - [The last listed mixes with twins, strays and moved subnets](untrue-reasons.md)
 - [Blaming a tap, and trusting one](caught-taps.md)
+- [A tap vouches only while something could have shown it failing](vouching.md)
 - [Telling every lane that a tap lacks packets](notices.md)
 - [A blink, or one direction that stops](one-direction-stops.md)
 
@@ -74,15 +80,19 @@ Single bugs have [their own index](bugs/index.md).
 - [Twins that a tap missed, and arrivals that fit by chance](missed-twins.md)
 - [A doubtful copy is outside `sent`](repeats.md)
 - [The last wrong counts of twins, and two hiding places in the checker](twins-tail.md)
+- [Copies or resends: proof, or a repeat](copies-or-resends.md)
 
 ## Hubs, NAT and multicast
 
 - [Each receiver's way](receivers-ways.md)
 - [One search for a multicast packet's branch](own-branch.md)
+- [A group's packet is lost only if it was owed](owed-copies.md)
 - [Legs: `wan` says whether, and the journey says where](legs.md)
+- [Steps of unicast that the sightings leave in doubt](unicast-gates.md)
 - [Legs at the cost of plain packets](legs-cost.md)
 - [A path through a third site is no one carrier's](third-sites.md)
 - [Pairing packets across a NAT](pairing-across-nat.md)
+- [A NAT on the capturing host](nat-on-the-capturing-host.md)
 - [Tracing quiet services](tracing-quiet-services.md)
 - [Multicast: one report, many receivers](multicast.md)
 - [Copies at hubs](copies-at-hubs.md)
@@ -98,6 +108,7 @@ Single bugs have [their own index](bugs/index.md).
 - [What the clocks cost](cheaper-clocks.md)
 - [The clock rules in detail](clock-rules.md)
 - [A source in dispute is trusted nowhere](disputed-sources.md)
+- [A bound allows for the largest movement of a clock](largest-movement.md)
 
 ## The cluster: faults and recovery
 
@@ -161,12 +172,14 @@ Single bugs have [their own index](bugs/index.md).
 - [Each second records whether its packets got through](second-states.md)
 - [A maintenance window takes a path whole, not at all, or in doubt](windows-in-doubt.md)
 - [Finding incidents](incidents.md)
+- [Incidents that say what they lack](incidents-that-say-what-they-lack.md)
 - [Proving a report after the network file has changed](former-files.md)
 - [Counting each packet once in Prometheus](metrics-once.md)
 - [IPFIX's transport](ipfix-transport.md)
 - [A console that says only what is true](truthful-console.md)
 - [Large files, careless readers and unwelcome probes](guards.md)
 - [One place decides whether a figure covers its period](figures-and-coverage.md)
+- [The collector says what a figure covers](coverage.md)
 
 ## Testing
 
@@ -180,3 +193,4 @@ Single bugs have [their own index](bugs/index.md).
 - [Faults that other tools' operators reported](operators-faults.md)
 - [Using it from the interface alone](using-it-blind.md)
 - [Where the documents promised less than the brief, or disagreed](documents.md)
+- [The build and CI: compile neighbours together, and overlap what waits](build-time.md)

@@ -4,23 +4,24 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`.
+The tests are in `tests/known`. [The wrong answers that are left](../wrong-answers-left.md) also has those with no entry or test, and [the manual](../../docs/known-issues.md) has the remedies.
 
 | Bug | What | Test |
 |---|---|---|
 | [B1 to B158](known-since.md) | The faults and limits that were known at 0.7.0 | As each says |
 | [B102](B102.md) | Time and memory when sites return | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [B135](B135.md), [B136](B136.md), [thinned-outage](thinned-outage.md) | False or hidden loss beside devices that rewrite packets | `test_nat.py` |
+| [B22](B22.md), [B135](B135.md) | False loss beside a device that edits packets, where the taps' counts do not compare | `test_uncounted_edits.py` |
+| [B27](K34.md), [capture-3](capture-3.md) | False loss from merged segments, or from a fibre that goes dark in a stall | `test_dark_and_merged_frames.py` |
+| [B38](B38.md) | Packets that only a hub sees are in no row | `test_open_ways.py` |
+| [B65](B65.md) | A final incident can change on thin, lossy paths | `test_incident_grouping.py` |
+| [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | `auto-hidden-loss-behind-a-nat.toml` |
 | [busy-nat-lane](busy-nat-lane.md) | A busy lane behind a NAT takes over twice 0.7.0's CPU | None |
-| [carter-11](carter-11.md) | A final line gains its `other_carriers` later | `test_records.py`, only with `REHEARSE=1` |
-| [chaos-18](chaos-18.md) | A dead probe is `ok` for a moment | `test_readers_left.py` |
-| [farrier-5](farrier-5.md) | A queued copy is a second packet in `end_to_end` | `test_queued_copies.py` |
-| [twisted-ways](twisted-ways.md) | Some random networks have a wrong row | `test_open_ways.py` |
+| [carter-11](carter-11.md) | A final line gained its `other_carriers` later. Three causes are mended, and the run has not been repeated. | `test_records.py`, only with `REHEARSE=1` |
 | [calm-lateness](calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
 | [auto-untrue-reason-behind-a-nat](auto-untrue-reason-behind-a-nat.md) | `ingress` is `inconclusive` with no cause | `mixes` |
-| [hub-false-duplicate-under-auto](hub-false-duplicate-under-auto.md) | a leg counts a twin as a duplicate | `mixes` |
 | [hidden-copies](hidden-copies.md) | Copies through a hub hide some loss | `test_hidden_copies.py` |
-| [assayer-6](assayer-6.md), [public-6](public-6.md) | What is left of them | `test_nat.py` |
+| [public-6](public-6.md), [gleaner-1](gleaner-1.md), [mason-2](mason-2.md), [chandler-8](chandler-8.md) | What is left of them | `test_nat.py` |
+| [outlets-8](outlets-8.md), [sifter-12](sifter-12.md), [thatcher-15](thatcher-15.md) | What is left of them | `test_open_ways.py` |
 | [auto-untrue-reason-at-a-hub](auto-untrue-reason-at-a-hub.md) | A leg's packet is `inconclusive` with no cause | `auto-*.toml` |
 | [long-jobs](long-jobs.md) | An overload is felt for a minute after its end | `test_surges.py` |
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
@@ -32,10 +33,9 @@ The tests are in `tests/known`.
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
 | [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
-| [K26](K26.md) | Too many true copies stay among `repeats` | Mix 279 in `scenarios/failing-mixes.txt` |
-| [K30](K30.md) | real loss is hidden as unknown | `k30-*.toml` |
-| [K62](K62.md) | A flow whose first 72 bytes never change is sampled wholly or not at all | `test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any` |
+| [K16](K16.md) | Some fresh mixes have a wrong row | None. [Their seeds](../wrong-answers-left.md) are listed. |
+| [K26](K26.md) | Too many true copies stay among `repeats` | The mixes in `scenarios/failing-mixes.txt` |
+| [K30](K30.md) | real loss is hidden as unknown | Mix 190 in `scenarios/failing-mixes.txt` |
 | [K75](K75.md) | 10 s, case `blackout` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K76](K76.md) | 10 s, case `overload` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K77](K77.md) | 10 s, case `ten-sites`, the brief's own 30 s outage | `test_k75_to_k82_…`, only with `REHEARSE=1` |
@@ -44,9 +44,9 @@ The tests are in `tests/known`.
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [legs](../legs.md) | Some seeds and mixes with a hub fall short, meet a limit, or put a packet in the wrong step | `test_seeds.py`, `hub-*.toml` |
+| [legs](../legs.md) | Some seeds with a hub leave packets undecided | `test_seeds.py` |
 | [active-lanes](../active-lanes.md) | A cut-off hub whose clock drifts can lack an idle path's first steps | None: by argument |
-| [fresh-mixes](../fresh-mixes.md), [tunnel-edges](../tunnel-edges.md) | Some fresh mixes have a wrong row | `tunnel-*.toml`, `nat-*.toml`, `detour-*.toml`, `leak-*.toml`, `outage-*.toml` |
+| [fresh-mixes](../fresh-mixes.md), [tunnel-edges](../tunnel-edges.md) | Some fresh mixes have an untrue reason | `tunnel-*.toml`, `outage-*.toml` |
 | [auto](../promises-under-faults.md#finds) | Some thin paths fall short of their goals under automatic rates | `auto-*.toml` |
 | [held-reviews](../promises-under-faults.md#finds) | A hub's backlog delays paths between other sites | `test_held_reviews_…`, only with `REHEARSE=1` |
 | [idle-figures](../idle-figures.md#faults) | Faults at the reference load, and 1,000 probes, delay results more than in 0.6.0 | `bench/machines/rehearse OUT kill`, on an idle machine |
@@ -57,13 +57,7 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 
 | Bug | What |
 |---|---|
-| [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
-| [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
-| [carter-8](carter-8.md) | with six collectors, a carrier's total that one calls final is provisional on another |
 | [cases-2](cases-2.md) | nothing is measured across a firewall that changes IP IDs |
-| [cases-7](cases-7.md) | more flows are sampled whole or not at all |
-| [chandler-6](chandler-6.md) | a quiet flow whose IP IDs change is still lost if its port is busy on any other path |
-| [chandler-7](chandler-7.md) | a flow that a hub's balancer moves is lost while one of the hub's taps is dark |
 | [chandler-9](chandler-9.md) | a hub that sends the same unchanging heartbeat still hides its spoke's outage after 2 s |
 | [chandler-12](chandler-12.md) | under sampling, a tunnel's keepalives hide a third of a dead flow's loss (REGRESSION since 0.7.0) |
 | [courier-5](courier-5.md) | a probe that is taken out of the file and left running takes its site over the 1% |
@@ -75,16 +69,47 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [mason-5](mason-5.md) | under `auto`, a busy hub's drops of a quiet flow are `inconclusive`, with no NAT (REGRESSION) |
 | [mason-8](mason-8.md) | one blocked flow makes a path's `wan` rows wait for a hub's dead probe (REGRESSION) |
 | [plumb-4](plumb-4.md) | a true clock file with a line every 8 s is degraded |
+
+## Fixed since 0.8.0
+
+[Another page](known-since.md) has the B numbers.
+
+| Bug | What |
+|---|---|
+| [assayer-2](assayer-2.md) | a carrier that fails one way delivers the other carrier's copies |
+| [assayer-5](assayer-5.md) | after chrony loses its source, delays lie outside their bound |
+| [carter-8](carter-8.md) | with six collectors, a carrier's total that one calls final is provisional on another |
+| [cases-7](cases-7.md) | more flows are sampled whole or not at all |
+| [chandler-6](chandler-6.md) | a quiet flow whose IP IDs change is still lost if its port is busy on any other path |
+| [chandler-7](chandler-7.md) | a flow that a hub's balancer moves is lost while one of the hub's taps is dark |
+| [chaos-18](chaos-18.md) | A dead probe is `ok` for a moment |
+| [clock-wait-at-each-restart](clock-wait-at-each-restart.md) | With no time daemon, each restart waited a minute |
+| [default-route](default-route.md) | traffic that leaves by a local internet exit is billed to a carrier |
+| [etcd-damage-under-writes](etcd-damage-under-writes.md) | A damaged etcd member stayed while the cluster wrote |
+| [etcd-never-forms](etcd-never-forms.md) | etcd never formed on second addresses, or with a proxy variable |
+| [farrier-5](farrier-5.md) | A queued copy is a second packet in `end_to_end` |
+| [hub-false-duplicate-under-auto](hub-false-duplicate-under-auto.md) | a leg counts a twin as a duplicate |
+| [K62](K62.md) | A flow whose first 72 bytes never change is sampled wholly or not at all |
+| [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic |
+| [merged-in-tunnels](merged-in-tunnels.md) | a frame that offload merged inside a tunnel counts as one segment, or gives false loss |
+| [nat-between-bare-captures](nat-between-bare-captures.md) | with no network file, a flow through a NAT is left out with no word |
+| [nat-on-the-capturing-host](nat-on-the-capturing-host.md) | a tap that sees both sides of a NAT counts each packet twice, and loses one |
 | [porter-8](porter-8.md) | datagrams whose small fragment comes first are never delivered, and a healthy tap is blamed |
+| [proxy-acks](proxy-acks.md) | the ACKs of a TCP proxy read as lost |
 | [sawyer-5](sawyer-5.md) | a hub that renews a tunnel's header still has its drops charged to a leg if the sender is five routers away |
 | [sawyer-11](sawyer-11.md) | a mirror's routed copies put a hub's outage on a leg |
 | [sawyer-12](sawyer-12.md) | a sender that was pruned at a probe that is off is lost on a carrier that never took it |
 | [sawyer-13](sawyer-13.md) | while a receiver's mirror is dead, a group that it joined there is lost on the carrier that it never took |
 | [sawyer-14](sawyer-14.md) | as a receiver's probe stops, one second of its sender is lost on the other carrier |
 | [sawyer-15](sawyer-15.md) | a leg whose far probe is off has loss, if a second copy goes direct |
+| [shifting-destination](shifting-destination.md) | a tunnel whose outer destination changes on the way is left out with no warning |
+| [stress-2](stress-2.md) | pings that a new probe spools are `settings_differ` |
+| [stress-6](stress-6.md) | `inconclusive` names the far probes while a near one is off |
 | [thatcher-9](thatcher-9.md) | while the faster carrier's far probe is off, perfect clocks are disputed and the path has no delay |
+| [twisted-ways](twisted-ways.md) | Some random networks have a wrong row |
+| [unwritten-ring-file](unwritten-ring-file.md) | `analyze` refuses a ring whose newest file is empty |
 
-## Finds fixed since 0.7.0
+## Finds fixed in 0.8.0
 
 | Bug | What |
 |---|---|
@@ -1122,7 +1147,6 @@ Each has a script of its name in `tests/finds`, unless its entry says otherwise.
 | [K84](K84.md) | A small probe's record takes far over 10 bytes to send | Two truths give the same input. Its entry names the test. |
 | [K101](K101.md) | A source or declared clock is wrong by less than the path's delay, a declared minimum delay is false, or the kernel stamps over 20 µs late | Two truths give the same input. Its entry names the test. |
 | [K106](K106.md) | A one-way tap that misses 20 ms reads as an outage | Two truths give the same input. Its entry names the test. |
-| [ledger4-4](ledger4-4.md) | after all streams have ended, time that restarted probes spool reads as no traffic | Two truths give the same input. Its entry names the test. |
 | [K29](K29.md) | An untrue `tap_silent` behind IPsec, in 485 rows | Two truths give the same input. Its entry names the test. |
 
 ## No promise is broken

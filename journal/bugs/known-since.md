@@ -16,66 +16,66 @@
 | [B10](B10.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | B11 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
 | [B12](B12.md) | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| B13 | Open | mixes fresh-false-loss-\* (16, all traced in journal/last-guard.md), standby-false-loss-\* |
-| B14 | Open | mixes fresh-false-loss-{663001003,663001302,551001982}; a slower tunnel meets an outage |
-| B15 | Open | mix nat-false-loss-and-double-counts-214003472; clock step inside an outage |
-| [B16](B16.md) | Open | mix fresh-false-loss-553002660; the known mixes pass, this one holds no sign |
-| B17 | Open | mixes fresh-false-loss-{553001237,663000400,663001565}; much narrower; one frame, several candidates |
-| [B18](B18.md) | Fixed | (false loss): test\_a\_mirrors\_copy\_puts\_no\_loss\_on\_the\_leg\_after\_a\_hub; its mix keeps extra repeats (B33) |
-| [B19](B19.md) | Open | test\_overruled\_signs.py::test\_b19\_\*; no attempt, waiting would hide all loss |
-| B20 | Open | test\_left\_at\_taps.py::test\_b20\_\* (second half; live, so marked by chance); first half no fix |
+| B13 | Fixed | `fresh-false-loss-*` in `tests/system/mended_mixes`. Fresh mixes still have [other wrong rows](../wrong-answers-left.md). |
+| B14 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
+| B15 | Fixed | Mix 214003472, in `tests/system/mended_mixes/guessed` |
+| [B16](B16.md) | Fixed in part | `tests/system/mended_mixes/a-leak-that-*`. Left, with no test: after 60 s, on a quiet lane, or after a change of collectors. |
+| B17 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
+| [B18](B18.md) | Fixed | `test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub` |
+| [B19](B19.md) | Fixed in part | `tests/system/test_leaky_taps.py`. Left, with no test: a leak that only a lesser lane shows. |
+| B20 | Fixed | `test_a_short_loss_wait_misses_no_leak_that_analyze_allows_for`. Its first half has no fix. |
 | B21 | No fix | SecondTruth.ALastTapThatMissesOnlyArrivals\*; no capture shows anything |
-| [B22](B22.md) | Open | test\_overruled\_signs.py::test\_b22\_\*; considered, not built: would hide sparse loss |
-| B23 | No fix | test\_two\_truths\_a\_receiver\_never\_joined\_or\_is\_cut\_off\_with\_its\_joins |
-| [B24](B24.md) | No fix | The tests that the list names; not examined again |
-| [B25](B25.md) | Open | test\_overruled\_signs.py::test\_b25\_\*; considered, not built: needs web answers counted by host |
-| [B26](B26.md) | Open | test\_b26\_\*; no attempt in code, options rejected in journal/bugs/B26.md |
-| B27 | No fix | TwoTruths.ASampleThatIsMergedWithNoSign\*; same reports |
+| [B22](B22.md) | Fixed in part | `tests/system/test_rare_edits.py`. Left: `test_b22_*` in `test_uncounted_edits.py`. |
+| B23 | Fixed | `tests/system/test_owed_copies.py`. A leave that no tap saw has no fix. |
+| [B24](B24.md) | Fixed | `SeveralInterfaces.ABlinkOfOneBlindsTheTapUnlessChanceExplainsIt`. A lone one-way tap has no fix. |
+| [B25](B25.md) | Fixed | `test_polls_of_any_port_*` in `tests/system/test_devices_between.py`. Its other cases have no fix. |
+| [B26](B26.md) | Fixed | `tests/system/test_misplaced_handoffs.py` |
+| B27 | Open | `test_b27_*` in `test_dark_and_merged_frames.py`. The captures differ, and [K34](K34.md) says what a fix needs. |
 | B28 | No fix | Stream.SoDoAnIdleTapsStallAndALostPacket; same input |
 | B29 | No fix | The tests that the list names; not examined again |
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
 | B31 | No fix | test\_a\_few\_packets\_that\_pass\_the\_first\_tap\_again\_\*; older test, not re-examined |
-| [B32](B32.md) | Open | tests/known/test\_seeds.py; 539 597 fixed; 066 147 387 396 459 488 fail |
-| [B33](B33.md) | Open | known mixes hub-twins-\*; four of eight mended; new one 470001061 has one false loss |
-| [B34](B34.md) | Open | known mix hub-repeats-at-the-way-out-of-one-of-two-hubs; no attempt in code; no false loss |
-| [B35](B35.md) | Open | known mixes group-\*, hub-seems-to-feed-\*, routes 7007 7025; group mixes with false loss 31 to 8 of 800; one attempt failed |
-| B36 | No fix | Legs.ALoneSightingBetweenBlindTapsMayBeAComingOrAGoing; routes 252, 294 still fail |
+| [B32](B32.md) | Fixed | `tests/system/test_hub_blame.py`. Seeds 131000066 and 131000606 stay in `test_seeds.py`, with no row found false. |
+| [B33](B33.md) | Fixed | `tests/system/mended_mixes/hub-twins-*` |
+| [B34](B34.md) | Fixed | `tests/system/mended_mixes/decided/hub-repeats-*`. The checker now accepts its true `repeats`. |
+| [B35](B35.md) | Fixed | `group-*` and `hub-seems-to-feed-*` in `tests/system/mended_mixes/decided`, and `tests/system/test_hub_blame.py` |
+| B36 | Fixed | A range now, by [the gates](../unicast-gates.md): `Legs.ALoneSightingBetweenBlindTaps*`. `routes` seeds 252 and 294 were not run again. |
 | [B37](B37.md) | Fixed | test\_a\_hub\_whose\_clock\_is\_off\_has\_the\_steps\_of\_an\_idle\_paths\_first\_packets |
-| B38 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
+| [B38](B38.md) | Open | `test_b38_*` in `test_open_ways.py` |
 | [B39](B39.md) | Fixed | (exit on another carrier): test\_a\_hub\_whose\_way\_out\_is\_untapped\_\*; the rest no fix: test\_group\_truths.py, B148 |
-| [B40](B40.md) | Open | bridging hub fixed (test\_hub\_blame.py); a turn at the exit is test\_b40\_\* |
-| [B41](B41.md) | Open | mixes detour-{double-count,false-duplicates,short-count}-\*; read from their rows, no fix tried |
-| B42 | No fix | SecondTruth.\*; the unheeded notice of mix 52005775 has no test |
+| [B40](B40.md) | Fixed | `test_a_thinned_way_*` in `tests/system/test_hub_blame.py` |
+| [B41](B41.md) | Fixed | `tests/system/mended_mixes/detour-*` |
+| B42 | No fix | `SecondTruth.*`. Mix 52005775, which had a notice, is fixed and in `tests/system/mended_mixes`. |
 | B43 | No fix | SecondTruth.\*; older tests, not re-examined |
 | B44 | No fix | test\_two\_truths.py, test\_repeats.py; older tests, not re-examined |
-| [B45](B45.md) | Open | test\_overruled\_signs.py::test\_b45\_\*; not retried, needs a mark in records |
+| [B45](B45.md) | Fixed | `test_a_standby_opens_only_a_mirror_that_the_file_gives_it` |
 | B46 | No fix | SecondTruth.PacketsThatAFirstTapMisses\*; nothing saw them |
-| [B47](B47.md) | Fixed in part | Leaks.WhileSettingsDifferAnArrivalTooManyIsNoDuplicate. Left: test\_left\_at\_taps.py::test\_b47\_\* |
-| B48 | Open | test\_k62\_\*; not tried again; earlier attempt gave false loss |
-| [B49](B49.md) | Open | `tests/known/test_clocks.py` |
+| [B47](B47.md) | Fixed | `Leaks.WhileSettingsDifferAMissedTwinDeliversNoLostPacket` |
+| B48 | Fixed | `tests/system/test_undrawn.py`. The flow is still not sampled, but is counted. |
+| [B49](B49.md) | Fixed in part | `Excursions.AStepAndBackThatOnePacketProvesWidensTheBounds`. Left, with no test: [two fresh seeds](../largest-movement.md#left). |
 | B50 | No fix | The tests that the list names; not examined again |
 | B51 | No fix | Its second half is [fixed](../disputed-sources.md) |
 | B52 | No fix | The tests that the list names; not examined again |
 | B53 | No fix | The tests that the list names; not examined again |
-| B54 | No fix | The tests that the list names; not examined again |
+| B54 | Open | No test expects better. A stream with no source could state no bound on its second. |
 | B55 | No fix | The tests that the list names; not examined again |
 | B56 | No fix | The tests that the list names; not examined again |
-| B57 | Open | mixes tunnel-untrue-reason-\*; six more looked at; needs a new notice, not built |
+| B57 | Open | Mixes `tunnel-untrue-reason-*` and `outage-untrue-reason-*`. Five more now give the true `unlisted_tunnel`. |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
 | [B59](B59.md) | Open | test\_many\_sites.py; likely cause traced, no fix built |
 | [B60](B60.md) | Open | `routes` seed 550000244 in test\_seeds.py |
 | [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
 | B62 | Fixed |  |
 | [B63](B63.md) | No fix | tests/system/test\_silent\_circuits.py; an untried dead circuit gives a sound one's captures |
-| [B64](B64.md) | Open | tests/known/test\_incident\_grouping.py; misses on thin paths, not worked on |
-| [B65](B65.md) | Open | test\_b65\_an\_incident\_in\_a\_paths\_first\_3000\_samples\_stays\_as\_it\_was; the recorded case is fixed (tests/system/test\_lasting\_incidents.py) |
+| [B64](B64.md) | Fixed | By naming the paths that cannot be judged: `tests/system/test_unjudged_paths.py` |
+| [B65](B65.md) | Fixed in part | `tests/system/test_lasting_incidents.py`. Left: `test_b65_*` in `test_incident_grouping.py`. |
 | [B66](B66.md) | Open | test\_b66\_\* (2 cases); each needs more in stored rows; inconclusive, never met |
 | [B67](B67.md) | Fixed | Routes.ReportOnAPeriodWhoseNetworkFileIsKeptOnlyAsADifference; up to about 1,000 files; old sums no fix |
 | [B68](B68.md) | No fix | tests/system/test\_lost\_counters.py; two scrapers ask alike, and one would count twice |
-| [B69](B69.md) | Open | test\_b69\_\* (2: test\_open\_reports.py, test\_readers\_left.py); backlog with no window, a tunnel's first seconds |
-| B70 | No fix | Silences.TimeThatIsSpooledAfterAllStreamsHaveEndedLooksLikeAMeasurementThatIsOver; as before |
+| [B69](B69.md) | Fixed | `tests/system/test_stream_misses_nothing.py`. Its entry has the limits that stay. |
+| B70 | Fixed | `Silences.AMeasurementThatIsOverNamesLaterTimeOnlyToAReaderWhoAsksAboutIt`: see [ledger4-4](ledger4-4.md) |
 | [B71](B71.md) | No fix | TwoTruths.ALaneThatWasIdle...; the first 50 ms does not show (Founding.DisksAreNotTakenForReplacedOnesFromTheFirstCommitOn) |
-| B72 | Open | mix k30-hidden-loss-207, failing-mixes.txt; 190 and 207 traced, no fix built |
+| B72 | Open | Mix 190 of `scenarios/failing-mixes.txt`. Mix 207 passes only because its loss is no longer owed. |
 | [B73](B73.md) | Fixed | test\_vpn\_users.py; 6,000 of 6,000 found. Its traceroute case is open: mix background-hidden-loss-7001338 |
 | B74 | Open | test\_fresh4\_3\_\*, test\_lanes\_21\_\*; not retried, earlier attempts gave false loss |
 | [B75](B75.md) | No fix | test\_two\_truths\_a\_group\_that\_no\_tap\_saw\_joined\_\*; its mix stays in tests/known |
@@ -89,7 +89,7 @@
 | B83 | No fix | test\_two\_truths.py "an idle standby"; same captures |
 | B84 | No fix | test\_a\_lost\_ping\_to\_a\_silent\_subnet\_\*; the far edge's count in one old seed was not followed up |
 | [B85](B85.md) | Open | test\_left\_at\_taps.py::test\_b85\_\*; old batches lack traces, no fix built |
-| B86 | Open | test\_mixes.py mix 283 (1 of 51 copies); no fix tried |
+| B86 | Open | The mixes of `scenarios/failing-mixes.txt`: eight, where 0.8.0 had two |
 | [B87](B87.md) | Fixed in part | test\_one\_direction\_of\_a\_wans\_numbered\_gre\_\*. Open, added collector: test\_left\_at\_taps.py::test\_b87\_\* |
 | [B88](B88.md) | Open | test\_b88\_\*; pairing by order gave wrong delays |
 | B89 | Open | Seed 83221943 in `tests/known/test_seeds.py`; the rest has no test |
@@ -111,8 +111,8 @@
 | [B105](B105.md) | Open | test\_k75\_to\_k82\_\*; right answers; second-fault served\_late 21,256; no-etcd 1,411 MiB; overload seeds 228, 293, 131000044. |
 | [B106](B106.md) | Open | test\_a\_load\_beyond\_\*[b106] (REHEARSE); answers now checked and right; 87 s, 1,860 MiB. |
 | [B107](B107.md) | Open | test\_b107\_\* (REHEARSE); still never final in time, so answers STILL unchecked. |
-| [B108](B108.md) | Open | test\_a\_load\_beyond\_\*[b108], test\_seeds; p99 28 s; ONE FALSE LOSS in a transit (inferred to be B35). |
-| [B109](B109.md) | Open | test\_a\_load\_beyond\_\*[b109]; p99 23 s; 3 DELAYS OUTSIDE THEIR BOUND in one run, not traced. |
+| [B108](B108.md) | Open | `test_a_load_beyond_*[b108]`, `test_seeds.py`; p99 28 s. Its one false loss was probably B35, and the run has not been repeated. |
+| [B109](B109.md) | Open | `test_a_load_beyond_*[b109]`; p99 23 s. Its three delays outside their bound were probably B35, and the run has not been repeated. |
 | [B110](B110.md) | Open | test\_b110\_\* (REHEARSE); right answers; 10 late groups, live in 6.1 s. |
 | B111 | Open | test\_held\_reviews\_\* (REHEARSE); not run. |
 | [B112](B112.md) | Open | test\_b112\_\* (CI); reports held 11 to 25 s. |
@@ -138,13 +138,13 @@
 | B132 | Open | A gap in the checks: there were no separate machines or real NICs. A rolling upgrade from the real 0.7.0 has been run: `tests/finds/falconer/upgrade.py`. |
 | [B133](B133.md) | Fixed | UnpooledMinutes.ArePooledBeforeTheyGiveWayToTheCap; a nearly full disk still gives way |
 | B134 | No fix | [What stays lost](../what-stays-lost.md), or its own entry |
-| [B135](B135.md) | Open | test\_redrawn.py passes, test\_nat.py b135; recorded case mended, many quiet services left |
-| [B136](B136.md) | Open | test\_redrawn.py passes, test\_nat.py b136; the same |
-| [B137](B137.md) | Open | test\_overruled\_signs.py::test\_b137\_\*; considered, no sign beyond chance |
-| B138 | No fix | the tests that KNOWN-BUGS.md names; not revisited |
-| [B139](B139.md) | Open | test\_b139\_\*; a lower threshold cannot show it |
+| [B135](B135.md) | Fixed in part | `tests/system/test_redrawn.py`. Left: `test_b135_*` in `test_uncounted_edits.py`. |
+| [B136](B136.md) | Fixed | `tests/system/test_redrawn.py`. It shares what is left of B135. |
+| [B137](B137.md) | Fixed | `test_a_thin_relayed_flow_*` in `tests/system/test_devices_between.py` |
+| [B138](B138.md) | Fixed | A range now: `Legs.TwoTruthsAPacketThatTheHubDropsJustBeforeItsHostMovesThereIsARepeatOfTheTransit` |
+| [B139](B139.md) | Fixed | `tests/system/test_undrawn.py` |
 | [B140](B140.md) | No fix | test\_short\_cores.py; two truths for empty segments; ACK collisions measured, no wrong count |
-| [B141](B141.md) | Open | `tests/known/test_clocks.py`; two fixes were measured and undone |
+| [B141](B141.md) | Fixed | `tests/system/test_moving_clocks.py`. A third site that is cut off still sends no notice. |
 | [B142](B142.md) | Open | test\_b142\_\*; the only fix without a new format would break `apply` in 3 s (P141) |
 | [B143](B143.md) | Fixed | Incidents.ACarriersOutageThatAlsoHitsASharedPathIsOne; outages only, loss and delay stay two incidents |
 | [B144](B144.md) | Fixed |  |
@@ -160,5 +160,5 @@
 | [B154](B154.md) | Open | test\_lateness.py, with REHEARSE=1; that test has not been run |
 | [B155](B155.md) | Fixed | It no longer shows; its entry has the runs. |
 | B156 | No bug | [The review](../eased-checkers.md) |
-| B157 | Open | It is [B19](B19.md) and [B141](B141.md), and has their tests. |
+| B157 | Fixed in part | It is [B19](B19.md) and [B141](B141.md), and has their tests. |
 | B158 | Fixed | The three scripts are replaced in `tests/finds/outlets`, and hold. |
