@@ -1,5 +1,7 @@
 #include "api/routes.h"
 
+#include <ranges>
+
 #include "api/matrix.h"
 #include "api/page.h"
 #include "api/ranking.h"
