@@ -22,6 +22,7 @@ Result<config::NetworkPtr> network_for(const std::string& probe, const config::R
   return network;
 }
 
+/// With no revisions, it only says at which level the folder has been used.
 struct Saved {
   batch::Directory directory;
   batch::ReignId reign = 0;
@@ -33,6 +34,11 @@ Result<Saved> unpack_directory(const SharedBytes& bytes, Level newest) {
   if (const auto second = unpack<std::pair<First, uint64_t>>({directory_format.name, 2}, bytes))
     return Saved{{second->first.first, second->first.second, second->second}};
   return unpack<Saved>(directory_format, bytes, newest);
+}
+
+Level level_of_heading(const SharedBytes& bytes) {
+  ByteReader in(bytes);
+  return in.fixed<uint8_t>() == level_mark ? static_cast<Level>(in.varint()) : first_level;
 }
 
 std::pair<uint64_t, uint64_t> versions_of(const batch::Directory& directory) {
@@ -48,7 +54,12 @@ Result<> check_level_of_folder(Disk& disk, Level newest) {
   return get_heading(in, directory_format, newest);
 }
 
-bool has_had_orders(Disk& disk) { return load_whole(disk, directory_file).value_or(SharedBytes()).has_value(); }
+bool has_had_orders(Disk& disk) {
+  const std::optional<SharedBytes> bytes = load_whole(disk, directory_file).value_or(SharedBytes());
+  if (!bytes) return false;
+  const auto saved = unpack_directory(*bytes, levels_of_this_release().newest);
+  return !saved || !saved->directory.revisions.empty();
+}
 
 Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
                Slot first, Level newest)
@@ -61,26 +72,50 @@ Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own
   for (const config::Collector& collector : current_.network->collectors) {
     if (given_.empty()) filed_.push_back(collector.member);
   }
-  const auto loaded = load_whole(disk_, directory_file).and_then([&](const std::optional<SharedBytes>& bytes) {
-    if (!bytes) return Result<>();
-    return unpack_directory(*bytes, newest).map([&](const Saved& saved) { adopt(saved.directory, saved.reign); });
-  });
-  if (!loaded) spdlog::warn("starting from the network file given: {}", loaded.error().message);
+  if (const auto loaded = load(); !loaded)
+    spdlog::warn("starting from the network file given: {}", loaded.error().message);
   while (coming_.size() > 1 && coming_[1].from <= first) coming_.pop_front();
   advance(first);
+}
+
+Result<> Orders::load() {
+  const auto bytes = load_whole(disk_, directory_file);
+  SOJOURN_TRY(bytes);
+  if (*bytes) {
+    const auto saved = unpack_directory(**bytes, newest_level_);
+    SOJOURN_TRY(saved);
+    folder_level_ = level_of_heading(**bytes);
+    if (!saved->directory.revisions.empty()) {
+      adopt(saved->directory, saved->reign);
+      return {};
+    }
+  }
+  if (folder_level_ < newest_level_)
+    SOJOURN_TRY(save_whole(disk_, directory_file, pack(directory_format, Saved{}, newest_level_)));
+  level_ = folder_level_ = newest_level_;
+  return {};
 }
 
 void Orders::receive(const batch::Directory& directory, batch::ReignId reign) {
   // A collector that lags must not undo what another has said.
   if (directory.revisions.empty() || (reign == reign_ && versions_of(directory) < newest_received_)) return;
   adopt(directory, reign);
-  unsaved_ = pack(directory_format, Saved{directory, reign}, std::min(directory.level, newest_level_));
+  unsaved_ = pack(directory_format, Saved{directory, reign}, folder_level_);
+  save();
+}
+
+void Orders::lower_folder() {
+  if (!folder_is_above_level()) return;
+  folder_level_ = level_;
+  unsaved_ = std::exchange(lowered_, {});
   save();
 }
 
 void Orders::adopt(const batch::Directory& directory, batch::ReignId reign) {
   reign_ = reign;
   level_ = std::min(directory.level, newest_level_);
+  folder_level_ = std::max(folder_level_, level_);
+  if (folder_is_above_level()) lowered_ = pack(directory_format, Saved{directory, reign}, level_);
   newest_received_ = versions_of(directory);
   listed_ = directory.collectors;
   zones_ = directory.zones;

@@ -22,7 +22,7 @@ struct Order {
 /// Whether a collector has ever let this folder's probe in.
 [[nodiscard]] bool has_had_orders(Disk& disk);
 
-/// Use only on the loop's thread, except that the constructor reads the disk.
+/// Use only on the loop's thread, except that the constructor uses the disk.
 class Orders {
  public:
   /// The directory that an earlier run saved, if any, replaces `own_file`, and the first order is its version for
@@ -48,14 +48,21 @@ class Orders {
   [[nodiscard]] const std::map<std::string, std::string>& zones() const { return zones_; }
   [[nodiscard]] const batch::Recollection& recollection() const { return recollection_; }
   /// The one in force, or this probe's newest if that is lower. Until there is a directory it is the newest, since the
-  /// link can leave out what a lower level lacks, and nothing can add it later.
+  /// link can leave out what a lower level lacks, and nothing can add it later. It is the first if the folder cannot
+  /// be marked with a higher one.
   [[nodiscard]] Level level() const { return level_; }
+  /// Whether the folder is still marked with a higher level, at which its spool may hold reports.
+  [[nodiscard]] bool folder_is_above_level() const { return folder_level_ > level_; }
+  /// Those reports are all delivered, so a release that has only level() may take the folder.
+  void lower_folder();
+  [[nodiscard]] bool is_saving() const { return saving_; }
   /// True of any, until there is a directory.
   [[nodiscard]] bool lists(const std::string& collector) const;
   /// The collectors' addresses as all probes know them.
   [[nodiscard]] std::vector<Endpoint> own_traffic() const;
 
  private:
+  [[nodiscard]] Result<> load();
   void adopt(const batch::Directory& directory, batch::ReignId reign);
   void save();
 
@@ -63,7 +70,9 @@ class Orders {
   Disk& disk_;
   std::string probe_;
   Level newest_level_;
-  Level level_ = newest_level_;
+  Level level_ = first_level;
+  Level folder_level_ = first_level;  // In the saved directory's heading, which is all that an older release checks.
+  SharedBytes lowered_;               // The directory at `level_`, while the folder is above that.
   std::vector<Member> given_;
   std::vector<Member> filed_;
   std::vector<Member> listed_;

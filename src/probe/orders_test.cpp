@@ -69,6 +69,7 @@ TEST_F(OrdersTest, AnOlderReleaseTakesTheFolderOnlyUntilTheLevelIsRaised) {
     fakes::FakeDisk disk;
     Orders orders(host, disk, "p0", network, {}, earliest_slot, newest);
     orders.receive({.revisions = {{1, 0, text}}, .level = in_force}, 1);
+    orders.lower_folder();
     world.run_for(1s);
     host.crash(false);
     return check_level_of_folder(disk, 1);
@@ -76,6 +77,33 @@ TEST_F(OrdersTest, AnOlderReleaseTakesTheFolderOnlyUntilTheLevelIsRaised) {
   EXPECT_TRUE(opens_after(1, 2));
   EXPECT_TRUE(opens_after(2, 1));
   EXPECT_THAT(opens_after(2, 2).error().message, testing::HasSubstr("is at level 2"));
+}
+
+TEST_F(OrdersTest, AnOlderReleaseIsKeptOutUntilWhatWasSealedAboveItsLevelIsDelivered) {
+  for (const Level level : {first_level, levels_of_this_release().newest - 1}) {
+    TestProbe& probe = add_probe();
+    publish({.revisions = {{1, 0, probe.settings.network->text}}, .level = level});
+    const auto lets_in_after_a_run = [&] {
+      probe.boot();
+      world.run_for(20s);
+      probe.crash();
+      return check_level_of_folder(*probe.disk, level).has_value();
+    };
+    set_cut(probe, true);
+    EXPECT_FALSE(lets_in_after_a_run());
+    EXPECT_FALSE(has_had_orders(*probe.disk));
+
+    set_cut(probe, false);
+    const Slot held_back = slot_at(world.now() - 10s);
+    for (const auto& [name, collector] : collectors) collector->poisoned = held_back;
+    EXPECT_FALSE(lets_in_after_a_run());
+    EXPECT_TRUE(has_had_orders(*probe.disk));
+    EXPECT_FALSE(lets_in_after_a_run());
+
+    for (const auto& [name, collector] : collectors) collector->poisoned = latest_slot;
+    EXPECT_TRUE(lets_in_after_a_run());
+    EXPECT_TRUE(from(probe).batches.contains(held_back));
+  }
 }
 
 TEST_F(OrdersTest, ANewAddressOfACollectorIsUsedUnlessOneIsGiven) {

@@ -177,6 +177,7 @@ class Probe::State {
       if (whole == nullptr) continue;
       whole->header.vias = vias_.for_next(*whole, uplink_.collector() != nullptr);
       whole->header.out_of_touch |= uplink_.is_turned_away();  // It gets pongs then, but no notices.
+      seals_under_orders_ = whole->header.network_version != 0;
     }
     return all;
   }
@@ -396,7 +397,21 @@ class Probe::State {
         late - std::exchange(late_frames_told_, late));
   }
 
+  /// An older release would take reports of a higher level for damage, so the folder keeps it out until they are gone.
+  void lower_folder_once_delivered() {
+    const SpoolUsage& usage = outbox_.usage();
+    if (!orders_.folder_is_above_level() || !outbox_.idle() || usage.holds_unplaced || usage.holds_unsaved ||
+        usage.end_is_unread || !(seals_under_orders_ || handover_.drained()))
+      return;
+    if (!higher_level_until_) higher_level_until_ = usage.reported_until;
+    if (outbox_.owed().overlaps({earliest_slot, *higher_level_until_})) return;
+    if (outbox_.has_unsaved_acknowledgements()) return outbox_.flush();
+    higher_level_until_.reset();
+    orders_.lower_folder();
+  }
+
   void notice_progress() {
+    lower_folder_once_delivered();
     const SpoolUsage& usage = outbox_.usage();
     spool_has_room_ = usage.bytes < file_spool_bytes && usage.unsaved_bytes < file_unsaved_bytes;
     const bool is_file = settings_.capture == CaptureKind::file;
@@ -418,13 +433,12 @@ class Probe::State {
     if (end_timer_) return;
     gather_warnings();
     if (!feed_.is_busy() && !std::exchange(has_noted_last_feeds_, true)) remember_feeds();
-    if ((feed_.is_busy() && !out_of_time_) || !uplink_.send_last_status(!out_of_time_)) {
+    if (((feed_.is_busy() || orders_.is_saving()) && !out_of_time_) || !uplink_.send_last_status(!out_of_time_)) {
       last_status_timer_ = loop_.after(budget_window, [this] { notice_progress(); });
       return;
     }
-    if (!handover_.newest_batch() && status().frames.seen > 0) {
+    if (!handover_.newest_batch() && status().frames.seen > 0)
       spdlog::warn("no frame was new: this data folder has already reported their time, or later time");
-    }
     warn_of_cut_frames();
     warn_of_late_frames();
     end_timer_ = loop_.after(0ns, [this] { end(outcome_of_a_whole_run()); });  // By then the status has been written.
@@ -512,6 +526,8 @@ class Probe::State {
   Orders orders_;
   OwnTraffic own_traffic_;
   FeedMemory feed_;
+  bool seals_under_orders_ = false;
+  std::optional<Slot> higher_level_until_;
   bool has_noted_last_feeds_ = false;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   config::NetworkPtr digested_;

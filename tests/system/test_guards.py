@@ -139,7 +139,7 @@ def test_a_removed_probe_gets_no_later_network_file(start_cluster, tmp_path):
     for name in ("west-e1", "west-e2"):
         start_probe(cluster, name, tmp_path / f"{name}.log")
     saved = {name: cluster.dir / cluster.process(name)["data_dir"] / "directory" for name in ("west-e1", "west-e2")}
-    wait_for(lambda: all(file.exists() for file in saved.values()))
+    wait_for(lambda: all(file.exists() and b"west-e2" in file.read_bytes() for file in saved.values()))
 
     changed = tmp_path / "changed.toml"
     changed.write_text(TWO_EDGES + "# confidential\n")

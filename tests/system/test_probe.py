@@ -117,7 +117,7 @@ def test_a_live_probe_that_has_reported_before_spools_while_its_certificate_is_r
     cluster = start_cluster(TWO_EDGES, 1)
     first = cluster.run("west-e1", "--read", "-", stdin=subprocess.PIPE)
     data = Path(cluster.process("west-e1")["data_dir"])
-    wait_for((data / "directory").exists)
+    wait_for(lambda: (data / "directory").exists() and b"west-e1" in (data / "directory").read_bytes())
     first.terminate()
     first.wait(30)
     options = alone | {"--collector": f"c1={cluster.collectors[0]['address']}", "--data-dir": data, "--read": "-"}
