@@ -24,6 +24,7 @@
 - **Marking the whole capture** was not built. A thin capture whose last pings are lost would have had `clock_uncertain` on every row. Only the seconds beyond the silence are marked.
 - **The first other stamp of a packet is not the nearest.** Very late packets then seemed to bear nothing out, and mix 209 left 943 copies as `repeats`.
 - **Lowering the count of early packets did not mend sifter-7,** because the notice ended 3 s later and the lane's next sample came after 8.
+- Mix 932001481 looked like a clock's too. A step back hid a packet's first copy from both taps, and the second carrier's copy was timed in its place, rightly for that copy. The rule that doubts an arrival after a blind spell came meanwhile. Of 100 seeds of the mix, 28 were wrong on a build from before it, and none is on one from after.
 - Mix 664001257 was filed here, but both of its clocks are sound. It is a twin's.
 
 ## Left
