@@ -6,4 +6,4 @@ Found by mix 440401 of `scenarios/nat_mix.py`, and again by 450084. It has `auto
 
 **Cause.** The second before had thinned away its twin, so `wan` had no ruling on that. The steps took it for a copy: see [B33](B33.md).
 
-**Test.** `tests/system/mended_mixes/hub-false-duplicate-of-twins-under-auto-440401.toml`.
+**Test.** `tests/system/mended_mixes/decided/hub-false-duplicate-of-twins-under-auto-440401.toml`.

@@ -12,9 +12,18 @@ MIXES = sorted(FOLDER.glob("*.toml"))
 # tests/known/test_mixes.py demands none of those that still have some.
 MOST_SHORT_PATHS = {
     "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
+    "auto-thins-a-flow-before-the-window-behind-a-nat-760073": 4,
+    "detour-double-count-214000720": 2,
     "detour-false-loss-221000986": 2,
     "detour-false-loss-221002766": 1,
     "each-of-a-sites-clocks-is-seconds-off": 0,
+    "fresh-false-loss-663001690": 5,
+    "hub-moved-host-beside-overlapping-taps-430000108": 1,
+    "hub-twins-false-loss-470001061": 3,
+    "hub-twins-or-copies-231000187": 2,
+    "hub-twins-or-copies-241000017": 2,
+    "hub-twins-or-copies-241000037": 6,
+    "hub-twins-or-copies-242001871": 2,
     "hub-twins-two-carriers-and-leaky-taps-760": 1,
     "k16-a-fast-beat-hides-a-thin-taps-habit": 3,
     "k16-a-leak-among-runs-breaks-a-bound-52007811": 0,

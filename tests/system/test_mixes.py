@@ -34,16 +34,22 @@ def numbers_of_failures(table: str) -> tuple[set[int], set[int]]:
     return wrong, set(map(int, lines))
 
 
+def numbers_that_leave_packets_undecided(table: str) -> set[int]:
+    reports = re.findall(r"^(\d+)\.toml .*((?:\n    .*)*)", table, re.M)
+    return {int(name) for name, lines in reports if "losses hidden" in lines or "packets undecided" in lines}
+
+
 @pytest.mark.parametrize("kind", FLAGS)
 def test_no_mix_fails_but_those_that_are_known_to(tmp_path, kind):
     mixes = [mix.name for mix in write_mixes(tmp_path, *FLAGS[kind])]
-    options = ["--seeds", 1, "--one-in", 0, "--only-failures", "--strict-seconds"]
+    options = ["--seeds", 1, "--one-in", 0, "--only-failures", "--strict-seconds", "--examples", 100]
     table = sojourn("scenarios", *mixes, *options, check=False, timeout=1200, cwd=tmp_path).stdout
     assert f"{COUNT} runs: " in table
     wrong, failed = numbers_of_failures(table)
 
     assert wrong <= known(kind, "wrong"), table
     assert failed <= known(kind, "wrong|short"), table
+    assert numbers_that_leave_packets_undecided(table) <= known(kind, "wrong|short: loss hidden"), table
     if failed:
         pytest.xfail(f"of {COUNT} mixes, {len(wrong)} have a wrong row, and {len(failed - wrong)} more fall short")
 

@@ -39,7 +39,9 @@ def test_a_lane_with_two_samples_in_14_s_starts_a_dispute():
 
 def test_a_step_just_as_thin_traffic_ends_leaves_each_packet_within_its_stated_time():
     mix = Path(__file__).with_name("mended_mixes") / "stepped" / "fresh-missing-and-extra-rows-664000642.toml"
-    assert "1 runs: 0 with a wrong row" in sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
+    table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
+    assert "1 runs: 0 with a wrong row" in table, table
+    assert table.count("copies left as repeats") <= 2 and "hidden" not in table and "undecided" not in table, table
 
 
 def degraded_where_a_hub_raises_the_ttl(taps):
