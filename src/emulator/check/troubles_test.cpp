@@ -68,6 +68,20 @@ TEST(Troubles, APublicTunnelIsAReasonOnlyWhereAndWhileItPasses) {
   EXPECT_FALSE(may_name_a_tunnel(tunnel("src = 'ops', hop = 'wan'"))) << "it begins beyond the hand-offs";
 }
 
+TEST(Troubles, TheRoutesOwnTunnelHoldsNothingWhileAnOutageStopsItsFrames) {
+  const auto may_hold_a_packet_at_20_s = [](const std::string& loss) {
+    const std::string rules = "seconds = 30\npath = [{ rewrite = 'ipsec', host_share = 0.5 }, { " + loss + " }]";
+    const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(rules, "rules")), 1));
+    return Troubles(*emulation, emulation->routes().front(), {})
+        .may_be_in_a_tunnel({}, 20s, {results::Segment::wan, 1, 2});
+  };
+  EXPECT_FALSE(may_hold_a_packet_at_20_s("loss_share = 1, from_s = 15, until_s = 25"));
+  EXPECT_TRUE(may_hold_a_packet_at_20_s("loss_share = 1, from_s = 15, until_s = 21")) << "they are back in its wait";
+  EXPECT_TRUE(may_hold_a_packet_at_20_s("loss_share = 1, from_s = 20, until_s = 25")) << "some are under way";
+  EXPECT_TRUE(may_hold_a_packet_at_20_s("loss_share = 0.9"));
+  EXPECT_TRUE(may_hold_a_packet_at_20_s("loss_share = 1, carrier = 1"));
+}
+
 TEST(Troubles, ASilentTapIsNotCapturingOnlyIfNoFrameEverFollows) {
   const auto may_be_stopped = [](const std::string& keys) {
     const std::string rules = "seconds = 30\ntap = [{ probe = 'ops-h1', " + keys + " }]";

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace sojourn::emulator {
+namespace {
+
+bool drops_everything(const PathRule& rule) {
+  return rule.loss_share == 1 && rule.share == 1 && rule.host_share == 1 && rule.carrier == 0 && rule.leg == 0 &&
+         !rule.multicast_only && rule.every_s == 0;
+}
+
+}  // namespace
 
 bool TunnelDoubts::has_unlisted(int far_stage, bool may_be_joined, double from_s, double until_s) const {
   const size_t site = far_stage < 2 ? route_.src : route_.dst;
@@ -21,11 +29,18 @@ bool TunnelDoubts::has_unlisted(int far_stage, bool may_be_joined, double from_s
 }
 
 bool TunnelDoubts::has_own(int near_stage, int far_stage, double from_s, double until_s) const {
-  return std::ranges::any_of(route_.rules, [&](const PathRule& rule) {
+  const auto is_between = [&](const PathRule& rule) {
     const int hop = static_cast<int>(rule.hop);
-    return rule.rewrite == Rewrite::ipsec && near_stage <= hop && hop < far_stage &&
-           sends_frames(rule, from_s, until_s);
-  });
+    return near_stage <= hop && hop < far_stage;
+  };
+  const auto wraps = [&](const PathRule& rule) {
+    return rule.rewrite == Rewrite::ipsec && is_between(rule) && sends_frames(rule, from_s, until_s);
+  };
+  const auto stops_them = [&](const PathRule& rule) {
+    return is_between(rule) && drops_everything(rule) && rule.from_s <= earliest_departure_s(from_s) &&
+           until_s < rule.until_s;
+  };
+  return std::ranges::any_of(route_.rules, wraps) && std::ranges::none_of(route_.rules, stops_them);
 }
 
 bool TunnelDoubts::is_on_a_two_ended_circuit(const Tap& tap) const {
@@ -45,7 +60,11 @@ bool TunnelDoubts::has_vpn_frame(double from_s, double until_s) const {
 }
 
 bool TunnelDoubts::sends_frames(const PathRule& rule, double from_s, double until_s) const {
-  return rule.overlaps(from_s - in_seconds(emulation_.last_arrival() - emulation_.traffic_end()), until_s);
+  return rule.overlaps(earliest_departure_s(from_s), until_s);
+}
+
+double TunnelDoubts::earliest_departure_s(double arrival_s) const {
+  return arrival_s - in_seconds(emulation_.last_arrival() - emulation_.traffic_end());
 }
 
 }  // namespace sojourn::emulator

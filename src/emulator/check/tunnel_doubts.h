@@ -15,7 +15,7 @@ class TunnelDoubts {
   /// Whether a tunnel to an address of no site passes that stage, at a site that the network file does not declare.
   /// One that came in by the site's hand-offs cannot have taken a packet since, and counts only if `may_be_joined`.
   [[nodiscard]] bool has_unlisted(int far_stage, bool may_be_joined, double from_s, double until_s) const;
-  /// Whether a tunnel between the two sites' own addresses begins between the stages.
+  /// Whether a tunnel between the two sites' own addresses begins between the stages, and no outage stops its frames.
   [[nodiscard]] bool has_own(int near_stage, int far_stage, double from_s, double until_s) const;
   /// Whether the network file names the circuit of this hand-off, and gives it just one other end.
   [[nodiscard]] bool is_on_a_two_ended_circuit(const Tap& tap) const;
@@ -23,6 +23,7 @@ class TunnelDoubts {
  private:
   [[nodiscard]] bool has_vpn_frame(double from_s, double until_s) const;
   [[nodiscard]] bool sends_frames(const PathRule& rule, double from_s, double until_s) const;
+  [[nodiscard]] double earliest_departure_s(double arrival_s) const;
 
   const Emulation& emulation_;
   const Route& route_;
