@@ -12,7 +12,7 @@ Found by the first 200 mixes of `scenarios/nat_mix.py`, beside the same mixes wi
 
 **Test.** `test_an_outage_of_thinned_flows_through_a_nat_is_loss`.
 
-**Left.** At an outage's edges, and under partial loss, such packets are still unknown (B77; `tests/known/mixes/auto-hidden-loss-behind-a-nat.toml`).
+**Left.** At an outage's edges, and under partial loss, such packets may still be unknown (B77). `auto-hidden-loss-behind-a-nat.toml` showed it, but now meets its goals on its own seed and on 17 to 32, and we did not trace why.
 
 In 1,000 fresh mixes (`nat_mix.py --first 440000`) no loss was false. Of the owed loss, 99.80% was found, and 99.999% in the same mixes with no NAT.
 

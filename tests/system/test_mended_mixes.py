@@ -14,8 +14,8 @@ MOST_SHORT_PATHS = {
     "a-like-packet-off-the-lane-is-no-twin-120000726": 0,
     "auto-thins-a-flow-before-the-window-behind-a-nat-760073": 4,
     "detour-double-count-214000720": 2,
-    "detour-false-loss-221000986": 2,
-    "detour-false-loss-221002766": 1,
+    "detour-false-loss-221000986": 0,
+    "detour-false-loss-221002766": 0,
     "each-of-a-sites-clocks-is-seconds-off": 0,
     "fresh-false-loss-663001690": 5,
     "hub-moved-host-beside-overlapping-taps-430000108": 1,
@@ -30,9 +30,9 @@ MOST_SHORT_PATHS = {
     "k16-a-leak-among-twins-degrades-good-clocks-52002009": 0,
     "k16-a-lost-beat-takes-the-next-ones-slow-copy": 0,
     "k16-untrue-reason-8800191": 0,
-    "k17-a-leak-among-lone-flows-beside-an-outage-71000632": 4,
+    "k17-a-leak-among-lone-flows-beside-an-outage-71000632": 0,
     "k17-false-loss-at-a-leak-beside-two-carriers-52005315": 0,
-    "tunnel-false-loss-214001532": 1,
+    "tunnel-false-loss-214001532": 0,
 }
 
 
