@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import os
 import shutil
 import signal
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from etcd_gateway import ask, calls_of, name_members, voters
-from harness import wait_for
+from harness import sojourn, wait_for
 from known_traffic import NETWORK
 
 ENTRY = {"key": base64.b64encode(b"test").decode()}
@@ -155,6 +156,30 @@ def test_only_a_member_can_tell_an_empty_member_to_found_a_cluster(start_cluster
     assert not data.exists()
     call_the_roll(cluster, "etcd/e1")
     wait_for(data.exists)
+
+
+def answers_as_to_a_peer(cluster, holder):
+    """Whether e1's port for peers lists the members. The call comes from an address that no member has."""
+    secrets = cluster.dir / "secrets"
+    context = ssl.create_default_context(cafile=secrets / "etcd-ca.pem")
+    if holder is not None:
+        context.load_cert_chain(f"{holder}.pem", f"{holder}.key")
+    host, port = cluster.process("e1")["address"].rsplit(":", 1)
+    line = http.client.HTTPSConnection(host, int(port) + 1, timeout=5, source_address=("127.9.9.9", 0), context=context)
+    try:
+        line.request("GET", "/members")
+        return b"peerURLs" in line.getresponse().read()
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+def test_a_peer_may_call_from_any_address_but_only_with_a_certificate_of_etcds_authority(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK)
+    own, strangers = cluster.dir / "secrets", tmp_path / "strangers"
+    sojourn("certs", "--config", cluster.config, "--secrets", strangers, "--etcd=e2=127.9.9.9:2379")
+    assert answers_as_to_a_peer(cluster, own / "etcd/e2")
+    for holder in None, own / "probe" / cluster.probes[0]["name"], own / "collector/c1", strangers / "etcd/e2":
+        assert not answers_as_to_a_peer(cluster, holder), holder
 
 
 def has_entry(cluster, name):
