@@ -1,8 +1,9 @@
 """An incident that is over stays in the list."""
 
+import json
 import time
 
-from harness import wait_for
+from harness import sojourn, wait_for
 from known_traffic import START
 from test_report import CASES, Traffic, network_of
 
@@ -47,3 +48,20 @@ def test_an_incident_is_provisional_until_its_hour_is_final_and_then_stays(start
     play(cluster, 3660, 4000, lost=lambda tick: tick % 30 == 0)
     time.sleep(2)  # A collector keeps its list for a second.
     assert listed() == settled
+
+
+def test_a_final_report_keeps_its_figures_and_its_proof_when_its_incident_settles(start_cluster, tmp_path):
+    def report_with(is_provisional):
+        report = cluster.get("report", carrier="Blue", start=START, end=START + 20)
+        marks = [one.pop("provisional") for one in report["incidents"]]
+        return report["total"] and report["total"]["state"] == "final" and marks == [is_provisional] and report
+
+    cluster = start_cluster(network_of(ONE_PATH, ""), 1)
+    play(cluster, 0, 25, lost=lambda tick: 250 <= tick < 750 and tick % 20 == 0)
+    early = wait_for(lambda: report_with(is_provisional=True))
+    evidence = tmp_path / "evidence"
+    proof = sojourn("verify", "-", "--dir", cluster.dir, "--save-evidence", evidence, input=json.dumps(early)).stdout
+    play(cluster, 3600, 3610)
+    assert wait_for(lambda: report_with(is_provisional=False)) == early
+    for source in ["--dir", cluster.dir], ["--evidence", evidence]:
+        assert sojourn("verify", "-", *source, input=json.dumps(early)).stdout == proof
