@@ -4,6 +4,7 @@ import random
 from dataclasses import replace
 
 import pytest
+from frames import plain
 from players import analyze
 from taps import MS, S, T0, US, World
 from test_cover_limits import of_four_flows
@@ -55,3 +56,14 @@ def test_equal_counts_hide_no_loss_where_packets_overtake_or_are_copied(tmp_path
         far.frames += [(time + 50 * US, frame) for time, frame in far.frames if chance.random() < 0.02]
     found = totals(analyze(world, tmp_path))
     assert found["lost"] > 30 and found["unknown"] == 0
+
+
+@pytest.mark.parametrize("strays, most_unknown", [(12, 0), (72, 1)])
+def test_strays_hide_only_the_losses_whose_place_in_the_count_they_may_have_taken(tmp_path, strays, most_unknown):
+    """They come at random, 2 or 12 a second, beside 46 lost samples."""
+    world, chance = busy_world(is_dropped=lambda n: n % 40 == 0), random.Random(2)
+    for n in [chance.randrange(PACKETS) for _ in range(strays)]:
+        stray = replace(of_four_flows(world, n), payload=b"censored")
+        world.taps["b-h1"].hear(T0 + n * MS // 5 + 20 * MS + 100 * US, plain(stray))
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] + found["unknown"] == 46 and found["unknown"] <= most_unknown

@@ -3,11 +3,13 @@
 had no draw of their own as `undrawn`, or its `companions` must allow for those that were drawn together.
 
 Options: --control, --cluster, --seed N, and --kind:
-  acks   IPv6 ACKs, twelve in each tick of their timestamp (the default). The control is IPv4.
-  pings  IPv6 pings with fixed data, each with a new ID and sequence number 1. The control numbers them.
+  acks   IPv6 ACKs, twelve in each tick of their timestamp. The control is IPv4.
+  pings  IPv6 pings with fixed data, each with a new ID and sequence number 1 (the default). The control numbers them.
   tail   datagrams with no IP ID, whose counter is in their last bytes. The control has it first.
 """
 from taps import CONTROL, Taps, ip, network, option, pack, raw, routed, run, summed, tcp, total, udp
+
+KIND = option("--kind", "pings")
 
 
 def main():
@@ -17,12 +19,12 @@ def main():
         for n in range(480):
             time = 1 + n // 12 / 2 + flow / 200 + n % 12 * 0.00002
             src, dst = f"10.1.3.{1 + flow}", "10.2.7.2"
-            if option("--kind", "acks") == "acks":
+            if KIND == "acks":
                 ends = (src, dst) if CONTROL else (f"2001:db8:1::{1 + flow}", "2001:db8:2::2")
                 packet = tcp(
                     *ends, 42000 + flow, 443, 1, 2856 * n, ident=1 + n, stamps=(flow * 10**6 + n // 12 * 500, 7)
                 )
-            elif option("--kind", "") == "pings":
+            elif KIND == "pings":
                 src, dst = f"2001:db8:1::{1 + flow}", "2001:db8:2::2"
                 echo = (
                     pack("!BBHHH", 128, 0, 0, 480 * flow + n, n if CONTROL else 1) + b"abcdefghijklmnopqrstuvwabcdefghi"
@@ -44,7 +46,7 @@ def main():
     undrawn, companions = (sum(row.get(count, 0) for row in paths) for count in ("undrawn", "companions"))
     if CONTROL:
         is_told = kept[0] >= 5 and kept[-1] <= 70 and undrawn == 0
-    elif option("--kind", "acks") == "acks":
+    elif KIND == "acks":
         is_told = companions == 11 * sum(kept) > 0
     else:
         # A hash counts from its twenty-first repeat on.
