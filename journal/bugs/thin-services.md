@@ -1,0 +1,18 @@
+# thin-services: plain loss among thin UDP services is unknown
+
+State: open. It came with [the rule that a loss needs a control](../a-loss-needs-a-control.md), and breaks the promise that healthy taps find 99% of drops.
+
+**Cause.** At a fixed rate, a lost IPv4 datagram needs a matched sample of its service within 14 s, or a trace. A batch traces at most 47 services. So beyond that many, a service that is sampled less often than that has no control, and its losses are `inconclusive`. The path's range still holds them.
+
+Model-made captures of 20 s at 10,000 packets/s, with each UDP flow on ports of its own:
+
+| Flows | Rate | Loss | Lost samples found by d6d16959 | Now |
+|---|---|---|---|---|
+| 200 of one size | 1 in 256 | 3% | 25 | 24 |
+| 3,000 of Zipf sizes | 1 in 16 | 3% | 393 | 347 |
+| 3,000 of one size | 1 in 64 | 3% | 100 | 47 |
+| 3,000 of one size | `auto`, at 1 in 512 to 1,024 | 10% | 50 | 50 |
+
+**Weighed, and not built.** A device on all of those flows would leave about as many strangers as missing samples. So 20 such losses with no stranger on the path could be each other's control. But a device on just one of them gives the same samples, and its packets would be false loss again. It would also do nothing for light loss, or on a path with one stray in 14 s.
+
+**Test.** `tests/known/test_thin_services.py` is expected to fail. At 5,000 packets/s and 1 in 16, it finds 42 of 88.
