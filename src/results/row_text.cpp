@@ -136,7 +136,8 @@ std::string notes_of(const Row& row, const Coverage& coverage) {
   if (row.overweight != Estimates()) notes.emplace_back("sampling rates not known");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
   if (!row.unknown_because.empty()) notes.push_back(causes_of(row));
-  if (!row.waiting_for.empty()) notes.push_back(fmt::format("waiting for {}", fmt::join(row.waiting_for, " ")));
+  const std::string waiting = fmt::format("waiting for {}", fmt::join(row.waiting_for, " "));
+  if (!row.waiting_for.empty() && std::ranges::count(coverage.reasons, waiting) == 0) notes.push_back(waiting);
   if (row.one_in > 1) notes.push_back(fmt::format("1 in {}", row.one_in));
   if (row.traffic) notes.push_back(traffic_text(*row.traffic, row.seconds));
   return fmt::to_string(fmt::join(notes, "; "));
