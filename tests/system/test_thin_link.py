@@ -4,6 +4,7 @@ import struct
 import subprocess
 import time
 
+import pytest
 from harness import wait_for
 from known_traffic import TWO_EDGES
 from test_faults import drop, own_namespace, port_of  # noqa: F401
@@ -47,6 +48,7 @@ def busiest_window(seen):
     return max(sum(length for stamp, length, _ in seen if begin <= stamp < begin + 0.1) for begin, _, _ in seen)
 
 
+@pytest.mark.deadline
 def test_a_resend_has_a_window_to_itself(own_namespace, start_cluster, tmp_path):  # noqa: F811
     cluster, port = metered_cluster(start_cluster, 10, "dst", tmp_path / "reports.pcap")
     drop_one_in(4, f"dport {port}")
