@@ -52,13 +52,6 @@ class ServiceTrails {
     const Account& account = ledger_.account_of(packet.group->flow);
     return !services_.of(account).matched.empty() || !servers_.of(account).matched.empty();
   }
-  /// Of the datagrams of all services that did not cross.
-  [[nodiscard]] size_t vanished_together() const {
-    return std::ranges::count_if(ledger_.missing(), [&](const Loose& one) {
-      return one.account->flow.proto == udp && !one.is_extra && services_.of(*one.account).matched.empty() &&
-             servers_.of(*one.account).matched.empty();
-    });
-  }
   [[nodiscard]] size_t vanished(const Packet& packet) const {
     const Account& account = ledger_.account_of(packet.group->flow);
     return std::max(services_.of(account).missing, servers_.of(account).missing);
@@ -145,8 +138,6 @@ void excuse_without_a_control(Window& window, const std::function<Ledger&()>& fo
   const ServiceTrails deep(*earlier);
   // A stranger may show that the path has since moved onto such a device.
   const bool is_as_before = ledger.strangers().empty();
-  // Edited packets would have left about as many strangers as missing samples.
-  if (is_as_before && earlier->strangers().empty() && deep.vanished_together() >= long_run) return;
   std::erase_if(suspects, [&](const Packet* packet) {
     return (is_as_before && deep.crossed(*packet)) || deep.vanished(*packet) >= long_run;
   });
