@@ -13,6 +13,17 @@ Model-made captures of 20 s at 10,000 packets/s, with each UDP flow on ports of 
 | 3,000 of one size | 1 in 64 | 3% | 100 | 47 |
 | 3,000 of one size | `auto`, at 1 in 512 to 1,024 | 10% | 50 | 50 |
 
-**Weighed, and not built.** A device on all of those flows would leave about as many strangers as missing samples. So 20 such losses with no stranger on the path could be each other's control. But a device on just one of them gives the same samples, and its packets would be false loss again. It would also do nothing for light loss, or on a path with one stray in 14 s.
+The first 14 s of a capture have less history, so a long run does better: 275 of 393 in 40 s, at 5,000 packets/s and 1 in 16.
+
+**Tried, and removed** (6d02bacf). A device on all of those flows would leave about as many strangers as missing samples. So 20 such losses with no stranger on the path were taken as each other's control.
+
+| Case | Without | With |
+|---|---|---|
+| The second line above, of 393 | 347 | 371 |
+| The third, of 100 | 47 | 84 |
+| 0.3% loss, of 16 | 8 | 8 |
+| One flow with new IP IDs beside 3% loss: its 18 samples over 8 seeds, falsely lost | 0 | 3 |
+
+It reaches 99% nowhere, and brings false loss back. Tracing more services would be sound, and was not tried.
 
 **Test.** `tests/known/test_thin_services.py` is expected to fail. At 5,000 packets/s and 1 in 16, it finds 42 of 88.
