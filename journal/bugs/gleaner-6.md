@@ -11,4 +11,4 @@ The manual allows 1 s after a join before loss counts. Likely cause: `newcomers`
 
 **Test.** `tests/finds/gleaner/gleaner-6.py`.
 
-**Left.** If a hub makes the second copy and it goes missing, no leg has it: `test_gleaner_6_*` in `tests/known/test_open_ways.py`.
+**Then left,** and since fixed: if a hub made the second copy and it went missing, no leg had it. It is now among the `repeats` of its leg (`test_a_hubs_second_copy_*` in `tests/system/test_possible_ways.py`).

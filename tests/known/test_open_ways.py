@@ -54,13 +54,3 @@ def test_b38_packets_that_only_a_hub_sees_are_within_the_range_of_its_steps():
     graph.flow("a", graph.host("b"), 30, lambda _: [["h-red", "h-blue"]])
     rows = [row for row in graph.analyze()[0] if (row["segment"], row["from"]) == ("leg", "h-blue")]
     assert sum(row["sent"] + row["repeats"] for row in rows) > 0
-
-
-def test_gleaner_6_a_hubs_second_copy_for_a_hand_off_that_has_joined_is_on_its_leg():
-    graph = ways.graph_of("a-red h-red h-green h-blue b-green b-blue c-green c-blue", "bc", b="h", c="h")
-    graph.router_says(-1, ["b-green"], "a", joins=True)
-    graph.router_says(FAILS - 0.04, ["b-blue"], "a", joins=True)
-    usual = "a-red h-red h-green b-green, a-red h-red h-green c-green"
-    dropped = ways.send(graph, usual, usual + ", a-red h-red h-blue", until=99)
-    rows, _ = graph.analyze()
-    assert sum(ways.counts(rows, name).get(("leg", "h-blue"), 0) for name in ("sent", "repeats")) == dropped

@@ -6,7 +6,7 @@ import pytest
 from players import final_rows, replay
 from random_ways import FAILS, GROUP, MENDS
 from taps import MS, S, T0
-from test_ways import counts, graph_of
+from test_ways import counts, graph_of, send
 
 DIRECT, THROUGH = "a-red b-red".split(), "a-red h-red h-red b-red".split()
 FOR_C = "a-red h-red h-red c-red".split()
@@ -124,3 +124,13 @@ def test_lasting_repeats_make_no_incident_and_break_no_sla(start_cluster):
         ("a-red", "red"): ("met", "inconclusive"),
         ("h-red", "red"): ("inconclusive", "inconclusive"),
     }
+
+
+def test_a_hubs_second_copy_for_a_hand_off_that_has_joined_is_on_its_leg():
+    graph = graph_of("a-red h-red h-green h-blue b-green b-blue c-green c-blue", "bc", b="h", c="h")
+    graph.router_says(-1, ["b-green"], "a", joins=True)
+    graph.router_says(FAILS - 0.04, ["b-blue"], "a", joins=True)
+    usual = "a-red h-red h-green b-green, a-red h-red h-green c-green"
+    dropped = send(graph, usual, usual + ", a-red h-red h-blue", until=99)
+    rows, _ = graph.analyze()
+    assert sum(counts(rows, name).get(("leg", "h-blue"), 0) for name in ("sent", "repeats")) == dropped

@@ -10,6 +10,23 @@ void GroupFollower::follow(const Burst& burst) {
   OwnCopies copies = arrivals_of(burst, heard);
   add_missing_copies(burst, heard, copies);
   follow(copies);
+  if (!burst.arrived.empty() && copies.size() <= burst.arrived.size()) add_second_copies(burst);
+}
+
+void GroupFollower::add_second_copies(const Burst& burst) {
+  NodeSet served = 0;
+  for (const Visit& arrival : burst.arrived) served |= arrival.nodes;
+  const std::span passings(burst.on_the_way.data(), burst.on_the_way.size());
+  for (Visit one : passings) {
+    one.role = Role::goes;
+    if (!book_.is_own(one) || !itinerary_.way_finder().may_be_a_second_copy(burst.group->flow, one, passings, served))
+      continue;
+    // It may be on the way to another hub, and have been booked as that.
+    const std::vector<Packet>& booked = book_.packets_of(one);
+    const auto latest = std::span(booked).last(std::min(booked.size(), passings.size() + burst.sent.size()));
+    if (std::ranges::count(latest, one.seen, &Packet::sent) == 0)
+      book_.add_doubt(burst, one, {.reason = Reason::way_unknown, .nodes = one.nodes}, true, nullptr);
+  }
 }
 
 GroupFollower::Heard GroupFollower::hear(const Burst& burst) {
@@ -31,7 +48,8 @@ GroupFollower::Heard GroupFollower::hear(const Burst& burst) {
 bool GroupFollower::is_owed(const Burst& burst, const Heard& heard) {
   if (burst.sent.empty()) return !burst.on_the_way.empty();
   if (!heard.rulings.empty() || !burst.arrived.empty() || itinerary_.blind_as_it_left(burst) != 0) return true;
-  return (heard.is_pending || !book_.is_own(burst.sent.front())) && !itinerary_.left_only_for_others(burst);
+  return (heard.is_pending || !book_.is_own(burst.sent.front())) &&
+         !itinerary_.way_finder().left_only_for_others(burst);
 }
 
 bool GroupFollower::may_be_several(const Burst& burst, const Heard& heard) {

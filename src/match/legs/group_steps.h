@@ -46,6 +46,7 @@ class GroupFollower {
   void add_missing_copies(const Burst& burst, const Heard& heard, OwnCopies& copies) const;
   [[nodiscard]] PossibleWays ways_of(const OwnCopy& copy);
   void follow(const OwnCopies& copies);
+  void add_second_copies(const Burst& burst);
   [[nodiscard]] bool is_torn_datagram(const OwnCopy& copy);
   void follow_torn(const OwnCopy& copy, Journey journey);
   void add_repeats(const Burst& burst, const Heard& heard, const Blindness& why);

@@ -40,7 +40,7 @@ class Itinerary {
   [[nodiscard]] PossibleWays possible_ways(const Burst& burst, bool teaches = true);
   /// The steps of a group's packet that have the same two ends on all its ways. None if it may have a twin.
   [[nodiscard]] SharedSteps timed_steps(const Burst& burst);
-  [[nodiscard]] bool left_only_for_others(const Burst& burst) { return way_finder_.left_only_for_others(burst); }
+  [[nodiscard]] WayFinder& way_finder() { return way_finder_; }
   /// Whether a group's packet is a hub's own, from a host that has moved there.
   [[nodiscard]] bool began_at_a_hub(const Burst& burst, const PossibleWays& ways);
   /// Whether the host that the flow goes to, or for `Role::goes` comes from, has moved to the visit's site.

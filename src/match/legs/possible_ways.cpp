@@ -64,10 +64,24 @@ PossibleWays WayFinder::find(const Burst& burst) {
 }
 
 const Way* WayFinder::find_plain(FlowId flow, std::span<const Visit> visits) {
+  const auto is_second = [&](const Visit& one) { return may_be_a_second_copy(flow, one, visits, visits.back().nodes); };
+  if (std::ranges::any_of(visits, is_second)) return nullptr;
   const Ways& ways = answer(question_on(flow, visits));
   const bool is_plain =
       ways.size() == 1 && ways[0].missed_by == 0 && std::ranges::none_of(ways[0].stops, &WayStop::is_before_a_gap);
   return is_plain ? ways.data() : nullptr;
+}
+
+bool WayFinder::may_be_a_second_copy(FlowId flow, const Visit& one, std::span<const Visit> visits, NodeSet served) {
+  const auto is_its_coming = [&](const Visit& other) {
+    return other.hop_limit > one.hop_limit && route_.taps[one.node()].site.contains(other.node());
+  };
+  if (std::ranges::none_of(visits, is_its_coming)) return false;
+  bool is_owed = false;
+  for_each_node(route_.arrivals() & ~served, [&](Node entry) {
+    is_owed |= group_ways_.feeders(flow, only(entry)).contains(one.node()) && signs_.has_joined(flow, entry, one.at());
+  });
+  return is_owed && !group_ways_.feeders(flow, served).contains(one.node());
 }
 
 bool WayFinder::left_only_for_others(const Burst& burst) {

@@ -47,6 +47,9 @@ class WayFinder {
   [[nodiscard]] PossibleWays find(const Burst& burst);
   /// The only way of a packet that arrived, if each stop on it was seen. Otherwise null. It lasts until the next call.
   [[nodiscard]] const Way* find_plain(FlowId flow, std::span<const Visit> visits);
+  /// For a packet that arrived by those hand-offs: whether a hub's sighting is of a second copy, which left towards
+  /// another that has joined the group. `wan` does not look for such a copy, since the source sent only one.
+  [[nodiscard]] bool may_be_a_second_copy(FlowId flow, const Visit& one, std::span<const Visit> visits, NodeSet served);
   /// Whether all the copies of a missing packet that left the source were for other receivers.
   [[nodiscard]] bool left_only_for_others(const Burst& burst);
 

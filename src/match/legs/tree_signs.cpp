@@ -23,6 +23,12 @@ NodeSet TreeSigns::entrances_due(FlowId flow, NodeSet hub, Passed passed) {
   return would_show_a_move(flow, hub) ? due : due | sent_towards(hub, passed);
 }
 
+bool TreeSigns::has_joined(FlowId flow, Node entry, Time sent) {
+  const auto [known, is_new] = entries_signs_.try_emplace({route_.track->flow(flow).dst, entry});
+  if (is_new) known->second = signs_of_channel(window_, known->first.first, source(), entry);
+  return !known->second.joins.empty() && known->second.was_wanted(sent, window_.slack);
+}
+
 bool TreeSigns::may_leave_by(FlowId flow, Node exit, Time sent) {
   const NodeSet hub = route_.taps[exit].site & route_.on_the_way;
   return !would_show_a_move(flow, hub) || !ways_.has_signs(flow, hub) || ways_.sole_ends(exit) != 0 ||

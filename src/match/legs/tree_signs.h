@@ -22,6 +22,8 @@ class TreeSigns {
   [[nodiscard]] NodeSet entries_due(FlowId flow, Passed passed, NodeSet unsure);
   /// Those by which a hub that never saw it may have been taking the group. Empty if the hub is not on its tree.
   [[nodiscard]] NodeSet entrances_due(FlowId flow, NodeSet hub, Passed passed);
+  /// Whether one of the receiver's hand-offs had joined the group by then.
+  [[nodiscard]] bool has_joined(FlowId flow, Node entry, Time sent);
   /// False if the hub is known not to have been sending the group out by this hand-off.
   [[nodiscard]] bool may_leave_by(FlowId flow, Node exit, Time sent);
   /// The hubs' taps that saw some packet of the flow cross their site, on this side. One may have missed another,
@@ -65,6 +67,7 @@ class TreeSigns {
   // Each of these is filled once it is asked for.
   std::optional<std::map<FlowId, Arrivals>> arrivals_;
   std::optional<std::map<FlowId, Crossings>> crossings_;
+  std::map<std::pair<Address, Node>, Signs> entries_signs_;
   std::map<std::pair<Address, NodeSet>, bool> show_moves_;
   std::map<std::pair<Address, Address>, Time> first_signs_;  // By group and sender.
   std::map<std::tuple<Address, Node, Role>, bool> own_copies_;
