@@ -33,4 +33,4 @@ A loss also costs up to three turns, counting the resend's own. That change loos
 **Left.** A hold-up of over 6 s still leaves a hole in live time. At 600 ms and 3% loss, with 1,800 packets/s on 30 Mb/s, that came once in each of two runs of 100 s, and its seconds waited about 20 to 30 s.
 
 **Tests.** `ResendGuard.ALossOnALongWayCostsAFewTurnsAndOverfillsNoWindow`, `AResendThatIsLostGivesWarningToo`, `test_a_link_that_losses_keep_behind_sheds_and_catches_up`.
-What is left: `test_thin_2_a_hold_up_of_7_s_leaves_no_seconds_behind`. It makes the hold-up by dropping reports, and passes with one of 3 s.
+What is left: `test_thin_2_a_hold_up_of_7_s_leaves_no_seconds_behind`. It makes the hold-up by dropping reports, and passes with one of 3 s. It shows by chance: with no change to the uplink, it passed in one of two whole runs.

@@ -138,6 +138,7 @@ def test_thin_8_brief_cuts_keep_every_segment_within_1_percent(
     assert busiest_window(segments(capture)) <= window_bytes(link_mbps)
 
 
+@pytest.mark.shows_by_chance
 def test_thin_2_a_hold_up_of_7_s_leaves_no_seconds_behind(own_namespace, start_cluster):  # noqa: F811
     """Resends on a long way cause such hold-ups by chance. Here it is made by dropping the reports."""
     cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 30\nprefixes"), collectors=1)
