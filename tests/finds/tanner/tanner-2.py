@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""A cluster of 0.7.0 is lost with one probe's folder, and restored. Later it is upgraded.
+"""A cluster of 0.7.0 ($RELEASE_0_7) is lost with one probe's folder, and restored. Later it is upgraded.
 
 --control: it is restarted on 0.7.0.
 """
