@@ -1,7 +1,7 @@
 # A second model checks the restated tests
 
 **The problem.** Emptying the list of wrong answers turned many guesses into honest unknowns. So tests that demanded a guess were restated, and the checker learnt new reasons. Either could let a product pass that says too little.
-A second model, which wrote none of those changes, read them all against d6d16959. Each figure is one run.
+A second model, which wrote none of those changes, read them against d6d16959. A third took those of reports, incidents, edited packets and the build. Each figure is one run.
 
 ## Would the checker catch a product that says too little?
 
@@ -34,8 +34,15 @@ There a group that is dropped from its first packet is now `never_joined`, as in
 | The thinnest link | It ran only at level 1 | The newest level too, where it carries 1,915 records and not 2,000 |
 | `random_ways.py --twist no-pim` | Any share of drops placed | 95% on named circuits with two ends. It was 98.5% in 80 networks. |
 | Mix 664000642 | Hidden loss | Only its two paths with repeats |
+| Find `cases-7` | d6d16959 itself, on its default kind | The default is pings, which fail there |
+| A test of strays after losses, which was deleted | Any loss that strays hide | Random strays hide 0 of 46 losses at 2 a second, and 1 at 12 |
 
 The rest were accepted. The old test demanded one of two truths, or had lost its precondition, and the new one pins the figure.
+
+## What was rejected, and is still open
+
+- **The rule that a loss needs a control** misses the goal of 99% on healthy taps. Among 3,000 thin UDP services it finds 47 to 88% of the loss. [thin-services](bugs/thin-services.md) has the runs and a test.
+- **The checker's part of that rule is looser than the captures.** `UncontrolledLosses` ignores traces and later seconds, so it excuses lone losses that those decide. Such a row may also name any probe but its own `from`.
 
 ## Passing is not mending
 
@@ -72,4 +79,3 @@ Frames that come after an outage lie in the wait of its last 2 s. Outside tunnel
 
 - Beside an undeclared VPN the checker owes no loss, not even an outage's. `test_unlisted_tunnels.py` and `test_vpn_users.py` hold that.
 - For a path's tunnel it goes by the rule's window, and not by its frames.
-- A datagram with no control may name any probe but its own `from`.
