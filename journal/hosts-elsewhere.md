@@ -90,6 +90,27 @@ Other packets arrived soon after one to that subnet left, as they do at an outag
 `inconclusive` where they were lost. Asking for arrivals on both sides of the ping might mend that. I did not try it: on thin paths it
 risks false loss for real routers, which is the worse error.
 
+## A move just before an outage
+
+In mix 971000194 a host moves to the hub 0.15 s before an outage of both directions. It gets seven packets there, and the outage takes
+its answers. `wan` called the seven lost. A subnet that fell silent first was doubted only if something came back that might be its answers.
+The rule that a silent way back proves nothing held only while other subnets went on getting their packets.
+
+Now it also holds for a subnet that fell silent first, but only for the packets that left while the others crossed. What is sent in the
+outage is lost wherever the host lives. The others have stopped once six of theirs are missing in a row, or a slot has passed with no arrival.
+
+Asking the hub's traces would make every outage wait for the hub's probes, so I did not try it. I tried two numbers of overtaken packets
+as the sign. The first column is that mix with the move 0.02 to 0.4 s before outages at three times, on five seeds, at 1 in 1 and 1 in 4.
+
+| Overtaken packets | Runs with false loss, of 180 | Plain outages |
+|---|---|---|
+| No rule | 27 | |
+| 1 | 3 | Mix 53 of `test_nat_loss.py` hid 52 of one path's 1,093 losses under an untrue reason. Mix 971000041 hid two more. |
+| 4, as in the rule beside it | 18 | Both mixes are as they were |
+
+I expected one to cost next to nothing, and was wrong. Four stays. The runs that are left are a move within 0.05 s of the outage, or a
+sampled one (`tests/known/mixes/moved-host-false-loss-*`).
+
 ## The price
 
 The rules grew from 200 lines to 870. A subnet that is really down is `inconclusive`, not lost, while the way back is silent, is

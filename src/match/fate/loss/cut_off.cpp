@@ -47,8 +47,9 @@ void note_matches(const Window& window, auto blocks, Time Matches::*end, Matches
 
 struct CutOffExcuse {
   Reason reason = Reason::inconclusive;
-  bool is_for_blindness = false;  ///< Its only signs are answers that a blind far probe may have missed.
-  NodeSet deaf = 0;               ///< It has no sign, but these near probes were blind and may have missed one.
+  bool is_for_blindness = false;    ///< Its only signs are answers that a blind far probe may have missed.
+  NodeSet deaf = 0;                 ///< It has no sign, but these near probes were blind and may have missed one.
+  bool ends_with_the_path = false;  ///< It holds only for the packets that left while other subnets got theirs.
 };
 
 /// Asks for input only as each question needs it.
@@ -64,7 +65,13 @@ class Inquiry {
     // Packets that expire make a subnet look singled out.
     if (silence.asked_alone >= least_run && !signs().questions_to(host).may_expire)
       return about_singled_out(host, silence, unmatched, to_the_end);
-    return silence.asked >= least_answers ? about_outage(host, silence) : std::nullopt;
+    if (silence.asked < least_answers) return std::nullopt;
+    if (const auto excuse = about_outage(host, silence)) return excuse;
+    return to_the_end ? about_unheard_move(host, silence) : std::nullopt;
+  }
+
+  [[nodiscard]] bool holds_for(const CutOffExcuse& excuse, const Address& host, Time sent) {
+    return !excuse.ends_with_the_path || signs().was_open_to_others(host, sent);
   }
 
   [[nodiscard]] std::optional<CutOffExcuse> about_ping(const Address& host) {
@@ -136,6 +143,16 @@ class Inquiry {
     if (!is_fresh || std::cmp_less(questions.overtaken, least_answers) || questions.may_expire) return std::nullopt;
     return about_disguises(host, answering, silent,
                            static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in);
+  }
+
+  /// A subnet that fell silent before the others may have moved, and the outage have taken all its answers. What was
+  /// sent to it in the outage is lost wherever it lives.
+  [[nodiscard]] std::optional<CutOffExcuse> about_unheard_move(const Address& host, const Silence& silence) {
+    const Questions& questions = signs().questions_to(host);
+    if (std::cmp_less(questions.overtaken, least_answers) || questions.may_expire ||
+        !usual().hears_nobody(host, silence.slots))
+      return std::nullopt;
+    return CutOffExcuse{.ends_with_the_path = true};
   }
 
   [[nodiscard]] std::optional<CutOffExcuse> about_disguises(const Address& host, SlotRange answering, SlotRange silent,
@@ -262,7 +279,8 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
     const auto ask = [&](SlotRange unmatched, bool to_the_end) {
       const auto [known, is_new] = silences[to_the_end ? 1 : 0].try_emplace(to_subnet(flow.dst));
       if (is_new) known->second = inquiry.about_subnet(flow.dst, unmatched, to_the_end);
-      return known->second;
+      const std::optional<CutOffExcuse>& found = known->second;
+      return found && inquiry.holds_for(*found, flow.dst, packet.sent->at()) ? found : std::nullopt;
     };
     std::optional<CutOffExcuse> excuse;
     if (packet::is_icmp(flow)) {

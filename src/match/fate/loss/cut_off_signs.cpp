@@ -38,7 +38,6 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
   const Track& track = *window.route.track;
   const SlotRange around{std::max(window.own_slots.begin - trip, window.slots.begin), window.own_slots.end + trip};
   boost::unordered_flat_map<packet::Place, Sent> subnets;
-  std::vector<Time> matched;
   for (const Block& block : track.blocks(window.from, window.slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const FlowKey& flow = track.flow(group.flow);
@@ -52,7 +51,7 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       if (arrived) served_.emplace(sent.askers.back(), to_subnet(flow.dst));
       if (arrived) sent.last_match = std::max(sent.last_match, first.at());
       if (arrived && may_be_a_twins_arrival(window, group)) return;
-      if (around.contains(block.slot)) (arrived ? matched : sent.missing).push_back(first.at());
+      if (around.contains(block.slot)) (arrived ? matched_ : sent.missing).push_back(first.at());
     });
   }
   for (const Block& block : track.blocks(window.to, {around.begin, std::min(around.end + trip, window.slots.end)})) {
@@ -61,18 +60,31 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       if (sent != subnets.end() && group.within(window.from, window.slots).empty()) sent->second.gets_strangers = true;
     });
   }
-  std::ranges::sort(matched);
-  for (const auto& [subnet, sent] : subnets) {
+  std::ranges::sort(matched_);
+  for (auto& [subnet, sent] : subnets) {
     Questions& questions = questions_[subnet];
     questions.askers.insert(sent.askers.begin(), sent.askers.end());
+    questions.missing = std::move(sent.missing);
+    std::ranges::sort(questions.missing);
+    std::ranges::copy(questions.missing, std::back_inserter(missing_));
     // Packets that arrive edited go missing too.
     if (sent.gets_strangers) continue;
-    questions.overtaken = std::ranges::count_if(sent.missing, [&, since = sent.last_match](Time at) {
-      const auto next = std::ranges::upper_bound(matched, at);
+    questions.overtaken = std::ranges::count_if(questions.missing, [&, since = sent.last_match](Time at) {
+      const auto next = std::ranges::upper_bound(matched_, at);
       // At the end of an outage the packets before it did not arrive either.
-      return at > since && next != matched.begin() && next != matched.end() && *next - next[-1] <= just_before;
+      return at > since && next != matched_.begin() && next != matched_.end() && *next - next[-1] <= just_before;
     });
   }
+  std::ranges::sort(missing_);
+}
+
+bool AnswerSigns::was_open_to_others(const Address& host, Time sent) const {
+  const auto next = std::ranges::upper_bound(matched_, sent);
+  if (next == matched_.begin() || sent - next[-1] > just_before) return false;
+  const auto since_then = [&](const std::vector<Time>& times) {
+    return std::ranges::upper_bound(times, sent) - std::ranges::upper_bound(times, next[-1]);
+  };
+  return since_then(missing_) - since_then(questions_to(host).missing) < least_run;
 }
 
 bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked, bool sure) const {

@@ -15,6 +15,7 @@ struct Questions {
   boost::container::flat_set<uint32_t> askers;  ///< The ends that answers go to, which a NAT on their way leaves alone.
   bool may_expire = false;                      ///< Some left with a low hop limit.
   size_t overtaken = 0;  ///< Those around the second, after its last match, that a packet just behind them outlived.
+  std::vector<Time> missing;  ///< When those around the second left that did not arrive, in order.
 };
 
 /// A subnet is named by any of its hosts.
@@ -24,6 +25,10 @@ class AnswerSigns {
   AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip);
 
   [[nodiscard]] const Questions& questions_to(const Address& host) const { return questions_.at(to_subnet(host)); }
+
+  /// Whether other subnets' packets crossed just before that time, and too few have gone missing since to show an
+  /// outage.
+  [[nodiscard]] bool was_open_to_others(const Address& host, Time sent) const;
 
   /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number. Those
   /// that a far probe may have missed while it was blind are not `sure`.
@@ -41,6 +46,9 @@ class AnswerSigns {
   const std::function<Ledger&()>& back_;
   boost::unordered_flat_map<uint32_t, packet::Place> served_;  // For an asker, a subnet that its packets reach.
   boost::unordered_flat_map<packet::Place, Questions> questions_;
+  // When the packets around the second left, in order.
+  std::vector<Time> matched_;
+  std::vector<Time> missing_;
 };
 
 }  // namespace sojourn::match

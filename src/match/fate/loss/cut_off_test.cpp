@@ -180,6 +180,34 @@ TEST_F(CutOff, ASubnetThatFallsSilentJustBeforeAnOutageMayBeAnsweringThroughATun
   EXPECT_EQ(lost_in_second_3(3300ms), 0);
 }
 
+TEST_F(CutOff, ASubnetThatFallsSilentJustBeforeAnOutageBothWaysIsLostOnlyFromTheOutageOn) {
+  const auto second_3 = [](Nanos outage_from, Nanos way_back_until) {
+    Lab lab;
+    for (uint64_t n = 0; n < 800; ++n) {
+      const auto send = [&](const Bytes& bytes, const char* from, const char* to, Nanos until) {
+        lab.see(from, n * 10ms, bytes);
+        if (n * 10ms < until) lab.see(to, n * 10ms + 5ms, bytes);
+      };
+      send({.id = n, .server = server}, "ah", "bh", 3200ms);
+      send({.id = 1000 + n, .src_port = 9}, "ah", "bh", outage_from);
+      send({.id = 2000 + n, .src_port = 9, .backwards = true}, "bh", "ah", way_back_until);
+    }
+    for (const char* probe : {"ah", "bh"}) {
+      lab.tamper(probe, [](batch::Batch& batch) {
+        edit_slices(batch, [](batch::Slice& slice) {
+          for (batch::FlowRun& run : slice.runs) run.flow.dst[14] = run.flow.dst[15] == server ? 200 : 0;
+        });
+      });
+    }
+    return lab.sum(Segment::wan, Bytes().src_port, 3, 4).counts;
+  };
+  EXPECT_EQ(second_3(3200ms, 3200ms), (Counts{.delivered = 20, .lost = 80}));
+  // Ten packets left before the outage, and five before six of the others' showed it.
+  EXPECT_EQ(second_3(3300ms, 3300ms), (Counts{.delivered = 20, .lost = 65, .unknown = 15}));
+  // Its answers would have come.
+  EXPECT_EQ(second_3(3300ms, 8s), (Counts{.delivered = 20, .lost = 80}));
+}
+
 TEST_F(CutOff, ARouterIsKnownByItsAnswersThoughItsSubnetIsBehindTheTap) {
   pings = true;
   ask(0s);
