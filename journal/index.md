@@ -11,6 +11,7 @@ Single bugs have [their own index](bugs/index.md).
 - [The wrong answers that are left](wrong-answers-left.md)
 - [Fresh mixes after the speed work](fresh-mixes.md)
 - [Yardsticks for the collectors, and where their time goes](yardsticks.md)
+- [Where the time goes](where-time-goes.md)
 - [Figures from before 0.4.0](earlier-figures.md)
 
 ## Capture and sampling
@@ -86,6 +87,7 @@ Single bugs have [their own index](bugs/index.md).
 
 - [Each receiver's way](receivers-ways.md)
 - [One search for a multicast packet's branch](own-branch.md)
+- [List every way of a multicast packet, and count only what they share](possible-ways.md)
 - [A group's packet is lost only if it was owed](owed-copies.md)
 - [Legs: `wan` says whether, and the journey says where](legs.md)
 - [Steps of unicast that the sightings leave in doubt](unicast-gates.md)
@@ -123,6 +125,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Zones on real processes, and one quorum](zones-on-processes.md)
 - [Showing a spent margin](margin.md)
 - [Levels: upgrades with no stop](levels.md)
+- [A folder states the highest level that its spool may hold](first-spool.md)
 - [Upgrading a real 0.6.0 cluster](upgrade-from-0.6.md)
 - [The first seconds after a blackout](after-a-blackout.md)
 - [Keeping 10 s between far collectors, and after a power loss](links-between-collectors.md)
@@ -188,6 +191,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Judging from outside, with a second generator](second-generator.md)
 - [How much of the gain is the checker's](checker-changes.md)
 - [Were the checkers eased too far?](eased-checkers.md)
+- [A second model checks the restated tests](restated-tests.md)
 - [Faults on separate machines](separate-machines.md)
 - [The promises under faults](promises-under-faults.md)
 - [Faults that other tools' operators reported](operators-faults.md)

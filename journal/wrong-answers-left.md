@@ -16,24 +16,20 @@ Tests are in `tests/known`.
 | [B135](bugs/B135.md), [B136](bugs/B136.md), left | One edited flow inside a busy service, on such a path | `test_b135_*`. No test of SYNs. |
 | [B27](bugs/K34.md) | Small segments that a NIC merges with a true checksum, in a file or stream. The captures differ, so it is no case of two truths. | `test_b27_*` |
 | [capture-3](bugs/capture-3.md), left | A fibre's dark spell that lies mostly in a stall: 2 of 40 seeds, from 19 | `test_capture_3_*` |
-| [B19](bugs/B19.md), left | A leak that only a lesser lane shows, while that lane's site is away; or a way back that shows nothing | No test |
-| [B16](bugs/B16.md), left | A caught tap is trusted again after 60 s, on a quiet lane, or when its lane changes collectors | No test |
-| Mix 971000194 | A host moves to the hub 0.15 s before an outage. In `wan`. | No test |
+| [B19](bugs/B19.md), left | A leak that only a lesser lane shows, while that lane's site is away; or a way back that shows nothing | `test_b19_*`. No test of the second. |
+| [B16](bugs/B16.md), left | In an outage, a caught tap is trusted again after 60 s, or when its lane's collector restarts. On a quiet lane, or if every flow has one packet, no probation begins. | Mix `b16-*`, and two `test_b16_*`. No test of the quiet lane. |
+| Mix 971000194 | A host moves to the hub 0.15 s before an outage. In `wan`. | Mix `moved-host-false-loss-*` |
 | [chandler-7](bugs/chandler-7.md), left | A balancer moves all of a path while the hub is blind | No test |
 | [gleaner-1](bugs/gleaner-1.md), left | A hub's NAT takes over just as the hub's own like stops | No test |
-| Twist `no-pim` | 1 of 150 random networks from 9500000, in `wan` | No test |
-| A wrong `fed_by` | The matcher stops heeding one that arrivals contradict, and nothing names it | No test |
 
 ### Wrong counts, steps and rows
 
 | Bug | When | Test |
 |---|---|---|
-| Mixes 971000023, 162; 204; 051, 176, 211 | A moved host's answers are in a leg; a short count; false duplicates | No test |
+| Mixes 971000023, 162; 204; 051, 176, 211 | A moved host's answers are in a leg; a short count; false duplicates | Mixes `moved-host-answers-*`, `hub-short-count-*`, `hub-false-duplicates-*` |
 | [B38](bugs/B38.md) | Only a hub sees a path's packets. Its steps have no row. | `test_b38_*` |
 | [public-6](bugs/public-6.md), left | Packets that leave in one microsecond under different DSCPs have no order. It needs a field in the batch. | `test_public_6_*` |
-| [gleaner-6](bugs/gleaner-6.md), [proofer-5](bugs/proofer-5.md), left | Legs through a hub left some of a group's copies out. Nobody checked whether listing every way ended that. | No test |
-| Twist `blind-tap`, 8200016 | A receiving hub's going is taken for an arrival | No test |
-| Group mixes 850088, 850356, 850527 | Wrong at a receiving hub whose tap misses frames | No test |
+| A wrong `fed_by` | One that packets cannot contradict misplaces loss. One that they contradict is ignored, and nothing names it. | No test |
 | [glazier-3](bugs/glazier-3.md), left | IPFIX counts two receivers' different parts of a step as the larger | No test |
 
 The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --nats 0.2`. Of those, 14 had a wrong row at 0.8.0, and 12 are left. The default is `--routes 0`, so ordinary sweeps miss them.
@@ -46,8 +42,7 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 | B54 | A stream with no source, whose writer is late, states 51 ms and can be 805 ms off. Not attempted. | No test expects better |
 | [B141](bugs/B141.md), left | The third site is cut off, or the loss wait is under 2 s | No test |
 | [sifter-6](bugs/sifter-6.md), [delays-8](bugs/delays-8.md), left | A notice against a source ends once its path is idle; a hub's other paths get none. Not attempted. | No test |
-| Mix 932001481 | One delay, at a doubled, leaky tap beside a clock's step. 0.8.0 has it too. Not run again after the later fixes. | No test |
-| Thin groups | A hub's tap misses frames unawares, and a delay is timed to the wrong frame | No test |
+| Group mixes 880050, 880365 | A hub's tap misses frames unawares in a thin group. A delay is timed to the wrong frame, and `ingress` counts one too many. | Mixes `group-too-thin-*` |
 
 ### Reports and incidents
 
@@ -60,7 +55,6 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 | [K50](bugs/K50.md), [auditor-3](bugs/auditor-3.md), [auditor-5](bugs/auditor-5.md), [fresh12-4](bugs/fresh12-4.md), [fresh15-3](bugs/fresh15-3.md), left | Incidents that are mistimed, joined, split or hidden. Nobody took them. Thin paths are now named as unjudged. | No test, but for auditor-5's published rate |
 | [carter-8](bugs/carter-8.md), left | A digest that is over 750 ms late still makes a final total provisional | No test |
 | [B61](bugs/B61.md) | A stream may have skipped rows. Seen once. | No test |
-| A final report | Its incidents lose their `provisional` mark an hour later, so its JSON and HTML should change there. By reading. | No test |
 
 ### Untrue reasons, and healthy probes that are named
 
@@ -68,11 +62,14 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 |---|---|---|
 | `simulate --seeds 880000569` | A served row's reason differs from the one that the saved batches give. Not attempted. | No test |
 | Mix 977000656, with `--no-background --routes 0.3` | `not_capturing` at a hub's probes, in `end_to_end`. **New since 0.8.0.** | No test |
+| [B59](bugs/B59.md), seed 2 | The rule of ordinals calls 1 real loss of 6,357 `inconclusive`. **New since 0.8.0.** | `test_b59_*` |
+| A report beside a dead hand-off | The healthy carrier's line also says "no hand-off saw some packets" | No test |
 | Group mix 850682 | `tap_silent` | No test |
 | Mixes 920000204 and 209, with `--detours 0.7 --undeclared 0.5`; 922000353 and 568, with `--detours 1 --undeclared 0.7` | `address_moved` and others, as at 0.8.0 | No test |
 | Mixes 923000198, 931000071, 931000140, 931000171 and 932001196 | `inconclusive`. Not traced. | No test |
 | Five of the 971 mixes; one more of the 300 from 923000000 | Untrue reasons or a degraded clock; a wrong row whose kind was not recorded | No test |
 | `routes` seed 975000114 | `over_budget` | No test |
+| `routes`, 300 from 870000000 | Four failed before the later fixes: unicast twins, two short paths, and a served row that differs from the saved. No later run is recorded. | No test |
 | The status | It can name healthy edges for a jump in delay, when the far site has lost its source. Not traced. | No test |
 | [thatcher-9](bugs/thatcher-9.md), left | A live probe's status still says that sources contradict, "unless a hand-off of its site is off" | No test: the find's `--live` is gone |
 
@@ -82,6 +79,7 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 |---|---|---|
 | [B108](bugs/B108.md), [B109](bugs/B109.md) | Their wrong rows were probably B35's, which is mended. No run has been repeated. | `test_a_load_beyond_*`, with `REHEARSE=1`. It also fails for lateness. |
 | [carter-11](bugs/carter-11.md) | Three causes were found by reading, and mended. Two have a unit test. | `test_carter_11_*`, with `REHEARSE=1`. Not run. |
+| Group mixes 850088 and 850527 | They were wrong at a receiving hub before that rule was mended, and no later run of them is recorded. 850356, of the same kind, is mended. | No test |
 | Backbone seeds 60623 and 7311 | They are right through `scenarios`, and were not run live | No test of their own |
 | Backbone seed 60622 | Its 2 false duplicates did not show through `scenarios`, even at 0.8.0 | No test |
 | Backbone seed 60631 | Not run | No test |
@@ -105,16 +103,16 @@ The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --n
 | 11. Multicast | 27 | 26 | | 1: B108 |
 | All | **127** | **105** | **18** | **4** |
 
-A mended mix or seed has no wrong row by today's [checker](../docs/checker.md), which accepts the new reasons where the captures hold the doubt. Some still fall short of the goals for loss found.
+A mended mix or seed has no wrong row by today's [checker](../docs/checker.md), which accepts the new reasons where the captures hold the doubt. Nine still fall short of the goals, and `test_no_path_falls_short_*` expects that.
 The mended tests are in `tests/system`, its `mended_mixes`, the unit tests and `tests/finds`. A restated one now asks for something else, or passes only because the checker changed:
 
 | Test | It demanded | It now accepts |
 |---|---|---|
 | B45 | 20 losses | 20 unknown, and the 20 losses with `mirror_from = []` |
-| assayer-2 | Loss | Loss or `repeats`, and still no delivery |
+| assayer-2 | Loss | 400 lost and the rest `repeats`. Its rows are as at 0.8.0: only the script changed. |
 | Mix 664000642 | No short path | No wrong row. Two paths are short. |
 | K62, B139, cases-7 | Samples, or the flow's loss | A count of `undrawn` packets, and a range that holds their loss |
-| B64, delays-5 | The incident | That its path is named as unjudged. B64's test is weak, since most of its paths are thin. |
+| B64, delays-5 | The incident | That its path is named as unjudged. B64's test allows five misses of 143. |
 | B65, both | That an incident never changes | That it is provisional until its hour is final, and then stays |
 | outlets-2 | That counters hold another collector's history | That the path is judged by its rows. No test runs a real takeover with over 50 sites. |
 | sifter-2 | No degraded step | Degraded steps, if the message names both causes |
@@ -122,6 +120,8 @@ The mended tests are in `tests/system`, its `mended_mixes`, the unit tests and `
 | thatcher-9 | A delay | No delay, if the warning names the absent probe and no clock |
 | `routes` seed 131000066 | Every promise | No wrong row. Five packets are undecided, so it is still in `test_seeds.py`. |
 | Mixes 231000187, 242001871 and `hub-repeats-at-the-way-out-*` | No `repeats` beyond the truth | The checker accepts those `repeats` |
+
+For sifter-2, porter-8 and thatcher-9, only who is named has changed. A second model [checked the restated tests and the checker](restated-tests.md), and tightened several. Nobody has checked its own changes.
 
 ## The "no fix" claims that were not sound
 
@@ -144,7 +144,7 @@ The mended tests are in `tests/system`, its `mended_mixes`, the unit tests and `
 | Resends timed from their originals; mixes 911001030, 911001111, 912000311 | Mended |
 | Four backbone runs | Two are right through `scenarios`, one did not show there, and one was not run |
 | Seed 880000569 | **Open** |
-| The twists `blind-tap` and `restart` | Their false loss is mended. Seed 8200016 is above. |
+| The twists `blind-tap` and `restart` | Mended: none of 150 fresh networks of each has a wrong row |
 | A proxy's ACKs, a NAT on the capturing host or between bare captures, a ring's empty file, a slow leave | Mended. A slow leave whose queries no tap sees is two truths. |
 | etcd's damage under writes, second addresses and proxy variable; an NTP server in `local` mode | Mended. A free server at stratum 3 or lower is still believed. |
 | Frames merged inside a tunnel; a tunnel whose destination changes | Mended |
@@ -153,8 +153,21 @@ The mended tests are in `tests/system`, its `mended_mixes`, the unit tests and `
 | A silent downlink that read as available | Mended in reports. Final rows keep their `available_seconds`. |
 | A default route; `verify` on an open period; the console's seven faults; two classes defined twice | Mended |
 
-Of the remainders that had no test, these are closed or have one: K20, rows-12, fresh4-7, fresh9-3, cases-8, rows-2, wires-11, porter-12, delays-9, fresh8-4, fresh12-2, fresh15-1, incidents-in-flux, hubs-8 and proofer-10.
+Of the remainders that had no test, these are closed or have one: K20, rows-12, fresh4-7, fresh9-3, cases-8, rows-2, wires-11, porter-12, delays-9, fresh8-4, fresh12-2, fresh15-1, incidents-in-flux, hubs-8, gleaner-6, proofer-5 and proofer-10.
 Those of rows-1 and proofer-9 have tests of two truths. The rest are above.
+
+## Where unknown now hides too much
+
+No row is false in these, but each misses the goal that unknown hides no plain loss, or is a large price.
+
+| Case | Loss that is found | Test |
+|---|---|---|
+| Healthy taps, and [3,000 thin UDP services](bugs/thin-services.md) | 47% to 88%, where 0.8.0 found all | `test_thin_services.py` |
+| The lane's own tunnel, which only the far stage sees | [No scattered loss](restated-tests.md#what-tunnels-cost), from 54%, and no outage of 2 s or less. No key restores it. | `tests/system` holds the cost |
+| An undeclared VPN user | No scattered loss from 5 frames a second. All once it is declared. | The same |
+| Named two-ended circuits, with no PIM | 97.8% to 98.5% on their own step, against a goal of 99% | The twist `no-pim` demands 95% |
+| The twist `restart` | 50% on their own step, from 71%. Not traced. | No test |
+| The backbone, which has no `fed_by` | 86% and 92%, from 98% and 97%. It meets 99.9% decided only since groups with several ways left that measure: 5 to 6% are undecided. | No test |
 
 ## Not yet run
 

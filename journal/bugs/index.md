@@ -14,7 +14,11 @@ The tests are in `tests/known`. [The wrong answers that are left](../wrong-answe
 | [B27](K34.md), [capture-3](capture-3.md) | False loss from merged segments, or from a fibre that goes dark in a stall | `test_dark_and_merged_frames.py` |
 | [B38](B38.md) | Packets that only a hub sees are in no row | `test_open_ways.py` |
 | [B65](B65.md) | A final incident can change on thin, lossy paths | `test_incident_grouping.py` |
-| [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | `auto-hidden-loss-behind-a-nat.toml` |
+| [B16](B16.md), [B19](B19.md) | False loss from a leak, while nothing that is present can show it | `test_unchecked_leaks.py`, `b16-*.toml` |
+| [Mixes with hubs](../wrong-answers-left.md#still-wrong) | Some fresh ones have false loss or wrong counts | `moved-host-*.toml`, `hub-*.toml` |
+| [possible-ways](../possible-ways.md#what-is-left) | A hub's tap leaks unawares in a thin group, and a delay is wrong | `group-too-thin-*.toml` |
+| [thin-services](thin-services.md) | Plain loss among thin UDP services is unknown | `test_thin_services.py` |
+| [thinned-outage](thinned-outage.md) | Hidden loss behind a NAT, under `auto` | None. Its mix now passes, which was not traced. |
 | [busy-nat-lane](busy-nat-lane.md) | A busy lane behind a NAT takes over twice 0.7.0's CPU | None |
 | [carter-11](carter-11.md) | A final line gained its `other_carriers` later. Three causes are mended, and the run has not been repeated. | `test_records.py`, only with `REHEARSE=1` |
 | [calm-lateness](calm-lateness.md) | After seconds with no CPU, results are late for a while | None |
@@ -33,7 +37,7 @@ The tests are in `tests/known`. [The wrong answers that are left](../wrong-answe
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
 | [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K16](K16.md) | Some fresh mixes have a wrong row | None. [Their seeds](../wrong-answers-left.md) are listed. |
+| [K16](K16.md) | Some fresh mixes have a wrong row | `mixes`, and [other seeds](../wrong-answers-left.md) with no test |
 | [K26](K26.md) | Too many true copies stay among `repeats` | The mixes in `scenarios/failing-mixes.txt` |
 | [K30](K30.md) | real loss is hidden as unknown | Mix 190 in `scenarios/failing-mixes.txt` |
 | [K75](K75.md) | 10 s, case `blackout` | `test_k75_to_k82_…`, only with `REHEARSE=1` |

@@ -19,10 +19,10 @@
 | B13 | Fixed | `fresh-false-loss-*` in `tests/system/mended_mixes`. Fresh mixes still have [other wrong rows](../wrong-answers-left.md). |
 | B14 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | B15 | Fixed | Mix 214003472, in `tests/system/mended_mixes/guessed` |
-| [B16](B16.md) | Fixed in part | `tests/system/mended_mixes/a-leak-that-*`. Left, with no test: after 60 s, on a quiet lane, or after a change of collectors. |
+| [B16](B16.md) | Fixed in part | `a-leak-that-*` in `tests/system/mended_mixes`. Left: `test_b16_*` in `test_unchecked_leaks.py`, and the mix `b16-*`. |
 | B17 | Fixed | `tests/system/test_unlisted_tunnels.py`, and those mixes. A site that [declares its tunnels](../unlisted-tunnels.md) keeps the older rules. |
 | [B18](B18.md) | Fixed | `test_a_mirrors_copy_puts_no_loss_on_the_leg_after_a_hub` |
-| [B19](B19.md) | Fixed in part | `tests/system/test_leaky_taps.py`. Left, with no test: a leak that only a lesser lane shows. |
+| [B19](B19.md) | Fixed in part | `tests/system/test_leaky_taps.py`. Left: `test_b19_*` in `test_unchecked_leaks.py`. |
 | B20 | Fixed | `test_a_short_loss_wait_misses_no_leak_that_analyze_allows_for`. Its first half has no fix. |
 | B21 | No fix | SecondTruth.ALastTapThatMissesOnlyArrivals\*; no capture shows anything |
 | [B22](B22.md) | Fixed in part | `tests/system/test_rare_edits.py`. Left: `test_b22_*` in `test_uncounted_edits.py`. |
@@ -36,7 +36,7 @@
 | [B30](B30.md) | No fix | test\_tap\_limits.py::test\_b30\_\*; same bytes as a slow WAN |
 | B31 | No fix | test\_a\_few\_packets\_that\_pass\_the\_first\_tap\_again\_\*; older test, not re-examined |
 | [B32](B32.md) | Fixed | `tests/system/test_hub_blame.py`. Seeds 131000066 and 131000606 stay in `test_seeds.py`, with no row found false. |
-| [B33](B33.md) | Fixed | `tests/system/mended_mixes/hub-twins-*` |
+| [B33](B33.md) | Fixed | `hub-twins-*` in `tests/system/mended_mixes` |
 | [B34](B34.md) | Fixed | `tests/system/mended_mixes/decided/hub-repeats-*`. The checker now accepts its true `repeats`. |
 | [B35](B35.md) | Fixed | `group-*` and `hub-seems-to-feed-*` in `tests/system/mended_mixes/decided`, and `tests/system/test_hub_blame.py` |
 | B36 | Fixed | A range now, by [the gates](../unicast-gates.md): `Legs.ALoneSightingBetweenBlindTaps*`. `routes` seeds 252 and 294 were not run again. |
@@ -44,7 +44,7 @@
 | [B38](B38.md) | Open | `test_b38_*` in `test_open_ways.py` |
 | [B39](B39.md) | Fixed | (exit on another carrier): test\_a\_hub\_whose\_way\_out\_is\_untapped\_\*; the rest no fix: test\_group\_truths.py, B148 |
 | [B40](B40.md) | Fixed | `test_a_thinned_way_*` in `tests/system/test_hub_blame.py` |
-| [B41](B41.md) | Fixed | `tests/system/mended_mixes/detour-*` |
+| [B41](B41.md) | Fixed | `detour-*` in `tests/system/mended_mixes` |
 | B42 | No fix | `SecondTruth.*`. Mix 52005775, which had a notice, is fixed and in `tests/system/mended_mixes`. |
 | B43 | No fix | SecondTruth.\*; older tests, not re-examined |
 | B44 | No fix | test\_two\_truths.py, test\_repeats.py; older tests, not re-examined |
@@ -62,7 +62,7 @@
 | B56 | No fix | The tests that the list names; not examined again |
 | B57 | Open | Mixes `tunnel-untrue-reason-*` and `outage-untrue-reason-*`. Five more now give the true `unlisted_tunnel`. |
 | B58 | No fix | test\_a\_chance\_gap\_and\_a\_tap\_that\_blinks\_\*; same captures |
-| [B59](B59.md) | Open | test\_many\_sites.py; likely cause traced, no fix built |
+| [B59](B59.md) | Fixed in part | `tests/system/test_sixteen_sites.py`. Left: `test_many_sites.py`, at another seed and for a new cause. |
 | [B60](B60.md) | Open | `routes` seed 550000244 in test\_seeds.py |
 | [B61](B61.md) | Open | no test can show it; no stream\_skipped in's rehearsals either. |
 | B62 | Fixed |  |
