@@ -18,7 +18,7 @@ Tests are in `tests/known`.
 | [capture-3](bugs/capture-3.md), left | A fibre's dark spell that lies mostly in a stall: 2 of 40 seeds, from 19 | `test_capture_3_*` |
 | [B19](bugs/B19.md), left | A leak that only a lesser lane shows, while that lane's site is away; or a way back that shows nothing | `test_b19_*`. No test of the second. |
 | [B16](bugs/B16.md), left | In an outage, a caught tap is trusted again after 60 s, or when its lane's collector restarts. On a quiet lane, or if every flow has one packet, no probation begins. | Mix `b16-*`, and two `test_b16_*`. No test of the quiet lane. |
-| Mix 971000194 | A host moves to the hub 0.15 s before an outage. In `wan`. | Mix `moved-host-false-loss-*` |
+| Mix 971000194, left | A host [moves just before an outage](hosts-elsewhere.md#a-move-just-before-an-outage), and under four of its sampled packets are overtaken: 18 of 180 variants, from 27. The mix itself is mended. | Mix `moved-host-false-loss-*` |
 | [chandler-7](bugs/chandler-7.md), left | A balancer moves all of a path while the hub is blind | No test |
 | [gleaner-1](bugs/gleaner-1.md), left | A hub's NAT takes over just as the hub's own like stops | No test |
 
@@ -32,7 +32,7 @@ Tests are in `tests/known`.
 | A wrong `fed_by` | One that packets cannot contradict misplaces loss. One that they contradict is ignored, and nothing names it. | No test |
 | [glazier-3](bugs/glazier-3.md), left | IPFIX counts two receivers' different parts of a step as the larger | No test |
 
-The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --nats 0.2`. Of those, 14 had a wrong row at 0.8.0, and 12 are left. The default is `--routes 0`, so ordinary sweeps miss them.
+The 971 mixes come from `scenarios/mix.py m 250 --first 971000000 --routes 1 --nats 0.2`. Of those, 14 had a wrong row at 0.8.0, and 11 are left. The default is `--routes 0`, so ordinary sweeps miss them.
 
 ### Bounds and seconds
 
@@ -122,6 +122,7 @@ The mended tests are in `tests/system`, its `mended_mixes`, the unit tests and `
 | Mixes 231000187, 242001871 and `hub-repeats-at-the-way-out-*` | No `repeats` beyond the truth | The checker accepts those `repeats` |
 
 For sifter-2, porter-8 and thatcher-9, only who is named has changed. A second model [checked the restated tests and the checker](restated-tests.md), and tightened several. Nobody has checked its own changes.
+It did not accept one as strict: the checker excuses a lost datagram with no control even where a trace or a later second decides it (`uncontrolled.cpp`). That is not tightened.
 
 ## The "no fix" claims that were not sound
 
