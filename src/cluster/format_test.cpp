@@ -29,10 +29,10 @@ TEST(CollectorFormat, DISABLED_WriteFixture) {
   ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));
   ASSERT_EQ(rig.unacknowledged(), 0);
   rig.crash("c1", false);
-  fakes::save_fixture("collector-v7", *rig.servers["c1"].disk);
+  fakes::save_fixture("collector-v8", *rig.servers["c1"].disk);
   fakes::FakeDisk registry;
   or_throw(save_whole(registry, "entries", pack(registry_format, rig.world.etcd().entries)));
-  fakes::save_fixture("etcd-v7", registry);
+  fakes::save_fixture("etcd-v8", registry);
 }
 
 class ReleasedCollector : public testing::TestWithParam<std::string> {
@@ -82,7 +82,7 @@ class ReleasedCollector : public testing::TestWithParam<std::string> {
 
   Rig rig{2, 1, 3};
 };
-INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5", "v5b", "v6", "v7"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5", "v5b", "v6", "v7", "v8"));
 
 TEST_P(ReleasedCollector, OpensBesideItsEtcd) {
   fakes::FakeDisk registry;

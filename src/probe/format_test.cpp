@@ -19,7 +19,7 @@ class ProbeFormat : public ProbeRig {
 class ReleasedSpool : public ProbeFormat, public testing::WithParamInterface<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ReleasedSpool,
                          testing::Values("spool-v1", "spool-v2", "spool-v3", "spool-v4", "spool-v5", "spool-v5b",
-                                         "spool-v6", "spool-v7"));
+                                         "spool-v6", "spool-v7", "spool-v8"));
 
 /// A first run is cut off after 2 s, so it owes 3 s of batches. A second never hears a collector, so it cannot place
 /// its own.
@@ -38,7 +38,7 @@ TEST_F(ProbeFormat, DISABLED_WriteFixture) {
   probe.boot();
   world.run_for(5s);
   probe.host->crash(false);
-  fakes::save_fixture("spool-v7", *probe.disk);
+  fakes::save_fixture("spool-v8", *probe.disk);
 }
 
 TEST_P(ReleasedSpool, GivesEveryBatchThatItOwes) {

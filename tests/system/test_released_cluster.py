@@ -17,7 +17,7 @@ CLAIMS = ("rows.jsonl", "report.json")
 TERMS = '\n[[watch]]\nname = "feed"\ndst = "239.0.0.0/8"\n[[sla]]\nmax_p99_delay_ms = 5\n'
 
 
-@pytest.mark.parametrize("fixture", ["cluster-v6", "cluster-v7"])
+@pytest.mark.parametrize("fixture", ["cluster-v6", "cluster-v7", "cluster-v8"])
 def test_rows_and_a_report_verify_against_their_evidence_and_the_restored_backup(fixture, start_cluster, tmp_path):
     saved = shutil.copytree(ROOT / "tests/fixtures" / fixture, tmp_path / "saved")
     cluster = start_cluster((saved / "network.toml").read_text(), collectors=1)

@@ -1123,13 +1123,13 @@ TEST(BackupFormat, DISABLED_WriteFixture) {
   ASSERT_TRUE(rig.order(order::Recover{}));
   rig.expect_to_measure();
   ASSERT_TRUE(rig.save());
-  fakes::save_fixture("backup-v7", rig.folder);
+  fakes::save_fixture("backup-v8", rig.folder);
 }
 
 class ReleasedBackup : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Fixtures, ReleasedBackup,
-                         testing::Values("backup-v1", "backup-v4", "backup-v5", "backup-v5b", "backup-v6",
-                                         "backup-v7"));
+                         testing::Values("backup-v1", "backup-v4", "backup-v5", "backup-v5b", "backup-v6", "backup-v7",
+                                         "backup-v8"));
 
 TEST_P(ReleasedBackup, IsRestoredAndServesOn) {
   Saved rig(2, 2);

@@ -52,12 +52,15 @@ TEST(LossesFormat, DISABLED_WriteFixture) {
   rig.start("c2");
   rig.world.run_for(10s);
   expect_the_same_answers(rig);
-  fakes::save_fixture("losses-v7", *rig.backup());
+  fakes::save_fixture("losses-v8", *rig.backup());
 }
 
-TEST(LossesFormat, AreNamedAsTheyWere) {
+class ReleasedLosses : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(, ReleasedLosses, testing::Values("losses-v7", "losses-v8"));
+
+TEST_P(ReleasedLosses, AreNamedAsTheyWere) {
   fakes::FakeDisk saved;
-  fakes::load_fixture("losses-v7", saved);
+  fakes::load_fixture(GetParam(), saved);
   const Charter charter = or_throw(decode_charter(or_throw(load_whole(saved, "charter"))->view()));
   const config::ProbeId dead = config::id_of("s1-e");
   EXPECT_THAT(charter.lost.at(0).retirements.value.probes, testing::ElementsAre(dead));

@@ -75,7 +75,8 @@ class ArchiveFormat : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
                          testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2",
                                          "tests/fixtures/archive-v3", "tests/fixtures/archive-v4",
-                                         "tests/fixtures/archive-v6", "tests/fixtures/archive-v7"));
+                                         "tests/fixtures/archive-v6", "tests/fixtures/archive-v7",
+                                         "tests/fixtures/archive-v8"));
 
 const config::FlowFilter watched_host{.dst = Prefix{*parse_address("10.2.0.9"), 128}};
 
@@ -129,9 +130,9 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
   Files files;
   for (const FileInfo& file : or_throw(replica.disk->list("")))
     files[file.name] = or_throw(or_throw(replica.disk->open(file.name))->read(0, file.size));
-  std::ofstream("tests/fixtures/archive-v7.files", std::ios::binary) << text_of(pack(fixture_format, files));
-  std::ofstream("tests/fixtures/archive-v7.rows") << sampled_rows(replica);
-  std::ofstream("tests/fixtures/archive-v7.sums") << long_sums(replica);
+  std::ofstream("tests/fixtures/archive-v8.files", std::ios::binary) << text_of(pack(fixture_format, files));
+  std::ofstream("tests/fixtures/archive-v8.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v8.sums") << long_sums(replica);
 }
 
 void load(samples::Replica& replica, const std::string& fixture) {
@@ -142,7 +143,8 @@ void load(samples::Replica& replica, const std::string& fixture) {
 }
 
 TEST(ArchiveFixture, GivesTheSameLongSums) {
-  for (const std::string fixture : {"tests/fixtures/archive-v6", "tests/fixtures/archive-v7"}) {
+  for (const std::string fixture :
+       {"tests/fixtures/archive-v6", "tests/fixtures/archive-v7", "tests/fixtures/archive-v8"}) {
     samples::Replica replica;
     load(replica, fixture);
     EXPECT_EQ(long_sums(replica), text_of(content_of(fixture + ".sums")));
