@@ -329,6 +329,7 @@ class NetworkReader {
 
   void read_feeds(const Section& section, Multicast& multicast) {
     std::vector<std::string_view> receivers;
+    receivers.reserve(multicast.receivers.size());
     for (const SiteId receiver : multicast.receivers) receivers.emplace_back(site_with(receiver).name);
     const Section feeds = section.table_with("fed_by", receivers);
     for (const SiteId receiver : multicast.receivers) {

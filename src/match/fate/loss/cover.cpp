@@ -647,6 +647,14 @@ Volume visitors_of(const Window& window, const Ledger& ledger) {
   return visitors;
 }
 
+void give_up_covered(Window& window, std::span<Packet* const> covered, bool by_outside_tunnel) {
+  const UnlistedTunnels unlisted(window);
+  for (Packet* packet : covered) {
+    packet->give_up(by_outside_tunnel ? unlisted.reason_for(*packet) : Reason::inconclusive,
+                    window.route.stages[window.to]);
+  }
+}
+
 }  // namespace
 
 void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie, const std::function<Ledger&()>& forth,
@@ -689,12 +697,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
       if (const std::unique_ptr<Ledger> deep = forth().far_back(false))
         ask(*deep, outside.one_fits_absent_flows && an_old_tunnel_fits(window, *deep));
     }
-    if (covered.empty()) return;
-    const UnlistedTunnels unlisted(window);
-    for (Packet* packet : covered) {
-      packet->give_up(is_outside_tunnel ? unlisted.reason_for(*packet) : Reason::inconclusive,
-                      window.route.stages[window.to]);
-    }
+    if (!covered.empty()) give_up_covered(window, covered, is_outside_tunnel);
   };
   const auto weigh_as_own = [&](Kind kind, const Series& frames) {
     Volume cover(frames, window.slots);

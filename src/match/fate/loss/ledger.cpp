@@ -260,7 +260,6 @@ void Ledger::enter_records() {
   const Track& track = stretch_.track;
   const SlotRange slots = stretch_.slots;
   shows_rewriting_ = track.has_aliases();
-  const auto near = track.blocks(stretch_.from, slots);
   std::vector<Stranger> strangers = Strangers(window_, stretch_, slots, lead_, thinned_bits_).confirmed(memory_);
   drop_copies_and_leavers(stretch_, strangers);
   StrangersByCore partners(track, strangers);
@@ -268,7 +267,7 @@ void Ledger::enter_records() {
   const DisputedOwnTraffic own_traffic(window_, track, stretch_.from, slots, stretch_.to, slots);
   const StageTraces far_traces(window_, probes_at(stretch_.to), slots);
   std::vector<Account*> by_flow(track.groups().flows().size());
-  for (const Block& block : near) {
+  for (const Block& block : track.blocks(stretch_.from, slots)) {
     const auto enter_any = [&](const Group& group) {
       const Sighting& sent = group.within(stretch_.from, {block.slot, block.slot + 1}).front();
       if (sent.node != block.node) return;
