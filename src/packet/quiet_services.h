@@ -5,6 +5,7 @@
 // A service is the tag of a flow's lower port.
 #pragma once
 
+#include "base/level.h"
 #include "packet/dissect.h"
 #include "packet/extra_traces.h"
 
