@@ -12,6 +12,7 @@ Single bugs have [their own index](bugs/index.md).
 - [Fresh mixes after the speed work](fresh-mixes.md)
 - [Yardsticks for the collectors, and where their time goes](yardsticks.md)
 - [Where the time goes](where-time-goes.md)
+- [What the last wrong answers cost in counted work](what-right-answers-cost.md)
 - [Figures from before 0.4.0](earlier-figures.md)
 
 ## Capture and sampling
