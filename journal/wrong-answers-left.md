@@ -174,3 +174,4 @@ No row is false in these, but each misses the goal that unknown hides no plain l
 
 The list is not empty, so the closing sweeps have not been made on one commit: 3,000 mixes, 800 group mixes, 2,000 random networks with their twists, 1,000 `routes` seeds and ten backbone runs.
 Each fix's entry has its own, smaller sweep.
+Of the finds that CI leaves out, 191 were run once after most fixes: 177 held, 9 failed that are listed as open, and 5 gave no verdict, assayer-5 among them for lack of time. Another 60 were not run.
