@@ -320,3 +320,61 @@ live again in 5 s, a backlog final in 60 s, and at most 1,024 MiB a collector. M
 
 `ten-sites` also filled those disks in 3 of 10 runs of other builds, with seconds of up to **38 s**. 0.6.0 [frees input sooner](bugs/K63.md), and has not been run on separate machines.
 The journal has [every run](separate-machines.md#after-040-rows-stay-right-and-catching-up-is-slower) and [the causes](links-between-collectors.md).
+
+## Between 0.7.0 and 0.8.0
+
+Three runs of each commit in turn, on the idle machine. The calm case is `sojourn bench --duration 30 --flow-seconds 1 --seed 8431`. The faults are
+`CORES=4 DISK=8g LINGER=45 bench/machines/rehearse OUT CASE`.
+
+| Case | Measure | At 44d60321 | 0.7.0 |
+|---|---|---|---|
+| Calm | Time to final, p99 | 2.34 to 2.36 s | 2.33 to 2.35 s |
+| | Worst time to final | 2.88 to 2.89 s | 2.86 to 2.90 s |
+| | Largest collector | 784 to 833 MiB | 781 to 793 MiB |
+| | Collectors' cores | 5.87 to 6.22 | 5.40 to 5.72 |
+| | Probes' cores | 6.40 to 6.74 | 6.30 to 6.50 |
+| | Wire bytes a record | **10.01** | 9.99 |
+| `kill` | Worst time to final | 2.8 to 4.6 s | **12.2 to 37.1 s** |
+| | Largest collector | 994 to 1,018 MiB | **1,245 to 1,420 MiB** |
+| | Samples kept, at least | All | **A half** |
+| | Packets decided | 99.9995% in two runs. **The third's comparison with the truth did not finish.** | **80.3%, 85.4%** and 99.9993% |
+| | Runs that exited 0 | Those two | **None** |
+| `ten-sites` | Other sites' worst time to final | 7.6 to 9.3 s | **62 to 65 s** |
+| | Returning sites live again in | **4.8 to 5.5 s** | **13.8 to 18.7 s** |
+| | Their backlog final in | 56.0 to 56.9 s | **At least 63 to 65 s** |
+| | `late` | **3,925 to 5,558** | **687 to 5,229** |
+| | `never_final` | 0 | **48,597 to 51,390** |
+| | Largest collector | **1,156 to 1,192 MiB** | **1,080 to 1,114 MiB** |
+| | Samples kept, at least | **A quarter** | **A half** |
+| | Packets decided | **77.6 to 77.7%** | **The comparison did not finish** |
+| | Runs that exited 0 | **None** | **None** |
+
+Bold figures miss their goal. No comparison that finished found a wrong row. Calm collectors take about 5% more CPU, and `ten-sites` takes more memory and keeps fewer samples.
+
+In one run of `bench/report_peak.py --duration 15`, a site's busiest 100 ms took 0.88% of its link by the kernel's stamps, where the bench's relay read 1.03%.
+
+These ran on fresh seeds, each before the last few fixes:
+
+| Check | Wrong | With false loss | Loss found |
+|---|---|---|---|
+| `scenarios/mix.py m 3000 --first 664000000 --detours 0.3` | **32** | **3** | 99.57% of what is owed. **564** of 62,616 paths fall short of their goals. |
+| `scenarios/nat_mix.py`, 1,000 from 760000 | **2** | None | 99.966%, and all of it with `--no-nat` |
+| `scenarios/group_mix.py`, 800 from 5000 | **206** | **10** | |
+| `tests/system/random_ways.py 2500000 2000` | **2** | None, but **2** in another 2,000 | With named two-ended circuits, every drop was on its own step |
+| `simulate --mode routes`, 1,000 from 550000000 | **16** | **2** | **10** more leave packets undecided |
+
+### Other faults and loads
+
+These are one run each at b2c32a82, on the idle machine. Faults had `CORES=4 DISK=8g`. The loads' commands are in `tests/known/test_lateness.py`, and the bench waited 100 s for their last rows.
+
+| Case | Answers | Time | Largest collector, MiB |
+|---|---|---|---|
+| `blackout` | Right | No late row outside the outage. Live again in **8.3 s**, and the backlog final in **46.8 s**. | **1,127** |
+| `second-fault` | Right | Final within 3.1 s, but the streams of restarted collectors were up to **39 s** behind | **1,102** |
+| `no-etcd` | Right | No late row outside the outage. Live again in **6.7 s**, and the backlog final in 39 s. | **1,411** |
+| `bench/machines/check-promises`, six cases | Right in five, each with **2 or 3** paths short. **One comparison did not finish.** | **10** late groups in `majority-lost`, and none in the others | 214 |
+| 1,000 quiet probes | Right | Max **87 s** | **1,860** |
+| One pair of sites at 4 M records/s | **Not checked** | **Some rows were not final** when the bench gave up | |
+| Backbone, 0.5%, with a zone killed | **One false loss**, in a transit | p99 **28 s** | 877 |
+| Backbone, 40 sites at 15% | **Three delays outside their bound**. A run at 44d60321 was right. | p99 **23 s** | 1,215 |
+| Backbone, 100 sites at 2%, with all collectors stopped for 5 s | Right | p99 **17 s** | 560 |

@@ -2,7 +2,7 @@
 
 The main job is to turn a second's packets into final rows. It never ends, so each second is one request, and its phases are timed from that second's end.
 
-All figures are of eac0e200, on an idle 32-core EPYC virtual machine with disks in memory and no delay between collectors. Collectors, probes and the rig are processes on it.
+Figures that name no release are of eac0e200, on an idle 32-core EPYC virtual machine with disks in memory and no delay between collectors. Collectors, probes and the rig are processes on it.
 The reference load is at full size. The backbone is at 40 sites and a tenth of their traffic, about 1% of the target, since it falls behind soon above that.
 `bench/where_time_goes.py --seed 70112` gave the phases and the threads, in one run each. Its own reading adds load, and about 0.25 s to a row's time: the bench's own readers saw the times in the first table.
 
@@ -16,6 +16,10 @@ The reference load is at full size. The backbone is at 40 sites and a tenth of t
 | Backbone: cores for 0.47 M records/s | 7.36 | 0.03 | The same, with nothing for the fixed work of twelve collectors. **About 250 times the limit.** |
 
 So the time to final is near its limit, and the CPU is not.
+
+At the reference load, the largest collector took 857 to 880 MiB. 0.8.0, run in turn with it, took 5.66 to 6.24 cores and 799 to 889 MiB.
+Three runs of `ten-sites` peaked at 1,304 to 1,371 MiB, with 1,336 to 14,161 `late`, and the other sites' worst time was 4.2 to 7.4 s. Two of them kept 1 sample in 4, and no wrong row was found.
+[The manual](../docs/performance.md#today-beside-080) has the figures of a later commit, which takes more CPU.
 
 ## Phases
 

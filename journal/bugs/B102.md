@@ -1,6 +1,6 @@
 # B102: sites that return make healthy paths late
 
-State: open. The causes below are mended, but `ten-sites` [still fails, and takes more memory](../../docs/performance.md#what-the-fixes-since-070-cost).
+State: open. The causes below are mended, but `ten-sites` [still fails, and takes more memory](../../docs/performance.md#when-ten-sites-return).
 
 Found by the project's own runs, and repeated by a model tester: 1,648 to 4,311 late groups at the reference load, where 0.6.0 had none.
 

@@ -1,6 +1,6 @@
 # B103: losing one collector of three makes results late
 
-State: fixed on 4 cores a collector. `kill` [keeps the 10 s, its samples and its memory](../../docs/performance.md#what-the-fixes-since-070-cost), though with only 6 to 30 MiB to spare. It was not timed again on 2 cores.
+State: fixed on 4 cores a collector. `kill` [keeps the 10 s, its samples and its memory](../earlier-figures.md#between-070-and-080), though with only 6 to 30 MiB to spare. It was not timed again on 2 cores.
 The one path that still fell short was [another bug](a-later-stage-hides-a-lost-twin.md).
 
 Found by the project's own runs, and repeated by a model tester: 24 to 35 s to final at the reference load, where 0.6.0 took about 3.
