@@ -170,8 +170,19 @@ No row is false in these, but each misses the goal that unknown hides no plain l
 | The twist `restart` | 50% on their own step, from 71%. Not traced. | No test |
 | The backbone, which has no `fed_by` | 86% and 92%, from 98% and 97%. It meets 99.9% decided only since groups with several ways left that measure: 5 to 6% are undecided. | No test |
 
+## Fresh sweeps
+
+These two ran on 96b5f6b4, with seeds that nobody tuned to. Their wrong mixes are not traced, and have no test.
+
+| Sweep | Wrong | Which | Owed loss found | Paths short |
+|---|---|---|---|---|
+| `scenarios/mix.py m 3000 --first 990000000 --detours 0.3` | 17, and 2 were refused | **False loss** in 990000631. A delay outside its bound in 990002270. Both are wrong at 0.8.0 too. Wrong counts in 990000018 and 118. Untrue reasons in 990000700, 814 and 904, 990001075, 093, 210, 214, 317 and 515, and 990002520, 537, 571 and 945. | 99.87% | 395 of 63,132 |
+| `scenarios/group_mix.py g 800 --first 991000` | 3, with no false loss | Delays outside their bound in 991059, 991516 and 991652. The first also has a short count and missing rows. | 99.985% | 72 of 36,828 |
+
+On other seeds, and by its own checker, 0.8.0 had 32 wrong of 3,000 and 206 of 800.
+
 ## Not yet run
 
-The list is not empty, so the closing sweeps have not been made on one commit: 3,000 mixes, 800 group mixes, 2,000 random networks with their twists, 1,000 `routes` seeds and ten backbone runs.
+The list is not empty, so the other closing sweeps have not been made: 2,000 random networks with their twists, 1,000 `routes` seeds and ten backbone runs.
 Each fix's entry has its own, smaller sweep.
 Of the finds that CI leaves out, 191 were run once after most fixes: 177 held, 9 failed that are listed as open, and 5 gave no verdict, assayer-5 among them for lack of time. Another 60 were not run.
