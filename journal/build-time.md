@@ -61,3 +61,6 @@ timers, and could starve.
 I expected to need a long list of tests that fail on a busy machine. 295 tests of live clusters, real interfaces and the
 console ran 8 at a time at a load of 50 to 85 on 32 cores, and all passed. So only three are marked `deadline`: those that
 hold every second to 10 s through a fault.
+
+The first whole run that passed took 28 minutes, on a machine that other work shared, and with part of its builds and lint cached. So the goal of 20 is missed.
+`make test` took 10 minutes. The cluster's unit tests and the simulation under ASan come last and take longest, at 6 to over 14 minutes a part, and leave most cores idle. More parts would shorten that.
