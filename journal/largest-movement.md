@@ -27,10 +27,12 @@
 - Mix 932001481 looked like a clock's too. A step back hid a packet's first copy from both taps, and the second carrier's copy was timed in its place, rightly for that copy. The rule that doubts an arrival after a blind spell came meanwhile. Of 100 seeds of the mix, 28 were wrong on a build from before it, and none is on one from after.
 - Mix 664001257 was filed here, but both of its clocks are sound. It is a twin's.
 
-## Left
+## The remainders
 
-- Seeds 2002169 and 2006744 of `score_random_lane` still escape, by about 1 ms on a bound of 39 ms, and in variation. They were not traced.
-- A loss wait under 2 s shortens the wait for notices, and a third site that is cut off sends none.
+[B49](bugs/B49.md), [B141](bugs/B141.md) and [sifter-6](bugs/sifter-6.md) say what became of theirs.
+
+The status had been seen to name healthy edges while a site's source was lost. Live, with a source that expired, it said for 15 s that an edge's "hops leave 126 to 215 µs of error", of which 105 to 174 were the lender's drift.
+A borrower's lender is now named when its own error is over half. The jumps in delay, which we had first suspected, played no part in that run.
 
 ## What the wait did to the scheduler
 

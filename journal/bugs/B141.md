@@ -26,4 +26,8 @@ Its sampling under `kill`, and `ten-sites`, were not read. Four fault tests that
 
 **Wrong guess.** Waiting alone changed nothing. The verdict read the later notices only for contradictions within a site.
 
+**A short loss wait** once cut the wait for notices short too. It is now 2 s whatever the loss wait. With 200 ms the test had a row 40 ms off within 12 µs.
+
+**A third site that is cut off** is not waited for. Any site could accuse either end, so waiting would let one site's outage hold up every path's delay, against the promise that missing input delays only its own rows. Its earlier notices stand while it is away.
+
 **Test.** `test_a_live_row_does_not_trust_*` in `tests/system/test_moving_clocks.py`. The rest of B141, errors of over 14 s, has no fix: see [wrong sources](../wrong-sources.md).

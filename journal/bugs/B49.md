@@ -1,6 +1,6 @@
 # B49: a clock with no source steps and comes back, and a delay or variation escapes its bound
 
-State: the kept seeds are fixed. Two of 10,000 fresh lanes still escape, untraced. The other escapes have no fix.
+State: the kept seeds are fixed. The other escapes have a second truth, and no fix.
 
 `solver_bench --benchmark_filter=escapes` found it. 0.7.0 had 105 delays and 288 variations outside their bounds, and had sorted only the delays, by eye.
 
@@ -16,6 +16,9 @@ All but 12 pairs had one.
 **Fix.** A contradiction widened the delay's bound and not the variation's. That was 3 of the 12.
 
 **Second fix.** Packets that make a round trip negative widen the bound: [the largest movement](../largest-movement.md).
+
+**The last two of 10,000,** seeds 2002169 and 2006744. Each is a step and back around one packet of a thin WAN, at a site with no source. The search for a second truth had held that site's offset at a value that its clock once had.
+But with no source any offset gives the same stamps. Under one that is 1.5 or 13.6 ms different, the clock is steady and that packet took a shorter route, and both bounds are right. The search now tries the least such shift.
 
 **The promise.** docs/clocks.md keeps its wider assumptions, since `SecondTruths.*` builds two truths for each.
 

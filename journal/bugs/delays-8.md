@@ -6,6 +6,6 @@ A model tester found it. All 20 rows of the leg after the hub were wrong, and it
 
 **Cause and fix.** The tester put it down to scouts, which compare only a path's ends. But a path's legs are solved together, and the fix of [delays-10](delays-10.md) drops both of the hub's sources there.
 
-**Left.** No notice is made, so the hub's other paths do not hear of it. That is [delays-2](delays-2.md) and [delays-9](delays-9.md). They need scouts to compare the steps of a path, since a notice from a verdict would come too late for its first seconds and for replays.
+**The hub's other paths** hear of it since [delays-2](delays-2.md) and [delays-9](delays-9.md), whose scouts compare a path's steps. `test_a_hub_that_only_passing_packets_contradict_*` shows that, and passed with no further change.
 
 **Test.** `Suspects.ASitesSourcesAreOneSuspect`, and `tests/finds/delays/delays-8.py`.

@@ -15,4 +15,5 @@ A model tester found it, and read the cause in the code.
 
 **Cost.** A site stays degraded for as long as its accuser is dead, or until its own probes restart.
 
-**Left.** If the path itself falls idle, the notice ends within a minute.
+**A limit.** If the path itself falls idle, the notice ends within a minute, and a source that is still wrong is believed again. The captures are those of a network in which the other site was wrong (`test_two_truths_a_dispute_ends_*`).
+We chose not to hold the dispute: the good one of the two would be degraded on all its paths, with no packet that could clear it. It would also need a new message, since an idle lane has no scout, and the other lanes do not hold its records. That is a judgement, and the opposite one is defensible.

@@ -49,6 +49,18 @@ std::string blame_contradiction(const config::Network& network, std::span<const 
                      fmt::join(suspects, ", and "));
 }
 
+std::string blame_source(const Timeline& timeline, Us error) {
+  const std::string& name = timeline.probe().name;
+  if (timeline.probe().clock.source == config::ClockSource::declared) {
+    return fmt::format("{} declares an error of {:.0f} µs: give it a better source and lower its max_error_us", name,
+                       in_us(timeline.probe().clock.max_error));
+  }
+  if (timeline.by_all_anchors().basis == Basis::holdover) {
+    return fmt::format("{} has lost its clock source and may have drifted {:.0f} µs: restore the source", name, error);
+  }
+  return fmt::format("the clock source of {} is good to only {:.0f} µs: use GNSS or PTP at its site", name, error);
+}
+
 std::string blame_unanchored(const config::Network& network, std::span<const Timeline> timelines, const End& end) {
   const config::Probe& probe = timelines[end.node].probe();
   const bool has_source = probe.clock.source != config::ClockSource::none;
@@ -65,6 +77,9 @@ std::string blame_unanchored(const config::Network& network, std::span<const Tim
     return fmt::format("{}, and too little traffic runs both ways between it and {}: {}", fault,
                        neighbour->probe().name, remedy);
   }
+  // The error is the lender's and the hops' together.
+  if (2 * neighbour->by_all_anchors().error > end.error)
+    return blame_source(*neighbour, neighbour->by_all_anchors().error);
   return fmt::format("{}, and its hops to {} leave {:.0f} µs of error: {}, or declare the hops' minimum delays", fault,
                      neighbour->probe().name, end.error, remedy);
 }
@@ -91,15 +106,7 @@ std::string blame_end(const config::Network& network, std::span<const Timeline> 
         name, size);
   }
   if (!timeline.has_anchors()) return blame_unanchored(network, timelines, end);
-  if (timeline.probe().clock.source == config::ClockSource::declared) {
-    return fmt::format("{} declares an error of {:.0f} µs: give it a better source and lower its max_error_us", name,
-                       in_us(timeline.probe().clock.max_error));
-  }
-  if (timeline.by_all_anchors().basis == Basis::holdover) {
-    return fmt::format("{} has lost its clock source and may have drifted {:.0f} µs: restore the source", name,
-                       end.error);
-  }
-  return fmt::format("the clock source of {} is good to only {:.0f} µs: use GNSS or PTP at its site", name, end.error);
+  return blame_source(timeline, end.error);
 }
 
 /// An end within its half of the limit is not at fault.
@@ -134,6 +141,7 @@ std::string blame(const config::Network& network, std::span<const Timeline> time
   for (const auto& [end, other] : {std::pair(from, to), std::pair(to, from)}) {
     if (is_at_fault(end, other)) faults.push_back(blame_end(network, timelines, solved.graph, end));
   }
+  faults.erase(std::ranges::unique(faults).begin(), faults.end());
   return fmt::format("{}", fmt::join(faults, "; "));
 }
 

@@ -89,6 +89,10 @@ TEST(SecondTruths, ExplainEachEscapeOfTheseRandomLanes) {
   EXPECT_TRUE(far_out.outside_bound > 0 && far_out.has_second_truth);
 }
 
+TEST(SecondTruths, OneFastPacketFromASiteWithNoSourceIsAShorterRouteUnderAnotherOffset) {
+  for (const int seed : {2002169, 2006744}) expect_only_second_truths_to_escape(seed);
+}
+
 // The limits that docs/clocks.md lists. In each, a clock that moves and a steady one give the same stamps, and the
 // bound is right for the steady one.
 

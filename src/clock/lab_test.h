@@ -133,8 +133,12 @@ class Lab {
         return packet.delay + moved(packet.crossing.to, packet.left + packet.delay) -
                moved(packet.crossing.from, packet.left);
       };
-      if (std::ranges::any_of(packets_, [&](const Packet& packet) { return delay_if_steady(packet) < 0; })) continue;
-      const Score other = score_against(from, to, delay_if_steady);
+      const double shift = least_shift_of_a_free_site(delay_if_steady);
+      const auto delay_if_shifted = [&](const Packet& packet) {
+        return delay_if_steady(packet) + shift * leaves_first_site(packet);
+      };
+      if (std::ranges::any_of(packets_, [&](const Packet& packet) { return delay_if_shifted(packet) < 0; })) continue;
+      const Score other = score_against(from, to, delay_if_shifted);
       score.has_second_truth = other.outside_bound == 0 && other.variation_holds;
     }
     return score;
@@ -176,6 +180,28 @@ class Lab {
   };
 
   static Nanos nanos(double time) { return Nanos(std::llround(time * 1e3)); }
+
+  /// 1 if the packet leaves site 0, -1 if it comes to it, and otherwise 0.
+  [[nodiscard]] int leaves_first_site(const Packet& packet) const {
+    const auto is_there = [&](Node node) { return clocks_[node].tap.site == 0 ? 1 : 0; };
+    return is_there(packet.crossing.from) - is_there(packet.crossing.to);
+  }
+
+  /// If site 0 has no source, setting all its clocks alike changes no stamp, and moves delay from one direction of its
+  /// WAN to the other. This is the least that leaves no delay negative, if any does.
+  [[nodiscard]] double least_shift_of_a_free_site(const std::function<double(const Packet&)>& delay) const {
+    const auto has_source = [](const Clock& clock) {
+      return clock.tap.site == 0 && clock.tap.source != config::ClockSource::none;
+    };
+    if (std::ranges::any_of(clocks_, has_source)) return 0;
+    double outward = 0;
+    double inward = 0;
+    for (const Packet& packet : packets_) {
+      if (leaves_first_site(packet) > 0) outward = std::max(outward, -delay(packet));
+      if (leaves_first_site(packet) < 0) inward = std::max(inward, -delay(packet));
+    }
+    return outward - inward;
+  }
 
   [[nodiscard]] Score score_against(Node from, Node to, const std::function<double(const Packet&)>& truth) const {
     Score score{.bound = solution_->bound(from, to)};

@@ -196,6 +196,17 @@ TEST(AnchoredSites, LongHopsAreBlamed) {
                                                               HasSubstr("p4"), HasSubstr("minimum delays")));
 }
 
+TEST(AnchoredSites, ALooseLenderIsBlamedAndNotTheShortHopToIt) {
+  Lab lab(1);
+  const Node near = lab.add({.site = 1, .source = config::ClockSource::chrony});
+  const Node lender = lab.add({.site = 2, .source = config::ClockSource::chrony, .claimed_error = 300});
+  const Node edge = lab.add({.site = 2, .position = Position::edge});
+  lab.both_ways({lender, edge, 50, 1000, 20, 0.5});
+  lab.both_ways({near, edge, 10'000, 200});
+  lab.run();
+  EXPECT_THAT(lab.score(near, edge).bound.blame, AllOf(HasSubstr("source of p1"), Not(HasSubstr("p2"))));
+}
+
 TEST(AnchoredSites, DeclaredHopDelaysOrMoreAnchorsMendLongHops) {
   const Lab::Score score = TwoSites{.hop = 200, .declared_hop = 150}.edges();
   EXPECT_NEAR(score.error, 116, 4);

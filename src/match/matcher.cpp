@@ -7,6 +7,7 @@
 #include "match/circuits.h"
 #include "match/lane_input.h"
 #include "match/legs/legs.h"
+#include "match/notices/new_notices.h"
 #include "match/quiet.h"
 #include "match/rows/unsampled.h"
 
@@ -67,7 +68,7 @@ uint64_t key_of(config::Lane lane) { return uint64_t{lane.low} << 32 | lane.high
 
 SlotRange reach(const config::Network& network, Second second, Nanos axis_error) {
   const SlotRange slots = full_window(second, in_micros(network.loss_wait), 2 * error_allowed(axis_error, true));
-  return {slots.begin - late_memory / slot_time, slots.end};
+  return {slots.begin - late_memory / slot_time, std::max(slots.end, end_of_new_notices(second))};
 }
 
 std::vector<config::SiteId> sites_of(const config::Network& network, config::Lane lane) {

@@ -2,14 +2,17 @@
 
 from pathlib import Path
 
+import pytest
 import test_ways as ways
 from harness import sojourn
 from random_sources import Net
 from test_hub_order import shift_ttl
 
 
-def test_a_live_row_does_not_trust_a_source_that_a_third_site_has_just_contradicted():
-    net = Net({"a": [], "b": [], "c": []}, "a-red b-red c-red", seconds=8)
+@pytest.mark.parametrize("loss_wait_ms", [2000, 200])
+def test_a_live_row_does_not_trust_a_source_that_a_third_site_has_just_contradicted(loss_wait_ms):
+    more = f"[matching]\nloss_wait_ms = {loss_wait_ms}\n"
+    net = Net({"a": [], "b": [], "c": []}, "a-red b-red c-red", more=more, seconds=8)
     net.ms["a-red", "c-red"] = net.ms["c-red", "a-red"] = 60
     net.error["a-red"] = lambda time: 0.04
     net.both_ways("a-red c-red", start=3)
@@ -35,6 +38,19 @@ def test_a_lane_with_two_samples_in_14_s_starts_a_dispute():
         net.close()
     late = [row for row in rows if row["time"] - net.t0 >= 17]
     assert late and not net.wrong(late)
+
+
+def test_a_hub_that_only_passing_packets_contradict_is_not_believed_on_its_own_paths():
+    way = "north-red hub-red hub-blue ops-blue"
+    net = Net({"north": ["hub"], "hub": [], "ops": [], "east": []}, way + " east-blue", seconds=20)
+    net.error.update(dict.fromkeys(["hub-red", "hub-blue"], lambda time: -1.5))
+    net.flow(way)
+    net.flow("hub-blue east-blue")
+    try:
+        rows = [row for row in net.analyze() if row["delay_us"] and not row["flow"] and row["dst_site"] == "east"]
+    finally:
+        net.close()
+    assert len(rows) > 20 and not net.wrong(rows, 1.6)
 
 
 def test_a_step_just_as_thin_traffic_ends_leaves_each_packet_within_its_stated_time():

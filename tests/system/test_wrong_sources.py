@@ -249,6 +249,27 @@ def test_two_truths_a_small_lie_between_two_sites_is_held_against_both_on_their_
     assert all(is_true(delay) and is_true(delay, WAN_US + lie // US) for delay in found)
 
 
+def test_two_truths_a_dispute_ends_once_the_path_that_showed_it_has_been_idle_for_a_minute(tmp_path):
+    lie = 60 * MS
+
+    def world_with(liar, late_by, start, to_c):
+        world = World({"a": "h1", "b": "h1", "c": "h1"})
+        for time in range(start, start + 80 * S, 50 * MS):
+            if time < start + 3 * S:
+                world.send(time, "a", "b")
+            world.send(time, "a", "c", wan=to_c)
+        tap = world.taps[liar]
+        tap.frames = [(time + late_by, frame) for time, frame in tap.frames]
+        world.chatter(T0 - 3 * S, T0 + 85 * S)
+        return world
+
+    a_is_good = world_with("b-h1", -lie, T0, 20 * MS)
+    assert captures(a_is_good) == captures(world_with("a-h1", lie, T0 - lie, lie + 20 * MS))
+    found = delays([row for row in analyze(a_is_good, tmp_path) if row["dst_site"] == "c"], "wan")
+    assert len(found) == 80 and all(is_true(delay) for delay in found)
+    assert all(delay["degraded"] for delay in found[:3]) and not any(delay["degraded"] for delay in found[65:])
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("WRONG_SOURCE_SEEDS", 12))))
 def test_in_a_random_network_a_contradicted_site_is_believed_nowhere_and_only_suspects_are_degraded(tmp_path, seed):
     dice = random.Random(seed)

@@ -5,10 +5,6 @@
 namespace sojourn::match {
 namespace {
 
-/// A notice is in a live probe's batches within this time of the second whose packets gave it. Scouts that are slower
-/// say so (late_scouts.h).
-constexpr Second notice_seconds = 2;
-
 /// Unless all of its site have reported, and do not contradict its source.
 bool may_be_accused_at_home(const Window& window, Node node) {
   const Route& route = window.route;
@@ -43,11 +39,9 @@ boost::container::small_vector<NoticeRoom, 8> await_new_notices(Window& window, 
     if (route.taps[node].holdings->batches(window.own_slots).empty() || source_of(window, node) == Source::none ||
         was_out_of_touch(window, node))
       return;
-    Slot end = loss_wait_end;
-    if (!may_be_accused_at_home(window, node)) {
-      if (!hears_third_sites) return;
-      end = std::min(end, first_slot_of(window.second + 1 + notice_seconds));
-    }
+    const bool may_be_accused = may_be_accused_at_home(window, node);
+    if (!may_be_accused && !hears_third_sites) return;
+    const Slot end = std::max(end_of_new_notices(window.second), may_be_accused ? loss_wait_end : earliest_slot);
     rooms.push_back({node, {window.slots.end, std::max(window.slots.end, end)}});
     window.require(only(node), rooms.back().slots);
   });

@@ -9,6 +9,13 @@
 
 namespace sojourn::match {
 
+/// A notice is in a live probe's batches within this time of the second whose packets gave it. Scouts that are slower
+/// say so (late_scouts.h).
+inline constexpr Second notice_seconds = 2;
+
+/// A short loss wait does not bring a notice any sooner.
+constexpr Slot end_of_new_notices(Second second) { return first_slot_of(second + 1 + notice_seconds); }
+
 /// A site's sources are accused together by other sites, and then still agree with each other. So only a delay between
 /// sites depends on what a third site finds.
 enum class Reach : uint8_t { within_site, between_sites };
