@@ -64,6 +64,5 @@ Each figure is one run. The mixes of the middle rows were tuned to.
 
 ## What is left
 
-- A hub's tap that misses frames unawares, in a flow too thin to show it within the window: `group-too-thin-*` in `tests/known/mixes`. Each has a delay timed to the wrong frame, and no false loss.
-- Nothing names a `fed_by` that the traffic contradicts. The matcher only stops heeding it.
+- Thin leaks at hubs, and naming a wrong `fed_by`, were [mended later](unseen-hubs-and-silent-moves.md).
 - A receiver that is no hub reports no packet's own hop limit. With it, a hub could be ruled out for a group of many flows.

@@ -169,7 +169,7 @@ class Sweep {
           listener_.on_warning(
               fmt::format("delay from {} to {} is degraded: {}", verdict.src_site, verdict.dst_site, blame));
         }
-        for (const std::string& sentence : match::contradicted_circuits(verdict, network_)) {
+        for (const std::string& sentence : match::contradicted_routes(verdict, network_)) {
           if (contradictions_.insert(sentence).second) listener_.on_warning(sentence);
         }
         listener_.on_verdict(std::move(verdict));

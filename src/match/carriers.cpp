@@ -8,6 +8,7 @@
 
 #include "config/routes.h"
 #include "match/legs/journey.h"
+#include "match/ways/contradicted_feeds.h"
 
 namespace sojourn::match {
 namespace {
@@ -129,8 +130,8 @@ CarrierNames carriers_of(const config::Network& network, Segment segment, std::s
   return carriers;
 }
 
-std::vector<std::string> contradicted_circuits(const Verdict& verdict, const config::Network& network) {
-  std::vector<std::string> sentences;
+std::vector<std::string> contradicted_routes(const Verdict& verdict, const config::Network& network) {
+  std::vector<std::string> sentences = contradicted_feeds(verdict, network);
   const auto lane = config::Lane::between(config::id_of(verdict.src_site), config::id_of(verdict.dst_site));
   const auto segment = std::ranges::find(
       verdict.segments, config::has_legs(network, lane) ? Segment::leg : Segment::wan, &SegmentVerdict::segment);

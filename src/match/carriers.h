@@ -23,8 +23,8 @@ struct CarrierNames {
                                        std::string_view dst_site, std::span<const std::string> to,
                                        std::span<const config::ProbeId> on_the_way = {});
 
-/// A sentence for each two hand-offs between which the verdict's packets went, though their circuits differ.
-[[nodiscard]] std::vector<std::string> contradicted_circuits(const Verdict& verdict, const config::Network& network);
+/// A sentence for each `circuit` or `fed_by` of the network file that the verdict's packets contradict.
+[[nodiscard]] std::vector<std::string> contradicted_routes(const Verdict& verdict, const config::Network& network);
 
 /// Gives `on_the_way` for the packets that entered at one probe.
 using OnTheWay = std::function<std::vector<config::ProbeId>(config::ProbeId from)>;

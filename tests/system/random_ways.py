@@ -349,10 +349,10 @@ def outcome_of(seed, twist=None, compares=False):
     return Trial(seed, twist).run(compares)
 
 
-def places_enough(outcomes, share=0.99):
+def places_enough(outcomes):
     """With named two-ended circuits, 99% of drops must be lost on their own step."""
     provable = [one for one in outcomes if "named-two-ended" in one.traits]
-    return sum(one.placed for one in provable) >= share * sum(one.dropped for one in provable)
+    return sum(one.placed for one in provable) >= 0.99 * sum(one.dropped for one in provable)
 
 
 def main():
@@ -367,7 +367,7 @@ def main():
     with ProcessPoolExecutor(options.jobs) as pool:
         judge = partial(outcome_of, twist=options.twist, compares=options.compare)
         outcomes = list(pool.map(judge, range(options.first, options.first + options.count)))
-    for one in filter(lambda one: one.faults or not (options.twist or places_enough([one])), outcomes):
+    for one in filter(lambda one: one.faults or not (TWISTS.get(options.twist) or places_enough([one])), outcomes):
         print(one.seed, *one.traits, "|", *one.faults or [f"placed {one.placed} of {one.dropped}"])
         if options.verbose:
             print(one.story, *(f"  {name}: {line}" for name in one.faults for line in one.faults[name]), sep="\n")
@@ -378,9 +378,7 @@ def main():
             f"{sum('false_loss' in one.faults for one in some)} with false loss,",
             f"{sum(one.placed for one in some)} of {sum(one.dropped for one in some)} drops on their own step",
         )
-    # With no PIM, a tree that moves leaves no sign, so some drops have two ways.
-    share = 0.95 if options.twist == "no-pim" else 0.99
-    return any(one.faults for one in outcomes) or not (TWISTS.get(options.twist) or places_enough(outcomes, share))
+    return any(one.faults for one in outcomes) or not (TWISTS.get(options.twist) or places_enough(outcomes))
 
 
 if __name__ == "__main__":

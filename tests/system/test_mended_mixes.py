@@ -18,6 +18,7 @@ MOST_SHORT_PATHS = {
     "detour-false-loss-221002766": 0,
     "each-of-a-sites-clocks-is-seconds-off": 0,
     "fresh-false-loss-663001690": 5,
+    "group-beside-a-silent-hub-850682": 2,
     "hub-moved-host-beside-overlapping-taps-430000108": 1,
     "hub-twins-false-loss-470001061": 3,
     "hub-twins-or-copies-231000187": 2,

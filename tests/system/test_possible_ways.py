@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from frames import plain
 from players import final_rows, replay
 from random_ways import FAILS, GROUP, MENDS
 from taps import MS, S, T0
@@ -134,3 +135,34 @@ def test_a_hubs_second_copy_for_a_hand_off_that_has_joined_is_on_its_leg():
     dropped = send(graph, usual, usual + ", a-red h-red h-blue", until=99)
     rows, _ = graph.analyze()
     assert sum(counts(rows, name).get(("leg", "h-blue"), 0) for name in ("sent", "repeats")) == dropped
+
+
+def leg_delays(rows, probe):
+    """How many of the legs from that probe were timed, and the longest in milliseconds."""
+    on_it = (row for row in rows if (row["dst_site"], row["segment"], row["from"]) == ("b", "leg", probe))
+    delays = [row["delay_us"] for row in on_it if row["delay_us"]]
+    return sum(one["count"] for one in delays), round(max(one["max"] for one in delays) / 1000)
+
+
+@pytest.mark.parametrize(
+    "every, delay_ms, is_timed",
+    [(100, 20, False), (100, 40, True), (2, 20, True)],
+    ids=["rare-with-the-hubs-delay", "rare-with-its-own-delay", "common"],
+)
+def test_a_packet_that_skips_a_hub_has_no_delay_if_the_hub_may_have_missed_both_its_sides(every, delay_ms, is_timed):
+    graph = graph_of("a-red h-red b-red", b="h")
+    for tick in range(500):
+        stops = [("a-red", 0, 64), ("h-red", 10, 64), ("h-red", 10.1, 63), ("b-red", 20, 63)]
+        packet = graph.packet("a", "b", src_port=5000)
+        for name, after_ms, ttl in [stops[0], ("b-red", delay_ms, 63)] if tick % every == 1 else stops:
+            graph.taps[name].hear(T0 + round((40 * tick + after_ms) * MS), plain(replace(packet, ttl=ttl)))
+    rows = graph.analyze()[0]
+    assert on_steps(rows, "sent")["leg", "a-red"] == 500 and reasons(rows) == set()
+    assert leg_delays(rows, "a-red") == ((500, delay_ms) if is_timed else (500 - 500 // every, 10))
+
+
+def test_a_carrier_that_floods_a_group_to_a_hub_leaves_the_direct_leg_its_delay():
+    graph = graph_of("a-red h-red b-red", b="h")
+    sent = send(graph, "a-red b-red, a-red h-red", "a-red b-red, a-red h-red")
+    rows = graph.analyze()[0]
+    assert on_steps(rows, "repeats") == {} and leg_delays(rows, "a-red") == (sent, 10)

@@ -87,6 +87,19 @@ def test_nor_has_one_with_a_twist(seed, twist):
     assert outcome.faults == {}, outcome.story
 
 
+@pytest.mark.parametrize("seed", [8200044, 8200107])
+def test_a_receiver_that_moves_between_circuits_with_no_join_has_its_drops_on_their_own_step(seed):
+    outcome = outcome_of(seed, "no-pim")
+    assert outcome.faults == {} and outcome.placed == outcome.dropped > 0, outcome.story
+
+
+@pytest.mark.parametrize("seed", [9500050, 9500058])
+def test_what_a_hub_sends_into_a_receivers_own_circuit_is_lost_though_its_probes_have_restarted(seed):
+    outcome = outcome_of(seed, "restart")
+    # They are off for the first quarter of the outage.
+    assert outcome.faults == {} and outcome.placed > 0.72 * outcome.dropped > 0, outcome.story
+
+
 def test_a_copy_for_another_receiver_is_not_lost_when_the_receivers_own_stops():
     graph = graph_of("a-edge a-red a-blue b-red b-blue c-blue", "bc")
     stopped = send(graph, "a-edge a-red b-red, a-edge a-blue c-blue", "a-edge a-blue c-blue")

@@ -456,7 +456,7 @@ void Worker::take_in(Finding finding, uint64_t job) {
     for (const std::string_view fault : faults_in(blame))
       blame_[{question.lane_index, direction}][kind_of_fault(fault)] = {std::string(fault), now};
     if (const VerdictPtr& verdict = finding.verdicts[direction]) {
-      for (std::string& sentence : match::contradicted_circuits(*verdict, *context_.agreement.atlas()->newest()))
+      for (std::string& sentence : match::contradicted_routes(*verdict, *context_.agreement.atlas()->newest()))
         contradictions_[std::move(sentence)] = now;
     }
   }

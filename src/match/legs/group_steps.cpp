@@ -125,7 +125,8 @@ void GroupFollower::add_missing_copies(const Burst& burst, const Heard& heard, O
     copy.burst.arrived.clear();
     for (const Visit& arrival : burst.arrived) copy.burst.served |= arrival.nodes;
     if (rulings.size() > 1) copy.left_by = +rulings[index]->sent.node;
-    copy.may_be_anothers = index > 0 && copy.ruling->fate != Fate::lost;
+    copy.may_be_anothers =
+        (index > 0 && copy.ruling->fate != Fate::lost) || (rulings.size() > 1 && copy.ruling->is_repeat);
   }
 }
 
@@ -135,8 +136,14 @@ PossibleWays GroupFollower::ways_of(const OwnCopy& copy) {
   const auto left_otherwise = [&](const PossibleWay& way) {
     return way.seen.empty() || way.seen[0].node() != *copy.left_by;
   };
-  if (!std::ranges::all_of(ways, left_otherwise))
+  if (!std::ranges::all_of(ways, left_otherwise)) {
     ways.erase(std::remove_if(ways.begin(), ways.end(), left_otherwise), ways.end());
+  } else if (copy.may_be_anothers) {
+    // The signs of the tree lead only to its other copies.
+    Burst alone = copy.burst;
+    alone.sent.assign(1, *std::ranges::find(copy.burst.sent, *copy.left_by, &Visit::node));
+    return itinerary_.possible_ways(alone, false);
+  }
   return ways;
 }
 

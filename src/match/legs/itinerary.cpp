@@ -273,6 +273,7 @@ bool Itinerary::survey_plain(GroupPair groups) {
     return false;
   if (!shedding_.keeps(*groups.at_ends, *stops[0])) return true;
   learn(*groups.at_ends, stops);
+  shortcuts_.learn(stops);
   slowest_ = std::max(slowest_, stops.back()->at() - stops[0]->at());
   for (size_t index = 1; index < stops.size(); ++index) {
     timetable_.learn(*stops[0], *stops[index], stops.size() > 2);
@@ -351,6 +352,7 @@ void Itinerary::survey() {
     return !is_an_earlier_twin(one.arrival, one.sent);
   });
   witnesses_ = std::move(sound);
+  shortcuts_.close(witnesses_, slack_);
 }
 
 /// For a sighting that comes before the packet left. A wrong clock would do the same to the packets around either.
@@ -381,10 +383,8 @@ bool Itinerary::is_unusual(const Visit& from, const Visit& to) {
   const std::vector<Time>& delays = found->second;
   // The witnesses may include it, and a few like it.
   const size_t few = (delays.size() + 7) / 10;
-  const Time least = delays[few];
-  const Time most = delays[delays.size() - 1 - few];
-  const Time margin = 2 * (most - least) + std::min(slack_, in_micros(batch::fold_window));
-  return to.at() - from.at() < least - margin || to.at() - from.at() > most + margin;
+  const auto [least, most] = with_a_margin({delays[few], delays[delays.size() - 1 - few]}, slack_);
+  return to.at() - from.at() < least || to.at() - from.at() > most;
 }
 
 bool Itinerary::may_come_direct(const Visit& arrival) {
@@ -436,7 +436,7 @@ Journey Itinerary::trace(const Burst& burst, const Visit* sent, Journey on_the_w
   return journey;
 }
 
-NodeSet Itinerary::may_have_passed_unseen(const Sighting& from, const Sighting& to) {
+NodeSet Itinerary::unsound_between(const Sighting& from, const Sighting& to) {
   const Tap& tap = route_.taps[from.node];
   if (tap.site.contains(to.node)) return 0;
   const int fit = plain_.fit(from.node, to.node);

@@ -12,6 +12,7 @@
 #include "match/legs/renamed.h"
 #include "match/legs/residents.h"
 #include "match/legs/routed_mirrors.h"
+#include "match/legs/shortcuts.h"
 #include "match/legs/timetable.h"
 
 namespace sojourn::match {
@@ -79,7 +80,9 @@ class Itinerary {
   /// No probe on the way was blind, or has been seen to miss a packet so far.
   [[nodiscard]] bool hubs_see_all() const { return leaky() == 0 && blindness().empty(); }
   /// The probes that may lie between a step's two, if one of them may have missed it.
-  [[nodiscard]] NodeSet may_have_passed_unseen(const Sighting& from, const Sighting& to);
+  [[nodiscard]] NodeSet may_have_passed_unseen(const Sighting& from, const Sighting& to) {
+    return shortcuts_.may_hide(from, to) | (hubs_see_all() ? 0 : unsound_between(from, to));
+  }
   /// The hubs see all, and neither end's hand-offs were blind.
   [[nodiscard]] bool is_sound();
   [[nodiscard]] NodeSet leaky() const { return customs_.leaky(); }
@@ -90,6 +93,7 @@ class Itinerary {
   [[nodiscard]] Burst gather(const Group* at_ends, const Group* passing);
   [[nodiscard]] std::vector<Blindness> find_blindness() const;
   [[nodiscard]] const Residents& residents(Role role);
+  [[nodiscard]] NodeSet unsound_between(const Sighting& from, const Sighting& to);
   void drop_copies_beyond(Burst& burst) const;
   void survey();
   void survey(const Burst& burst);
@@ -117,6 +121,7 @@ class Itinerary {
   WayFinder way_finder_;
   PlainJourneys plain_{route_, slots_, slack_, way_finder_};
   Timetable timetable_;
+  Shortcuts shortcuts_;
   RoutedMirrors routed_mirrors_;
   bool has_fragments_ = false;  // On the way.
   bool source_leaks_ = false;   // A packet that it did not see came to a hub, and went on.

@@ -517,7 +517,7 @@ TEST(Circuits, PacketsThatContradictTheFileAreNotLost) {
   for (uint64_t id = 0; id < 100; ++id) send(lab, crossed, id * 10ms, {.id = id});
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 100}));
   Matcher matcher = lab.matcher();
-  const std::vector<std::string> named = contradicted_circuits(Lab::judge(matcher, 0), *lab.network);
+  const std::vector<std::string> named = contradicted_routes(Lab::judge(matcher, 0), *lab.network);
   ASSERT_EQ(named.size(), 1);
   EXPECT_TRUE(named[0].starts_with("packets that leave by ah-teal arrive by bh-green"));
 }
@@ -528,7 +528,7 @@ TEST(Circuits, ALegThatContradictsTheFileIsMeasuredAndNamed) {
   for (uint64_t id = 0; id < 50; ++id) send(lab, crossed, id * 10ms, {.id = id});
   EXPECT_EQ(rows_of(lab.matcher(), Segment::leg).at("hh-blue").delays_us, std::vector(50, 15'000));
   Matcher matcher = lab.matcher();
-  const std::vector<std::string> named = contradicted_circuits(Lab::judge(matcher, 0, Segment::leg), *lab.network);
+  const std::vector<std::string> named = contradicted_routes(Lab::judge(matcher, 0, Segment::leg), *lab.network);
   ASSERT_EQ(named.size(), 1);
   EXPECT_TRUE(named[0].starts_with("packets that leave by hh-blue arrive by bh-green"));
 }

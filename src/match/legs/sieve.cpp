@@ -86,7 +86,7 @@ bool Sieve::is_delivered_plainly(const Group& group, const Stops& stops) {
     const Time to = stops[index + 1]->at();
     if (to - from < timely_.least || to - from > timely_.most || std::max(from, to) >= patience_.closed_before())
       return false;
-    if (!hubs_see_all_ && itinerary_.may_have_passed_unseen(*stops[index], *stops[index + 1]) != 0) return false;
+    if (itinerary_.may_have_passed_unseen(*stops[index], *stops[index + 1]) != 0) return false;
     if (window_.own_slots.contains(stops[index]->slot))
       closes = std::max(closes, std::min(std::max(from, to), deadline_of(window_, from)));
   }

@@ -39,7 +39,6 @@ class Sieve {
   Itinerary& itinerary_;
   const WanOutcomes& outcomes_;
   Steps& steps_;
-  bool hubs_see_all_ = itinerary_.hubs_see_all();
   Patience patience_{window_};
   DelayRange timely_{-window_.slack, patience_.longest_timely_delay()};
   Plain latest_;

@@ -125,7 +125,7 @@ bool StepBook::await(Packet& packet, Time time) {
 
 /// A site whose taps saw neither side of a packet leaves two legs looking like one.
 void StepBook::doubt_a_direct_leg(Packet& packet) const {
-  if (packet.arrival == nullptr || itinerary_.hubs_see_all()) return;
+  if (packet.arrival == nullptr) return;
   const NodeSet between = itinerary_.may_have_passed_unseen(*packet.sent, *packet.arrival);
   if (between == 0) return;
   packet.arrival = nullptr;

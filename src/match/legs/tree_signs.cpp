@@ -2,6 +2,7 @@
 
 #include "config/routes.h"
 #include "match/legs/hop_limits.h"
+#include "match/ways/turned_round.h"
 
 namespace sojourn::match {
 
@@ -44,8 +45,15 @@ bool TreeSigns::looks_like_a_going(FlowId flow, const Visit& visit) {
 bool TreeSigns::seems_to_leak(FlowId flow, NodeSet hub) {
   if (!ways_.has_signs(flow, hub)) return false;
   const Crossings& crossings = crossings_of(flow);
-  return std::ranges::any_of(
-      crossings.lone, [&](const auto& side) { return hub.contains(side.first) && crossings.goings.contains(side); });
+  return std::ranges::any_of(crossings.lone, [&](const auto& lone) {
+    return hub.contains(lone.first.first) && crossings.goings.contains(lone.first);
+  });
+}
+
+bool TreeSigns::usually_ends_at(FlowId flow, Node tap) {
+  return std::ranges::any_of(crossings_of(flow).lone, [&](const auto& lone) {
+    return lone.first.first == tap && lone.second > more_than_a_leak;
+  });
 }
 
 const TreeSigns::Crossings& TreeSigns::crossings_of(FlowId flow) {
@@ -77,7 +85,7 @@ void TreeSigns::note_crossing(const Group& group, Crossings& crossings) const {
       crossings.taps[static_cast<size_t>(role)] |= only(seen.node);
       if (role == Role::goes) crossings.goings.emplace(+seen.node, hop_limit_of(seen));
     }
-    if (is_lone && seen.at() > earliest) crossings.lone.emplace(+seen.node, hop_limit_of(seen));
+    if (is_lone && seen.at() > earliest) ++crossings.lone[{+seen.node, hop_limit_of(seen)}];
   }
 }
 

@@ -5,6 +5,7 @@
 // ways but take none away from a hub.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
 #include "match/legs/journey.h"
@@ -33,6 +34,8 @@ class TreeSigns {
   [[nodiscard]] bool looks_like_a_going(FlowId flow, const Visit& visit);
   /// Whether a hub saw another packet of the flow only like that, and so may miss both sides of one.
   [[nodiscard]] bool seems_to_leak(FlowId flow, NodeSet hub);
+  /// Whether more of the flow's packets came to that tap, and were not seen to leave its hub, than a leak explains.
+  [[nodiscard]] bool usually_ends_at(FlowId flow, Node tap);
   /// Whether some packet of the flow arrived that no site in its receiver's `fed_by` was seen to send.
   [[nodiscard]] bool belies_fed_by(FlowId flow);
   /// Whether the file leaves the copy that was seen there no other receiver than the route's destination.
@@ -40,11 +43,11 @@ class TreeSigns {
 
  private:
   struct Crossings {
-    using Sides = boost::container::flat_set<std::pair<Node, uint8_t>>;  // Taps and hop limits.
+    using Side = std::pair<Node, uint8_t>;  // A tap and a hop limit.
 
     std::array<NodeSet, 2> taps{};  // By role.
-    Sides goings;
-    Sides lone;  // Of packets that the hub saw with no other hop limit.
+    boost::container::flat_set<Side> goings;
+    boost::container::flat_map<Side, ptrdiff_t> lone;  // How many packets the hub saw with no other hop limit.
   };
   struct Arrivals {
     std::map<Time, NodeSet> entries;  // By when each packet left.

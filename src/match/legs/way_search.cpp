@@ -49,25 +49,54 @@ class WaySearch {
     if (has_arrived_ || question_.is_overdue) search({});
     search({.signs = false});
     search({.signs = false, .times = false});
+    // The packets show that a hub misses some, but not always at which of its taps.
+    for_each_node(unsure_ & route_.on_the_way, [&](Node tap) { unsure_ |= sights_at(tap).taps; });
+    if (unsure_ != question_.unsure) search({.signs = false, .times = false});
     // Either the file's carriers meet, or a hub missed one side of it.
     unsure_ |= seers_;
     search({.signs = false, .times = false, .carriers = false});
     keep_own_copies();
+    add_ways_of_stray_comings();
     return std::move(found_);
   }
 
  private:
+  /// A packet that arrived also came to a hub which has no other receiver to get it for. Its tap may have missed the
+  /// going, unless the flow's packets usually end there, as on a carrier that floods them to all its sites.
+  void add_ways_of_stray_comings() {
+    if (!has_arrived_ || found_.empty()) return;
+    NodeSet hubs = 0;
+    for (size_t visit = 0; visit < visits_.size(); ++visit) {
+      const Node tap = visits_[visit].node();
+      if (route_.on_the_way.contains(tap) && !is_on_a_way(visit) && !sights_at(tap).is_routed &&
+          signs_.is_its_own(question_.flow, tap, Role::comes) && !signs_.usually_ends_at(question_.flow, tap))
+        hubs |= sights_at(tap).taps;
+    }
+    if (hubs == 0) return;
+    unsure_ = question_.unsure | hubs;
+    walk_back(question_.entries, last_stop());
+    if (tries_left_ < 0) found_.clear();
+  }
+
+  [[nodiscard]] WayTail last_stop() const {
+    WayTail tail{.is_gap = has_arrived_ && question_.has_loose_arrival};
+    if (has_arrived_) tail.way.stops.push_back({static_cast<uint8_t>(visits_.size() - 1)});
+    return tail;
+  }
+
+  [[nodiscard]] bool is_on_a_way(size_t visit) const {
+    return std::ranges::any_of(found_, [&](const Way& way) { return way.has(visit); });
+  }
+
   /// Does nothing if an earlier one found a way.
   void search(Trust trust) {
     if (!found_.empty() || tries_left_ < 0) return;
     trust_ = trust;
     trust_.times &= question_.trusts_clocks;
     heeds_fed_by_ = trust.signs && (has_arrived_ || !signs_.belies_fed_by(question_.flow));
-    WayTail tail{.is_gap = has_arrived_ && question_.has_loose_arrival};
-    if (has_arrived_) tail.way.stops.push_back({static_cast<uint8_t>(visits_.size() - 1)});
     NodeSet entries = question_.entries;
     if (!has_arrived_ && trust.signs) entries &= signs_.entries_due(question_.flow, passed_, unsure_);
-    walk_back(entries, tail);
+    walk_back(entries, last_stop());
     if (tries_left_ < 0) found_.clear();
   }
 
@@ -192,20 +221,14 @@ class WaySearch {
   /// A copy that can be for no other receiver is on this one's way.
   void keep_own_copies() {
     if (found_.size() < 2) return;
-    const auto has = [](const Way& way, size_t visit) {
-      return std::ranges::count(way.stops, visit, &WayStop::visit) > 0;
-    };
     boost::container::small_vector<size_t, 8> own;
     for (size_t visit = 0; visit + (has_arrived_ ? 1 : 0) < visits_.size(); ++visit) {
       const Visit& one = visits_[visit];
       const bool goes = !route_.on_the_way.contains(one.node()) || one.hop_limit < sights_at(one.node()).top;
-      if (std::ranges::any_of(found_, [&](const Way& way) { return has(way, visit); }) &&
-          signs_.is_its_own(question_.flow, one.node(), goes ? Role::goes : Role::comes))
+      if (is_on_a_way(visit) && signs_.is_its_own(question_.flow, one.node(), goes ? Role::goes : Role::comes))
         own.push_back(visit);
     }
-    const auto lacks_one = [&](const Way& way) {
-      return !std::ranges::all_of(own, std::bind_front(has, std::cref(way)));
-    };
+    const auto lacks_one = [&](const Way& way) { return !std::ranges::all_of(own, std::bind_front(&Way::has, &way)); };
     if (!std::ranges::all_of(found_, lacks_one)) std::erase_if(found_, lacks_one);
   }
 

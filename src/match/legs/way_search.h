@@ -20,6 +20,8 @@ struct WayStop {
 struct Way {
   boost::container::small_vector<WayStop, 8> stops;  ///< Those that were seen, in order.
   NodeSet missed_by = 0;                             ///< The taps that must have missed it, if it went this way.
+
+  [[nodiscard]] bool has(size_t visit) const { return std::ranges::count(stops, visit, &WayStop::visit) > 0; }
 };
 using Ways = std::vector<Way>;
 

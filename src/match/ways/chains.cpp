@@ -10,34 +10,20 @@ namespace {
 
 config::SiteId site_of(const Route& route, NodeSet nodes) { return route.taps[first_of(nodes)].probe->site; }
 
-/// Null if the file lists the flow's group in none.
-const config::Multicast* table_of(const Route& route, FlowId flow) {
-  const Address& group = route.track->flow(flow).dst;
-  const config::Multicast* found = nullptr;
-  int longest = -1;
-  for (const config::Multicast& table : route.network->multicast) {
-    for (const Prefix& groups : table.groups) {
-      if (groups.length > longest && groups.contains(group))
-        std::tie(found, longest) = std::pair(&table, groups.length);
-    }
-  }
-  return found;
-}
-
 bool any_other_receiver(const Route& route, FlowId flow, const auto& fits) {
   const auto is_one = [&](config::SiteId site) {
     return site != site_of(route, route.departures()) && site != site_of(route, route.arrivals()) && fits(site);
   };
-  const config::Multicast* table = table_of(route, flow);
+  const config::Multicast* table = table_of(*route.network, route.track->flow(flow).dst);
   return route.departures() != 0 && route.arrivals() != 0 && table != nullptr &&
          std::ranges::any_of(table->receivers, is_one);
 }
 
 /// The hand-offs of the route's sites that are declared to feed an entry's site. Empty if that declares none of them.
 NodeSet declared_feeders(const Route& route, const config::Multicast& table, Node entry) {
-  const auto feed = std::ranges::find(table.fed_by, site_of(route, only(entry)), &config::Multicast::Feed::receiver);
+  const config::Multicast::Feed* feed = feed_of(table, site_of(route, only(entry)));
   NodeSet declared = 0;
-  if (feed == table.fed_by.end()) return declared;
+  if (feed == nullptr) return declared;
   for_each_node(with_standbys(route, route.departure_stage()) | route.on_the_way, [&](Node exit) {
     const bool is_listed = std::ranges::binary_search(feed->hubs, site_of(route, only(exit)));
     declared |= is_listed || (feed->by_source && !route.on_the_way.contains(exit)) ? only(exit) : 0;
@@ -46,6 +32,23 @@ NodeSet declared_feeders(const Route& route, const config::Multicast& table, Nod
 }
 
 }  // namespace
+
+const config::Multicast* table_of(const config::Network& network, const Address& group) {
+  const config::Multicast* found = nullptr;
+  int longest = -1;
+  for (const config::Multicast& table : network.multicast) {
+    for (const Prefix& groups : table.groups) {
+      if (groups.length > longest && groups.contains(group))
+        std::tie(found, longest) = std::pair(&table, groups.length);
+    }
+  }
+  return found;
+}
+
+const config::Multicast::Feed* feed_of(const config::Multicast& table, config::SiteId receiver) {
+  const auto feed = std::ranges::find(table.fed_by, receiver, &config::Multicast::Feed::receiver);
+  return feed != table.fed_by.end() ? &*feed : nullptr;
+}
 
 bool is_multicast(const Route& route, FlowId flow) { return config::is_multicast({route.track->flow(flow).dst, 128}); }
 
@@ -107,7 +110,7 @@ NodeSet feeders_of(const Route& route, NodeSet entries) {
 }
 
 NodeSet feeders_of(const Route& route, FlowId flow, NodeSet entries) {
-  const config::Multicast* table = table_of(route, flow);
+  const config::Multicast* table = table_of(*route.network, route.track->flow(flow).dst);
   NodeSet feeders = 0;
   for_each_node(entries, [&](Node entry) {
     const NodeSet declared = table != nullptr ? declared_feeders(route, *table, entry) : 0;

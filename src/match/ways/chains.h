@@ -5,6 +5,12 @@
 
 namespace sojourn::match {
 
+/// Null if the file lists the group in none.
+[[nodiscard]] const config::Multicast* table_of(const config::Network& network, const Address& group);
+
+/// Null if the table's `fed_by` leaves that receiver out.
+[[nodiscard]] const config::Multicast::Feed* feed_of(const config::Multicast& table, config::SiteId receiver);
+
 [[nodiscard]] bool is_multicast(const Route& route, FlowId flow);
 
 /// Whether the file lets the route's destination pass the flow's group on to some other receiver.

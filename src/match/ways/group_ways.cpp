@@ -27,6 +27,8 @@ bool feeds(const Signs& in, const Signs& out) {
          in.last_arrival() + in_micros(batch::life_of_a_hop_limit) >= out.last_arrival();
 }
 
+bool has_had_arrivals(const Signs& signs) { return !signs.arrivals.empty(); }
+
 bool outlives(const Signs& one, const Signs& other) { return one.last_wanted() > other.last_wanted() + life_of_a_join; }
 
 /// A probe of an older release lists none, and one that is short of room may not have come to them.
@@ -134,20 +136,74 @@ const GroupWays::Takers& GroupWays::receivers_takers(FlowId flow, bool is_missin
   return takers_among(flow, route_->arrivals() | known->second);
 }
 
+const std::pair<std::optional<Signs>, Signs>& GroupWays::senders_signs(FlowId flow, Node tap) {
+  const FlowKey& key = route_->track->flow(flow);
+  const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
+  if (is_new) known->second = {signs_of_senders_channel(*window_, key, tap), signs_of_sender(*window_, key, tap)};
+  return known->second;
+}
+
+NodeSet GroupWays::deserted_entries(FlowId flow, Passed passed) {
+  const Takers& takers = receivers_takers(flow, (passed.came & route_->arrivals()) == 0);
+  if (is_single(takers.took) || !takers.is_sure || (takers.took & route_->on_circuits) == 0) return 0;
+  Time newest = 0;
+  for_each_node(takers.took, [&](Node tap) {
+    if (const std::optional<Signs>& signs = senders_signs(flow, tap).first)
+      newest = std::max(newest, signs->last_arrival_by(passed.sent));
+  });
+  NodeSet deserted = 0;
+  for_each_node(takers.took & ~passed.came, [&](Node tap) {
+    const std::optional<Signs>& signs = senders_signs(flow, tap).first;
+    if (signs && signs->last_arrival() > 0 && signs->last_arrival() + slot_time < newest &&
+        takers.signs.at(tap).joins.empty() && has_two_ends(*route_, tap))
+      deserted |= only(tap);
+  });
+  if (deserted == 0 || !has_other_receivers(*route_, flow)) return 0;
+  for_each_node(passed.went, [&](Node exit) { deserted &= ~sole_ends(exit); });
+  for_each_node(deserted, [&](Node entry) {
+    const Time stopped = senders_signs(flow, entry).first->last_arrival() + slot_time;
+    if (is_cut_off(flow, entry, stopped, passed.went)) deserted &= ~only(entry);
+  });
+  return deserted;
+}
+
+/// A receiver that moves stops its old branch at some router. One that is cut off has a circuit on that branch which
+/// the group still enters, while every hub beyond it stopped getting the group when the receiver did.
+bool GroupWays::is_cut_off(FlowId flow, Node entry, Time stopped, NodeSet went) {
+  for (NodeSet entries = only(entry), hubs = 0; entries != 0;) {
+    const NodeSet exits = feeders(flow, std::exchange(entries, 0)) & ~hubs;
+    bool is_entered = (exits & went & route_->departures()) != 0;
+    for_each_node(exits & route_->on_the_way, [&](Node exit) {
+      const NodeSet hub = route_->taps[exit].site & route_->on_the_way;
+      const SignsByTap& signs = takers_among(flow, hub).signs;
+      const NodeSet going_on = taps_where(signs, hub, [&](const Signs& own) { return own.last_arrival() > stopped; });
+      is_entered |= going_on.contains(exit);
+      hubs |= hub;
+      if (going_on == 0) entries |= taps_where(signs, hub, &has_had_arrivals) & ~only(exit);
+    });
+    if (is_entered) return true;
+  }
+  return false;
+}
+
 GroupWays::Choice GroupWays::receivers_choice(FlowId flow, Passed passed) {
+  const Choice choice = senders_choice(flow, passed);
+  const NodeSet kept = ~deserted_entries(flow, passed);
+  return (choice.likeliest & kept) != 0 ? Choice{choice.due & kept, choice.doubtful & kept, choice.likeliest & kept}
+                                        : choice;
+}
+
+GroupWays::Choice GroupWays::senders_choice(FlowId flow, Passed passed) {
   const Takers& takers = receivers_takers(flow, (passed.came & route_->arrivals()) == 0);
   const Choice choice = choose(takers, passed.sent);
   if (takers.absent == 0 && (is_single(takers.took) || !takers.is_sure)) return choice;
-  const FlowKey& key = route_->track->flow(flow);
   NodeSet own = 0;
   NodeSet former = 0;
   NodeSet others = 0;
   NodeSet unrefused = 0;
   NodeSet unasked = 0;  // They have pruned it, or join only other senders by name.
   for_each_node(takers.took, [&](Node tap) {
-    const auto [known, is_new] = senders_.try_emplace({key.dst, key.src, tap});
-    if (is_new) known->second = {signs_of_senders_channel(*window_, key, tap), signs_of_sender(*window_, key, tap)};
-    const auto& [signs, refusal] = known->second;
+    const auto& [signs, refusal] = senders_signs(flow, tap);
     if (!signs) return;
     former |= signs->last_wanted() > 0 ? only(tap) : 0;
     // A prune from the shared tree shows only among the refusals.

@@ -30,6 +30,10 @@ class GroupWays {
   [[nodiscard]] NodeSet entries(FlowId flow, Passed passed);
   /// The others at which it may have been due, since they had just joined or were about to leave.
   [[nodiscard]] NodeSet doubtful_entries(FlowId flow, Passed passed);
+  /// The ends of two-ended circuits that the receiver has left with no join or prune heard: another hand-off had gone
+  /// on getting the sender when this packet left, and no circuit on their way is seen to lose it. None is among
+  /// entries().
+  [[nodiscard]] NodeSet deserted_entries(FlowId flow, Passed passed);
 
   /// Those at which a leave applies to the packet, or which joined only after it left.
   [[nodiscard]] NodeSet pruned_entries(FlowId flow, Passed passed);
@@ -79,7 +83,12 @@ class GroupWays {
   const Takers& takers_among(FlowId flow, NodeSet taps);
   const Takers& receivers_takers(FlowId flow, bool is_missing);
   /// What the receiver's hand-offs say, less those that take the group only from the site's other senders.
+  Choice senders_choice(FlowId flow, Passed passed);
+  /// The same, less the deserted ones.
   Choice receivers_choice(FlowId flow, Passed passed);
+  /// The signs of the flow's sender among a tap's channels, and those of its refusal.
+  const std::pair<std::optional<Signs>, Signs>& senders_signs(FlowId flow, Node tap);
+  bool is_cut_off(FlowId flow, Node entry, Time stopped, NodeSet went);
   size_t flows_of_its_group(FlowId flow);
   NodeSet chains_to(FlowId flow, NodeSet entries);
   bool is_for_others(FlowId flow, NodeSet left, NodeSet way);
@@ -88,7 +97,7 @@ class GroupWays {
   Window* window_;
   std::map<std::pair<Address, NodeSet>, Takers> takers_;
   std::map<Address, NodeSet> standbys_;
-  // By group, host and tap: the signs of its channel, and of its refusal.
+  // By group, host and tap.
   std::map<std::tuple<Address, Address, Node>, std::pair<std::optional<Signs>, Signs>> senders_;
   std::map<Node, NodeSet> feeders_;
   std::map<std::pair<Address, Node>, NodeSet> declared_feeders_;

@@ -15,6 +15,12 @@ constexpr Time longest_lead = 1'000'000;
 
 Time latest(const std::vector<Time>& times) { return times.empty() ? 0 : std::ranges::max(times); }
 
+Time last_by(const std::vector<Time>& times, Time until) {
+  Time last = 0;
+  for (const Time time : times) last = time <= until ? std::max(last, time) : last;
+  return last;
+}
+
 /// For the tag of a channel's entry that has an arrival.
 void note_hop_limit(uint32_t tag, Signs& signs) {
   const auto limit = static_cast<uint8_t>(tag & batch::hop_limit_bits);
@@ -56,6 +62,8 @@ Signs signs_under(const Window& window, uint32_t own, Node tap) {
 
 Time Signs::last_arrival() const { return latest(arrivals); }
 
+Time Signs::last_arrival_by(Time until) const { return last_by(arrivals, until); }
+
 Time Signs::first_arrival() const { return arrivals.empty() ? INT64_MAX : std::ranges::min(arrivals); }
 
 Time Signs::last_wanted() const { return std::max(latest(joins), latest(arrivals)); }
@@ -83,11 +91,6 @@ bool Signs::had_joined(Time sent, Time slack) const {
 }
 
 bool Signs::was_wanted(Time sent, Time slack) const {
-  const auto last_by = [](const std::vector<Time>& times, Time until) {
-    Time last = 0;
-    for (const Time time : times) last = time <= until ? std::max(last, time) : last;
-    return last;
-  };
   const Time joined = last_by(joins, sent + slack);
   return last_by(leaves, sent - slack) <= joined && std::max(joined, last_by(arrivals, sent)) > sent - life_of_a_join;
 }

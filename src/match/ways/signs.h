@@ -23,6 +23,7 @@ struct Signs {
 
   /// 0 for never.
   [[nodiscard]] Time last_arrival() const;
+  [[nodiscard]] Time last_arrival_by(Time until) const;
   [[nodiscard]] Time last_wanted() const;
   /// Of those that the window lists. INT64_MAX for never.
   [[nodiscard]] Time first_arrival() const;

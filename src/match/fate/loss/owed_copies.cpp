@@ -87,6 +87,21 @@ bool Claims::is_wanted(FlowId flow, Time sent, NodeSet exits) {
          is_wanted_at(with_standbys(route_, destination_handoffs), flow, sent);
 }
 
+bool Claims::is_sent_on_by_a_hub(const Group& group) {
+  if (!hubs_own_exits_) {
+    NodeSet exits = 0;
+    for_each_node(route_.on_the_way, [&](Node exit) { exits |= ways_.sole_ends(exit) != 0 ? only(exit) : 0; });
+    const bool is_heard = exits != 0 && at_source(window_.from) && !at_source(window_.to) &&
+                          window_.require(route_.on_the_way, window_.slots);
+    if (is_heard) route_.through->join(window_.second, window_.slots);
+    hubs_own_exits_ = is_heard ? exits : 0;
+  }
+  const Group* passing = *hubs_own_exits_ != 0 ? route_.through->groups().find(group.key) : nullptr;
+  return passing != nullptr &&
+         std::ranges::any_of(passing->within(passing_stage, window_.slots),
+                             [&](const Sighting& seen) { return hubs_own_exits_->contains(seen.node); });
+}
+
 /// The hand-offs that have joined the flow's sender, or had its packets.
 NodeSet Claims::takers_among(NodeSet taps, FlowId flow, bool may_be_vague) {
   NodeSet takers = 0;
@@ -199,7 +214,7 @@ void excuse_unowed_copies(Window& window, std::span<Packet> packets) {
     NodeSet exits = 0;
     for (const Sighting& copy : packet.group->within(source_handoffs, window.slots))
       exits |= !is_wan || copy.node == packet.sent->node ? only(copy.node) : 0;
-    if (!claims.is_wanted(packet.group->flow, packet.sent->at(), exits)) {
+    if (!claims.is_wanted(packet.group->flow, packet.sent->at(), exits) && !claims.is_sent_on_by_a_hub(*packet.group)) {
       packet.give_up(Reason::never_joined, route.stages[std::max(window.to, route.arrival_stage())]);
     } else if (const auto doubt =
                    is_wan && !is_in_doubt ? claims.doubt_of(*packet.group, *packet.sent) : std::nullopt) {

@@ -19,6 +19,9 @@ class Claims {
   /// Whether the receiver had asked for the flow by then, or had been getting it. `exits` are the source's hand-offs by
   /// which the packet left. With no `src`, the flow stands for all that the source's site sends to the group.
   [[nodiscard]] bool is_wanted(FlowId flow, Time sent, NodeSet exits);
+  /// Whether a hub sent a missing packet into a circuit that leads to the receiver alone. If the path has such a
+  /// circuit, the verdict waits for the hubs.
+  [[nodiscard]] bool is_sent_on_by_a_hub(const Group& group);
   /// For a copy that is missing in `wan`: why it may have been another receiver's.
   [[nodiscard]] std::optional<Blindness> doubt_of(const Group& group, const Sighting& sent);
 
@@ -56,6 +59,7 @@ class Claims {
   std::map<std::pair<Sender, Node>, Claim> claims_;
   std::optional<std::map<Sender, Deliveries>> deliveries_;
   std::optional<Spells> blind_;
+  std::optional<NodeSet> hubs_own_exits_;
 };
 
 /// Makes unknown the missing packets of groups that nothing shows to have been owed, or that came as another site's.

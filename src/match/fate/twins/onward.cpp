@@ -282,6 +282,9 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
       set_aside(window, *group, exits);
     }
   }
+  // It may still take the group there too, by a way that has failed.
+  if (const NodeSet deserted = is_wan ? group_ways_->deserted_entries(group->flow, passed) & ~entries : 0)
+    set_aside(window, *group, one_copy_for_each(route, *group_ways_, group->flow, deserted, passed) & ~owed);
   group = with_only(window, *group, window.from, owed);
   return group->within(window.from, window.own_slots).empty() ? nullptr : group;
 }

@@ -1,0 +1,51 @@
+# What the captures of a group's way still decide
+
+After [the search of ways](possible-ways.md), five group mixes had a delay outside its bound, and unknown hid loss in three settings. Each figure here is one run.
+
+## Five wrong mixes, three causes
+
+All five have a hub whose taps miss 5% of frames unawares, in a window that holds no other sign of it. The list called them multicast faults. **Three were unicast packets.**
+
+| Mixes | Cause | Rule |
+|---|---|---|
+| 880050, 991516, 991652 | The hub missed both sides of a packet, so two legs were timed as one | A leg that skips a hub and takes as long as packets that pass it has no delay, unless more than a leak's worth do so (`legs/shortcuts`) |
+| 991059 | A flow's first sample through a hub was seen to come and not to go. No other packet showed the exit, so only the direct way was listed. | A coming at a hub with no other receiver adds the way through it, unless the flow usually ends there |
+| 880365 | A receiving hub missed the arrival of a flow's only sample, and its going stood in | The hop limit that the tap remembers stands for a missing neighbour, if it is higher by one |
+
+The three rules use the existing `more_than_a_leak`, and the margin of `is_unusual`. On 800 fresh mixes from 1091000 they changed no count: 63 of 37,750 paths were short before and after, and all owed loss was found.
+
+Options that were rejected by argument, and not built:
+
+- **Doubt a packet whose own flow passes the hub.** 991652's flow has one packet.
+- **Report each packet's hop limit at the far end.** It costs a field in every record, and the emulator's direct paths have as many hops as those through a hub.
+- **Call the hub leaky.** That would accuse a healthy tap, and hide its losses, whenever a rare flow goes direct.
+- **Keep only the way through the hub** for a stray coming. A carrier that floods a group to all its sites would then make the hub look leaky.
+
+Those 800 showed one more, 1091148. A hub was caught at one tap, and missed a packet at both. The search then let carriers meet, and doubted another, healthy hub. It now first doubts all the taps of the hub that was caught.
+
+## A move with no PIM
+
+On named circuits with two ends, 97.8% of drops were on their own step. All the rest were in two of 150 networks (8200044, 8200107), where a receiver moved to another circuit with no join or prune, and the new way failed 4 s later. The old hand-off was still due for 210 s, so each missing packet had two ways. In 8200044 `wan` also put the loss under the old way's hand-off.
+
+| Try | Result |
+|---|---|
+| A hand-off that stopped while another went on is no longer due | Both networks place every drop. But where a group is sent through two hubs and one branch is cut, only 39 of 365 drops were lost: that looks the same at the receiver. |
+| The same, unless the group still enters a circuit on the old branch whose far side stopped with the receiver | Both are right. `wan` waits for the hubs' probes in this state. |
+
+What is left is a hub that goes on getting a group and stops sending it to one of a receiver's two circuits. That is a move or a fault in the hub, and its copy is among the `repeats`.
+
+## The twist `restart`
+
+It had placed 50% of drops, against 71% before. The probes are off for the first quarter of each outage, so 75% is the most that can be placed. The rest had three causes:
+
+| Cause | Decided by the captures? |
+|---|---|
+| `never_joined`, on a shared or unnamed circuit | No. A receiver that never joined gives the same captures ([B23](bugs/B23.md)), until its router repeats its join. |
+| `never_joined`, though a hub sent the packet into a circuit to that receiver alone | Yes. `wan` knew that rule only for the source's circuits, and now reads the hub's records for it. |
+| `way_unknown`, where a restarted hub shares the carrier | No. The hub has no sign of where it sent the group. |
+
+## A wrong `fed_by`
+
+The search drops `fed_by` for a packet that it leaves no way, so the rows already show the contradiction. `ways/contradicted_feeds` reads it from a verdict's legs, as the check of circuits does.
+To record it in the search would have missed a listed hub whose circuits are idle, since the search never sees that hub.
+Where a listed way fits too, both truths have the same captures, and `test_two_truths_a_fed_by_*` shows that the file is believed.
