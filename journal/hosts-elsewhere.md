@@ -108,8 +108,29 @@ as the sign. The first column is that mix with the move 0.02 to 0.4 s before out
 | 1 | 3 | Mix 53 of `test_nat_loss.py` hid 52 of one path's 1,093 losses under an untrue reason. Mix 971000041 hid two more. |
 | 4, as in the rule beside it | 18 | Both mixes are as they were |
 
-I expected one to cost next to nothing, and was wrong. Four stays. The runs that are left are a move within 0.05 s of the outage, or a
-sampled one (`tests/known/mixes/moved-host-false-loss-*`).
+I expected one to cost next to nothing, and was wrong. Four stays. The runs that were left are a move within 0.05 s of the outage, or a
+sampled one.
+
+### Asking the hub after all
+
+No number of overtaken packets can end those, since a move 0.02 s before the outage has none. But only an outage's first packets are in doubt, so
+only its first second need wait for the hub (`moved_to_hubs.cpp`). The hub is asked about a packet that left after the last to reach its subnet, and
+before six of the other subnets' went missing. If it came to the hub and did not leave, the hub's edges say whether a host there got it. A hub with no
+edge leaves it `inconclusive`, unless later packets still come there, as they do when the outage is inside the hub.
+
+These 180 variants are new: moves 0.02 to 0.4 s before outages at 3.05, 3.5 and 3.9 s, on five seeds, at 1 in 1 and 1 in 4.
+
+| Runs with false loss, of 180 | Before | After |
+|---|---|---|
+| The host moves to a hub with edges | 38 | 0 |
+| To a hub with no edge | 37 | 0 |
+| The outage is inside the hub | 0 | 0 |
+| To a site that the path does not list in `via` | 21 | 21 |
+
+The last row is still wrong (`tests/known/mixes/moved-host-false-loss-*`). Only that site's captures differ, and a lane reads no third site but its hubs.
+
+Two wrong guesses: I first looked for an outage that lasts to the window's end, and the mix's own ends 0.2 s sooner. Then any pause counted as an
+outage, so the end of a run's traffic put an earlier outage's packets in doubt (mix 47 of `test_nat_loss.py`).
 
 ## The price
 

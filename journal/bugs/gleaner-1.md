@@ -31,4 +31,10 @@ A first version went by flow, and found nothing where each datagram has a port o
 
 **Third fix.** A probe lists a trace twice if two of a hub's addresses sent the datagram. Only one can be the hub's own, so a flow whose missing packets have such traces may have been moved. The test is in `test_nat_loss.py`.
 
-**Left.** An outage beyond its first 12 s is unknown: `test_gleaner_1_*` in `tests/known/test_nat.py`. And a NAT that takes over just as the hub's own like stops still reads as an outage.
+**Fourth fix.** If the hub's NAT takes a flow just as the hub's own like stops, there is never more than one trace. Only the sender's address changes, and traces did not have it. A receiver now lists one datagram a batch from each of a hub's addresses and services again, with a tag of that address. A flow whose missing packets' data comes from a new address may have been moved. All four cases of `test_a_flow_is_not_lost_when_the_hubs_nat_takes_it_*` had false loss before.
+
+Putting the address in every trace would double them, and their tag is taken by the port. The new traces are left out when those in transit fill half their room, so a busy hub's spoke still has the old answer. So does a NAT address that sends much other data on the same port, since the one datagram that is listed is then seldom the flow's.
+
+**Two truths.** A NAT that takes over with the like's own address gives the captures of an outage, and is taken for one (`test_two_truths_an_outage_beside_a_like_*`).
+
+**Left.** An outage beyond its first 12 s is unknown: `test_gleaner_1_*` in `tests/known/test_nat.py`.

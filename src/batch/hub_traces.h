@@ -15,9 +15,17 @@ namespace sojourn::batch {
   return digest ^ (hash >> (packet::core_bits + most_shed_bits) | 1) << packet::core_bits;
 }
 
+/// The digest under which a receiver lists a datagram from a hub once more, with the tag of the address that sent it.
+/// It is stored, so it must never change.
+[[nodiscard]] constexpr uint64_t marked_for_its_sender(uint64_t digest) {
+  constexpr uint64_t odd = 0xc2b2ae3d27d4eb4f;
+  return digest ^ (odd >> (packet::core_bits + most_shed_bits) | 1) << packet::core_bits;
+}
+
 /// Appends one for each sample that `home` exchanged with a hub, or sent as one. If they will be shed to fit
 /// `room_bytes`, each service of each of the hub's addresses keeps one, as an extra trace. A datagram that two
-/// of those addresses exchange leaves one more with another port, since equal traces are listed once.
+/// of those addresses exchange leaves one more with another port, since equal traces are listed once. If there
+/// is room, one datagram that came from each such service is listed with its sender.
 void add_hub_traces(const config::Network& network, config::SiteId home, std::span<const packet::Sample> samples,
                     size_t room_bytes, std::vector<packet::Trace>& traces);
 

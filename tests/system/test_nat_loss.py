@@ -280,3 +280,29 @@ def test_a_flow_that_fails_over_into_the_nat_of_a_hub_that_sends_the_same_data_i
             world.carry(time + 23 * MS, *[(tap, replace(packet, src=source)) for tap in way[2:]])
     world.chatter(T0 - S, T0 + 12 * S)
     assert fates(analyze(world, tmp_path))["lost"] == 0
+
+
+def a_like_stops_as_its_flow_does(source, taps_passed, is_a_heartbeat):
+    """Site c sends the same data as a. From 2 s on, a's packets pass so many taps, and the data comes from `source`."""
+    world = Translated(1, {"a": "h1", "b": "h1", "c": "h1 h2"}, {"a": 'via = ["c"]'})
+    way, payload = ["a-h1", "c-h1", "c-h2", "b-h1"], {"payload": b"alive"} if is_a_heartbeat else {}
+    for n in range(100):
+        time, packet = T0 + n * 100 * MS, world.packet("a", "b", src_port=5000, ip_id=0, **payload)
+        world.carry(time, *[(tap, packet) for tap in way[: taps_passed if n >= 20 else 4]])
+        like = replace(packet, src=source if n >= 20 else world.host("c"))
+        world.carry(time + 23 * MS, *[(tap, like) for tap in way[2:]])
+    world.chatter(T0 - S, T0 + 14 * S)
+    return world
+
+
+@pytest.mark.parametrize("is_a_heartbeat", [False, True])
+@pytest.mark.parametrize("taps_passed", [1, 2])
+def test_a_flow_is_not_lost_when_the_hubs_nat_takes_it_just_as_its_like_stops(tmp_path, taps_passed, is_a_heartbeat):
+    rows = analyze(a_like_stops_as_its_flow_does("198.51.3.1", taps_passed, is_a_heartbeat), tmp_path)
+    assert fates(rows)["unknown"] >= 80 and not any(row["lost"] for row in rows)
+
+
+def test_two_truths_an_outage_beside_a_like_or_a_nat_that_takes_over_from_it_with_its_address(tmp_path):
+    """Whether c's host or c's NAT sends those frames shows in no capture. Unknown would hide a plain outage."""
+    world = a_like_stops_as_its_flow_does(Translated(1, dict.fromkeys("abc", "h1")).host("c"), 1, False)
+    assert fates(analyze(world, tmp_path)) == {"delivered": 20, "lost": 80}

@@ -1,5 +1,9 @@
 #include "match/fate/loss/earlier_likes.h"
 
+#include <boost/container/flat_set.hpp>
+
+#include "batch/hub_traces.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -46,6 +50,48 @@ bool EarlierLikes::came_among(const Group& twins) {
   const auto seen = twins.within(window_.to, window_.deep_slots(window_.longest_memory()));
   return !seen.empty() &&
          traces_->find(*window_.route.track, twins, seen[0], {seen.front().slot + 1, seen.back().slot}).is_sure;
+}
+
+bool EarlierLikes::have_a_new_sender(const FlowKey& flow) {
+  if (!traces_) read();
+  if (traces_ && !with_new_senders_) read_senders();
+  return traces_ && with_new_senders_->contains(from_any_port(flow));
+}
+
+void EarlierLikes::read_senders() {
+  const Route& route = window_.route;
+  const SlotRange deep = window_.deep_slots(window_.longest_memory());
+  // The tags of those that sent the data of missing packets, and of those that sent the data of arrivals beforehand.
+  struct Senders {
+    boost::container::flat_set<uint16_t> now;
+    boost::container::flat_set<uint16_t> before;
+  };
+  boost::unordered_flat_map<FlowKey, Senders> flows;
+  for (const Block& block : route.track->blocks(window_.from, deep)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& sent = group.within(window_.from, deep).front();
+      const uint64_t marked = batch::marked_for_its_sender(route.track->groups().digest_of(group, sent));
+      const auto seen = group.within(window_.to, deep);
+      // Some of a heartbeat's twins may have arrived, and the later ones not.
+      const Slot last_arrival = seen.empty() ? earliest_slot : Slot{seen.back().slot};
+      const bool lacks_some = seen.size() < group.within(window_.from, deep).size();
+      const SlotRange beside{std::max(block.slot - slots_beside, deep.begin),
+                             std::min(block.slot + 2 * slots_beside, deep.end)};
+      for_each_node(route.stages[window_.to], [&](Node node) {
+        for (const Held& held : route.taps[node].holdings->batches(beside)) {
+          for (const uint16_t tag : held.traces ? held.traces->tags_with(marked) : std::vector<uint16_t>()) {
+            Senders& senders = flows[from_any_port(route.track->flow(group.flow))];
+            if (held.slot < last_arrival || !lacks_some) senders.before.insert(tag);
+            if (held.slot >= last_arrival && lacks_some) senders.now.insert(tag);
+          }
+        }
+      });
+    });
+  }
+  with_new_senders_.emplace();
+  for (const auto& [flow, senders] : flows) {
+    if (!senders.before.empty() && !std::ranges::includes(senders.before, senders.now)) with_new_senders_->insert(flow);
+  }
 }
 
 void EarlierLikes::read() {

@@ -2,6 +2,8 @@
 // untapped circuit. Only the seconds before it differ: the flow then arrived unchanged, beside its like.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "match/fate/loss/partners.h"
 
 namespace sojourn::match {
@@ -15,14 +17,19 @@ class EarlierLikes {
   [[nodiscard]] bool came_beside(const FlowKey& flow);
   /// For identical packets: whether the far stage has a trace from between the first and the last that arrived.
   [[nodiscard]] bool came_among(const Group& twins);
+  /// Whether the data of the flow's missing packets came from an address of a hub that sent no like of those that
+  /// arrived. The like may then have stopped, and the hub's NAT have taken over.
+  [[nodiscard]] bool have_a_new_sender(const FlowKey& flow);
 
  private:
   void read();
+  void read_senders();
 
   Window& window_;
   std::optional<StageTraces> traces_;  // Unset until the deep slots are read.
   // By flow, less its source port.
   boost::unordered_flat_map<FlowKey, std::array<const Group*, 2>> last_arrivals_;
+  std::optional<boost::unordered_flat_set<FlowKey>> with_new_senders_;  // Likewise.
 };
 
 }  // namespace sojourn::match

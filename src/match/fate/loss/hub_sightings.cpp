@@ -44,14 +44,17 @@ HubSightings::HubSightings(Window& window) : window_(window), through_(*window.r
 
 bool HubSightings::may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const {
   if (!traces_) return true;
+  const FlowKey& flow = window_.route.track->flow(group.flow);
+  const bool has_arrived = !group.within(window_.route.arrival_stage(), window_.slots).empty();
   // One of the two may be the hub's own, but not both.
-  if (group.within(window_.route.arrival_stage(), window_.slots).empty() && has_a_second_like(group.flow)) return true;
-  const auto is_sent_twice = [&](const FlowKey& flow) {
-    const auto found = sent_twice_.find(flow);
+  if (!has_arrived && has_a_second_like(group.flow)) return true;
+  const bool went_on = has_arrived && group.within(window_.from, window_.slots).size() == 1;
+  if (!went_on && flow.proto != tcp && earlier_likes_.have_a_new_sender(flow)) return true;
+  const auto is_sent_twice = [&](const FlowKey& key) {
+    const auto found = sent_twice_.find(key);
     // A heartbeat that is moved is like those that were not in all but its IP ID.
     return found != sent_twice_.end() && (has_another_id ? found->second.all : found->second.whole) > 1;
   };
-  const FlowKey& flow = window_.route.track->flow(group.flow);
   if (is_sent_twice(flow)) return false;
   if (const Group* passing = passing_of(group))
     return !like_beside(*passing).is_sure && !(came_and_went(*passing) && earlier_likes_.came_among(group));
@@ -67,6 +70,12 @@ bool HubSightings::may_have_moved_untraced(const Group& group, const Sighting& s
   const Group* passing = passing_of(group);
   if (passing == nullptr) passing = stranger_like(group, sent);
   return passing != nullptr ? !came_and_went(*passing) : !would_have_seen_it_come(group, sent);
+}
+
+const Sighting* HubSightings::end_of_the_way(const Group& group) const {
+  const Group* passing = traces_ ? passing_of(group) : nullptr;
+  if (passing == nullptr || came_and_went(*passing)) return nullptr;
+  return &*std::ranges::min_element(passing->within(passing_stage, window_.slots), {}, hop_limit_of);
 }
 
 bool HubSightings::is_traced_twice(uint64_t digest) const {

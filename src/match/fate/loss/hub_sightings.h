@@ -20,6 +20,8 @@ class HubSightings {
   [[nodiscard]] bool may_have_moved(const Group& group, const Sighting& sent, bool has_another_id) const;
   /// The same for one whose trace would have been shed. False if it reached no hub, or left under its own name.
   [[nodiscard]] bool may_have_moved_untraced(const Group& group, const Sighting& sent) const;
+  /// Its last sighting, if it came to a hub and no tap saw it leave. Otherwise null.
+  [[nodiscard]] const Sighting* end_of_the_way(const Group& group) const;
 
  private:
   [[nodiscard]] bool came_and_went(const Group& passing) const;
