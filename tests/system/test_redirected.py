@@ -157,3 +157,57 @@ def test_a_flow_that_crossed_is_not_lost_just_after_a_balancer_begins_to_send_it
         world.carry(T0 + n * 20 * MS, ("a-h1", asked), ("c-h1", asked), *[(tap, given) for tap in TAILS[site]])
     got = fates(analyze(world, tmp_path), dst_port=514)
     assert (got["delivered"], got["unknown"], got["lost"]) == (200, 200, 0)
+
+
+def a_whole_path_beside_blind_taps(taps, server, moved_from_s, declares_drops):
+    """The path's one flow crosses, and then goes to that site's server, or with none ends inside the hub or before
+    it. The `taps` are blind from 5 s to 11 s."""
+    world = through_hub_c(per_second=0, seconds=14)
+    for n in range(700):
+        asked = world.packet("a", "b", src_port=20000, dst_port=514, ip_id=n + 1)
+        site = "b" if n < 50 * moved_from_s else server
+        given = asked if site == "b" else replace(asked, dst=world.host(site or "b", number=77))
+        at_the_hub = [("c-h1", asked), *[(tap, given) for tap in TAILS.get(site, [])]]
+        world.carry(T0 + n * 20 * MS, ("a-h1", asked), *at_the_hub)
+    for tap in taps.split():
+        world.taps[tap].blind = lambda time: 5 * S < time - T0 < 11 * S
+        world.taps[tap].declares_drops = declares_drops
+    return world
+
+
+@pytest.mark.parametrize(
+    "taps, server, moved_from_s, declares_drops",
+    [
+        ("c-h1", "c", 7, False),
+        ("c-h1", "d", 7, True),
+        ("c-e1", "c", 7, False),
+        ("c-h2", "d", 7, True),
+        ("c-h2", "d", 0, False),
+        ("c-h1 c-h2 c-e1", "c", 0, False),
+        ("c-h1 c-h2 c-e1", "d", 2, True),
+    ],
+)
+def test_a_path_that_a_balancer_moves_whole_is_not_lost_while_the_hub_is_blind(
+    tmp_path, taps, server, moved_from_s, declares_drops
+):
+    rows = analyze(a_whole_path_beside_blind_taps(taps, server, moved_from_s, declares_drops), tmp_path)
+    assert fates(rows)["unknown"] == 700 - 50 * moved_from_s and not any(row["lost"] for row in rows)
+
+
+def test_two_truths_a_hub_fails_or_its_taps_go_dark_just_as_its_balancer_takes_a_whole_path(tmp_path):
+    """Unknown would hide every failure of a hub from the paths that only send datagrams through it."""
+
+    def captures_of(is_moved):
+        world = through_hub_c(per_second=0, seconds=14)
+        for n in range(700):
+            asked = world.packet("a", "b", src_port=20000, dst_port=514, ip_id=n + 1)
+            way = [(tap, asked) for tap in ["a-h1", "c-h1", *TAILS["b"]]]
+            moved = [*way[:2], ("c-e1", replace(asked, dst=world.host("c", number=77)))]
+            world.carry(T0 + n * 20 * MS, *(way if not 250 <= n < 550 else moved if is_moved else way[:1]))
+        for tap in "c-h1", "c-h2", "c-e1":
+            world.taps[tap].blind = lambda time: 5 * S + 5 * MS < time - T0 < 11 * S + 5 * MS
+        return world
+
+    moved, failed = captures_of(True), captures_of(False)
+    assert [tap.pcap() for tap in moved.taps.values()] == [tap.pcap() for tap in failed.taps.values()]
+    assert fates(analyze(failed, tmp_path)) == {"delivered": 400, "lost": 300}

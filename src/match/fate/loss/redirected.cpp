@@ -11,6 +11,9 @@
 namespace sojourn::match {
 namespace {
 
+/// Ordinary loss may take so many of a flow's packets in a row.
+constexpr size_t few_packets = 2;
+
 config::SiteId site_at(const Window& window, Stage stage) {
   return window.route.taps[first_of(window.route.stages[stage])].probe->site;
 }
@@ -128,15 +131,16 @@ NodeSet source_taps_of(const Window& window) {
 
 class HubTraces {
  public:
-  HubTraces(Window& window, NodeSet taps)
+  HubTraces(Window& window, NodeSet taps, SlotRange slots)
       : window_(window),
-        at_source_(window.route, source_taps_of(window), window.slots),
+        slots_(slots),
+        at_source_(window.route, source_taps_of(window), slots),
         source_(site_at(window, window.route.departure_stage())),
         own_tag_(packet::port_tag(batch::destination_number(*window.route.network, site_at(window, window.to)))) {
     for_each_node(taps, [&](Node node) {
       // This decodes them.
-      taps_.emplace_back(node, StageTraces(window.route, only(node), window.slots));
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      taps_.emplace_back(node, StageTraces(window.route, only(node), slots));
+      for (const Held& held : window.route.taps[node].holdings->batches(slots)) {
         if (held.traces) shed_bits_ = std::max(shed_bits_, held.traces->shed_bits(packet::OffLane::transit));
       }
     });
@@ -148,15 +152,15 @@ class HubTraces {
 
   [[nodiscard]] bool show_it_moved(const Group& group, const Sighting& sent) const {
     const Track& track = *window_.route.track;
-    const uint64_t digest = batch::marked_for_source(track.groups().digest_of(group, sent), source_);
+    const uint64_t digest = marked_digest_of(group, sent);
     NodeSet came = 0;
     NodeSet redirected = 0;
     NodeSet renamed = 0;
     for (const auto& [node, traces] : taps_) {
-      const Sightings seen = sightings_of(digest, node, window_.slots);
+      const Sightings seen = sightings_of(digest, node, slots_);
       came |= seen.came ? only(node) : 0;
       redirected |= seen.is_redirected ? only(node) : 0;
-      if (traces.find(track, group, sent, window_.slots).is_whole) renamed |= only(node);
+      if (traces.find(track, group, sent, slots_).is_whole) renamed |= only(node);
     }
     // Any host may have sent what has a plain trace.
     NodeSet elsewhere = redirected | (came != 0 ? renamed : 0);
@@ -169,10 +173,10 @@ class HubTraces {
   /// Whether the hub has it for both sites in one slot. Its source would then have listed a copy that it sent itself.
   [[nodiscard]] bool show_it_moved_at_once(const Group& group, const Sighting& sent) const {
     if (!show_it_moved(group, sent)) return false;
-    const uint64_t digest = batch::marked_for_source(window_.route.track->groups().digest_of(group, sent), source_);
+    const uint64_t digest = marked_digest_of(group, sent);
     NodeSet nodes = decoded_;
     for (const auto& [node, traces] : taps_) nodes |= only(node);
-    for (Slot slot = window_.slots.begin; slot < window_.slots.end; ++slot) {
+    for (Slot slot = slots_.begin; slot < slots_.end; ++slot) {
       Sightings all;
       for_each_node(nodes, [&](Node node) {
         const Sightings seen = sightings_of(digest, node, {slot, slot + 1});
@@ -183,38 +187,50 @@ class HubTraces {
     return false;
   }
 
+  /// The hand-offs that saw it still bound for the route's destination.
+  [[nodiscard]] NodeSet came_by(const Group& group, const Sighting& sent) const {
+    const uint64_t digest = marked_digest_of(group, sent);
+    NodeSet came = 0;
+    for (const auto& [node, traces] : taps_) came |= sightings_of(digest, node, slots_).came ? only(node) : 0;
+    return came;
+  }
+
+  /// For a packet whose coming that hand-off may have missed: whether its hub saw it bound for another site.
+  [[nodiscard]] bool show_it_leave_moved(const Group& group, const Sighting& sent, Node blind) const {
+    return show_it_moved(group, sent) || (edges_that_took_it(blind, marked_digest_of(group, sent)) != 0 &&
+                                          !fans_out(window_.route.track->flow(group.flow)));
+  }
+
   /// A tap that was blind where it might have shown the packet moved.
   [[nodiscard]] std::optional<Blindness> hidden_by(const Group& group, const Sighting& sent) const {
-    const uint64_t digest = batch::marked_for_source(window_.route.track->groups().digest_of(group, sent), source_);
     NodeSet all = 0;
-    NodeSet came = 0;
-    for (const auto& [node, traces] : taps_) {
-      all |= only(node);
-      came |= sightings_of(digest, node, window_.slots).came ? only(node) : 0;
-    }
+    for (const auto& [node, traces] : taps_) all |= only(node);
+    const NodeSet came = came_by(group, sent);
     if (size_of(came) > 1) return std::nullopt;
     Route hub = window_.route;
     hub.stages = {came == 0 ? all : (all & hub.taps[first_of(came)].site) | edges_beside(hub, first_of(came))};
-    if (!window_.require(hub.stages[0], window_.slots)) return std::nullopt;
+    if (!window_.require(hub.stages[0], slots_)) return std::nullopt;
     const auto [known, is_new] = blind_.try_emplace(hub.stages[0]);
-    if (is_new)
-      known->second = Spells(Window(hub, 0, 0, window_.second, window_.slots.end).blindness(0, window_.slots));
+    if (is_new) known->second = Spells(Window(hub, 0, 0, window_.second, slots_.end).blindness(0, slots_));
     const Blindness* blind =
         known->second.find(sent.at() - window_.slack, sent.at() + usual_longest_delay + window_.slack, hub.stages[0]);
     return blind != nullptr ? std::optional(*blind) : std::nullopt;
   }
 
  private:
+  [[nodiscard]] uint64_t marked_digest_of(const Group& group, const Sighting& sent) const {
+    return batch::marked_for_source(window_.route.track->groups().digest_of(group, sent), source_);
+  }
+
   /// Only a hub's edges see a packet go to one of its own servers. They are awaited only for one that came and never
   /// left.
-  [[nodiscard]] NodeSet edges_that_took_it(Node came_by, uint64_t digest) const {
-    const NodeSet edges = edges_beside(window_.route, came_by);
+  [[nodiscard]] NodeSet edges_that_took_it(Node handoff, uint64_t digest) const {
+    const NodeSet edges = edges_beside(window_.route, handoff);
     NodeSet took = 0;
-    if (edges == 0 || !window_.require(edges, window_.slots)) return 0;
+    if (edges == 0 || !window_.require(edges, slots_)) return 0;
     // This decodes them.
-    if ((std::exchange(decoded_, decoded_ | edges) & edges) == 0) StageTraces(window_.route, edges, window_.slots);
-    for_each_node(edges,
-                  [&](Node node) { took |= sightings_of(digest, node, window_.slots).is_redirected ? only(node) : 0; });
+    if ((std::exchange(decoded_, decoded_ | edges) & edges) == 0) StageTraces(window_.route, edges, slots_);
+    for_each_node(edges, [&](Node node) { took |= sightings_of(digest, node, slots_).is_redirected ? only(node) : 0; });
     return took;
   }
 
@@ -235,13 +251,14 @@ class HubTraces {
   [[nodiscard]] bool fans_out(const FlowKey& flow) const {
     bool is_listed = false;
     for_each_node(source_taps_of(window_), [&](Node node) {
-      for (const Held& held : window_.route.taps[node].holdings->batches(window_.slots))
+      for (const Held& held : window_.route.taps[node].holdings->batches(slots_))
         is_listed |= held.traces && !held.traces->tags_with(batch::fanned_out_digest(flow)).empty();
     });
     return is_listed;
   }
 
   Window& window_;
+  SlotRange slots_;
   mutable NodeSet decoded_ = 0;  // Of the edges.
   mutable std::map<NodeSet, Spells> blind_;
   StageTraces at_source_;  // Making it decodes them.
@@ -279,6 +296,63 @@ bool shows_a_balancer(const Window& window, const HubTraces& traces) {
   return is_found;
 }
 
+/// The servers of the packets that were plainly moved, as far back as a verdict reads.
+boost::unordered_flat_set<uint32_t> servers_moved_earlier(Window& window, NodeSet taps) {
+  const Track& track = *window.route.track;
+  const SlotRange deep = window.deep_slots(window.longest_memory());
+  boost::unordered_flat_set<uint32_t> servers;
+  if (!window.require_deep(track, window.from, window.longest_memory()) ||
+      !window.require(taps | source_taps_of(window), deep))
+    return servers;
+  const HubTraces traces(window, taps, deep);
+  for (const Block& block : track.blocks(window.from, {deep.begin, window.own_slots.end})) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const uint32_t server = end_of(track.flow(group.flow), packet::Side::destination);
+      if (!servers.contains(server) && group.within(window.to, deep).empty() &&
+          traces.show_it_moved(group, group.within(window.from, deep).front()))
+        servers.insert(server);
+    });
+  }
+  return servers;
+}
+
+/// Of the `ends`, those of a flow or a path that has lacked more than a few packets since its last arrival.
+std::vector<Packet*> long_stops(Ledger& ledger, std::span<Packet* const> ends) {
+  boost::unordered_flat_map<const Account*, size_t> of_flows;
+  size_t of_the_path = 0;
+  const Time last = ledger.matched() > 0 ? ledger.all_matches().back() : INT64_MIN;
+  for (const Loose& one : ledger.missing()) {
+    of_flows[one.account] += one.account->trail.matched_after(one.at) ? 0 : 1;
+    of_the_path += one.at > last ? 1 : 0;
+  }
+  std::vector<Packet*> stopped;
+  std::ranges::copy_if(ends, std::back_inserter(stopped), [&](const Packet* one) {
+    return one->fate != Fate::unknown && (of_flows[&ledger.account_of(one->group->flow)] > few_packets ||
+                                          (one->sent->at() > last && of_the_path > few_packets));
+  });
+  return stopped;
+}
+
+/// A hub that fails blinds its taps and stops a path at once, so blindness alone excuses nothing here. It takes a
+/// sign: that the packet came to the hub, that it left for another site, or that its server's were moved before.
+void excuse_stops_at_blind_hubs(Window& window, NodeSet taps, const HubTraces& traces,
+                                std::span<Packet* const> stopped) {
+  std::optional<boost::unordered_flat_set<uint32_t>> moved_earlier;
+  for (Packet* packet : stopped) {
+    const Group& group = *packet->group;
+    const std::optional<Blindness> blind = traces.hidden_by(group, *packet->sent);
+    if (!blind) continue;
+    const bool came = traces.came_by(group, *packet->sent) != 0;
+    if (!came && traces.show_it_leave_moved(group, *packet->sent, first_of(blind->nodes))) {
+      packet->give_up(Reason::packets_rewritten, window.route.stages[window.to]);
+      continue;
+    }
+    if (!came && !moved_earlier) moved_earlier = servers_moved_earlier(window, taps);
+    if (came || moved_earlier->contains(end_of(window.route.track->flow(group.flow), packet::Side::destination)))
+      packet->give_up(blind->reason, blind->nodes);
+  }
+}
+
 }  // namespace
 
 void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
@@ -295,7 +369,7 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
   });
   std::erase_if(ends, is_a_segment);
   if ((servers.empty() && ends.empty()) || !window.require(taps | source_taps_of(window), window.slots)) return;
-  const HubTraces traces(window, taps);
+  const HubTraces traces(window, taps, window.slots);
   const auto may_be_moved = [&](const Packet* one) {
     return !traces.would_list(*one->group, *one->sent) || traces.show_it_moved(*one->group, *one->sent);
   };
@@ -307,12 +381,13 @@ void excuse_redirected(Window& window, const std::function<Ledger&()>& ledger, s
     const bool is_traced = traces.would_list(*packet->group, *packet->sent);
     packet->give_up(is_traced ? Reason::packets_rewritten : Reason::inconclusive, window.route.stages[window.to]);
   }
+  if (!has_dead_connections) excuse_stops_at_blind_hubs(window, taps, traces, long_stops(ledger(), ends));
   if (servers.empty() || (ledger().matched() == 0 && !has_a_balancer)) return;
   const bool has_drops = note_signs(window, ledger(), traces, servers);
   std::optional<HubSightings> sightings;
   // A hub that drops a share of all packets takes whole flows only if they are short.
   const auto is_whole = [&](const Server& server, const Packet& packet) {
-    return server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > 2;
+    return server.vanished == server.packets || ledger().account_of(packet.group->flow).trail.missing > few_packets;
   };
   // With no trace either way.
   const auto may_have_moved = [&](const Server& server, const Packet& packet) {
