@@ -246,11 +246,13 @@ WayDoubts RouteWays::doubts_of(const Packet& packet, const Troubles& troubles) {
   }
   if (packet.hub_count > 0 && has_left) doubt_routed_copies(packet, troubles, doubts);
   // A packet to a host that has moved to a hub comes there as one does that is to cross it.
-  if (hubs_.contains(packet.guest_of) && packet.bypasses(2)) {
+  // And its answer leaves as one does that the hub has long held.
+  for (const auto& [stage, segment] : {std::pair(2, Segment::transit), std::pair(1, Segment::leg)}) {
+    if (!hubs_.contains(packet.guest_of) || !packet.bypasses(stage)) continue;
     for (const size_t tap : route_.stages[into_hub]) {
-      if (const Sighting sighting = sight(emulation_.taps()[tap], packet, 2); sighting.seen)
+      if (const Sighting sighting = sight(emulation_.taps()[tap], packet, stage); sighting.seen)
         doubts.spares.push_back(
-            {{tap, packet.at[2], datagram_at(route_, packet, 2).flow, sighting.copies}, Segment::transit});
+            {{tap, packet.at[stage], datagram_at(route_, packet, stage).flow, sighting.copies}, segment});
     }
   }
   if (packet.group == 0) return doubts;

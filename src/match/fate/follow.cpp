@@ -196,8 +196,9 @@ class Follower {
 
   /// A tap that misses all but one packet of a close run leaves no stranger, and the rest arrive like copies.
   bool may_have_thinned_a_run(std::span<const Block> blocks) {
-    const auto near = track_.blocks(window_.from, window_.slots);
-    if (std::ranges::none_of(near, &Block::has_copies) && records_in(near) >= Spread::fewest) return false;
+    const auto has_more_than_its_taps = [&](const Block& block) {
+      return block.most_copies > survey_.habits(window_.to).copies[block.node];
+    };
     const auto has_copies = [](const PlainEntry& entry) {
       return std::ranges::any_of(entry.flows, [](const PlainFlow& flow) { return flow.duplicates > 0; });
     };
@@ -207,6 +208,7 @@ class Follower {
              far[0].copies > group->within(window_.from, window_.slots)[0].copies && survey_.may_send_runs(group->flow);
     };
     return std::ranges::any_of(followed_.plain.entries(), has_copies) &&
+           std::ranges::any_of(track_.blocks(window_.to, window_.slots), has_more_than_its_taps) &&
            std::ranges::any_of(blocks, [&](const Block& block) { return std::ranges::any_of(block.groups, grew); });
   }
 

@@ -103,7 +103,9 @@ void StepBook::arrive(Packet& packet, const Visit& from, const Visit& to, bool i
   packet.arrival = to.seen;
   packet.to = only(to.node());
   packet.probes = to.nodes;
-  packet.duplicates += to.extra_copies;
+  // If it passed a hub unseen, they may have been made on a later leg.
+  if (itinerary_.hubs_see_all() || itinerary_.may_have_passed_unseen(*from.seen, *to.seen) == 0)
+    packet.duplicates += to.extra_copies;
   if (is_slow(from, to)) {
     packet.fate = Fate::borderline;
   } else if (from.role == Role::goes && from.extra_copies > to.extra_copies && is_single(from.nodes) &&

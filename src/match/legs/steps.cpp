@@ -249,7 +249,8 @@ class StepFollower {
                                one.sent.extra_copies + one.arrival->extra_copies > one.ruling.duplicates &&
                                burst.arrived.size() + burst.sent.size() > 2;
       const bool is_unplaced = burst.may_be_scattered && !one.arrival;
-      return one.ruling.count > 1 || one.ruling.is_repeat || one.ruling.stands_in || has_company || is_unplaced;
+      return one.ruling.count > 1 || one.ruling.is_repeat || one.ruling.stands_in || has_company || is_unplaced ||
+             may_be_a_thinned_run(burst, one);
     };
     if (std::ranges::any_of(senders, is_several)) return nullptr;
     if (burst.on_the_way.empty()) return &senders.front();
@@ -265,6 +266,16 @@ class StepFollower {
       return affinity(route_, last, other.node()) > (best.arrival ? affinity(route_, last, best.arrival->node()) : 0);
     };
     return std::ranges::any_of(burst.arrived, fits_better) ? nullptr : &best;
+  }
+
+  /// Whether a hub's copies may be the rest of a run that the source's tap missed. `wan` then doubts that tap, or
+  /// neither times the packet nor counts its copies.
+  [[nodiscard]] bool may_be_a_thinned_run(const Burst& burst, const Sender& sender) const {
+    const Packet& ruling = sender.ruling;
+    const bool is_doubted = doubts_the_source(burst, ruling) || (ruling.fate == Fate::delivered && !sender.arrival &&
+                                                                 burst.sent.size() == 1 && ruling.duplicates == 0);
+    const auto is_a_run = [&](const Visit& one) { return one.extra_copies > 0 && !makes_copies(one.node()); };
+    return is_doubted && std::ranges::any_of(burst.on_the_way, is_a_run);
   }
 
   /// Whether one site saw the bytes twice with the same hop limit, more than `gap` apart.
@@ -449,7 +460,13 @@ class StepFollower {
     for (const CopyStep& step : copies.steps) {
       using enum CopyStep::End;
       if (!book_.is_own(step.from)) continue;
-      if (is_doubtful(step) && !is_its_own_frame(burst, step.from, *beside(copies, step))) {
+      if (const auto why = doubt_of_its_side(itinerary_, burst, step.from, window_.slack)) {
+        book_.add_to_both_segments(burst, step.from, *why);
+        continue;
+      }
+      if (step.end == seen && doubt_of_its_side(itinerary_, burst, step.to, window_.slack)) {
+        book_.add_step(burst, step.from, nullptr, &got_across);
+      } else if (is_doubtful(step) && !is_its_own_frame(burst, step.from, *beside(copies, step))) {
         book_.add_twin(burst, step.from, 1, true, false);
       } else if (step.end == missing && is_spare(step, ruling)) {
         book_.add_spare_copy(burst, step.from);
@@ -504,6 +521,34 @@ class StepFollower {
     packet.is_repeat = ruling.is_repeat;
   }
 
+  /// A stranger's two frames at a tap that makes copies are one passing. One that the hub bridged would have left more.
+  [[nodiscard]] Journey as_one_passing(const Burst& burst) const {
+    const Journey& frames = burst.on_the_way;
+    if (!burst.sent.empty() || frames.size() != 2 || frames_in(frames) != 2 || !has_two_alike(frames) ||
+        !makes_copies(frames[0].node()))
+      return frames;
+    Journey one{frames[0]};
+    one[0].add_copy(frames[1]);
+    return one;
+  }
+
+  /// For a stranger that sound taps saw only leave a hub. The hub has held it since before the window, or a host
+  /// there sent it. Its address does not tell which, since many hosts may share one, but its flow's later packets do.
+  bool may_have_begun_at_a_hub(const Burst& burst, const Journey& journey) {
+    const Visit& first = journey.front();
+    if (!burst.sent.empty() || first.role != Role::goes || !itinerary_.hubs_see_all() ||
+        !itinerary_.ends_blind()[0].empty())
+      return false;
+    if (!last_departures_) {
+      last_departures_.emplace();
+      for (const Block& block : route_.track->blocks(route_.departure_stage(), window_.slots)) {
+        for (const Group* group : block.groups) (*last_departures_)[group->flow] = block.slot;
+      }
+    }
+    const auto last = last_departures_->find(burst.group->flow);
+    return last == last_departures_->end() || last->second <= first.seen->slot;
+  }
+
   /// The source's taps did not see it, or took it for a copy.
   void follow_stranger(const Burst& burst) {
     if (burst.on_the_way.empty()) return;
@@ -511,7 +556,7 @@ class StepFollower {
     for (const Visit& copy : burst.arrived) arrival ? arrival->add_copy(copy) : void(arrival = copy);
     const bool is_torn = arrival && datagrams_.arrives_torn(burst, *arrival);
     const Journey journey =
-        itinerary_.trace(burst, nullptr, burst.on_the_way, arrival && !is_torn ? &*arrival : nullptr);
+        itinerary_.trace(burst, nullptr, as_one_passing(burst), arrival && !is_torn ? &*arrival : nullptr);
     if (journey.empty()) return;
     if (ends_at_a_hub(burst, journey)) {
       doubt_its_transit(burst, journey);
@@ -525,6 +570,11 @@ class StepFollower {
     if (burst.has_twins || (arrives_twice && !passes_once(burst, journey)) || has_an_unseen_copy(burst) ||
         has_twins_on_the_way(burst, journey) || may_be_a_run) {
       for (const Journey& side : sides_of(burst, journey)) add_frames(burst, side, 0, false);
+    } else if (may_have_begun_at_a_hub(burst, journey)) {
+      for (const Visit& visit : journey) {
+        if (route_.on_the_way.contains(visit.node()))
+          book_.add_doubt(burst, visit, {.reason = Reason::inconclusive, .nodes = only(visit.node())}, true, nullptr);
+      }
     } else if (arrives_twice) {
       // Only its last leg is in doubt.
       for (size_t index = 0; index + 2 < journey.size(); ++index) {
@@ -677,6 +727,7 @@ class StepFollower {
   const WanOutcomes& outcomes_;
   std::map<std::pair<Node, Node>, bool> deaf_;  // What is_deaf_to() has said.
   std::optional<std::set<uint32_t>> arrived_cores_;
+  std::optional<boost::unordered_flat_map<FlowId, Slot>> last_departures_;
   Steps steps_;
   StepBook book_{route_, window_, itinerary_, steps_};
   DatagramFollower datagrams_{route_, window_, itinerary_, book_};

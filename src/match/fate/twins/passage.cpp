@@ -278,6 +278,18 @@ FlowSet flows_with_runs(const Window& window, Stage stage, const Habits& habits)
   return flows;
 }
 
+FlowSet flows_with_close_repeats(const Window& window, Stage stage, const Habits& habits) {
+  const auto is_a_repeat = [&](const Sighting& one, const Sighting& next) {
+    return one.node == next.node && habits.copies[one.node] == 0 && next.at() - one.at() <= copy_spacing;
+  };
+  FlowSet flows;
+  window.route.track->groups().for_each_irregular(window.slots, any_scatter, [&](const Group& group) {
+    const auto seen = group.within(stage, window.slots);
+    if (std::ranges::adjacent_find(seen, is_a_repeat) != seen.end()) flows.insert(group.flow);
+  });
+  return flows;
+}
+
 bool is_flood(std::span<const Sighting> sightings) {
   size_t copies = 0;
   for (const Sighting& sighting : sightings) {

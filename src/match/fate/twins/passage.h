@@ -62,6 +62,8 @@ using FlowSet = boost::unordered_flat_set<FlowId>;
 
 /// Those of which a probe folded more frames into one record than its own copying explains.
 [[nodiscard]] FlowSet flows_with_runs(const Window& window, Stage stage, const Habits& habits);
+/// Those whose identical packets are stamped apart, but so close that a queue may bring them together.
+[[nodiscard]] FlowSet flows_with_close_repeats(const Window& window, Stage stage, const Habits& habits);
 
 /// Whether a stage's sightings of a group are too many to pair.
 [[nodiscard]] bool is_flood(std::span<const Sighting> sightings);

@@ -37,10 +37,14 @@ class Survey {
     return runs_[stage]->contains(flow);
   }
 
-  /// The same at the near stage, or it has too few packets to show either a run or a leak.
+  /// The same at the near stage, or its runs may close up on the way, or that stage has too few packets to show either
+  /// a run or a leak.
   bool may_send_runs(FlowId flow) {
-    return records_in(window_.route.track->blocks(window_.from, window_.slots)) < Spread::fewest ||
-           sends_runs(window_.from, flow);
+    if (records_in(window_.route.track->blocks(window_.from, window_.slots)) < Spread::fewest ||
+        sends_runs(window_.from, flow))
+      return true;
+    if (!close_repeats_) close_repeats_ = flows_with_close_repeats(window_, window_.from, habits(window_.from));
+    return close_repeats_->contains(flow);
   }
 
   bool clocks_may_lie() {
@@ -91,6 +95,7 @@ class Survey {
   std::array<std::unique_ptr<Habits>, stage_count> habits_;
   std::array<std::optional<NodeSet>, stage_count> may_trail_;
   std::array<std::optional<FlowSet>, stage_count> runs_;
+  std::optional<FlowSet> close_repeats_;
   std::optional<Doubling> doubling_;
   std::optional<bool> clocks_may_lie_;
   std::optional<bool> has_stragglers_;
