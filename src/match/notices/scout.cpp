@@ -76,15 +76,6 @@ Find sum_up(const Window& window, const Ledger& ledger, std::span<const Blindnes
            one_in_log2}};
 }
 
-/// Whether packets were passing while the first stage was blind, as far back as scouting reads. A slow one of those is
-/// a stranger too.
-bool has_lately_been_blind(const Window& window) {
-  return std::ranges::any_of(
-      window.blindness(window.from, window.deep_slots(window.memory)), [&](const Blindness& span) {
-        return !window.route.track->blocks(window.to, {slot_holding(span.begin), slot_holding(span.end)}).empty();
-      });
-}
-
 /// The far probes at which more packets arrive after they left than before. A thin lane needs its witnesses for that.
 NodeSet probes_on_time(const Stretch& stretch) {
   ByNode<ptrdiff_t> votes;
@@ -152,11 +143,7 @@ std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
   if (ledger.strangers().empty() || may_be_stamped_early(window, stretch, ledger.strangers())) return {};
   std::vector<Find> finds;
-  std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
-  if (!misses.empty() && misses.size() <= more_than_strays &&
-      (!window.require(window.route.stages[window.to], window.deep_slots(window.memory)) ||
-       has_lately_been_blind(window)))
-    misses.clear();
+  const std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
   if (!misses.empty()) finds.push_back(sum_up(window, ledger, misses));
   // Earlier strangers were reported with their own second.
   if (between(ledger.strangers(), time_of(window.own_slots.begin), window.end()).empty()) return finds;
