@@ -167,8 +167,10 @@ bool Origins::are_images(const Group& group, Stage stage, std::span<const Sighti
 /// would have to pass unseen, and just then.
 bool Origins::came_by_each_carrier(Time left, std::span<const Sighting> near) {
   if (window_.from != destination_handoffs || !has_one_each(window_.from, near)) return false;
-  return std::ranges::all_of(near,
-                             [&](const Sighting& seen) { return delays_to(seen.node).oddness(seen.at() - left) == 0; });
+  return std::ranges::all_of(near, [&](const Sighting& seen) {
+    const Custom& delays = delays_to(seen.node);
+    return !delays.empty() && delays.oddness(seen.at() - left) == 0;
+  });
 }
 
 const Custom& Origins::delays_to(Node node) {
@@ -268,7 +270,11 @@ bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings)
   if (sightings.size() > node_count || is_flood(sightings)) return false;
   const auto are_close = [&](std::span<const Sighting> some) {
     const DelayRange times = times_of(some);
-    return times.most - times.least <= side_by_side + 2 * window_.axis_error(stage).largest;
+    const Time excess = times.most - times.least - side_by_side;
+    if (excess <= 0) return true;
+    // A loose axis parts two probes' frames, and a step a tap's copies. One probe's further frames are twins.
+    return excess <= 2 * window_.axis_error(stage).largest &&
+           (!is_single(probes_of(some)) || has_one_each(stage, some));
   };
   if (are_close(sightings)) return true;
   if (survey_.may_trail(stage) == 0) return false;
