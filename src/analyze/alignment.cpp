@@ -254,6 +254,17 @@ std::pair<uint64_t, uint64_t> frames_around_step(const Meeting& before, const Me
   return abs(only.size - size) <= most_wander / 2 ? std::pair(only.frame, only.frame) : all;
 }
 
+/// Whether the meetings from `first` on may be the slowest packets, which come last. Any number may in the last
+/// moments. A trickle may go on for as long as the last one is late, where a step would leave the traffic as busy as
+/// before.
+bool may_be_the_slowest(std::span<const Meeting> meetings, size_t first, Nanos lateness) {
+  const Nanos tail = meetings.back().stamp() - meetings[first].stamp();
+  if (tail <= last_moments) return true;
+  const Nanos usual_gap = (meetings.back().stamp() - meetings.front().stamp()) / std::ssize(meetings);
+  return tail <= std::min(lateness, latest_packet) &&
+         usual_gap * std::ssize(meetings.subspan(first)) * meetings_for_each_twin <= tail;
+}
+
 Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks& breaks, Nanos tick) {
   const std::vector<Meeting> in_order = without_overtaken(all_meetings);
   const std::span meetings(in_order);
@@ -288,8 +299,7 @@ Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks
       const bool is_few = next.size() < strays_that_make_a_step && !set_back;
       const Nanos jump = limits.jump_to(meetings[i]);
       const bool may_step = may_step_between(last_admitted, meetings[i], jump, breaks);
-      // The slowest packets come last, however many they are.
-      const bool straggles = slow && !set_back && meetings.back().stamp() - meetings[i].stamp() <= last_moments;
+      const bool straggles = slow && !set_back && may_be_the_slowest(meetings, i, abs(limits.jump_to(meetings.back())));
       if ((is_few || straggles) && !may_step) continue;
       // A few at the very start are as doubtful.
       const bool drops_start = stretches.empty() && i < strays_that_make_a_step && !may_step && !limits.is_pinned();
@@ -323,6 +333,23 @@ Alignment without_idle_cuts(const Alignment& stretches) {
     }
   }
   return kept;
+}
+
+/// A step forward leaves a hole, which may be part of a longer silence. If just one between two stretches is long
+/// enough to hold it, the frames on either side can be placed.
+Alignment with_steps_in_silences(Alignment stretches, std::span<const Break> silences) {
+  for (size_t next = 1; next < stretches.size() && stretches[next].first_frame != UINT64_MAX; ++next) {
+    Stretch& before = stretches[next - 1];
+    Stretch& after = stretches[next];
+    const Nanos step = before.shift - after.shift;
+    const std::span between(std::ranges::lower_bound(silences, before.end_frame, {}, &Break::frame),
+                            std::ranges::upper_bound(silences, after.first_frame, {}, &Break::frame));
+    const auto may_hold = [&](const Break& one) { return one.size >= step - most_wander; };
+    if (step <= most_wander || std::ranges::count_if(between, may_hold) != 1) continue;
+    const Break& only = *std::ranges::find_if(between, may_hold);
+    if (only.size >= step) before.end_frame = after.first_frame = only.frame;
+  }
+  return stretches;
 }
 
 /// Meetings show only the steps between them. Before the first and after the last, the capture's own stamps must.
@@ -606,8 +633,9 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   for (const Timeline& timeline : timelines) tick = std::max(tick, timeline.tick);
   const auto fit = [&](size_t index, std::span<const Meeting> meetings) {
     const Breaks breaks = chart_may_step ? Breaks() : timelines[index].breaks;
-    const Alignment stretches =
-        with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks, tick)), meetings, breaks);
+    Alignment stretches = without_idle_cuts(cut_into_stretches(meetings, breaks, tick));
+    if (breaks) stretches = with_steps_in_silences(std::move(stretches), timelines[index].all_breaks);
+    stretches = with_early_step(std::move(stretches), meetings, breaks);
     return with_outer_setback(stretches, meetings, timelines[index].setback);
   };
   const auto place = [&](size_t index, std::span<const Meeting> meetings, Nanos correction = 0ns) {

@@ -27,6 +27,7 @@ struct Timeline {
   Nanos declared_error{};
   std::optional<Alignment> placed;               ///< By an earlier call, and not to be moved again.
   std::optional<std::span<const Break>> breaks;  ///< Unset if they are not known.
+  std::span<const Break> all_breaks;
   config::SiteId site = 0;
   Nanos tick{};
   Nanos leeway{};  ///< If it is `placed`, as that call gave it.

@@ -317,6 +317,15 @@ TEST(Alignment, FindsAStepBeforeWhichEveryPacketWasOvertaken) {
   EXPECT_EQ(align_shared(packets, {{5, 700ms}}), Alignment{{}});
 }
 
+TEST(Alignment, ATrickleOfLatePacketsAtTheEndIsNoStepThoughAsBusyATailIs) {
+  for (const Nanos gap : {150ms, 1ms}) {
+    std::vector<Shared> packets;
+    for (uint64_t frame = 0; frame < 4000; ++frame) packets.push_back({frame, frame * 1ms, 30ms});
+    for (Nanos sent = 6s; sent < 7500ms; sent += gap) packets.push_back({packets.size(), sent, 1800ms});
+    EXPECT_EQ(align_shared(packets, {}).size(), gap == 1ms ? 2 : 1);
+  }
+}
+
 TEST(Alignment, AHoleHidesNoStepThatTheCaptureHasOutlived) {
   std::array<std::vector<Landmark>, 3> marks;
   for (uint64_t packet = 0; packet < 100; ++packet) {

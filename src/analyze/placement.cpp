@@ -271,6 +271,7 @@ std::vector<Timeline> Placement::timelines() const {
                          .setback = surveys_[i].setback,
                          .declared_error = is_declared ? clock.max_error : 0ns,
                          .breaks = surveys_[i].breaks,
+                         .all_breaks = surveys_[i].all_breaks,
                          .site = probe_of(captures_[i]).site,
                          .tick = surveys_[i].tick});
   }

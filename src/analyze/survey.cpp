@@ -75,7 +75,10 @@ class SetbackFinder {
 
 void note_stamp(Survey& found, uint64_t frame, Nanos stamp) {
   if (frame == 0) found.first = found.last = stamp;
-  if (abs(stamp - found.last) > most_wander / 2) found.breaks.push_back({frame, stamp - found.last, stamp});
+  if (abs(stamp - found.last) > most_wander / 2) {
+    found.breaks.push_back({frame, stamp - found.last, stamp});
+    found.all_breaks.push_back(found.breaks.back());
+  }
   found.last = stamp;
 }
 

@@ -42,6 +42,7 @@ struct Survey {
   std::vector<Landmark> passing;    ///< The same, of packets in transit. They may be coming or going, and so say less.
   std::optional<Setback> setback;   ///< Unset if there are several: such a file is more likely out of order.
   std::vector<Break> breaks;        ///< In order.
+  std::vector<Break> all_breaks;    ///< With the holes that reported drops explain. Those too may hold a step.
   Nanos first{};                    ///< The first and last frames' stamps.
   Nanos last{};
   Nanos tick{};  ///< Of its clock, if the file states or shows one.
