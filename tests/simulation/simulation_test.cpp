@@ -59,6 +59,11 @@ TEST_F(Simulation, KeepsAProbesStandbyInAnotherZone) {
   EXPECT_EQ(describe(31, simulate(31, {.mode = Mode::zones})), "");
 }
 
+// One probe's input ends in the second in which the other's begins, so they have flows in common and no packet.
+TEST_F(Simulation, TakesCapturesThatOnlyTouchForNoClocksError) {
+  EXPECT_EQ(describe(880000569, simulate(880000569, {})), "");
+}
+
 TEST_F(Simulation, KeepsEveryPromiseInUnevenZones) { expect_promises_kept(seeds / 6, {}, Mode::uneven); }
 
 TEST_F(Simulation, KeepsEveryPromiseThroughHubsAndToReceivers) {

@@ -62,7 +62,14 @@ bool shares_ends_but_no_packet(const Window& window) {
   };
   boost::unordered_flat_set<uint32_t> ends;
   boost::unordered_flat_set<uint32_t> cores;
+  // A capture that ends just as the other begins shares no packet with it either.
+  const std::vector<Blindness> blind = window.blindness(window.from, window.slots);
   for (const Block& block : track.blocks(window.to, window.own_slots)) {
+    NodeSet watching = route.stages[window.from];
+    for (const Blindness& span : blind) {
+      if (span.touches(time_of(block.slot) - usual_longest_delay, time_of(block.slot + 1))) watching &= ~span.nodes;
+    }
+    if (watching == 0) continue;
     for (const Group* group : block.groups | std::views::take(ClockAgreement::most_witnesses)) {
       for (const uint32_t end : ends_of(*group)) ends.insert(end);
       cores.insert(core_at(*group, block));
