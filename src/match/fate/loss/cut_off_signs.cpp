@@ -26,9 +26,10 @@ bool are_enough(uint64_t frames, int64_t one_in, int64_t asked) {
 
 /// A twin may have left before an outage or after it. It does not show that the path was open to the window's first.
 bool may_be_a_twins_arrival(const Window& window, const Group& group) {
-  const auto sent = group.within(window.from, window.slots);
-  return sent.back().at() - sent.front().at() > just_before ||
-         group.within(window.to, window.slots).back().at() < sent.front().at() - window.slack - just_before;
+  const auto [first, last] = std::ranges::minmax(group.within(window.from, window.slots), {}, &Sighting::at);
+  return last.at() - first.at() > just_before ||
+         std::ranges::max(group.within(window.to, window.slots), {}, &Sighting::at).at() <
+             first.at() - window.slack - just_before;
 }
 
 }  // namespace
@@ -41,7 +42,8 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
   for (const Block& block : track.blocks(window.from, window.slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const FlowKey& flow = track.flow(group.flow);
-      const Sighting& first = group.within(window.from, window.slots).front();
+      // Within a slot, sightings are in order of probe and not of time.
+      const Sighting& first = *std::ranges::min_element(group.within(window.from, window.slots), {}, &Sighting::at);
       Sent& sent = subnets[to_subnet(flow.dst)];
       sent.askers.push_back(end_of(reversed(flow), packet::Side::destination));
       if (!block.holds(first)) return;
@@ -110,6 +112,9 @@ size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots,
 }
 
 bool AnswerSigns::hears_a_tunnel(const Address& host, SlotRange slots, int64_t asked) const {
+  const Route& route = window_.route;
+  const config::Site* site = route.network->site(route.taps[first_of(route.stages[window_.from])].probe->site);
+  if (site->outside_tunnels == config::OutsideTunnels::unrelated) return false;
   const auto frames_in = [&](SlotRange some) {
     const TunnelFrames frames = tunnel_frames(window_, *window_.route.reverse, opposite(window_.from), some);
     return frames.old.sum(some) + frames.fresh.sum(some);

@@ -36,7 +36,8 @@ class AnswerSigns {
 
   /// How many of the subnet's askers get packets from outside. None, unless those are enough to answer `asked`.
   [[nodiscard]] size_t askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const;
-  /// The same for encrypted frames, which may be anybody's, and so must be about as many.
+  /// The same for encrypted frames, which may be anybody's, and so must be about as many. None is an answer if the
+  /// askers' site calls outside tunnels unrelated.
   [[nodiscard]] bool hears_a_tunnel(const Address& host, SlotRange slots, int64_t asked) const;
 
  private:

@@ -14,8 +14,9 @@ void listen(const batch::OutsideTraffic& traffic, uint32_t end, Heard& heard) {
     return;
   }
   heard.bits += traffic.may_hold(end) ? 1 : 0;
-  // Were each frame another end's.
-  const auto room = static_cast<double>(8 * traffic.unnamed_ends.size() + 1);
+  // Were each frame another end's. The ends with the smallest hashes are named, so the rest crowd into the bits above.
+  const size_t taken = traffic.ends.empty() ? 0 : traffic.bit_of(traffic.ends.back().hash);
+  const auto room = static_cast<double>(8 * traffic.unnamed_ends.size() - taken + 1);
   heard.lucky_bits += 1 - std::exp(-static_cast<double>(traffic.unnamed_frames) / room);
 }
 
