@@ -88,6 +88,8 @@ void RouteChecker::check_next(std::span<const Row> rows) {
     std::vector<FlowKey> uncontrolled;
     if (emulation_.scenario().one_in > 1 && !emulation_.scenario().is_auto)
       uncontrolled = totals.uncontrolled.mark(second_, passages[static_cast<size_t>(ends.segment)]);
+    if (emulation_.scenario().one_in == 1)
+      uncontrolled = totals.unseen_subnets.pinged_in_vain(passages[static_cast<size_t>(ends.segment)]);
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
     const Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
     for (const Row& row : rows) {

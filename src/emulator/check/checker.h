@@ -5,6 +5,7 @@
 
 #include "emulator/check/expectation.h"
 #include "emulator/check/uncontrolled.h"
+#include "emulator/check/unseen_subnets.h"
 
 namespace sojourn::emulator {
 
@@ -41,6 +42,7 @@ class RouteChecker {
     bool may_fall_short = false;
     uint64_t losses_beside_strays = 0;
     UncontrolledLosses uncontrolled;
+    UnseenSubnets unseen_subnets;
     bool shed = false;
     bool may_be_withheld = false;
     std::array<Evenness, 2> evenness;  ///< Of the path rows, and of all flow rows together.
@@ -50,7 +52,7 @@ class RouteChecker {
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
   void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
-  /// `uncontrolled` are the flows of the second's UncontrolledLosses.
+  /// `uncontrolled` are the flows of the second's UncontrolledLosses, or of its pings to UnseenSubnets.
   void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts,
                     std::span<const FlowKey> uncontrolled);
   void judge_agreement(const Cells& cells);

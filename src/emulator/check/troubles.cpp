@@ -42,8 +42,8 @@ bool has_untraced_neighbours(const Emulation& emulation, const Route& route, dou
   });
 }
 
-/// Whether some packets reach a later stage from the route's far site that its own taps did not see leave as they are.
-bool far_site_sends_strangers(const Emulation& emulation, const Route& route, double from_s, double until_s) {
+/// Whether some packets reach a later stage from the site that its own taps did not see leave as they are.
+bool sends_strangers(const Emulation& emulation, size_t site, double from_s, double until_s) {
   const auto rewrites = [&](const PathRule& rule) {
     return rule.rewrite != Rewrite::none && rule.overlaps(from_s, until_s);
   };
@@ -52,8 +52,8 @@ bool far_site_sends_strangers(const Emulation& emulation, const Route& route, do
     return !rule.moved_to.empty() && rule.moved_at_s <= until_s;
   };
   return std::ranges::any_of(emulation.routes(), [&](const Route& other) {
-    if (other.dst == route.dst) return std::ranges::any_of(other.streams, is_answered_elsewhere);
-    return other.src == route.dst &&
+    if (other.dst == site) return std::ranges::any_of(other.streams, is_answered_elsewhere);
+    return other.src == site &&
            (std::ranges::any_of(other.rules, rewrites) || std::ranges::any_of(other.streams, strays));
   });
 }
@@ -179,7 +179,8 @@ bool Troubles::may_be_in_a_tunnel(const Packet& packet, Nanos entered, const Seg
   };
   if (ends.near_stage == 1 && ends.far_stage == 2 && std::ranges::any_of(route_.stages[1], is_its_two_ended_exit))
     return false;
-  return has_unlisted_tunnel(ends, ends.near_stage == 2, wait);
+  return !emulation_.declares_tunnels_unrelated(ends.far_stage < 2 ? route_.src : route_.dst) &&
+         has_unlisted_tunnel(ends, ends.near_stage == 2, wait);
 }
 
 bool Troubles::is_near_a_leave(uint32_t group, Nanos entered) const {
@@ -275,6 +276,7 @@ bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& r
     return std::ranges::count(row.unknown_because, emulation_.taps()[one].name, &match::Cause::probe) > 0 &&
            has_any(one, long_span);
   };
+  const auto site_at = [&](int one) { return one < 2 ? route_.src : route_.dst; };
   switch (cause.reason) {
     case Reason::capture_drops:
       return has(tap, {Kind::drops}, span);
@@ -314,12 +316,7 @@ bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& r
       return doubts.near_a_leave && stage == ends.far_stage;
     case Reason::unlisted_tunnel: {
       const double blur_s = tunnel_blur_s + 3 * axis_error_s_ + slack_s;
-      const auto left_by_a_two_ended_circuit = [&](size_t near) {
-        return emulation_.taps()[near].name == row.from && tunnels_.is_on_a_two_ended_circuit(emulation_.taps()[near]);
-      };
       return stage == ends.far_stage &&
-             !(ends.segment == results::Segment::wan &&
-               std::ranges::any_of(route_.stages[1], left_by_a_two_ended_circuit)) &&
              has_unlisted_tunnel(ends, ends.near_stage == 2,
                                  doubts.twins ? span : around(row.time, blur_s, loss_wait_s_ + blur_s));
     }
@@ -332,8 +329,12 @@ bool Troubles::bear_out_between(const match::Cause& cause, const results::Row& r
              std::ranges::any_of(route_.stages[ends.near_stage],
                                  [&](size_t near) { return has_any(near, long_span); }) ||
              std::ranges::any_of(route_.stages[stage], is_named_and_troubled) ||
-             (stage == ends.far_stage &&
-              far_site_sends_strangers(emulation_, route_, long_span.from_s, long_span.until_s));
+             sends_strangers(emulation_, site_at(stage), long_span.from_s, long_span.until_s) ||
+             // The near tap may then have missed a twin. A row names the far ones for that too.
+             (doubts.twins &&
+              sends_strangers(emulation_, site_at(ends.near_stage), long_span.from_s, long_span.until_s)) ||
+             (stage == ends.far_stage && row.one_in > 1 &&
+              tunnels_.has_stragglers(ends.near_stage, wait.from_s, wait.until_s));
     default:
       return false;
   }

@@ -28,6 +28,23 @@ TEST(Troubles, AFarTapMayBeSuspectedOnlyIfItsSiteSendsStrangersOrItWasLatelyBlin
   EXPECT_TRUE(may_be_inconclusive(R"(tap = [{ probe = "ops-h1", until_s = 9, missed_share = 0.1 }])"));
 }
 
+TEST(Troubles, StrangersCastDoubtOnlyOnTheTapsOfTheSiteThatSendsThem) {
+  const auto may_doubt = [](const std::string& site, const std::string& probe, SegmentEnds ends, Doubts doubts = {}) {
+    const std::string rules = "seconds = 30\npath = [{ src = '" + site + "', dst = 'south', rewrite = 'nat' }]";
+    const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(rules, "rules")), 1));
+    results::Row row;
+    row.time = emulation->start() + 20;
+    row.one_in = 1;
+    return Troubles(*emulation, emulation->routes().front(), {})
+        .bear_out({Reason::inconclusive, probe}, row, ends, doubts);
+  };
+  EXPECT_TRUE(may_doubt("north", "north-h1", {results::Segment::egress, 0, 1}));
+  EXPECT_FALSE(may_doubt("ops", "north-h1", {results::Segment::egress, 0, 1}));
+  EXPECT_TRUE(may_doubt("ops", "ops-h1", {results::Segment::ingress, 2, 3}));
+  EXPECT_FALSE(may_doubt("north", "ops-h1", {results::Segment::wan, 1, 2}));
+  EXPECT_TRUE(may_doubt("north", "ops-h1", {results::Segment::wan, 1, 2}, {.twins = true}));
+}
+
 TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
   const std::string leak = R"(tap = [{ probe = "ops-h2", missed_share = 0.1 }])";
   EXPECT_FALSE(may_be_inconclusive(leak));
@@ -46,17 +63,31 @@ bool may_name_a_tunnel(const std::string& rules, const std::string& probe = "ops
       .bear_out({Reason::unlisted_tunnel, probe}, row, ends, {});
 }
 
-TEST(Troubles, AVpnUserIsAReasonOnlyIfUndeclaredAndAFrameOfItCameInTime) {
+TEST(Troubles, AVpnUserIsAReasonOnlyIfAFrameOfItCameInTime) {
   const std::string vpn = "[traffic]\nvpn_declared = false\nvpn_per_second = ";
   EXPECT_TRUE(may_name_a_tunnel(vpn + "1"));
   EXPECT_FALSE(may_name_a_tunnel(vpn + "0"));
   EXPECT_FALSE(may_name_a_tunnel(vpn + "0.1")) << "its frames come at 18 s and 28 s";
   EXPECT_FALSE(may_name_a_tunnel(vpn + "1\nvpn_from_s = 24"));
-  EXPECT_FALSE(may_name_a_tunnel("[traffic]\nvpn_per_second = 1"));
+  EXPECT_TRUE(may_name_a_tunnel("[traffic]\nvpn_per_second = 1")) << "the declaration may be wrong";
+  EXPECT_FALSE(may_be_inconclusive("[traffic]\nvpn_per_second = 1"));
   EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "north-h1"));
   EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "north-h1", {results::Segment::egress, 0, 1})) << "it only comes in";
   EXPECT_FALSE(may_name_a_tunnel(vpn + "1", "ops-e1", {results::Segment::ingress, 2, 3})) << "it came in before";
-  EXPECT_FALSE(may_name_a_tunnel(vpn + "1\n[[standby]]\nbetween = ['north', 'ops']")) << "its circuit has two ends";
+}
+
+TEST(Troubles, LossIsOwedBesideAVpnUserThatTheFileRulesOut) {
+  const auto is_owed = [](const std::string& keys) {
+    const std::string rules = "seconds = 30\n[traffic]\nvpn_per_second = 1\n" + keys;
+    const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(rules, "rules")), 1));
+    const Route& route = emulation->routes().front();
+    Packet packet;
+    packet.via[1] = emulation->taps()[route.stages[1].back()].ordinal;
+    return !Troubles(*emulation, route, {}).may_be_in_a_tunnel(packet, 20s, {results::Segment::wan, 1, 2});
+  };
+  EXPECT_FALSE(is_owed("vpn_declared = false"));
+  EXPECT_TRUE(is_owed(""));
+  EXPECT_TRUE(is_owed("vpn_declared = false\n[[standby]]\nbetween = ['north', 'ops']")) << "its circuit has two ends";
 }
 
 TEST(Troubles, APublicTunnelIsAReasonOnlyWhereAndWhileItPasses) {

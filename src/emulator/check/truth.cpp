@@ -248,7 +248,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.bypassed = packet.bypasses(ends.far_stage) ||
                      ((packet.tunnelled_past >> ends.far_stage & 1) != 0 &&
                       like_stage(ends.near_stage) < packet.rewritten_from && crosses_wan(ends)) ||
-                     (packet.before_move && crosses_wan(ends) && !passage.delivered);
+                     (packet.before_move && crosses_wan(ends) && !passage.delay);
   passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
   passage.identical = packet.identical;
   passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);

@@ -14,7 +14,6 @@ bool drops_everything(const PathRule& rule) {
 
 bool TunnelDoubts::has_unlisted(int far_stage, bool may_be_joined, double from_s, double until_s) const {
   const size_t site = far_stage < 2 ? route_.src : route_.dst;
-  if (emulation_.declares_tunnels_unrelated(site)) return false;
   // The VPN user's frames only come in, so they can hold nothing that leaves.
   if (far_stage >= 2 && may_be_joined && has_vpn_frame(from_s, until_s)) return true;
   const bool is_at_the_edges = far_stage == 3;
@@ -41,6 +40,13 @@ bool TunnelDoubts::has_own(int near_stage, int far_stage, double from_s, double 
            until_s < rule.until_s;
   };
   return std::ranges::any_of(route_.rules, wraps) && std::ranges::none_of(route_.rules, stops_them);
+}
+
+bool TunnelDoubts::has_stragglers(int near_stage, double from_s, double until_s) const {
+  return std::ranges::any_of(route_.rules, [&](const PathRule& rule) {
+    return rule.rewrite == Rewrite::ipsec && static_cast<int>(rule.hop) < near_stage && rule.until_s <= from_s &&
+           sends_frames(rule, from_s, until_s);
+  });
 }
 
 bool TunnelDoubts::is_on_a_two_ended_circuit(const Tap& tap) const {

@@ -10,7 +10,6 @@
 #include "match/fate/loss/left_group.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/proxied.h"
-#include "match/fate/loss/tunnel_room.h"
 #include "match/fate/loss/whose_tunnel.h"
 #include "match/notices/contradictions.h"
 
@@ -647,14 +646,6 @@ Volume visitors_of(const Window& window, const Ledger& ledger) {
   return visitors;
 }
 
-void give_up_covered(Window& window, std::span<Packet* const> covered, bool by_outside_tunnel) {
-  const UnlistedTunnels unlisted(window);
-  for (Packet* packet : covered) {
-    packet->give_up(by_outside_tunnel ? unlisted.reason_for(*packet) : Reason::inconclusive,
-                    window.route.stages[window.to]);
-  }
-}
-
 }  // namespace
 
 void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie, const std::function<Ledger&()>& forth,
@@ -674,7 +665,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
   };
   // `cover_in` gives the cover over a ledger's slots.
   const auto weigh = [&](Kind kind, const std::function<Volume(const Ledger&)>& cover_in,
-                         bool is_outside_tunnel = true) {
+                         Reason reason = Reason::unlisted_tunnel) {
     std::vector<Packet*> covered;
     bool only_absent_flows = false;
     const auto ask = [&](Ledger& ledger, bool may_be_one_way) {
@@ -697,7 +688,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
       if (const std::unique_ptr<Ledger> deep = forth().far_back(false))
         ask(*deep, outside.one_fits_absent_flows && an_old_tunnel_fits(window, *deep));
     }
-    if (!covered.empty()) give_up_covered(window, covered, is_outside_tunnel);
+    for (Packet* packet : covered) packet->give_up(reason, window.route.stages[window.to]);
   };
   const auto weigh_as_own = [&](Kind kind, const Series& frames) {
     Volume cover(frames, window.slots);
@@ -726,7 +717,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
                                                     .frames > 0;
   };
   if (std::ranges::any_of(packets, has_visitors))
-    weigh(Kind::visitors, std::bind_front(visitors_of, std::cref(window)), false);
+    weigh(Kind::visitors, std::bind_front(visitors_of, std::cref(window)), Reason::inconclusive);
 
   // Sampling may pass over all of a thin tunnel on the lane, but ESP is counted. Counts are rounded down by about half.
   const auto esp_at = [&](Stage stage) { return Volume(esp_frames(track, stage, window.slots), window.slots, 2); };
@@ -736,7 +727,7 @@ void excuse_covered(Window& window, bool may_have_strangers, bool clocks_may_lie
       Volumes::are_reported(track, window.from, window.slots) && !forth().lists_all() &&
       std::ranges::none_of(forth().strangers(), is_tunnel))
     weigh(
-        Kind::lane_tunnel, [&](const Ledger&) { return esp_at(window.to); }, false);
+        Kind::lane_tunnel, [&](const Ledger&) { return esp_at(window.to); }, Reason::inconclusive);
 }
 
 }  // namespace sojourn::match

@@ -189,13 +189,13 @@ TEST(Rewriting, AServerThatHeardNothingFromOutsideKeepsItsLoss) {
   }
 }
 
-TEST(Rewriting, OutsideTrafficThatCouldBeAnybodysNamesNoCause) {
+TEST(Rewriting, AnOutsideTunnelThatCouldBeAnybodysIsNamedEvenIfDeclaredUnrelated) {
   Lab lab;
   add_flow(lab, 1000, lose_all);
   see_tunnel(lab);
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::unlisted_tunnel, "bh"}));
   declare_tunnels_unrelated(lab);
-  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::unlisted_tunnel, "bh"}));
 }
 
 TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfFlowsThatAreAnsweredBesideIt) {

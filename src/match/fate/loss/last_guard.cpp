@@ -135,7 +135,7 @@ class Carriage {
   }
 
  private:
-  void excuse(Packet& packet) const { packet.give_up(unlisted_.reason_for(packet), window_.route.stages[window_.to]); }
+  void excuse(Packet& packet) const { packet.give_up(Reason::unlisted_tunnel, window_.route.stages[window_.to]); }
 
   /// How many packets the frames hold that came when one which left at `sent` could have.
   [[nodiscard]] double packets_due(const Series& frames, Time sent) const {
@@ -202,7 +202,6 @@ class Carriage {
   const Window& window_;
   Ledger& ledger_;
   Time lead_;
-  UnlistedTunnels unlisted_{window_};
 };
 
 }  // namespace

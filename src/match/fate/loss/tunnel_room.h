@@ -15,10 +15,6 @@ class UnlistedTunnels {
 
   /// The far probes at which the packet could have arrived in one.
   [[nodiscard]] NodeSet reach(const Packet& packet) const;
-  /// For a packet that one is suspected of. Where the file rules that out, the operator has nothing more to declare.
-  [[nodiscard]] Reason reason_for(const Packet& packet) const {
-    return reach(packet) != 0 ? Reason::unlisted_tunnel : Reason::inconclusive;
-  }
 
  private:
   [[nodiscard]] NodeSet reach(Node exit) const;
