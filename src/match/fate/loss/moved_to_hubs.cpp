@@ -36,14 +36,20 @@ std::vector<TwoWayOutage> two_way_outages(const Window& window, const Ledger& le
 std::vector<Packet*> first_of_the_outage(const Window& window, Ledger& ledger, const TwoWayOutage& outage,
                                          std::span<Packet> packets) {
   const Trails subnets(ledger, by_destination_subnet);
+  // A subnet that fell silent sooner had time to answer.
+  const Time since = outage.last_match - one_second;
+  boost::unordered_flat_set<uint64_t> long_silent;
+  for (const Loose& one : between(ledger.unarrived(), window.begin(), since)) {
+    if (!subnets.of(*one.account).matched_after(one.at)) long_silent.insert(by_destination_subnet(*one.account));
+  }
   std::vector<Packet*> first;
   for (Packet& packet : packets) {
     const Time sent = packet.sent->at();
-    if (packet.fate != Fate::missing || sent < outage.last_match - one_second || sent >= outage.end ||
+    if (packet.fate != Fate::missing || sent < since || sent >= outage.end ||
         is_multicast(window.route, packet.group->flow))
       continue;
     const Account& account = ledger.account_of(packet.group->flow);
-    if (subnets.of(account).matched_after(sent)) continue;
+    if (subnets.of(account).matched_after(sent) || long_silent.contains(by_destination_subnet(account))) continue;
     int64_t others = 0;
     const auto shows_the_outage = [&](const Loose& one) {
       return by_destination_subnet(*one.account) != by_destination_subnet(account) && ++others >= least_run;
