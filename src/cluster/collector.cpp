@@ -59,9 +59,10 @@ class Node final : public Collector {
         puller_(loop, scheduler_, *agreement_, peers_, intake_, chains_, *store_),
         coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
         proposer_(loop, *agreement_, peers_, chains_),
-        roles_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_,
+        outboxes_({loop, disk, *store_, *agreement_, peers_, chains_, proposer_}),
+        roles_({loop, scheduler_, *agreement_, chains_, coverage_, intake_, *store_, outboxes_}, *agreement_, peers_,
                chains_, ledger_, puller_),
-        upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_},
+        upkeep_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, roles_, outboxes_},
                 opened.recalled.memory, settings.network->retention.disk_cap_bytes),
         answerer_(loop, scheduler_, *agreement_, peers_, chains_, roles_, *store_, *archive_),
         gatherer_(loop, scheduler_, *agreement_, peers_, answerer_),
@@ -322,6 +323,7 @@ class Node final : public Collector {
   Puller puller_;
   Coverage coverage_;
   Proposer proposer_;
+  Outboxes outboxes_;
   ShardRoles roles_;
   DiskUpkeep upkeep_;
   Answerer answerer_;

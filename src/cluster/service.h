@@ -129,7 +129,8 @@ using ProgressPtr = std::shared_ptr<Progress>;
 struct CommitEvents {
   /// Some shard, held here or not, has a new head.
   std::function<void()> on_final;
-  /// The verdicts of a block that this collector proposed and saw commit. Their settled segments are the newly final.
+  /// The verdicts of a block that this collector proposed and saw commit. They have the newly final segments, and of
+  /// flows only those of watches.
   std::function<void(std::vector<std::shared_ptr<const match::Verdict>>)> on_own_commit;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/matcher.h"
+#include "store/archive/settled_rows.h"
 #include "store/final_ranges.h"
 
 namespace sojourn::cluster {
@@ -28,7 +29,17 @@ struct Finding {
   bool is_in_touch = false;                 ///< Its probes could all hear notices, so it waits only for late scouts.
   bool is_deferred = false;                 ///< It has not been judged, and will be once they close.
   bool reads_gaps = false;                  ///< A batch may yet take the place of one, and change even what is settled.
+  std::vector<std::string> contradictions;  ///< Of the network file's circuits.
+  std::array<store::SettledRowsPtr, 2> settled_rows;  ///< By direction, after encode_settled().
 };
+
+/// About how much memory it holds.
+[[nodiscard]] size_t memory_of(const Finding& finding);
+/// Moves the settled segments from `verdicts` to `settled_rows`, so that only a draft is left. It takes a while, so
+/// call it off the loop. `network` is the second's.
+void encode_settled(Finding& finding, const config::Network& network, Level level);
+/// Leaves only the paths' rows in a draft.
+void drop_flows(Finding& finding);
 
 /// What turns final with no rows, and with no verdict.
 struct Rowless {

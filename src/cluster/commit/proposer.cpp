@@ -16,41 +16,48 @@ constexpr size_t most_swaps_in_flight = 6;
 constexpr size_t most_uncertain = 8;  // For one shard.
 constexpr Nanos settle_again_after = 100ms;
 
-VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::SegmentSet newly_final) {
-  const auto is_final_already = [&](const match::SegmentVerdict& segment) {
-    return segment.settled && (newly_final & match::segment_bit(direction, segment.segment)) == 0;
-  };
-  if (std::ranges::none_of(verdict->segments, is_final_already)) return verdict;
-  match::Verdict rest = *verdict;
-  std::erase_if(rest.segments, is_final_already);
-  return std::make_shared<const match::Verdict>(std::move(rest));
+/// Adds all of its rows, or none.
+bool add_settled_rows(const Settlement& settlement, std::vector<results::Sheet>& sheets, Proposal& proposal) {
+  const std::pair before(sheets.size(), proposal.verdicts.size());
+  for (const store::SettledRowsPtr& rows : settlement.rows) {
+    if (!rows) continue;
+    auto paths = rows->sheets(results::RowKind::path);
+    auto flows = rows->sheets(results::RowKind::flow);
+    auto counted = rows->counted();
+    if (!paths || !flows || !counted) {
+      sheets.resize(before.first);
+      proposal.verdicts.resize(before.second);
+      proposal.unreadable.push_back(rows);
+      return false;
+    }
+    std::ranges::move(*paths, std::back_inserter(sheets));
+    std::ranges::move(*flows, std::back_inserter(sheets));
+    proposal.verdicts.push_back(std::make_shared<const match::Verdict>(std::move(*counted)));
+  }
+  return true;
 }
 
 }  // namespace
 
-Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
-                     const Rowless& rowless, Level level) {
+Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
+                     std::span<const Settlement> settlements, const Rowless& rowless) {
   Proposal proposal;
   store::FinalRanges final = *parent.final;
-  std::vector<const match::Verdict*> verdicts;
-  for (const Finding& finding : findings) {
-    const Question& question = finding.question;
-    const match::SegmentSet newly_final = finding.settled & ~parent.final->at(question.lane, question.second);
-    for (int direction = 0; direction < 2; ++direction) {
-      const VerdictPtr& verdict = finding.verdicts[direction];
-      if (verdict)
-        verdicts.push_back(proposal.verdicts.emplace_back(without_final(verdict, direction, newly_final)).get());
-    }
+  std::vector<results::Sheet> sheets;
+  std::vector<const Settlement*> taken;
+  for (const Settlement& settlement : settlements) {
+    if (add_settled_rows(settlement, sheets, proposal)) taken.push_back(&settlement);
   }
   // In order of lane, which is quickest.
-  for (const Finding& finding : findings | std::views::reverse)
-    final.add(finding.question.lane, finding.question.second, finding.settled);
+  for (const Settlement* settlement : taken | std::views::reverse)
+    final.add(settlement->question.lane, settlement->question.second, settlement->segments);
   for (const auto& [lane, seconds] : rowless.lanes) final.add(lane, seconds);
   for (const auto& [lane, seconds] : rowless.withheld) final.withhold(lane, seconds);
   for (const auto& [site, seconds] : rowless.sites) final.add_to_site(shard, site, seconds);
   for (const auto& [fingerprint, seconds] : rowless.fingerprints) final.fingerprints[fingerprint] |= seconds;
   move_to_sites(atlas, shard, final);
-  const SharedBytes body = results::encode_body(verdicts, level);
+  std::ranges::stable_sort(sheets, {}, [](const results::Sheet& sheet) { return sheet.name.table; });
+  const SharedBytes body = results::body_of(sheets);
   proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
                     body};
   proposal.hash = results::hash_of(proposal.block.header);

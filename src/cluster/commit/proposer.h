@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/commit/chains.h"
-#include "cluster/commit/finding.h"
+#include "cluster/commit/settled_queue.h"
 #include "cluster/service.h"
 
 namespace sojourn::cluster {
@@ -12,13 +12,14 @@ struct Proposal {
   results::Block block;
   results::Hash hash{};
   RangeSet span;                     ///< The seconds in which anything is final with this block.
-  std::vector<VerdictPtr> verdicts;  ///< Their settled segments are exactly what the block makes final.
+  std::vector<VerdictPtr> verdicts;  ///< What the metrics need of the segments that the block makes final.
   std::vector<Unfinished> unfinished;
+  std::vector<store::SettledRowsPtr> unreadable;  ///< Their settlements are left out.
 };
 
-/// `findings` have settled segments that are not final at `parent`. Any thread may call this.
+/// `settlements` are not final at `parent`. Any thread may call this, and it blocks if their rows are in files.
 [[nodiscard]] Proposal build_block(const Atlas& atlas, Shard shard, const Chains::Tip& parent,
-                                   std::span<const Finding> findings, const Rowless& rowless, Level level);
+                                   std::span<const Settlement> settlements, const Rowless& rowless);
 
 class Proposer {
  public:

@@ -226,7 +226,7 @@ void Agenda::review_open(size_t index) {
     lane.open = std::move(open);
     for (RangeSet* set :
          {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked, &lane.premature,
-          &lane.wide, &lane.unread, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
+          &lane.wide, &lane.unread, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set &= lane.open;
     }
   }
@@ -555,7 +555,7 @@ void Agenda::note_answer(const Finding& finding) {
   const SlotRange second = just(question.second);
   lane.is_untried = false;
   if (question.needs_rows) {
-    for (RangeSet* set : {&lane.in_hand, &lane.debut, &lane.asked, &lane.unshown[0], &lane.unshown[1], &lane.shelved}) {
+    for (RangeSet* set : {&lane.in_hand, &lane.debut, &lane.asked, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set -= second;
     }
     if (!lane.premature.empty() && !lane.stale.contains(question.second)) lane.premature -= second;
@@ -591,15 +591,12 @@ void Agenda::ask_again(const Question& question) {
   is_gathering_ |= question.second < live_from_;
 }
 
-void Agenda::shelve(const Question& question) {
-  if (!states_[question.lane_index]) return;
-  states_[question.lane_index]->shelved.add(question.second);
-  has_shelved_ = true;
-}
-
-void Agenda::unshelve() {
-  if (!std::exchange(has_shelved_, false)) return;
-  for (LaneState& lane : states()) make_due(lane, std::exchange(lane.shelved, {}));
+void Agenda::judge_again(size_t lane_index, const RangeSet& seconds) {
+  if (!states_[lane_index]) return;
+  LaneState& lane = *states_[lane_index];
+  for (RangeSet& unshown : lane.unshown) unshown |= lane.open & seconds;
+  lane.stale |= lane.open & seconds;
+  make_due(lane, lane.open & seconds);
 }
 
 void Agenda::note_unshown(size_t lane_index, const RangeSet& seconds, results::RowKind kind) {

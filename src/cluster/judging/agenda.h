@@ -96,9 +96,8 @@ class Agenda {
   void note_reviewed(size_t lane_index, const RangeSet& seconds);
   /// The answer may have missed some input.
   void ask_again(const Question& question);
-  /// It settled, but was dropped from memory while it could not be committed.
-  void shelve(const Question& question);
-  void unshelve();
+  /// They settled, but the outbox has had to drop their rows.
+  void judge_again(size_t lane_index, const RangeSet& seconds);
   /// The board no longer has these seconds' rows of this kind.
   void note_unshown(size_t lane_index, const RangeSet& seconds, results::RowKind kind);
   /// The board no longer has these seconds, so they count as never shown.
@@ -169,20 +168,19 @@ class Agenda {
   struct LaneState {
     RangeSet busy;  ///< Not final, and with a slice in reach.
     RangeSet open;
-    RangeSet ripe;       ///< Open, with all of its usual reach there.
-    RangeSet stale;      ///< Input has come since its rows were made.
-    RangeSet unread;     ///< Input has come since it was last tried, and so scouted.
-    RangeSet due;        ///< Came due while live.
-    RangeSet pressing;   ///< No longer live, or belated, but worth a try ahead of the backlog.
-    RangeSet backlog;    ///< Came due when it was old.
-    RangeSet in_hand;    ///< Its rows are being made.
-    RangeSet shown;      ///< Its rows have been made at least once.
-    RangeSet premature;  ///< And that was before some of its own input came.
-    RangeSet debut;      ///< In hand for the first time.
-    RangeSet asked;      ///< A reader waits for its first rows.
-    RangeSet wide;       ///< Reads beyond the usual reach.
-    RangeSet holed;      ///< Shown, and not worth judging again until its probes' backlog comes.
-    RangeSet shelved;
+    RangeSet ripe;                    ///< Open, with all of its usual reach there.
+    RangeSet stale;                   ///< Input has come since its rows were made.
+    RangeSet unread;                  ///< Input has come since it was last tried, and so scouted.
+    RangeSet due;                     ///< Came due while live.
+    RangeSet pressing;                ///< No longer live, or belated, but worth a try ahead of the backlog.
+    RangeSet backlog;                 ///< Came due when it was old.
+    RangeSet in_hand;                 ///< Its rows are being made.
+    RangeSet shown;                   ///< Its rows have been made at least once.
+    RangeSet premature;               ///< And that was before some of its own input came.
+    RangeSet debut;                   ///< In hand for the first time.
+    RangeSet asked;                   ///< A reader waits for its first rows.
+    RangeSet wide;                    ///< Reads beyond the usual reach.
+    RangeSet holed;                   ///< Shown, and not worth judging again until its probes' backlog comes.
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.
     Slot progress = earliest_slot;
@@ -260,7 +258,6 @@ class Agenda {
   RangeSet to_scout_first_;  // The recent ones of those, unless they were shed for want of time.
   bool opened_older_ = false;
   bool spares_idle_ = false;
-  bool has_shelved_ = false;
   bool is_gathering_ = false;
 
   Climate climate_;

@@ -8,9 +8,6 @@ namespace {
 /// A review visits every site, and copies the input of each that has changed. So a larger network gets fewer.
 constexpr Nanos least_review_spacing = 3ms;
 constexpr Nanos review_spacing_per_site = 160us;
-/// All shards propose together, and so share their syncs, messages and swap. A larger cluster asks no more of etcd.
-constexpr Nanos least_round_spacing = 30ms;
-constexpr Nanos round_spacing_per_peer = 5ms;
 /// Time for one shard's joins to show in the process's memory, before the next keeps its own again.
 constexpr Nanos keeping_spacing = 500ms;
 constexpr Nanos roll_up_interest = 15s;
@@ -28,14 +25,14 @@ Dispatcher::Dispatcher(WorkerContext context, const Peers& peers, Agreement& agr
                 for (Worker& worker : workers_) worker.review();
                 hand_out_work();
               }),
-      carry_on_(context_.loop, 0ms, [this] { hand_out_work(); }),
-      round_(context_.loop, least_round_spacing, [this] { begin_round(); }) {
+      carry_on_(context_.loop, 0ms, [this] { hand_out_work(); }) {
   for (Shard shard = 0; shard < shard_count; ++shard) workers_.emplace_back(context_, shard);
   context_.heads_known_from = second_of(slot_at(context_.loop.wall_now()));
   context_.scheduler.make_room = std::bind_front(&Dispatcher::drop_joins, this);
   context_.on_room = [this] { carry_on_.request(); };
   for (Signal* signal : {&context_.intake.on_input, &ledger.on_change}) signal->listen([this] { review_.request(); });
-  for (Signal* signal : {&chains.on_advance, &agreement.on_reach}) signal->listen(context_.on_room);
+  for (Signal* signal : {&chains.on_advance, &agreement.on_reach, &context_.outboxes.on_change})
+    signal->listen(context_.on_room);
 }
 
 void Dispatcher::connect(const Outlets& outlets) {
@@ -103,7 +100,7 @@ Scheduler::Others Dispatcher::others() const {
 
 void Dispatcher::hand_out_work() {
   for (Worker& worker : workers_) worker.carry_on();
-  plan_round();
+  context_.outboxes.plan_round();
   hand_out_turns();
   hand_out_scouts();
   hand_out_overdue();
@@ -201,23 +198,6 @@ void Dispatcher::keep_joins_again() {
     if (!worker.takes_turns() || !context_.scheduler.has_lasting_room_for(worker.live_bytes())) continue;
     next_keeping_ = context_.loop.steady_now() + keeping_spacing;
     return worker.set_taking_turns(false);
-  }
-}
-
-void Dispatcher::plan_round() {
-  Nanos due = round_due_;
-  for (Worker& worker : workers_) due = std::min(due, worker.propose_by());
-  if (std::exchange(round_due_, due) == due) return;
-  round_timer_ = context_.loop.after(std::max(due - context_.loop.steady_now(), 0ns), [this] { round_.request(); });
-}
-
-void Dispatcher::begin_round() {
-  round_due_ = Nanos::max();
-  round_timer_ = nullptr;
-  round_.set_spacing(std::max<Nanos>(least_round_spacing, round_spacing_per_peer * peers_.all().size()));
-  for (Worker& worker : workers_) {
-    worker.carry_on();
-    if (worker.can_propose()) worker.propose();
   }
 }
 

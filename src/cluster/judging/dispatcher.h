@@ -40,8 +40,6 @@ class Dispatcher {
   void hand_out_backlog(size_t most_jobs = SIZE_MAX);
   [[nodiscard]] size_t drop_joins(size_t bytes);
   void keep_joins_again();
-  void plan_round();
-  void begin_round();
   void describe_roll_ups(Condition& condition);
 
   WorkerContext context_;
@@ -52,9 +50,6 @@ class Dispatcher {
   Nanos next_keeping_{};
   Paced review_;
   Paced carry_on_;
-  Paced round_;
-  Nanos round_due_ = Nanos::max();
-  Timer round_timer_;
 };
 
 }  // namespace sojourn::cluster

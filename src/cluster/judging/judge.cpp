@@ -11,18 +11,6 @@ namespace sojourn::cluster {
 
 namespace {
 
-size_t bytes_of(const VerdictPtr& verdict) {
-  if (!verdict) return 0;
-  size_t bytes = sizeof *verdict + verdict->flows.size() * sizeof(FlowKey);
-  for (const match::SegmentVerdict& segment : verdict->segments) {
-    for (const match::Entry& entry : segment.entries) {
-      bytes += sizeof segment + sizeof entry + entry.flows.size() * sizeof(match::Tally) +
-               entry.delays_us.size() * sizeof(int32_t) + entry.circumstances.size() * 2 * sizeof(match::Circumstances);
-    }
-  }
-  return bytes;
-}
-
 /// `slots`, grown to take in an awaited one.
 SlotRange reaching(SlotRange slots, Slot awaited, SlotRange widest) {
   return {std::clamp(awaited, widest.begin, slots.begin), awaited >= slots.end ? widest.end : slots.end};
@@ -86,10 +74,6 @@ bool has_gaps_in_reach(const Docket& docket, const Question& question) {
 }
 
 }  // namespace
-
-size_t bytes_of(const Finding& finding) {
-  return sizeof finding + bytes_of(finding.verdicts[0]) + bytes_of(finding.verdicts[1]);
-}
 
 void Bin::add(const match::Verdict* verdict) {
   const std::scoped_lock lock(mutex_);
@@ -353,7 +337,7 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
           bin ? bin->add(dead) : delete dead;
         });
   }
-  finding.bytes = bytes_of(finding);
+  finding.bytes = memory_of(finding);
   finding.is_deferred = is_deferred;
   finding.reads_gaps = finding.settled != 0 && has_gaps_in_reach(docket, question);
   finding.unreviewed = std::move(judgement.unreviewed);

@@ -25,9 +25,6 @@ struct Docket {
   size_t most_read_bytes = SIZE_MAX;  ///< hear() answers no question that needs more, not even the first.
 };
 
-/// About how much memory it holds.
-[[nodiscard]] size_t bytes_of(const Finding& finding);
-
 struct Findings {
   std::vector<Finding> findings;  ///< For the first questions, as far as the budget went.
   std::vector<store::Holding> missing;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/judging/tray.h"
+#include "cluster/commit/proposer.h"
 #include "fakes/fake_disk.h"
 #include "match/lab_test.h"
 
@@ -48,18 +48,28 @@ TEST_F(JudgeTest, GoesBackPastAFailedReadToTheSameVerdict) {
   EXPECT_TRUE(*again.verdicts[direction] == *first.verdicts[direction]);
 }
 
-TEST_F(JudgeTest, WhatIsSettledAnswersItsQuestionAgainUnlessItReadsAGap) {
-  Tray tray;
-  tray.add(first, 1);
-  EXPECT_NE(tray.whole_answer_to(first.question), nullptr);
+TEST_F(JudgeTest, SaysWhenWhatIsSettledReadsAGap) {
+  EXPECT_FALSE(first.reads_gaps);
 
   const config::Probe& probe = lab.network->probes.front();
   SiteInput input = *docket.input.at(probe.site);
   input.probes.front().second.gaps = {{probe.id, {earliest_slot, first_slot_of(match::lab::start - 10)}}};
   docket.input[probe.site] = std::make_shared<SiteInput>(std::move(input));
-  tray.add(hear(0).findings.at(0), 2);
-  EXPECT_EQ(tray.settled(first.question.second, 0), match::all_segments);
-  EXPECT_EQ(tray.whole_answer_to(first.question), nullptr);
+  const Finding again = hear(0).findings.at(0);
+  EXPECT_EQ(again.settled, match::all_segments);
+  EXPECT_TRUE(again.reads_gaps);
+}
+
+TEST_F(JudgeTest, EncodingAtOnceGivesTheBlockThatTheVerdictsWould) {
+  const match::Verdict& verdict = *first.verdicts[first.verdicts[0] ? 0 : 1];
+  Finding encoded = first;
+  encode_settled(encoded, *lab.network, levels_of_this_release().newest);
+  EXPECT_FALSE(encoded.verdicts[0] || encoded.verdicts[1]);
+  const std::array settlements{Settlement{first.question, first.settled, false, 1, encoded.settled_rows}};
+  const std::array revisions{config::Revision{1, second_of(earliest_slot), lab.network->text}};
+  const Proposal proposal =
+      build_block(*or_throw(Atlas::draw(revisions, nullptr)), store::shard_of(lane), {}, settlements, {});
+  EXPECT_EQ(proposal.block.body, SharedBytes(results::encode_body(std::span(&verdict, 1))));
 }
 
 TEST_F(JudgeTest, AnswersNothingThatNeedsMoreInputThanItMayRead) {

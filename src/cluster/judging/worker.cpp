@@ -10,11 +10,8 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Nanos trim_period = 200ms;
 /// Of one job's findings. Short jobs soon give way to live seconds.
 constexpr size_t backlog_budget_bytes = 4 << 20;
-constexpr Nanos retry_step = 50ms;
-constexpr int most_counted_failures = 8;
 constexpr Nanos thrifty_job_spacing = 400ms;
 /// From the start of a slot until its batches can be read.
 constexpr Nanos usual_input_lag = 500ms;
@@ -28,7 +25,6 @@ constexpr Nanos time_to_step_in = 700ms;
 /// A turn reads about 5 s of input besides the seconds that it judges. Rarer ones would be cheaper, but their notices
 /// would not reach a leaky tap's other lanes within the loss wait.
 constexpr Nanos turn_period = 1s;
-constexpr Nanos stuck_after = 3s;
 constexpr Nanos late_after = 1s;
 constexpr Nanos hung_after = 10s;
 constexpr Nanos blame_lasts = 10s;
@@ -70,16 +66,17 @@ void Worker::set_acting(bool acting) {
 void Worker::start_afresh() {
   first_valid_job_ = ++jobs_;
   agenda_.emplace(context_.agreement.atlas(), shard_, context_.survey_memo);
-  seen_head_ = tip().head;
-  board_ = {};
-  tray_ = {};
+  const Outbox::Judging judging{context_.agreement.atlas(), std::bind_front(&Agenda::rowless, &*agenda_),
+                                std::bind_front(&Agenda::has_idle_seconds, &*agenda_),
+                                std::bind_front(&Agenda::has_quiet_seconds, &*agenda_),
+                                std::bind_front(&Agenda::live_from, &*agenda_)};
+  outbox_.start_afresh(acting_ ? std::optional(judging) : std::nullopt);
   blame_.clear();
   unreviewed_ = {};
-  proposed_.reset();
   live_ = {acting_ ? new_judge() : nullptr};
   backlog_ = {};
   next_turn_.reset();
-  waiting_since_ = free_at_ = context_.loop.steady_now();
+  free_at_ = context_.loop.steady_now();
   if (acting_) survey();
 }
 
@@ -131,33 +128,18 @@ bool Worker::has_old_seconds_in_view() const {
          (backlog_.busy || agenda_->has_backlog() || agenda_->is_gathering() || !unreviewed_.empty());
 }
 
-bool Worker::committing() const {
-  return context_.agreement.can_commit() &&
-         (tray_.empty() || context_.loop.steady_now() - waiting_since_ < stuck_after);
-}
-
-/// Peers drop the slices of final lanes, so input is whole only for a replica that knows what is final.
-bool Worker::can_judge() const {
-  return acting_ && &agenda_->atlas() == context_.agreement.atlas().get() &&
-         (context_.chains.is_current(shard_) || context_.agreement.records()[shard_].head.hash == proposed_);
-}
-
 void Worker::carry_on() {
   if (!acting_) return;
   const Nanos now = context_.loop.steady_now();
-  const bool advanced = std::exchange(seen_head_, tip().head) != tip().head;
-  if (advanced && (seen_head_.hash != proposed_ || proposed_after_job_ < first_valid_job_)) {
+  const Outbox::News news = outbox_.carry_on();
+  if (news.is_foreign) {
     agenda_->note_foreign_block();
     survey();
   }
-  if (advanced) {
-    board_.remove_final(final());
-    tray_.remove_final(final());
-    waiting_since_ = now;
-  }
-  if (context_.agreement.can_commit() && (advanced || now - unshelved_at_ > stuck_after)) {
-    unshelved_at_ = now;
-    agenda_->unshelve();
+  for (const auto& [lane_index, seconds] : news.dropped) agenda_->judge_again(lane_index, seconds);
+  for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
+    for (const auto& [lane_index, seconds] : news.unshown.at(static_cast<size_t>(kind)))
+      agenda_->note_unshown(lane_index, seconds, kind);
   }
   resume_reviewed();
   if (!backlog_.busy && !agenda_->has_backlog()) backlog_.judge = nullptr;
@@ -309,7 +291,7 @@ void Worker::judge_pressing() {
 }
 
 std::optional<Second> Worker::next_backlog() const {
-  return can_judge() && !backlog_.busy && !(tray_.is_full() && committing()) ? agenda_->next_backlog() : std::nullopt;
+  return can_judge() && !backlog_.busy && !(outbox_.is_full() && committing()) ? agenda_->next_backlog() : std::nullopt;
 }
 
 void Worker::judge_backlog() {
@@ -339,19 +321,10 @@ Unscouted Worker::unscouted() {
 }
 
 void Worker::strike_what_is_known(Question& question) {
-  // What is about to turn final is not judged again, but a draft must be whole: the commit may fail to come.
-  Question unsettled = question;
-  unsettled.wanted &= ~tray_.settled(question.second, question.lane_index);
-  if (!question.needs_rows) question = unsettled;
-  // Commits and reviews are slow under strain, and a second try would join its input anew.
-  if (const Finding* whole = tray_.whole_answer_to(question)) {
-    Finding draft = *whole;
-    draft.question.wanted = draft.settled;
-    board_.post(std::move(draft), jobs_);
-    question.wanted = 0;
-  } else if (unreviewed_.has_whole_answer_to(unsettled)) {
-    question.wanted = 0;
-  }
+  const auto known = question.needs_rows || !committing() ? &Outbox::firm : &Outbox::settled;
+  question.wanted &= ~(outbox_.*known)(question.second, question.lane_index);
+  // Reviews are slow under strain, and a second try would join its input anew.
+  if (committing() && unreviewed_.has_whole_answer_to(question)) question.wanted = 0;
 }
 
 /// The losses of a finding that presumed on reviews may yet be excused, so a reader gets rows that are made for it.
@@ -361,7 +334,7 @@ void Worker::leave_rows_to_readers(const Question& question) {
 }
 
 void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
-  if (committing()) std::ranges::for_each(taken.questions, std::bind_front(&Worker::strike_what_is_known, this));
+  std::ranges::for_each(taken.questions, std::bind_front(&Worker::strike_what_is_known, this));
   taken.reviews = context_.notices->reviewer().reviews();
   if (committing() && unreviewed_.has_room(&bench == &backlog_) &&
       (&bench == &backlog_ || context_.scheduler.is_thrifty()))
@@ -379,10 +352,20 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   context_.loop.compute(
       Pool::compute,
-      [judge = bench.judge, bin = context_.bin, docket, hear = std::move(hear)] {
+      [judge = bench.judge, bin = context_.bin, docket, hear = std::move(hear), level = context_.agreement.level(),
+       newest = context_.agreement.atlas()->newest()] {
         bin->empty_out();
         Findings findings = hear(*judge, *docket);
         findings.bytes_held = judge->bytes();
+        for (Finding& finding : findings.findings) {
+          for (const VerdictPtr& verdict : finding.verdicts) {
+            if (verdict && finding.settled != 0)
+              std::ranges::move(match::contradicted_routes(*verdict, *newest),
+                                std::back_inserter(finding.contradictions));
+          }
+          encode_settled(finding, *docket->era.network, level);
+        }
+        bin->empty_out();
         return findings;
       },
       [this, &bench, docket, work, scouts_until, job = jobs_](Findings findings) {
@@ -412,7 +395,6 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
 }
 
 void Worker::note(const Docket& docket, Findings findings, uint64_t job, bool is_backlog) {
-  const Nanos now = context_.loop.steady_now();
   agenda_->note_contents(std::move(findings.contents), findings.missing.empty());
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size()))
     agenda_->put_back(question, docket.unread.contains(question.second));
@@ -435,79 +417,17 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job, bool is
       unreviewed_.keep({std::move(finding), job, docket.reviews, is_backlog});
     }
   }
-  if (docket.questions.empty() ||
-      (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()))
-    return;
-  trimmed_at_ = now;
-  board_.trim(*agenda_, committing());
-  if (!committing()) tray_.trim(*agenda_);
 }
 
 void Worker::take_in(Finding finding, uint64_t job) {
   const Nanos now = context_.loop.steady_now();
-  if (tray_.empty()) waiting_since_ = now;
-  const Question& question = finding.question;
-  if (question.wanted == 0 || (finding.settled == 0 && !question.needs_rows)) return;
-  const match::SegmentSet done = final().at(question.lane, question.second);
-  if (done == match::all_segments) return;
-  finding.settled &= ~done;
   for (int direction = 0; direction < 2 && finding.settled != 0; ++direction) {
     const std::string blame = std::exchange(finding.clock_blame[direction], {});
     for (const std::string_view fault : faults_in(blame))
-      blame_[{question.lane_index, direction}][kind_of_fault(fault)] = {std::string(fault), now};
-    if (const VerdictPtr& verdict = finding.verdicts[direction]) {
-      for (std::string& sentence : match::contradicted_routes(*verdict, *context_.agreement.atlas()->newest()))
-        contradictions_[std::move(sentence)] = now;
-    }
+      blame_[{finding.question.lane_index, direction}][kind_of_fault(fault)] = {std::string(fault), now};
   }
-  if (finding.settled != 0) {
-    Nanos wait = question.second < agenda_->live_from() ? 0ns : CommitTiming::longest_wait;
-    if (wait > 0ns && (finding.verdicts[0] || finding.verdicts[1]))
-      wait = context_.commit_timing.wait_for(context_.wall_now() - std::chrono::seconds(question.second + 1), now);
-    propose_by_ = std::min(propose_by_.value_or(Nanos::max()), now + wait);
-  }
-  tray_.add(finding, job);
-  if (question.needs_rows) board_.post(std::move(finding), job);
-}
-
-bool Worker::can_propose() const {
-  // The tray is up to date only once carry_on() has seen the tip.
-  return !proposing_ && can_judge() && context_.chains.is_current(shard_) && tip().head == seen_head_ &&
-         context_.agreement.can_commit() && context_.loop.steady_now() >= next_proposal_ &&
-         (!tray_.empty() || agenda_->has_idle_seconds(final()) || agenda_->has_quiet_seconds(tip().final));
-}
-
-Nanos Worker::propose_by() {
-  if (!can_propose()) return Nanos::max();
-  const Nanos now = context_.loop.steady_now();
-  // What is in the tray by now was left over by the last block. A reader may be waiting for idle seconds.
-  if (!propose_by_)
-    propose_by_ = tray_.empty() && !agenda_->has_idle_seconds(final()) ? now + CommitTiming::longest_wait : now;
-  return *propose_by_;
-}
-
-void Worker::propose() {
-  propose_by_.reset();
-  proposing_ = true;
-  proposed_after_job_ = jobs_;
-  context_.proposer.expect();
-  const auto finish = [this](bool committed) {
-    // Each try encodes the whole block again.
-    failures_ = committed ? 0 : std::min(failures_ + 1, most_counted_failures);
-    if (!committed) next_proposal_ = context_.loop.steady_now() + (failures_ - 1) * retry_step;
-    proposing_ = false;
-    context_.on_room();
-  };
-  context_.loop.compute(
-      Pool::compute,
-      [atlas = context_.agreement.atlas(), shard = shard_, parent = tip(),
-       findings = tray_.next_block(agenda_->live_from()), rowless = agenda_->rowless(tip().final),
-       level = context_.agreement.level()] { return build_block(*atlas, shard, parent, findings, rowless, level); },
-      [this, finish, base = context_.agreement.records()[shard_],
-       version = context_.agreement.charter().version](Proposal proposal) {
-        proposed_ = proposal.hash;
-        context_.proposer.propose(std::move(proposal), base, version, finish);
-      });
+  for (std::string& sentence : std::exchange(finding.contradictions, {})) contradictions_[std::move(sentence)] = now;
+  outbox_.add(std::move(finding), job);
 }
 
 std::vector<uint32_t> Worker::lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const {
@@ -527,7 +447,7 @@ bool Worker::prepare(const results::Query& query) {
   for (const uint32_t index : lanes_for(query, seconds, false)) {
     // Rows that were made before a late site's records came would pass its traffic off as none.
     if (RangeSet outdated = agenda_->outdated_and_overdue(index, seconds); !outdated.empty())
-      agenda_->withdraw(index, board_.drop_silent(index, std::move(outdated)));
+      agenda_->withdraw(index, outbox_.board().drop_silent(index, std::move(outdated)));
     if (seconds.end > agenda_->live_from())
       waits |= agenda_->ask_for_rows(index, seconds, query.order == results::Order::time);
   }
@@ -551,11 +471,13 @@ void Worker::note_silences(size_t lane_index, const results::Query& query, SlotR
       if (query.segment.value_or(segment) != segment) continue;
       results::Silence silence{agenda_->unheard(lane_index, direction, segment, seconds) | unshown,
                                agenda_->unwatched(lane_index, direction, segment, seconds)};
-      if (!outdated.empty()) silence.awaited |= board_.made_without_sender(lane_index, direction, segment, outdated);
+      if (!outdated.empty())
+        silence.awaited |= outbox_.board().made_without_sender(lane_index, direction, segment, outdated);
       // A reader who gives no end asks for what there is, and not about the time after it.
       if (query.end < end_of_an_open_window) silence.awaited |= agenda_->after_the_end(lane_index, direction, seconds);
       if (silence.empty()) continue;
       silence -= final().seconds(lane, match::segment_bit(direction, segment));
+      silence -= outbox_.answered(lane_index, direction, segment, seconds);
       if (!silence.empty()) all[path] |= silence;
     }
   }
@@ -590,7 +512,9 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
     const config::Lane lane = agenda_->lanes()[index].lane;
     note_silences(index, query, seconds, provisional.silences);
     if (!agenda_->open(index).overlaps(seconds)) continue;
-    RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) : agenda_->open(index) & past) & seconds;
+    RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) | (outbox_.dropped(index) & agenda_->open(index))
+                               : agenda_->open(index) & past) &
+                      seconds;
     if (agenda_->open(index).overlaps(shown_with_losses))
       absent |= reviewed[index] = reviewed_seconds(lane) & agenda_->open(index) & shown_with_losses;
     if (agenda_->open(index).overlaps(shown_with_losses) &&
@@ -612,7 +536,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
     return concerns(question.lane) && agenda_->open(question.lane_index).contains(question.second) &&
            !is_among(reviewed) && !(judges && is_among(unshown));
   };
-  board_.collect(seconds, query.kind, takes_draft, provisional.verdicts);
+  outbox_.collect(seconds, query.kind, takes_draft, provisional);
   const auto leave_out = [&](SlotRange some) {
     for (const auto& [index, left_out] : unshown) {
       if (left_out.overlaps(some)) provisional.incomplete.insert(agenda_->lanes()[index].lane);

@@ -1,13 +1,11 @@
-// Takes one shard from saved input to proposed blocks: the agenda says what to judge, judges run off the loop, their
-// provisional rows go on the board, and what has settled goes into the tray and is proposed.
+// Takes one shard from saved input to proposed blocks: the agenda says what to judge, judges run off the loop, and
+// their findings go into the outbox.
 #pragma once
 
 #include <set>
 
-#include "cluster/commit/commit_timing.h"
-#include "cluster/commit/proposer.h"
-#include "cluster/judging/board.h"
-#include "cluster/judging/tray.h"
+#include "cluster/commit/outbox.h"
+#include "cluster/judging/agenda.h"
 #include "cluster/judging/waiting_room.h"
 #include "cluster/notices/notice_desk.h"
 #include "cluster/notices/unscouted.h"
@@ -23,7 +21,7 @@ struct WorkerContext {
   const Coverage& coverage;
   Intake& intake;
   store::InputStore& store;
-  Proposer& proposer;
+  Outboxes& outboxes;
   Task on_room;
   Signal on_older_seconds;  ///< Some lane's oldest open second is older than it was, and not of the present.
   Signal on_rows;           ///< Some that a reader may be waiting for have been made.
@@ -34,16 +32,14 @@ struct WorkerContext {
   Nanos clock_error{};                  ///< By the other collectors' clocks.
   std::shared_ptr<NoticeDesk> notices;  ///< Set before the first job.
   SurveyMemo survey_memo;
-  CommitTiming commit_timing;
 
   [[nodiscard]] Nanos wall_now() const { return loop.wall_now() - clock_error; }
 };
 
 /// A shard's share of a query's provisional rows.
-struct Provisional {
-  Second losses_before = earliest_slot;   ///< Another replica may have shown losses in these seconds.
-  Second doubted_before = losses_before;  ///< The same, allowing for replicas that are out of reach.
-  std::vector<VerdictPtr> verdicts;
+struct Provisional : UnfinalRows {
+  Second losses_before = earliest_slot;           ///< Another replica may have shown losses in these seconds.
+  Second doubted_before = losses_before;          ///< The same, allowing for replicas that are out of reach.
   std::vector<std::pair<Shard, Docket>> dockets;  ///< What is not in memory, and must be judged for this reader.
   std::set<config::Lane> incomplete;              ///< The dockets leave some of these lanes' rows out.
   std::set<config::Lane> behind;                  ///< Of those: another replica may have shown more losses.
@@ -83,11 +79,6 @@ class Worker {
   void review();
   /// Takes note of commits.
   void carry_on();
-  [[nodiscard]] bool can_propose() const;
-  /// When it wants a round of commits to begin. It joins any that begins sooner.
-  [[nodiscard]] Nanos propose_by();
-  /// Makes a block of what has settled.
-  void propose();
 
   /// The second that judge_live() would start with, if it can start.
   [[nodiscard]] std::optional<Second> next_live() const;
@@ -149,12 +140,12 @@ class Worker {
   void end_turn();
   void note_if_free();
   void survey(bool reader_waits = false);
-  [[nodiscard]] bool can_judge() const;
+  [[nodiscard]] bool can_judge() const { return outbox_.can_judge(); }
   void strike_what_is_known(Question& question);
   void leave_rows_to_readers(const Question& question);
   void run(Bench& bench, Docket docket, std::function<Findings(Judge&, const Docket&)> hear);
   void note(const Docket& docket, Findings findings, uint64_t job, bool is_backlog);
-  /// Puts it in the tray and on the board.
+  /// Puts it in the outbox.
   void take_in(Finding finding, uint64_t job);
   /// Of those that the query concerns.
   [[nodiscard]] std::vector<uint32_t> lanes_for(const results::Query& query, SlotRange seconds, bool needs_all) const;
@@ -165,7 +156,7 @@ class Worker {
   /// Those that the review of any of the lane's probes is known to have closed.
   [[nodiscard]] RangeSet reviewed_seconds(config::Lane lane) const;
   void note_silences(size_t lane_index, const results::Query& query, SlotRange seconds, results::Silences& all) const;
-  [[nodiscard]] bool committing() const;
+  [[nodiscard]] bool committing() const { return outbox_.committing(); }
   [[nodiscard]] const Chains::Tip& tip() const { return context_.chains.tip(shard_); }
   [[nodiscard]] const store::FinalRanges& final() const { return *tip().final; }
 
@@ -177,8 +168,7 @@ class Worker {
   std::map<uint64_t, Nanos> running_;  // When each job began.
   int patience_ = 1;                   // With a job, in multiples of the usual.
   std::optional<Agenda> agenda_;
-  Board board_;
-  Tray tray_;
+  Outbox& outbox_ = context_.outboxes[shard_];
   WaitingRoom unreviewed_;
   Bench live_;
   Bench backlog_;
@@ -191,16 +181,6 @@ class Worker {
   Nanos scouted_at_{};
   Nanos scouted_until_{};  // The Unix time up to which live input has been scouted.
   std::optional<Nanos> next_turn_;
-  bool proposing_ = false;
-  std::optional<results::Hash> proposed_;  // The last block. What it makes final stays in the tray until it is the tip.
-  int failures_ = 0;                       // Of proposals, in a row.
-  uint64_t proposed_after_job_ = 0;
-  std::optional<Nanos> propose_by_;
-  Nanos next_proposal_{};
-  Head seen_head_;
-  Nanos waiting_since_{};  // For a commit.
-  Nanos unshelved_at_{};
-  Nanos trimmed_at_{};
   // By lane index and direction, then by kind of fault: segments settle apart, and each has its own clocks.
   std::map<std::pair<uint32_t, int>, std::map<std::string, std::pair<std::string, Nanos>>> blame_;
   std::map<std::string, Nanos> contradictions_;  // Of the circuits, with when each was last found.

@@ -42,6 +42,9 @@ void leave_out(Provisional& provisional, ShardSet shards) {
   std::erase_if(provisional.verdicts, [&](const VerdictPtr& verdict) {
     return is_left_out(lane_between(verdict->src_site, verdict->dst_site));
   });
+  std::erase_if(provisional.settled, [&](const store::SettledRowsPtr& rows) {
+    return is_left_out(lane_between(rows->src_site(), rows->dst_site()));
+  });
 }
 
 /// Those that could take back a loss which an earlier answer showed: a sum that lacks some provisional seconds, and a
@@ -258,7 +261,7 @@ void Answerer::serve() {
 }
 
 Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
-  Provisional provisional{peers_.condition().losses_before};
+  Provisional provisional{{}, peers_.condition().losses_before};
   Second& losses_before = provisional.losses_before;
   for (const Peer* peer : peers_.all()) losses_before = std::max(losses_before, peer->condition.losses_before);
   if (request.stored_only) return provisional;
@@ -269,12 +272,13 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   // A collector that is out of reach may already show losses up to the level that all have saved.
   const SlotRange contested{std::max(losses_before, query.start),
                             std::min(peers_.condition().saved_level_before, query.end)};
-  const auto is_contested = [&](const VerdictPtr& verdict) { return contested.contains(verdict->time); };
+  const auto is_contested = [&](Second time) { return contested.contains(time); };
   const bool reaches_all = std::ranges::all_of(peers_.all(), &Peer::reachable);
   provisional.doubted_before =
       reaches_all ? losses_before : std::max(losses_before, peers_.condition().saved_level_before);
   if (!reaches_all && !contested.empty() &&
-      (!provisional.dockets.empty() || std::ranges::any_of(provisional.verdicts, is_contested))) {
+      (!provisional.dockets.empty() || std::ranges::any_of(provisional.verdicts, is_contested, &match::Verdict::time) ||
+       std::ranges::any_of(provisional.settled, is_contested, &store::SettledRows::time))) {
     unsure = shards;
   }
   // The other two replicas may have been sent late input since, and show losses from it.
@@ -320,8 +324,9 @@ Answerer::Found Answerer::read(ShardQuery& request, ShardSet shards, Provisional
   const auto listed = each(shards & ~found.declined);
   // A loss is never taken back, and another replica may know less than this one. So a packet that is lost in a later
   // second than all have reached is shown as pending until its row is final.
-  found.answer = archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts,
-                                 provisional.losses_before, pulse != nullptr ? beat : std::function<bool()>());
+  found.answer =
+      archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts, provisional.losses_before,
+                      pulse != nullptr ? beat : std::function<bool()>(), provisional.settled);
   if (is_stopped || (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better)))
     return {.declined = shards};
   name_lost_time(found.answer, request.query, {listed.data(), listed.size()}, atlas, archive_);

@@ -286,13 +286,13 @@ config::Retention DiskUpkeep::retention() const {
 void DiskUpkeep::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
-      [this, now = the_.loop.steady_now(), input_bytes = the_.store.stored_bytes(), retention = retention(),
-       history = history_of(*the_.agreement.atlas()),
+      [this, now = the_.loop.steady_now(), passing_bytes = the_.store.stored_bytes() + the_.outboxes.spilled_bytes(),
+       retention = retention(), history = history_of(*the_.agreement.atlas()),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting),
        budget = the_.roles.scheduler().budget_for_caches()] {
         the_.archive.limit_caches(budget);
         the_.archive.set_watches(history);
-        return the_.archive.maintain(now, retention, {followed.data(), followed.size()}, input_bytes);
+        return the_.archive.maintain(now, retention, {followed.data(), followed.size()}, passing_bytes);
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

@@ -54,6 +54,7 @@ class DiskUpkeep {
     Chains& chains;
     Roll& roll;
     ShardRoles& roles;
+    const Outboxes& outboxes;
   };
 
   /// `own_cap_bytes` is the cap on results in the network file with which this collector was started.

@@ -483,9 +483,9 @@ bool Archive::has_expired_sooner(const results::Query& query, Shard shard, std::
 
 results::Answer Archive::answer(const results::Query& query, std::span<const Shard> shards,
                                 std::span<const std::shared_ptr<const match::Verdict>> verdicts, Second losses_before,
-                                std::function<bool()> goes_on) const {
+                                std::function<bool()> goes_on, std::span<const SettledRowsPtr> settled) const {
   return Inquiry(state_->library, state_->provisional_sheets, query, std::move(goes_on))
-      .answer(shards, {verdicts, losses_before});
+      .answer(shards, {verdicts, losses_before, settled});
 }
 
 Result<> Archive::maintain(Nanos steady_now, const config::Retention& retention, std::span<const Shard> followed,

@@ -11,6 +11,8 @@ namespace sojourn::store {
 using results::Block;
 using results::Shard;
 
+class SettledRows;
+
 /// A set of heights up to here can still be stored as a RangeSet.
 inline constexpr int64_t greatest_height = 2 * latest_slot - 1;
 
@@ -120,10 +122,12 @@ class Archive {
                                         std::span<const Second> kept_from) const;
   /// `verdicts` are the latest uncommitted ones of `shards`; a committed segment beats one of these. From
   /// `losses_before` on, their lost packets are shown as pending. Names in `unavailable` whatever it cannot cover.
+  /// So does one of `settled`, which are shown like `verdicts`.
   /// `goes_on` is asked before each read, and can stop the answer. With it, no page ends early for its cost.
   [[nodiscard]] results::Answer answer(const results::Query& query, std::span<const Shard> shards,
                                        std::span<const std::shared_ptr<const match::Verdict>> verdicts,
-                                       Second losses_before = latest_slot, std::function<bool()> goes_on = {}) const;
+                                       Second losses_before = latest_slot, std::function<bool()> goes_on = {},
+                                       std::span<const std::shared_ptr<const SettledRows>> settled = {}) const;
 
   /// Does a bounded amount of scrubbing, repairing, rolling up and expiring. Call about once a second. It may compute
   /// for much of that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than

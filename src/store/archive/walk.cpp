@@ -74,13 +74,15 @@ Walk::Walk(Reader& reader, Directions& directions, std::span<const Source> sourc
 }
 
 /// Encoding a verdict costs far more than reading a stored sheet, and a ranking needs few of its flows.
-std::shared_ptr<const LooseSheets> Walk::encode(const Provisional& provisional) const {
+Result<std::shared_ptr<const LooseSheets>> Walk::encode(const Provisional& provisional) const {
   const Direction direction{provisional.verdict->src_site, provisional.verdict->dst_site};
   if (rules_.wants_direction && !rules_.wants_direction(direction.first, direction.second)) return nullptr;
+  if (rules_.table == Table::losses && !provisional.shows_losses) return nullptr;
+  if (provisional.is_encoded) return provisional.write({});
   if (rules_.table == Table::losses) {
-    if (!provisional.shows_losses) return nullptr;
     const std::vector<uint32_t> flows = flows_with_loss(provisional);
-    return flows.empty() ? nullptr : provisional.write(flows);
+    if (flows.empty()) return nullptr;
+    return provisional.write(flows);
   }
   if (rules_.table == Table::paths || !rules_.only_flows) return provisional.write({});
   // One that has none of the flows is written whole, since its sheets still tell their rows what they wait for.
@@ -113,7 +115,9 @@ Result<> Walk::open(const Waiting& waiting) {
   const size_t table = index_of(rules_.table);
   if (source.pooled) opened->table = Table::pools;
   if (source.provisional || source.pooled) {
-    opened->loose = source.provisional ? encode(*source.provisional) : source.pooled;
+    auto loose = source.provisional ? encode(*source.provisional) : source.pooled;
+    SOJOURN_TRY(loose);
+    opened->loose = std::move(*loose);
     if (!opened->loose) return {};
     opened->listing = ListingPtr(opened->loose, &opened->loose->listings[table]);
   } else if (source.block != nullptr) {

@@ -23,7 +23,8 @@ struct Provisional {
   uint8_t segments = 0;  ///< One bit for each that is not final.
   bool shows_losses = false;
   /// Takes indices into the verdict's flows, or none for all.
-  std::function<std::shared_ptr<const LooseSheets>(std::span<const uint32_t>)> write;
+  std::function<Result<std::shared_ptr<const LooseSheets>>(std::span<const uint32_t>)> write;
+  bool is_encoded = false;  ///< `verdict` only names the segments, and `write` reads their sheets.
 };
 
 struct Source {
@@ -132,7 +133,7 @@ class Walk {
   };
 
   /// Null if the walk needs nothing of it.
-  [[nodiscard]] std::shared_ptr<const LooseSheets> encode(const Provisional& provisional) const;
+  [[nodiscard]] Result<std::shared_ptr<const LooseSheets>> encode(const Provisional& provisional) const;
   Result<> queue_slabs(const Source& source);
   Result<> queue_slabs(const Source& source, Table table);
   [[nodiscard]] bool wants(const Opened& opened, size_t index) const;

@@ -51,13 +51,7 @@ std::optional<FinalRanges> final_at_expiry(Reader& reader, const History& histor
   return final ? std::optional(*final) : std::nullopt;
 }
 
-LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t segments,
-                            std::span<const uint32_t> only_flows) {
-  results::Labels labels;
-  std::vector<results::Sheet> sheets;
-  const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
-  results::SheetWriter writer(labels, sheets);
-  results::write_sheets(verdict, kind, is_open, writer, only_flows);
+LooseSheets listed_sheets(const std::vector<results::Sheet>& sheets) {
   LooseSheets loose;
   ByTable<ListingBuilder> builders;
   for (const results::Sheet& sheet : sheets) {
@@ -66,6 +60,32 @@ LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t
   }
   std::ranges::transform(builders, loose.listings.begin(), &ListingBuilder::finish);
   return loose;
+}
+
+LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t segments,
+                            std::span<const uint32_t> only_flows) {
+  results::Labels labels;
+  std::vector<results::Sheet> sheets;
+  const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
+  results::SheetWriter writer(labels, sheets);
+  results::write_sheets(verdict, kind, is_open, writer, only_flows);
+  return listed_sheets(sheets);
+}
+
+Provisional provisional_of(const std::shared_ptr<const match::Verdict>& verdict, RowKind kind, uint8_t segments,
+                           ProvisionalSheets& cache) {
+  const auto write = [=, &cache](std::span<const uint32_t> only_flows) -> Result<std::shared_ptr<const LooseSheets>> {
+    if (only_flows.empty()) return cache.of(verdict, kind, segments);
+    return std::make_shared<const LooseSheets>(loose_sheets_of(*verdict, kind, segments, only_flows));
+  };
+  return {.verdict = verdict, .segments = segments, .write = write};
+}
+
+Provisional provisional_of(const SettledRowsPtr& rows, RowKind kind, ProvisionalSheets& cache) {
+  return {.verdict =
+              std::make_shared<const match::Verdict>(match::Verdict{rows->time(), rows->src_site(), rows->dst_site()}),
+          .write = [=, &cache](std::span<const uint32_t>) { return cache.of(rows, kind); },
+          .is_encoded = true};
 }
 
 }  // namespace
@@ -99,17 +119,32 @@ RangeSet Grid::served_only_by(Tier tier) const {
   return served_by(tier) - (tier != all_tiers.back() ? served_by(all_tiers[index_of(tier) + 1]) : RangeSet());
 }
 
-std::shared_ptr<const LooseSheets> ProvisionalSheets::of(const std::shared_ptr<const match::Verdict>& verdict,
-                                                         RowKind kind, uint8_t segments) {
-  const std::tuple key(verdict.get(), kind, segments);
+Result<std::shared_ptr<const LooseSheets>> ProvisionalSheets::find_or_make(
+    const std::shared_ptr<const void>& source, RowKind kind, uint8_t segments,
+    const std::function<Result<LooseSheets>()>& make) {
+  const std::tuple key(source.get(), kind, segments);
   std::shared_ptr<const Kept> kept = kept_.find(key);
-  if (!kept || kept->verdict.lock() != verdict) {
-    kept = std::make_shared<const Kept>(Kept{verdict, loose_sheets_of(*verdict, kind, segments, {})});
+  if (!kept || kept->source.lock() != source) {
+    auto made = make();
+    SOJOURN_TRY(made);
+    kept = std::make_shared<const Kept>(Kept{source, std::move(*made)});
     size_t bytes = 1024;
     for (const SharedBytes& sheet : kept->sheets.sheets) bytes += sheet.size() + sizeof(results::Sheet);
     kept_.put(key, kept, bytes);
   }
-  return {kept, &kept->sheets};
+  return std::shared_ptr<const LooseSheets>(kept, &kept->sheets);
+}
+
+Result<std::shared_ptr<const LooseSheets>> ProvisionalSheets::of(const std::shared_ptr<const match::Verdict>& verdict,
+                                                                 RowKind kind, uint8_t segments) {
+  return find_or_make(verdict, kind, segments, [&] { return loose_sheets_of(*verdict, kind, segments, {}); });
+}
+
+Result<std::shared_ptr<const LooseSheets>> ProvisionalSheets::of(const SettledRowsPtr& rows, RowKind kind) {
+  const auto read = [&] { return rows->sheets(kind).map(listed_sheets); };
+  // Sheets that are in memory share one buffer with the other kind's, which the cache would keep alive uncounted.
+  if (!rows->is_in_memory()) return find_or_make(rows, kind, 0, read);
+  return read().map([](LooseSheets sheets) { return std::make_shared<const LooseSheets>(std::move(sheets)); });
 }
 
 bool wants_direction(const Query& query, std::string_view src_site, std::string_view dst_site) {
@@ -174,8 +209,7 @@ Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histo
     std::ranges::move(sources_behind(history, RangeSet(grid_.window()) - covered), std::back_inserter(sources));
   }
   if (query.state == State::final || query.sums) return;
-  for (const auto& verdict : provisional.all)
-    add_verdict(verdict, verdict->time < provisional.losses_before, provisional_sheets);
+  add_provisional(provisional, provisional_sheets);
 }
 
 RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
@@ -434,27 +468,55 @@ bool Plan::avoid_doubted(ByTier<RangeSet>& avoided) const {
   return any;
 }
 
-void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,
-                       ProvisionalSheets& provisional_sheets) {
-  if (!grid_.window().contains(verdict->time)) return;
-  if (!wants_direction(query_, verdict->src_site, verdict->dst_site)) return;
-  const Standing& known = standing(
-      directions_.number_of(id_of(verdict->src_site, verdict->dst_site), {verdict->src_site, verdict->dst_site}));
-  if (known.lost.contains(verdict->time)) return;
-  uint8_t segments = 0;
-  for (const match::SegmentVerdict& one : verdict->segments) {
-    const bool wanted = (segments_of(query_) & results::only(one.segment)) != 0;
-    if (wanted && !known.final_seconds[index_of(one.segment)].contains(verdict->time))
-      segments |= 1U << index_of(one.segment);
-  }
-  if (segments == 0) return;
-  const auto write = [&provisional_sheets, verdict, kind = query_.kind,
-                      segments](std::span<const uint32_t> only_flows) {
-    if (only_flows.empty()) return provisional_sheets.of(verdict, kind, segments);
-    return std::make_shared<const LooseSheets>(loose_sheets_of(*verdict, kind, segments, only_flows));
+std::optional<uint32_t> Plan::provisional_direction(Second time, const std::string& src_site,
+                                                    const std::string& dst_site) {
+  if (!grid_.window().contains(time) || !wants_direction(query_, src_site, dst_site)) return std::nullopt;
+  const uint32_t direction = directions_.number_of(id_of(src_site, dst_site), {src_site, dst_site});
+  return standing(direction).lost.contains(time) ? std::nullopt : std::optional(direction);
+}
+
+results::Segments Plan::open_segments(uint32_t direction, Second time) {
+  const Standing& known = standing(direction);
+  results::Segments segments = 0;
+  for (int segment = 0; segment < match::segment_count; ++segment)
+    segments |= known.final_seconds[segment].contains(time) ? 0 : 1U << segment;
+  return segments;
+}
+
+void Plan::add_provisional(Verdicts provisional, ProvisionalSheets& provisional_sheets) {
+  const auto add = [&](uint32_t direction, Provisional some) {
+    const Second time = some.verdict->time;
+    some.shows_losses = time < provisional.losses_before;
+    parts_[standing(direction).part].push_back({.times = Range{time, time + 1}, .provisional = std::move(some)});
   };
-  parts_[known.part].push_back({.times = Range{verdict->time, verdict->time + 1},
-                                .provisional = Provisional{verdict, segments, shows_losses, write}});
+  boost::unordered_flat_map<std::pair<uint32_t, Second>, results::Segments> settled;
+  RangeSet overtaken;
+  for (const SettledRowsPtr& rows : provisional.settled) {
+    const auto direction = provisional_direction(rows->time(), rows->src_site(), rows->dst_site());
+    if (!direction) continue;
+    settled[{*direction, rows->time()}] |= rows->segments();
+    const results::Segments asked = rows->with_entries() & segments_of(query_);
+    const results::Segments open = asked & open_segments(*direction, rows->time());
+    if (open == 0) continue;
+    if (open == asked) {
+      add(*direction, provisional_of(rows, query_.kind, provisional_sheets));
+    } else {
+      // Another collector's block has just made some of the segments final, and a sheet cannot be split.
+      overtaken.add(rows->time());
+      standings_[*direction].doubtful.add(rows->time());
+    }
+  }
+  if (!overtaken.empty())
+    unavailable_.push_back(
+        {"some provisional rows that are being made again", results::Omission::Kind::provisional, overtaken});
+  for (const auto& verdict : provisional.all) {
+    const auto direction = provisional_direction(verdict->time, verdict->src_site, verdict->dst_site);
+    if (!direction) continue;
+    results::Segments segments = 0;
+    for (const match::SegmentVerdict& one : verdict->segments) segments |= results::only(one.segment);
+    segments &= segments_of(query_) & open_segments(*direction, verdict->time) & ~settled[{*direction, verdict->time}];
+    if (segments != 0) add(*direction, provisional_of(verdict, query_.kind, segments, provisional_sheets));
+  }
 }
 
 }  // namespace sojourn::store

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "results/query.h"
+#include "store/archive/settled_rows.h"
 #include "store/archive/walk.h"
 
 namespace sojourn::store {
@@ -35,24 +36,30 @@ class Grid {
 /// What is not committed.
 struct Verdicts {
   std::span<const std::shared_ptr<const match::Verdict>> all;
-  Second losses_before = 0;  ///< From here on, their lost packets are shown as pending.
+  Second losses_before = 0;                 ///< From here on, their lost packets are shown as pending.
+  std::span<const SettledRowsPtr> settled;  ///< These beat the same segments of `all`.
 };
 
 /// Encodes each provisional verdict once, however many readers ask for it. Any thread may call.
 class ProvisionalSheets {
  public:
-  [[nodiscard]] std::shared_ptr<const LooseSheets> of(const std::shared_ptr<const match::Verdict>& verdict,
-                                                      results::RowKind kind, uint8_t segments);
+  [[nodiscard]] Result<std::shared_ptr<const LooseSheets>> of(const std::shared_ptr<const match::Verdict>& verdict,
+                                                              results::RowKind kind, uint8_t segments);
+  [[nodiscard]] Result<std::shared_ptr<const LooseSheets>> of(const SettledRowsPtr& rows, results::RowKind kind);
   void drop_idle() { kept_.drop_idle(); }
   void limit_cache(MemoryBudget budget) { kept_.set_capacity(budget.provisional_sheets()); }
 
  private:
   struct Kept {
-    std::weak_ptr<const match::Verdict> verdict;  ///< Tells a new verdict from an old one at the same address.
+    std::weak_ptr<const void> source;  ///< Tells a new source from an old one at the same address.
     LooseSheets sheets;
   };
-  LruCache<std::tuple<const match::Verdict*, results::RowKind, uint8_t>, const Kept> kept_{
-      MemoryBudget().provisional_sheets()};
+
+  [[nodiscard]] Result<std::shared_ptr<const LooseSheets>> find_or_make(
+      const std::shared_ptr<const void>& source, results::RowKind kind, uint8_t segments,
+      const std::function<Result<LooseSheets>()>& make);
+
+  LruCache<std::tuple<const void*, results::RowKind, uint8_t>, const Kept> kept_{MemoryBudget().provisional_sheets()};
 };
 
 [[nodiscard]] bool wants_direction(const results::Query& query, std::string_view src_site, std::string_view dst_site);
@@ -141,8 +148,12 @@ class Plan {
   /// Those of a tier's times that the next finer one still holds.
   [[nodiscard]] RangeSet still_in_parts(Tier tier, RangeSet times) const;
   Gaps note_gaps(Reader& reader, const History& history);
-  void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,
-                   ProvisionalSheets& provisional_sheets);
+  void add_provisional(Verdicts provisional, ProvisionalSheets& provisional_sheets);
+  /// The number of the direction, unless the query takes no provisional rows of it in that second.
+  [[nodiscard]] std::optional<uint32_t> provisional_direction(Second time, const std::string& src_site,
+                                                              const std::string& dst_site);
+  /// Those that are not final.
+  [[nodiscard]] results::Segments open_segments(uint32_t direction, Second time);
   /// The times at which the sheets of these heights are wanted from this tier, and not from a coarser one.
   [[nodiscard]] RangeSet wanted(const History& history, Tier tier, Range heights) const;
 
