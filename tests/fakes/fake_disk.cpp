@@ -37,7 +37,8 @@ Files copy_of(const Files& files) {
 struct FakeDisk::State {
   std::mutex mutex;
   Files files;
-  Files removed;  // Since the last durable change of a name.
+  Files removed;                                // Since the last durable change of a name.
+  std::vector<std::weak_ptr<Content>> unnamed;  // Removed before they were written, and perhaps still open.
   uint64_t capacity = uint64_t{1} << 40;
   bool failing = false;
   uint64_t bytes_read = 0;
@@ -54,6 +55,9 @@ struct FakeDisk::State {
   [[nodiscard]] uint64_t used_bytes() const {
     uint64_t used = 0;
     for (const auto& [name, content] : files) used += content->bytes.size();
+    for (const auto& weak : unnamed) {
+      if (const auto content = weak.lock()) used += content->bytes.size();
+    }
     return used;
   }
   [[nodiscard]] uint64_t free_bytes() const { return capacity - std::min(used_bytes(), capacity); }
@@ -120,6 +124,7 @@ void FakeDisk::crash(std::mt19937_64& random) {
     if (random() % 4 == 0) state_->files.insert(entry);
   }
   state_->removed.clear();
+  state_->unnamed.clear();
   state_->files = copy_of(state_->files);
   for (const auto& [name, content] : state_->files) lose_unsynced(*content, random);
 }
@@ -166,6 +171,18 @@ void FakeDisk::damage(std::mt19937_64& random, const std::function<bool(const st
   if (!may_hit || may_hit(name)) byte ^= 0xff;
 }
 
+bool FakeDisk::damage_unnamed(std::mt19937_64& random) {
+  const std::scoped_lock lock(state_->mutex);
+  bool is_hit = false;
+  for (const auto& weak : state_->unnamed) {
+    const auto content = weak.lock();
+    if (!content || content->bytes.empty()) continue;
+    content->bytes[random() % content->bytes.size()] ^= 0xff;
+    is_hit = true;
+  }
+  return is_hit;
+}
+
 void FakeDisk::watch_changes(std::function<void()> watcher) { state_->watcher = std::move(watcher); }
 
 uint64_t FakeDisk::used_bytes() const {
@@ -205,7 +222,12 @@ Result<std::vector<FileInfo>> FakeDisk::list(const std::string& prefix) const {
 
 Result<> FakeDisk::remove(const std::string& name) {
   const auto lock = state_->begin_change();
-  state_->removed.insert(state_->files.extract(name));
+  auto file = state_->files.extract(name);
+  if (file && file.mapped()->bytes.empty()) {
+    std::erase_if(state_->unnamed, [](const auto& weak) { return weak.expired(); });
+    state_->unnamed.push_back(std::exchange(file.mapped(), std::make_shared<Content>()));
+  }
+  state_->removed.insert(std::move(file));
   constexpr size_t most_undoable = 16;
   if (state_->removed.size() > most_undoable) state_->removed.erase(state_->removed.begin());
   return {};

@@ -27,6 +27,8 @@ class FakeDisk final : public Disk {
   void set_unreadable(const std::string& name, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   /// Flips one byte of a random file.
   void damage(std::mt19937_64& random, const std::function<bool(const std::string& name)>& may_hit = {});
+  /// Flips a byte in each file that is open and has no name. Returns whether there was one.
+  bool damage_unnamed(std::mt19937_64& random);
   /// Called before each change to the disk, so that a test can cut the power in the middle of a job.
   void watch_changes(std::function<void()> watcher);
   [[nodiscard]] uint64_t used_bytes() const;

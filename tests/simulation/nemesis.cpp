@@ -163,6 +163,7 @@ void Nemesis::strike(Trouble trouble) {
     case Trouble::etcd_outage:
     case Trouble::late_swaps:
     case Trouble::etcd_lost:
+    case Trouble::etcd_stays_away:
       return strike_etcd(trouble);
     case Trouble::probe_crash:
     case Trouble::probe_stop:
@@ -235,6 +236,10 @@ void Nemesis::strike_collector(Trouble trouble, CollectorMachine& machine) {
     case Trouble::full_disk:
     case Trouble::failing_reads:
       return ail_disk(trouble, machine);
+    case Trouble::waiting_rows_damaged:
+      if (!machine.disk().damage_unnamed(world_.random())) return;
+      ++stage_.outcome.counts["waiting rows damaged"];
+      return spdlog::info("* {}'s waiting rows are damaged", name);
     case Trouble::bare_folder:
       return unmount_disks(&machine);
     default:
@@ -339,6 +344,12 @@ void Nemesis::strike_etcd(Trouble trouble) {
   if (trouble == Trouble::late_swaps) {
     const double chance = dice_.choose({0.1, 0.5, 1.0});
     return cast(fmt::format("{} of swaps time out", chance), [&etcd, chance] { etcd.timeout_chance = chance; });
+  }
+  if (trouble == Trouble::etcd_stays_away) {
+    if (!etcd.available) return;
+    const Nanos until = std::min(world_.now() + dice_.between(10s, 30s), stage_.plan.faults_end);
+    spdlog::info("* etcd is away, until {}", run_time(until));
+    return spells_.push_back({until, [&etcd] { etcd.available = false; }});
   }
   if (trouble == Trouble::etcd_lost) {
     if (short_of_copies_ || administrator_.is_changing_members()) return;

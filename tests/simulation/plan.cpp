@@ -258,6 +258,21 @@ Plan draw_growing(Dice& dice) {
   return plan;
 }
 
+/// Cuts and pauses make two replicas judge a shard, so that each has rows waiting when etcd is back.
+Plan draw_no_etcd(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::no_etcd, .founders = dice.choose({1, 3, 3, 3, 3, 4, 5}), .skewed_clocks = dice.one_in(4)};
+  plan.armed = draw_some(dice, {collector_crash, blackout, collector_pause, isolation, collector_link_cut, slow_work,
+                                full_disk, failing_reads, waiting_rows_damaged, empty_disk, late_swaps, probe_cut,
+                                probe_crash, stream_returns, retirement, network_change});
+  plan.armed.push_back(etcd_stays_away);
+  plan.mean_gap = dice.choose<Nanos>({1s, 3s});
+  plan.longest_spell = 8s;
+  plan.faults_begin = fakes::World::start + 5s;
+  plan.faults_end = plan.faults_begin + dice.between(25s, 50s);
+  return plan;
+}
+
 /// A rewrite must halve the input, so the hub's own traffic is most of it.
 void add_busy_hub(emulator::Scenario& scenario) {
   scenario.sites.count = 4;
@@ -326,6 +341,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::routes   ? (dice.one_in(3) ? draw_single_faults : draw_mixed_faults)(dice)
               : mode == Mode::waiting  ? draw_waiting(dice)
               : mode == Mode::growing  ? draw_growing(dice)
+              : mode == Mode::no_etcd  ? draw_no_etcd(dice)
               : mode == Mode::wide     ? draw_wide(dice)
               : mode == Mode::upgrade  ? draw_upgrade(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)

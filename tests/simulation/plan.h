@@ -18,7 +18,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     // Only `zones`, `uneven` and `wide` draw these.
     zone_crash, zone_pause, zone_cut, zone_emptied,
     // Only `waiting` draws this.
-    ends_away)
+    ends_away,
+    // Only `no_etcd` draws these.
+    etcd_stays_away, waiting_rows_damaged)
 // clang-format on
 
 /// `single`: one collector suffers at a time, and every second must be final in time throughout.
@@ -37,8 +39,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `routes`: hubs, a standby circuit and multicast, under the faults of `single` or of `mixed`.
 /// `waiting`: both ends of a path are cut off for minutes, while its hub reports and has traffic of its own.
 /// `growing`: six collectors measure two sites, so some have no lane. After the faults, two more sites are added.
+/// `no_etcd`: settled rows wait in files for most of the run, while collectors, disks and probes suffer.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
-                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing)
+                              expiring, zones, uneven, wide, upgrade, routes, waiting, growing, no_etcd)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

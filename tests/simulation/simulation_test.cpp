@@ -50,6 +50,15 @@ TEST_F(Simulation, KeepsEveryPromiseWhileEtcdIsLost) {
   expect_promises_kept(seeds / 8, {Trouble::etcd_lost, Trouble::blackout, Trouble::late_swaps});
 }
 
+TEST_F(Simulation, KeepsEveryPromiseWhileSettledRowsWaitForEtcd) {
+  expect_promises_kept(seeds / 12, {}, Mode::no_etcd);
+}
+
+TEST_F(Simulation, JudgesAgainTheWaitingRowsThatWereDamaged) {
+  expect_promises_kept(seeds / 50 + 1, {Trouble::etcd_stays_away, Trouble::waiting_rows_damaged}, Mode::no_etcd);
+  EXPECT_GT(totals["waiting rows damaged"], 0);
+}
+
 TEST_F(Simulation, IsNeverLateUnderOneFault) { expect_promises_kept(seeds / 4, {}, Mode::single); }
 
 TEST_F(Simulation, IsNeverLateWhileOneZoneSuffers) { expect_promises_kept(seeds / 12, {}, Mode::zones); }

@@ -65,7 +65,7 @@ TEST_F(Gathering, ASumThatLacksProvisionalSecondsIsLeftOutAndOtherLanesKeepTheir
   results::Answer answer;
   const auto lacks_rows = [](const std::string& note) { return note.starts_with("some provisional rows"); };
   for (int round = 0; round < 100 && std::ranges::none_of(answer.unavailable, lacks_rows); ++round) {
-    rig.world.run_for(10s);
+    rig.world.run_for(1s);
     answer = rig.ask("c1", query);
     for (const results::Row& row : answer.rows)
       EXPECT_LE(std::exchange(most_sent[position_of(row)], row.sent()), row.sent());
