@@ -51,6 +51,11 @@ TEST_F(EtcdOutage, RowsThatAreDamagedWhileTheyWaitAreMadeAgain) {
   int hit = 0;
   for (auto& [name, server] : rig.servers) hit += server.disk->damage_unnamed(rig.world.random()) ? 1 : 0;
   EXPECT_GT(hit, 0);
+  for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
+    const results::Answer answer = rig.ask("c1", {.kind = kind, .start = 0, .end = end, .limit = results::no_limit});
+    EXPECT_GT(answer.rows.size(), 100);
+    for (const results::Omission& omission : answer.unavailable) EXPECT_LE(omission.seconds.value().size(), hit);
+  }
   rig.world.etcd().available = true;
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
 }

@@ -14,7 +14,8 @@ std::vector<HistoryPtr> Inquiry::histories_of(std::span<const Shard> shards) con
   return histories;
 }
 
-Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts provisional, bool shard_by_shard) {
+Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, const Verdicts& provisional,
+                                bool shard_by_shard) {
   if (query_.after) {
     std::vector<Answer> answers;
     auto answer = follow_blocks(library_.reader(), query_, histories);
@@ -59,6 +60,15 @@ Result<Answer> Inquiry::read(Plan& plan) {
   return results::merge(query_, std::move(answers));
 }
 
+bool Inquiry::find_unreadable(Verdicts& provisional) {
+  const size_t known = provisional.unreadable.size();
+  for (const SettledRowsPtr& rows : provisional.settled) {
+    if (!rows->is_in_memory() && (!goes_on_ || goes_on_()) && !provisional_sheets_.of(rows, query_.kind))
+      provisional.unreadable.insert(rows.get());
+  }
+  return provisional.unreadable.size() > known;
+}
+
 /// A shard that cannot be read is treated as if it lacked all its blocks, and the others still answer.
 Answer Inquiry::answer_in_part(std::vector<HistoryPtr> histories, Verdicts provisional) {
   results::Omissions causes;
@@ -67,6 +77,9 @@ Answer Inquiry::answer_in_part(std::vector<HistoryPtr> histories, Verdicts provi
       causes.push_back({.text = alone.error().message, .shard = history->shard});
       history = std::make_shared<const History>(History{.shard = history->shard, .tip = history->tip});
     }
+  }
+  for (const SettledRowsPtr& rows : provisional.settled) {
+    if (!rows->is_in_memory()) provisional.unreadable.insert(rows.get());
   }
   auto rest = attempt(histories, provisional, true);
   if (!rest) causes.push_back({rest.error().message});
@@ -84,12 +97,13 @@ Answer Inquiry::answer(std::span<const Shard> shards, Verdicts provisional) {
   for (int attempts = 1; attempts <= most_attempts; ++attempts) {
     auto answer = attempt(histories, provisional, shard_by_shard);
     if (answer) return std::move(*answer);
+    if (find_unreadable(provisional)) continue;
     const std::vector<HistoryPtr> before = std::exchange(histories, histories_of(shards));
     const bool same_files = std::ranges::equal(before, histories, {}, &History::shelves, &History::shelves);
     if (shard_by_shard && same_files) break;
     shard_by_shard = same_files || attempts > 1;
   }
-  return answer_in_part(std::move(histories), provisional);
+  return answer_in_part(std::move(histories), std::move(provisional));
 }
 
 bool Inquiry::meets_a_hole(Shard shard) {

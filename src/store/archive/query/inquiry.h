@@ -22,8 +22,11 @@ class Inquiry {
 
  private:
   [[nodiscard]] std::vector<HistoryPtr> histories_of(std::span<const Shard> shards) const;
-  Result<results::Answer> attempt(std::span<const HistoryPtr> histories, Verdicts provisional, bool shard_by_shard);
+  Result<results::Answer> attempt(std::span<const HistoryPtr> histories, const Verdicts& provisional,
+                                  bool shard_by_shard);
   Result<results::Answer> read(Plan& plan);
+  /// Returns whether it found any more.
+  bool find_unreadable(Verdicts& provisional);
   results::Answer answer_in_part(std::vector<HistoryPtr> histories, Verdicts provisional);
 
   Library& library_;

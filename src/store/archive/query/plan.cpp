@@ -179,7 +179,7 @@ results::Omission lacking_results(Shard shard) {
           .shard = shard};
 }
 
-Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
+Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, const Verdicts& provisional,
            ProvisionalSheets& provisional_sheets, bool shard_by_shard, const ByTier<RangeSet>& avoided)
     : reader_(reader), query_(query), grid_(query), pool_(pool_of(query)), histories_(histories) {
   for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier) - avoided[index_of(tier)];
@@ -483,14 +483,14 @@ results::Segments Plan::open_segments(uint32_t direction, Second time) {
   return segments;
 }
 
-void Plan::add_provisional(Verdicts provisional, ProvisionalSheets& provisional_sheets) {
+void Plan::add_provisional(const Verdicts& provisional, ProvisionalSheets& provisional_sheets) {
   const auto add = [&](uint32_t direction, Provisional some) {
     const Second time = some.verdict->time;
     some.shows_losses = time < provisional.losses_before;
     parts_[standing(direction).part].push_back({.times = Range{time, time + 1}, .provisional = std::move(some)});
   };
   boost::unordered_flat_map<std::pair<uint32_t, Second>, results::Segments> settled;
-  RangeSet overtaken;
+  std::map<Shard, RangeSet> left_out;
   for (const SettledRowsPtr& rows : provisional.settled) {
     const auto direction = provisional_direction(rows->time(), rows->src_site(), rows->dst_site());
     if (!direction) continue;
@@ -498,17 +498,21 @@ void Plan::add_provisional(Verdicts provisional, ProvisionalSheets& provisional_
     const results::Segments asked = rows->with_entries() & segments_of(query_);
     const results::Segments open = asked & open_segments(*direction, rows->time());
     if (open == 0) continue;
-    if (open == asked) {
+    // Another collector's block may just have made some of the segments final, and a sheet cannot be split.
+    if (open == asked && !provisional.unreadable.contains(rows.get())) {
       add(*direction, provisional_of(rows, query_.kind, provisional_sheets));
     } else {
-      // Another collector's block has just made some of the segments final, and a sheet cannot be split.
-      overtaken.add(rows->time());
+      const auto lane = config::Lane::between(config::id_of(rows->src_site()), config::id_of(rows->dst_site()));
+      left_out[shard_of(lane)].add(rows->time());
       standings_[*direction].doubtful.add(rows->time());
     }
   }
-  if (!overtaken.empty())
-    unavailable_.push_back(
-        {"some provisional rows that are being made again", results::Omission::Kind::provisional, overtaken});
+  for (const auto& [shard, seconds] : left_out) {
+    unavailable_.push_back({.text = fmt::format("some provisional rows that shard {} must make again", shard),
+                            .kind = results::Omission::Kind::provisional,
+                            .seconds = seconds,
+                            .shard = shard});
+  }
   for (const auto& verdict : provisional.all) {
     const auto direction = provisional_direction(verdict->time, verdict->src_site, verdict->dst_site);
     if (!direction) continue;

@@ -1,6 +1,7 @@
 // Chooses the files and verdicts that answer a query, each height at the coarsest resolution that fits its rows.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "results/query.h"
@@ -38,6 +39,7 @@ struct Verdicts {
   std::span<const std::shared_ptr<const match::Verdict>> all;
   Second losses_before = 0;                 ///< From here on, their lost packets are shown as pending.
   std::span<const SettledRowsPtr> settled;  ///< These beat the same segments of `all`.
+  std::set<const SettledRows*> unreadable;  ///< Those of them that are only to be named.
 };
 
 /// Encodes each provisional verdict once, however many readers ask for it. Any thread may call.
@@ -98,7 +100,7 @@ class Plan {
  public:
   /// All must outlive the plan. Answering shard by shard takes less memory, and mostly more time.
   /// At the `avoided` times a tier is not read.
-  Plan(Reader& reader, const results::Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
+  Plan(Reader& reader, const results::Query& query, std::span<const HistoryPtr> histories, const Verdicts& provisional,
        ProvisionalSheets& provisional_sheets, bool shard_by_shard, const ByTier<RangeSet>& avoided = {});
 
   [[nodiscard]] const results::Query& query() const { return query_; }
@@ -148,7 +150,7 @@ class Plan {
   /// Those of a tier's times that the next finer one still holds.
   [[nodiscard]] RangeSet still_in_parts(Tier tier, RangeSet times) const;
   Gaps note_gaps(Reader& reader, const History& history);
-  void add_provisional(Verdicts provisional, ProvisionalSheets& provisional_sheets);
+  void add_provisional(const Verdicts& provisional, ProvisionalSheets& provisional_sheets);
   /// The number of the direction, unless the query takes no provisional rows of it in that second.
   [[nodiscard]] std::optional<uint32_t> provisional_direction(Second time, const std::string& src_site,
                                                               const std::string& dst_site);
