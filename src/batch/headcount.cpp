@@ -21,6 +21,15 @@ Part read_front_of_headcount(const Evidence& evidence) {
   return in.failed() ? Part() : part;
 }
 
+/// Reads up to the waymarks, and copies nothing but the steady cores.
+ByteView skip_to_waymarks(ByteReader& in) {
+  std::vector<SteadyCore> steady;
+  get(in, steady);
+  std::ignore = in.sized();
+  std::ignore = in.sized();
+  return in.sized();
+}
+
 }  // namespace
 
 Bytes encode_headcount(const Headcount& headcount) {
@@ -39,6 +48,20 @@ std::vector<SteadyCore> steady_cores_in(const Evidence& evidence) {
 std::vector<PlaceCount> servers_in(const Evidence& evidence) {
   return Places::from_bytes(read_front_of_headcount<std::pair<std::vector<SteadyCore>, Bytes>>(evidence).second)
       .counts();
+}
+
+std::vector<Tie> ties_in(const Evidence& evidence) {
+  ByteReader in(evidence.headcount);
+  skip_to_waymarks(in);
+  std::vector<Tie> ties;
+  get(in, ties);
+  return in.failed() ? std::vector<Tie>() : ties;
+}
+
+void read_waymarks(const Evidence& evidence, std::vector<Waymark>& out) {
+  ByteReader in(evidence.headcount);
+  const ByteView bytes = skip_to_waymarks(in);
+  if (!in.failed()) decode_waymarks(bytes, out);
 }
 
 std::vector<SteadyCore> sum_steady_cores(std::vector<SteadyCore> some) {
@@ -62,6 +85,8 @@ std::vector<SteadyCore> sum_steady_cores(std::vector<SteadyCore> some) {
 void drop_ordinals(Evidence& evidence, const Evidence& other) {
   Headcount headcount = headcount_in(evidence);
   headcount.ordinals.clear();
+  headcount.waymarks.clear();
+  headcount.ties.clear();
   std::ranges::copy(steady_cores_in(other), std::back_inserter(headcount.steady));
   evidence.headcount = encode_headcount(headcount);
 }

@@ -3,7 +3,8 @@
 #pragma once
 
 #include "batch/evidence.h"
-#include "packet/sampler.h"
+#include "batch/ties.h"
+#include "batch/waymarks.h"
 
 namespace sojourn::batch {
 
@@ -20,6 +21,8 @@ struct Headcount {
   std::vector<SteadyCore> steady;
   Bytes servers;   ///< Places, each a packet::host_place(): the senders from the lower of a packet's two ports.
   Bytes ordinals;  ///< From encode_ordinals(), or none.
+  Bytes waymarks;  ///< From WaymarkPicker::encode().
+  std::vector<Tie> ties;
 
   bool operator==(const Headcount&) const = default;
 };
@@ -31,6 +34,9 @@ struct Headcount {
 [[nodiscard]] std::vector<SteadyCore> steady_cores_in(const Evidence& evidence);
 [[nodiscard]] std::vector<PlaceCount> servers_in(const Evidence& evidence);
 [[nodiscard]] std::vector<uint16_t> ordinals_in(const Evidence& evidence);
+[[nodiscard]] std::vector<Tie> ties_in(const Evidence& evidence);
+/// Appends to `out`.
+void read_waymarks(const Evidence& evidence, std::vector<Waymark>& out);
 
 /// Sums the packets of each core, and names only the busiest.
 [[nodiscard]] std::vector<SteadyCore> sum_steady_cores(std::vector<SteadyCore> some);

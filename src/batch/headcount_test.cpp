@@ -78,6 +78,16 @@ TEST_F(HeadcountOfABatch, TakesUnderSixBitsARecord) {
   EXPECT_LT(evidence.headcount.size(), 6 * 1000 / 8);
 }
 
+TEST(Waymarks, AreTheSmallestDigestsInOrderOfTime) {
+  std::vector<packet::Sample> samples;
+  for (uint64_t n = 0; n < 70; ++n) samples.push_back({.stamp = n * 1us, .digest = (70 - n) << 32, .tally = n << 34});
+  WaymarkPicker picker;
+  for (const packet::Sample& sample : samples) picker.offer(sample);
+  std::vector<Waymark> waymarks;
+  read_waymarks({.headcount = encode_headcount({.waymarks = picker.encode()})}, waymarks);
+  EXPECT_THAT(waymarks, ElementsAre(Waymark{3, 3ULL << 34}, Waymark{2, 4ULL << 34}, Waymark{1, 5ULL << 34}));
+}
+
 TEST_F(HeadcountOfABatch, IsLeftOutBelowItsLevel) {
   const Evidence evidence = fill(100'000, packet::level_with_headcounts - 1).evidence;
   EXPECT_THAT(evidence.headcount, IsEmpty());

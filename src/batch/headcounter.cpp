@@ -6,7 +6,7 @@ namespace sojourn::batch {
 namespace {
 
 /// The lengths and the mark around a headcount's parts.
-constexpr size_t headcount_frame_bytes = 6;
+constexpr size_t headcount_frame_bytes = 8;
 
 }  // namespace
 
@@ -24,6 +24,11 @@ void Headcounter::begin(std::span<Draft> drafts, const Sidelights& sidelights) {
     counted.steady.clear();
     counted.servers.clear();
     counted.ordinals.clear();
+    counted.waymarks = {};
+    counted.ties.clear();
+  }
+  for (const packet::Sample& witness : sidelights.unsampled) {
+    if (Counted* counted = find(witness.peer, witness.direction)) counted->waymarks.offer(witness);
   }
   for (const packet::SteadyFrames& some : sidelights.steady_frames) {
     if (Counted* counted = find(some.peer, some.direction))
@@ -32,6 +37,17 @@ void Headcounter::begin(std::span<Draft> drafts, const Sidelights& sidelights) {
   for (const packet::PlaceFrames& some : sidelights.places) {
     Counted* counted = packet::is_server_place(some.place) ? find(some.peer, some.direction) : nullptr;
     if (counted != nullptr) counted->servers.push_back({packet::host_of_server_place(some.place), 1});
+  }
+}
+
+void Headcounter::note_ties(std::vector<std::pair<Filing, Tie>> ties, size_t allowance) {
+  for (auto& [filing, tie] : ties) {
+    // A name takes up to three bytes, and so do the offset and the count.
+    const size_t bytes = 3 * (tie.names.size() + 2);
+    Counted* counted = is_own(filing.second) ? find(filing.first, filing.second) : nullptr;
+    if (counted == nullptr || bytes > allowance) continue;
+    allowance -= bytes;
+    counted->ties.push_back(std::move(tie));
   }
 }
 
@@ -51,6 +67,7 @@ bool Headcounter::write(size_t allowance) {
     used += headcount_frame_bytes + ordinals.size();
     headcounts[index].ordinals = std::move(ordinals);
   }
+  const size_t used_by_ordinals = used;
   for (const size_t index : own) {
     if (counted_[index].servers.empty()) continue;
     const Places servers(counted_[index].servers);
@@ -58,9 +75,18 @@ bool Headcounter::write(size_t allowance) {
     used += servers.bytes().size() + (headcounts[index].ordinals.empty() ? headcount_frame_bytes : 0);
   }
   const bool lists_servers = allowance > 0 && used <= allowance;
+  if (!lists_servers) used = used_by_ordinals;
+  for (const size_t index : own) {
+    Bytes waymarks = counted_[index].waymarks.encode();
+    const size_t bytes = waymarks.size() + (headcounts[index].ordinals.empty() ? headcount_frame_bytes : 0);
+    if (waymarks.empty() || used + bytes > allowance) continue;
+    used += bytes;
+    headcounts[index].waymarks = std::move(waymarks);
+  }
   for (size_t index = 0; Headcount & headcount : headcounts) {
     if (!lists_servers) headcount.servers.clear();
     if (!counted_[index].steady.empty()) headcount.steady = sum_steady_cores(counted_[index].steady);
+    headcount.ties = std::move(counted_[index].ties);
     drafts_[index++].slice.evidence.headcount = encode_headcount(headcount);
   }
   return lists_servers;

@@ -13,9 +13,14 @@ class Headcounter {
   /// `drafts` are in order of peer and direction, and must stay as they are until write().
   void begin(std::span<Draft> drafts, const Sidelights& sidelights);
   /// Call with each record in order of time. `draft` is an index into `drafts`.
-  void note_record(size_t draft, const packet::Sample& sample) { counted_[draft].ordinals.push_back(sample.ordinal); }
-  /// Steady cores are always written. The rest take up to `allowance` bytes: ordinals, the fewest first, and then all
-  /// servers or none. Returns whether it wrote the servers.
+  void note_record(size_t draft, const packet::Sample& sample) {
+    counted_[draft].ordinals.push_back(sample.ordinal);
+    counted_[draft].waymarks.offer(sample);
+  }
+  /// Keeps as many as fit in `allowance` bytes.
+  void note_ties(std::vector<std::pair<Filing, Tie>> ties, size_t allowance);
+  /// Steady cores and ties are always written. The rest take up to `allowance` bytes: ordinals, the fewest first, then
+  /// all servers or none, and then waymarks. Returns whether it wrote the servers.
   [[nodiscard]] bool write(size_t allowance);
 
  private:
@@ -23,6 +28,8 @@ class Headcounter {
     std::vector<SteadyCore> steady;
     std::vector<PlaceCount> servers;
     std::vector<uint16_t> ordinals;
+    WaymarkPicker waymarks;
+    std::vector<Tie> ties;
   };
 
   /// Null if the direction has no slice.

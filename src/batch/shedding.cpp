@@ -208,7 +208,9 @@ bool shed_to_fit(std::span<Draft> drafts, size_t budget_bytes) {
   for (const Draft& draft : drafts) {
     const Evidence& evidence = draft.slice.evidence;
     fixed_bits += packet::core_bits * draft.slice.shared_cores.size();
-    fixed_bits += 8 * (evidence.headcount.size() - headcount_in(evidence).ordinals.size());
+    Evidence once_shed{.headcount = evidence.headcount};
+    drop_ordinals(once_shed);
+    fixed_bits += 8 * once_shed.headcount.size();
     fixed_bits += slice_bits + piece_bits * (evidence.pieces.size() -
                                              std::min(evidence.pieces.size(), 2 * evidence.incomplete.size()));
   }

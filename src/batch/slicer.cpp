@@ -279,9 +279,8 @@ struct Slicer::State {
     }
   }
 
-  /// With no `allowance`, slices get only their steady cores. Returns whether they list their servers.
-  bool add_headcounts(std::span<const Kept> records, const Sidelights& sidelights, size_t allowance) {
-    headcounter.begin(drafts, sidelights);
+  /// With no `allowance`, slices get only their steady cores and ties. Returns whether they list their servers.
+  bool add_headcounts(std::span<const Kept> records, size_t allowance) {
     if (allowance > 0) {
       // As in add_sizes().
       std::vector<size_t> opened;
@@ -474,9 +473,11 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   const size_t share = wire_budget_bytes / evidence_share;
   const bool skips_packets = is_auto ? !state.choice->rates.empty() : header.one_in_log2 > 0;
   const bool has_room = is_auto || state.spare_bytes >= 2 * share;
-  if (sidelights.level >= packet::level_with_headcounts)
-    header.later_additions.value.lists_servers =
-        state.add_headcounts(records, sidelights, skips_packets && has_room ? share : 0);
+  if (sidelights.level >= packet::level_with_headcounts) {
+    state.headcounter.begin(state.drafts, sidelights);
+    if (has_room) state.headcounter.note_ties(ties_among(records, header.clock), share);
+    header.later_additions.value.lists_servers = state.add_headcounts(records, skips_packets && has_room ? share : 0);
+  }
 
   if (!is_auto) state.shared_cores.begin_slot(wire_budget_bytes, loss_wait);
   if (is_auto) {

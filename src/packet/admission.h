@@ -15,6 +15,7 @@
 #include "packet/membership.h"
 #include "packet/merge_signs.h"
 #include "packet/sampler.h"
+#include "packet/stream_tally.h"
 #include "packet/transit_census.h"
 #include "packet/unanswered.h"
 #include "packet/unmeasured.h"
@@ -49,6 +50,7 @@ enum class Fate : uint8_t { skipped, hashed, traced, unusual };
 struct Ticket {
   uint16_t direction = 0;  ///< Its way, or a hash of its route if it is in transit.
   uint16_t ordinal = 0;    ///< As in Sample. 0 in transit.
+  uint64_t tally = 0;      ///< The same.
 };
 
 class Admission {
@@ -167,7 +169,9 @@ class Admission {
  private:
   [[gnu::always_inline]] void count(Way way, const IpPacket& carrier, const IpPacket& innermost, const Frame& frame,
                                     Sampled& out) {
-    ticket_ = {static_cast<uint16_t>(way), census_.count(way, carrier, frame, out)};
+    ticket_ = {static_cast<uint16_t>(way), census_.count(way, carrier, frame, out), tallies_[way]};
+    if (const uint32_t data_bytes = tcp_data_of(innermost))
+      tallies_[way] += tally_of(boost::endian::load_big_u32(innermost.transport + 4), data_bytes);
     merge_signs_.note(way, innermost, frame, out.impairments);
   }
   /// For a route that is reported.
@@ -262,6 +266,7 @@ class Admission {
   Census census_{network_};
   TransitCensus transit_census_;
   MergeSigns merge_signs_;
+  std::array<uint64_t, 2 * (config::most_sites + config::most_multicast_tables)> tallies_{};  // By way.
   Unmeasured unmeasured_{network_, home_};
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "packet/stream_tally.h"
 #include "packet/test_frames.h"
 
 namespace sojourn::packet::test {
@@ -91,47 +92,11 @@ TEST_P(Merges, WhereNoChecksumCanBeVerifiedTheSignMustBeatChance) {
 
 INSTANTIATE_TEST_SUITE_P(, Merges, testing::Combine(testing::Values(6, 17), testing::Bool()));
 
-/// With a true checksum.
-Bytes segment(uint16_t id, size_t data_bytes) {
-  Bytes body = tcp(Bytes(data_bytes));
-  const Bytes pseudo = address(ipv4.src) + address(ipv4.dst) + be16(6) + be16(body.size());
-  std::ranges::copy(be16(~sum_of(pseudo + body)), body.begin() + 16);
-  Bytes ip = ipv4(6, body);
-  std::ranges::copy(be16(id), ip.begin() + 4);
-  return ethernet(ip);
-}
-
-/// All that a probe on a busy lane makes of these frames, its counts of packets and bytes included.
-Bytes outcome_at_far_tap(const std::vector<Bytes>& arrivals) {
-  const Bytes other = segment(60'000, 1400);
-  std::vector<Frame> frames(2000, frame_of(other));
-  for (const Bytes& bytes : arrivals) frames.push_back(frame_of(bytes));
-  Sampler sampler(settings_at("b", 16));
-  const Bytes samples = outcome_of(sampler, frames);
-  Sampled counts;
-  sampler.sum_up(1s, counts);
-  EXPECT_FALSE(counts.lane_frames.empty());
-  ByteWriter out;
-  put(out, counts);
-  return samples + out.take();
-}
-
-TEST(TwoTruths, ASampleThatIsMergedWithNoSignAndOneThatIsLostGiveTheSameReports) {
-  std::array<std::vector<uint16_t>, 2> ids;  // Of segments that are passed over, and that are kept.
-  for (uint16_t id = 1; ids[0].size() < 3 || ids[1].empty(); ++id) {
-    Sampler sampler(settings_at("a", 16));
-    const Bytes bytes = segment(id, 200);
-    outcome_of(sampler, std::array{frame_of(bytes)});
-    ids.at(sampler.counts().kept).push_back(id);
+TEST(StreamTally, MergingChangesOnlyItsCount) {
+  for (const uint32_t first : {0U, 123'456'789U, UINT32_MAX - 300}) {
+    EXPECT_EQ(tally_of(first, 200) + tally_of(first + 200, 150), tally_of(first, 350) + 1);
+    EXPECT_NE(tally_of(first, 200) >> tally_count_bits, tally_of(first + 200, 200) >> tally_count_bits);
   }
-  // Four segments leave: `first`, a sample of 200 bytes, `small` and `large`.
-  const Bytes first = segment(ids[0][0], 200);
-  const Bytes first_and_sample = segment(ids[0][0], 400);
-  const Bytes small = segment(ids[0][1], 200);
-  const Bytes large = segment(ids[0][2], 400);
-  const Bytes if_merged = outcome_at_far_tap({first_and_sample, small});
-  EXPECT_TRUE(if_merged == outcome_at_far_tap({first, large}));
-  EXPECT_FALSE(if_merged == outcome_at_far_tap({segment(ids[1][0], 200), large}));
 }
 
 }  // namespace

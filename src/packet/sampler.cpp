@@ -263,6 +263,7 @@ struct Sampler::State {
       if (passes(hashes[row], 1U << sighting.one_in_log2)) continue;
       Sample& sample = out.unsampled.emplace_back(Sample{frame->stamp, static_cast<uint64_t>(hashes[row] >> 64)});
       admission.describe(sighting, sample);
+      sample.tally = tickets[row].tally;
       cut_copies->reconcile(sample, admission.check_basis(*sighting.packet));
       renamed_witnesses.reconcile(sample, sighting.packet->id != 0);
     }
@@ -396,6 +397,7 @@ struct Sampler::State {
       }
       Sample& sample = out.samples.emplace_back();
       sample.ordinal = tickets[row].ordinal;
+      sample.tally = tickets[row].tally;
       sample.watch_only = !passes(*chosen[i], 1U << admission.rates().base_log2());
       read_again(*candidates[row], i, sample);
     }

@@ -55,6 +55,7 @@ struct Sample {
   uint8_t hop_limit = 64;
   uint8_t size = 0;      ///< A TCP segment's data, in steps of 6 bytes up to the most that fit. 0 for any other packet.
   uint16_t ordinal = 0;  ///< Its place among all the packets of a lane's direction at this tap. It wraps round.
+  uint64_t tally = 0;    ///< Of the TCP data that passed there before it (packet/stream_tally.h).
 };
 
 /// Frames since the sampler was made, by fate.

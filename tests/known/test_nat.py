@@ -4,8 +4,7 @@ import struct
 from dataclasses import replace
 
 from players import analyze
-from taps import MS, S, T0, US
-from test_close_packets import BURSTS
+from taps import MS, S, T0
 from test_nat_loss import beside_a_hubs_like
 from test_redirected import dead_beside_a_later_copy, through_hub_c
 from translated import Translated, fates
@@ -30,19 +29,6 @@ def test_chandler_8_a_dead_flow_is_lost_beside_others_though_a_hub_with_one_tap_
         world.carry(time + 200 * MS, ("c-h1", replace(dead, src=world.host("c", v6=True))))
     world.chatter(T0 - S, T0 + 12 * S)
     assert fates(analyze(world, tmp_path), dst_port=514)["lost"] == 400
-
-
-def test_public_6_packets_that_leave_in_one_microsecond_under_different_dscps_have_an_order(tmp_path):
-    world = Translated()
-    for burst in range(BURSTS):
-        time = T0 + burst * 20 * MS
-        for n, dscp in enumerate((0, 46)):
-            packet = world.packet("a", "b", src_port=5000, dscp=dscp)
-            world.carry(time + n * 107, ("a-h1", packet))
-            world.carry(time + 10 * MS - n * 5 * US, ("b-h1", packet))
-    world.chatter(T0 - S, T0 + 6 * S)
-    rows = [row for row in analyze(world, tmp_path) if not row["flow"] and row["segment"] == "wan"]
-    assert sum(row["reordered"] for row in rows) == BURSTS
 
 
 def test_b145_loss_before_a_udp_proxy_in_the_far_site_is_found_under_sampling(tmp_path):

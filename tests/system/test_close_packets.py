@@ -39,3 +39,26 @@ def test_packets_that_left_in_one_microsecond_have_an_order(tmp_path):
 @pytest.mark.parametrize("turns, overtaken", [((0, 1, 2, 4, 3, 5, 6, 7), 1), ((1, 2, 3, 0, 4, 7, 6, 5), 5)])
 def test_so_do_those_that_arrive_in_one(tmp_path, turns, overtaken):
     assert reordered(tmp_path, turns, 107)[0] == overtaken * BURSTS
+
+
+@pytest.mark.parametrize("gap", [107, 5 * US])
+@pytest.mark.parametrize(
+    "dscps, turns, overtaken",
+    [
+        ((0, 46), (1, 0), 1),
+        ((46, 0), (1, 0), 1),
+        ((46, 0, 46, 0), (0, 1, 2, 3), 0),
+        ((0, 46, 0, 10, 46), (4, 0, 2, 1, 3), 2),
+    ],
+)
+def test_so_do_those_under_different_dscps(tmp_path, dscps, turns, overtaken, gap):
+    world = Translated()
+    for burst in range(BURSTS):
+        time = T0 + burst * 20 * MS
+        for n, (dscp, turn) in enumerate(zip(dscps, turns)):
+            packet = world.packet("a", "b", src_port=5000, dscp=dscp)
+            world.carry(time + n * 107, ("a-h1", packet))
+            world.carry(time + 10 * MS + turn * gap, ("b-h1", packet))
+    world.chatter(T0 - S, T0 + 6 * S)
+    rows = [row for row in analyze(world, tmp_path) if not row["flow"] and row["segment"] == "wan"]
+    assert sum(row["reordered"] for row in rows) == overtaken * BURSTS

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/scratch.h"
+#include "match/rows/dscp_ties.h"
 #include "match/rows/photo_finish.h"
 
 namespace sojourn::match {
@@ -196,6 +197,7 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
   // A sample's count is no exact one anyway, and a step's arrivals are in no one list.
   const bool breaks_ties = window.one_in_log2(from) == 0 && window.pursuers == nullptr;
   PhotoFinish finish(window, from);
+  DscpTies ties(window, from);
   const auto run_others = [&](FlowId flow, int64_t that_left_after) {
     for (uint32_t& next = next_of[flow]; next != 0 && others[next - 1].left > that_left_after;) {
       const Trip& trip = others[next - 1];
@@ -204,8 +206,9 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
                finish.is_overtaken(trip.flow, *trip.packet->sent, trip.arrival,
                                    followers_of(std::span<const Trip>(others).first(next)));
       };
-      if (race.is_overtaken(flow, trip.left, trip.arrival, list_of(window, trip.packet), loses_a_tie) &&
-          trip.packet != nullptr)
+      const bool is_behind =
+          race.is_overtaken(flow, trip.left, trip.arrival, list_of(window, trip.packet), loses_a_tie);
+      if (trip.packet != nullptr && (ties.is_overtaken(trip.flow, *trip.packet->sent, trip.arrival) || is_behind))
         overtaken.push_back({trip.flow, trip.packet});
       next = next < others.size() && others[next].flow.id() == flow ? next + 1 : 0;
     }
@@ -224,7 +227,9 @@ std::vector<Overtaken> find_overtaken(const Window& window, Node from, const Pla
         return breaks_ties && finish.is_overtaken(flow, {.offset_us = one.sent_us(), .slot = run.slot}, one.arrival(),
                                                   followers_of(trips.subspan(&one - trips.data())));
       };
-      if (race.is_overtaken(flow.id(), left, one.arrival(), list, loses_a_tie))
+      const bool is_behind = race.is_overtaken(flow.id(), left, one.arrival(), list, loses_a_tie);
+      if ((list == no_list && ties.is_overtaken(flow, {.offset_us = one.sent_us(), .slot = run.slot}, one.arrival())) ||
+          is_behind)
         overtaken.push_back({flow, nullptr, one.is_extra()});
     }
   }

@@ -3,7 +3,9 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "batch/columns.h"
+#include "batch/headcount.h"
 #include "packet/numbers.h"
+#include "packet/stream_tally.h"
 
 namespace sojourn::match {
 namespace {
@@ -49,6 +51,35 @@ void for_each_size(const Window& window, Stage stage, auto visit) {
   }
 }
 
+/// In order of time.
+std::vector<batch::Waymark> waymarks_of(const Window& window, Stage stage, Node node) {
+  std::vector<batch::Waymark> waymarks;
+  for (const Block& block : window.route.track->blocks(stage, window.slots)) {
+    if (block.node == node && !block.evidence.headcount.empty()) batch::read_waymarks(block.evidence, waymarks);
+  }
+  return waymarks;
+}
+
+/// `far` is in order of name. Two packets that share a name only give a lack that recurs nowhere.
+bool has_fewer_segments(std::span<const batch::Waymark> near, std::span<const batch::Waymark> far) {
+  boost::unordered_flat_map<uint32_t, uint8_t> first_lacks;  // By what the far tap's sum lacks: what its count did.
+  for (const batch::Waymark& sent : near) {
+    const auto came = std::ranges::lower_bound(far, sent.name, {}, &batch::Waymark::name);
+    if (came == far.end() || came->name != sent.name) continue;
+    // A count that wraps round carries into the sum, which is then larger by one.
+    const uint64_t lack = sent.tally - came->tally;
+    const auto sum = static_cast<uint32_t>(lack >> packet::tally_count_bits);
+    const auto count = static_cast<uint8_t>(lack);
+    const auto rises_from = [&](uint32_t earlier_sum, int carry) {
+      const auto earlier = first_lacks.find(earlier_sum);
+      return earlier != first_lacks.end() && count + carry > earlier->second;
+    };
+    if (rises_from(sum, 0) || rises_from(sum - 1, 1 << packet::tally_count_bits)) return true;
+    first_lacks.try_emplace(sum, count);
+  }
+  return false;
+}
+
 }  // namespace
 
 bool may_be_of_protocol(const FlowKey& flow, uint8_t proto) {
@@ -75,6 +106,27 @@ NodeSet probes_that_lengthen_segments(const Window& window) {
     merging |= same_bytes(sent, *arrival) && far_size > size ? only(arrival->node) : 0;
   });
   return merging;
+}
+
+void excuse_merged_streams(const Window& window, std::span<Packet> packets) {
+  const auto is_missing_tcp = [&](const Packet& one) {
+    return one.fate == Fate::missing && may_be_of_protocol(window.route.track->flow(one.group->flow), tcp);
+  };
+  NodeSet senders = 0;
+  for (const Packet& packet : packets) senders |= is_missing_tcp(packet) ? only(packet.sent->node) : 0;
+  if (senders == 0) return;
+  std::vector<std::vector<batch::Waymark>> sent;
+  for_each_node(senders, [&](Node node) { sent.push_back(waymarks_of(window, window.from, node)); });
+  NodeSet merging = 0;
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    std::vector<batch::Waymark> came = waymarks_of(window, window.to, node);
+    std::ranges::stable_sort(came, {}, &batch::Waymark::name);
+    if (std::ranges::any_of(sent, [&](const auto& near) { return has_fewer_segments(near, came); }))
+      merging |= only(node);
+  });
+  for (Packet& packet : packets) {
+    if (merging != 0 && is_missing_tcp(packet)) packet.give_up(Reason::offload, merging);
+  }
 }
 
 }  // namespace sojourn::match

@@ -1,4 +1,4 @@
-// What the slices' sizes say of missing packets (batch/columns.h).
+// What the slices' sizes and waymarks say of missing packets (batch/columns.h, batch/waymarks.h).
 #pragma once
 
 #include "match/fate/packet.h"
@@ -11,5 +11,8 @@ namespace sojourn::match {
 
 /// The far probes at which a TCP segment was longer than it left the near stage: they merge segments.
 [[nodiscard]] NodeSet probes_that_lengthen_segments(const Window& window);
+
+/// Makes missing TCP unknown if a far probe saw the same bytes as a near one between two waymarks, in fewer segments.
+void excuse_merged_streams(const Window& window, std::span<Packet> packets);
 
 }  // namespace sojourn::match
