@@ -205,6 +205,8 @@ struct LaterAdditions {
   config::SiteId busiest_peer = 0;
   /// Whether its own paths' slices have their Headcount::servers. False if the budget had no room for them all.
   bool lists_servers = false;
+  /// It lists pauses, and its tap has several interfaces, of which one alone may have been dark in them.
+  bool pauses_may_be_a_fibres = false;
 
   bool operator==(const LaterAdditions&) const = default;
 };

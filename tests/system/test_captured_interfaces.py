@@ -189,7 +189,7 @@ def dark_among_stalls(folder, seed):
     return totals(analyze_interfaces(world, folder, [arriving, ways[1]]))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 27, 31, 40, 41, 50, 51, 83])
 def test_a_fibre_whose_senders_stall_now_and_then_gives_no_loss_when_it_goes_dark(tmp_path, seed):
     found = dark_among_stalls(tmp_path, seed)
     assert found["lost"] == 0 and found["unknown"] > 1000

@@ -26,6 +26,7 @@ class InterfaceWatch {
   [[nodiscard]] Nanos advance(Nanos through, Nanos harmless, std::vector<packet::Impairment>& out,
                               std::vector<std::string>& warnings);
 
+  [[nodiscard]] bool has_several() const { return interfaces_.size() > 1; }
   [[nodiscard]] std::vector<packet::InterfaceState> states() const;
 
  private:

@@ -273,8 +273,11 @@ struct Sealer::State {
     const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
     if (regime.settings.level >= batch::Additions::level)
       batch.header.additions.value = {regime.rules_fingerprint, intake.health().pauses_within(cursor->start, length)};
-    if (regime.settings.level >= batch::LaterAdditions::level)
-      batch.header.later_additions.value.busiest_peer = busiest_peer(regime.settings, samples);
+    if (regime.settings.level >= batch::LaterAdditions::level) {
+      batch.header.later_additions.value = {
+          .busiest_peer = busiest_peer(regime.settings, samples),
+          .pauses_may_be_a_fibres = intake.interfaces().has_several() && !batch.header.additions.value.pauses.empty()};
+    }
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
     allow_for_coarse_stamps(batch.header.clock, std::max(stamp_unit, grain.tick()));

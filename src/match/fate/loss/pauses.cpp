@@ -66,6 +66,12 @@ std::vector<SlotRange> dark_slots(const Window& window, Node node) {
   return runs;
 }
 
+bool has_fibres(const Window& window, Node node) {
+  return std::ranges::any_of(window.route.taps[node].holdings->batches(window.slots), [](const Held& held) {
+    return held.header->later_additions.value.pauses_may_be_a_fibres;
+  });
+}
+
 /// In an outage the tap pauses too, from one of a router's hellos to the next. A mirror that flaps is busy in between.
 std::vector<Blindness> isolated(const std::vector<Blindness>& pauses) {
   constexpr Time one_frame = 2000;
@@ -235,6 +241,15 @@ class Darkness {
                                  [&](const Loose& one) { return !is_lost_anyway(one); });
   }
 
+  /// Whether a run of packets was due in any part of it, and none came. A fibre with steady traffic reports such a hole
+  /// itself, but not one whose senders stall for the rest of the pause.
+  [[nodiscard]] bool leaves_a_hole(const Blindness& pause) const {
+    const Time delay = ledger_.median_delay();
+    const auto due = between(ledger_.unarrived(), pause.begin - delay, pause.end - delay);
+    const auto missing = std::ranges::count_if(due, [&](const Loose& one) { return !is_lost_anyway(one); });
+    return std::cmp_greater(missing, more_than_strays) && !arrives_throughout(tap_.all_arrivals(), pause);
+  }
+
   /// For a lane that is too thin to show that in any one pause.
   [[nodiscard]] bool keeps_sending_through(std::span<const Blindness> pauses) const {
     size_t sent = 0;
@@ -323,8 +338,12 @@ void discount_pauses(Window& window, Time lead, std::vector<Blindness>& blind) {
     // The answers must not have paused for a reason of their own, while the lane's packets went on arriving.
     const auto arrival = std::ranges::upper_bound(arrivals, from + usual_gap);
     // Nor may they have gone on for some of the silence, as they do beside a dark fibre.
-    const Time room = usual_gap + (back.has_witnesses() ? batch::witness_step_us : 0);
-    const bool fills_it = from <= span.begin + room && (next == answers.end() || to >= span.end - room);
+    const Time blur = back.has_witnesses() ? batch::witness_step_us : 0;
+    const Time room = usual_gap + blur;
+    const auto within =
+        std::ranges::lower_bound(answers, span.end - blur) - std::ranges::upper_bound(answers, span.begin);
+    const bool fills_it = from <= span.begin + room && (next == answers.end() || to >= span.end - room) &&
+                          std::cmp_less_equal(within, more_than_strays);
     return would_show && fills_it && to - from > 2 * usual_gap && to - from <= longest_pause + usual_gap &&
            (arrival == arrivals.end() || *arrival >= to - usual_gap);
   });
@@ -376,9 +395,10 @@ void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>
   for_each_node(window.route.stages[window.to], [&](Node node) {
     const std::vector<SlotRange> empty_runs = dark_slots(window, node);
     const std::vector<Blindness> listed = listed_pauses(window, node);
+    const std::vector<Blindness> of_fibres = has_fibres(window, node) ? isolated(listed) : std::vector<Blindness>();
     std::vector<Blindness> pauses = long_or_recurring(isolated(listed));
     if (!pauses.empty() && is_single(window.route.stages[window.to])) drop_what_answers_rule_out(back(), pauses);
-    if (empty_runs.empty() && pauses.empty()) return;
+    if (empty_runs.empty() && pauses.empty() && of_fibres.empty()) return;
     const auto around = [](SlotRange run) { return Blindness{time_of(run.begin - 1), time_of(run.end + 1)}; };
     std::vector<Blindness> spells = window.blindness(window.to, window.slots);
     std::ranges::copy(listed, std::back_inserter(spells));
@@ -396,6 +416,8 @@ void excuse_due_in_the_dark(const Window& window, const std::function<Ledger&()>
     std::ranges::copy_if(pauses, std::back_inserter(dark), [&](const Blindness& pause) {
       return in_all || darkness.sent_into(pause) >= more_than_strays;
     });
+    std::ranges::copy_if(of_fibres, std::back_inserter(dark),
+                         [&](const Blindness& pause) { return darkness.leaves_a_hole(pause); });
     for (Packet& packet : packets) {
       if (packet.fate != Fate::missing || !packet.probes.contains(node)) continue;
       const Loose one{.at = packet.sent->at(), .account = &forth().account_of(packet.group->flow)};
