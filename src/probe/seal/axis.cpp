@@ -130,6 +130,17 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   if (clock.concord == batch::Concord::agrees && 2 * clock.anchor->error > tolerated_miss)
     clock.concord = batch::Concord::unknown;
   if (!disputed) clock.axis_error += room;
+  if (!clock.anchor && capture_ == packet::CaptureKind::stream && !fixed()) allow_for_a_late_writer(clock, progress);
+}
+
+void Axis::allow_for_a_late_writer(batch::ClockEvidence& clock, const Progress& progress) const {
+  const Nanos behind = offset_at(clock.start, progress).value_or(offset_to_machine(progress)).offset + progress.shift;
+  if (behind <= 0ns || behind > batch::writer_patience) return;
+  if (behind <= most_room) {
+    clock.axis_error += behind;
+  } else {
+    clock.axis_assumed = true;
+  }
 }
 
 batch::Concord Axis::update_concord() {

@@ -47,6 +47,9 @@ class Axis {
   /// What a lasting time of the collectors' says of the source stands until they give another. Silence ends nothing.
   [[nodiscard]] batch::Concord update_concord();
   void describe_source(batch::ClockEvidence& clock) const;
+  /// For a stream with no anchor, whose frames are placed by when they were read. As far as its stamps lie behind that,
+  /// its clock may be slow, or its writer as late with every frame.
+  void allow_for_a_late_writer(batch::ClockEvidence& clock, const Progress& progress) const;
   /// By how much the collectors' time surely misses the anchor's, beyond what every probe allows for.
   [[nodiscard]] Nanos collectors_miss(const batch::Anchor& anchor, const Progress& progress) const;
 

@@ -107,7 +107,8 @@ TEST(Collectors, AProbeWithASourceDisputesThemIfAllAreFarOff) {
         live.run(6s);
         const bool disputes = clock != no_source && std::chrono::abs(lie) > 300ms;
         EXPECT_EQ(live.tap.headers().back()->clock.disputes_collectors(), disputes) << clock << lie / 1ms;
-        EXPECT_EQ(live.tap.headers().back()->clock.axis_error > 149ms, clock != no_source && lie == 200ms);
+        const bool may_be_late = capture == CaptureKind::stream && lie > 0ms;
+        EXPECT_EQ(live.tap.headers().back()->clock.axis_error > 149ms, clock == no_source ? may_be_late : lie == 200ms);
         EXPECT_EQ(live.tap.sealer.clock_problem().starts_with("the collectors' clocks"), disputes);
       }
     }
@@ -355,6 +356,19 @@ TEST(TwoTimes, AWriterThatIsLateFromItsFirstFrameLooksLikeASlowClock) {
   EXPECT_TRUE(slow_clock.tap.reports == late_writer.tap.reports);
   EXPECT_EQ(slow_clock.truth.back() - late_writer.truth.back(), lag);
   EXPECT_LT(slow_clock.misplacement(), 15ms);
+  // So both state an error that covers the late writer.
+  EXPECT_GE(late_writer.misplacement(), lag);
+}
+
+TEST(TwoTimes, OneThatMayBeTooLateToWaitForStatesNoBound) {
+  for (const Nanos lag : {0s, 4s}) {
+    Live live(CaptureKind::stream, no_source);
+    live.writer_lag = lag;
+    live.run(20s);
+    const batch::ClockEvidence clock = live.tap.records().back().header->clock;
+    EXPECT_EQ(clock.axis_assumed, lag > 0s);
+    EXPECT_LT(clock.axis_error, 100ms);
+  }
 }
 
 TEST(TwoTimes, SoWhenItCatchesUpThatIsAStepUnlessTheClockHasASource) {
