@@ -40,6 +40,11 @@ Traits traits_of(const FlowKey& flow) {
           trait_of(Sort::family, is_ipv4(flow.src) ? 4 : 6)};
 }
 
+std::array<Trait, 3> wide_traits_of(const FlowKey& flow) {
+  const Traits all = traits_of(flow);
+  return {subnet_trait(flow.dst), all[all.size() - 2], all.back()};
+}
+
 Bound bound_from(config::SiteId site, const Address& host) {
   return {trait_of(Sort::bound, site, host_trait(host)), trait_of(Sort::bound, site, subnet_trait(host))};
 }

@@ -14,6 +14,9 @@ using Trait = uint32_t;
 using Traits = std::array<Trait, 8>;
 [[nodiscard]] Traits traits_of(const FlowKey& flow);
 
+/// Of those, the destination's subnet, the protocol and the address family.
+[[nodiscard]] std::array<Trait, 3> wide_traits_of(const FlowKey& flow);
+
 /// Its /24 or /64.
 [[nodiscard]] Prefix subnet_around(Address host);
 [[nodiscard]] Trait host_trait(const Address& host);

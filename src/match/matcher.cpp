@@ -269,8 +269,8 @@ Scouting Matcher::scout(config::Lane lane, Second second) {
     Route route = without_idle_circuits(input.route(direction), second, first_horizon(second));
     scout_passing(route, second, found);
     if (route.track->empty()) continue;
-    scout_taps(route, second, input.scouted(second - 1, direction), input.scouted(second, direction), found);
     route.reviews = state_->reviews.get();
+    scout_taps(route, second, input.scouted(second - 1, direction), input.scouted(second, direction), found);
     scout_sources(route, second, input.scouted(second, direction), found);
   }
   tidy(found.awaited);

@@ -18,8 +18,6 @@ namespace sojourn::match {
 namespace {
 
 using Kind = batch::Notice::Kind;
-/// The probes that each is about.
-using Doubts = std::map<TapDoubt, NodeSet>;
 
 /// A tap that misses one packet in so many, or more, vouches for nothing. A smaller leak leaves an outage standing.
 constexpr uint8_t blinding_one_in_log2 = 6;
@@ -37,8 +35,8 @@ bool is_of_earlier_unknown_lead(const TapDoubt& doubt) {
 }
 
 /// The verdict waits for the reviews of the `awaited` probes alone.
-Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}) {
-  Doubts doubts;
+TapDoubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}) {
+  TapDoubts doubts;
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
       for (const batch::Notice& notice : held.header->notices) {
@@ -54,7 +52,7 @@ Doubts doubts_about(Window& window, NodeSet nodes, NodeSet awaited = ~NodeSet{0}
 }
 
 /// Waits for the reviews of the probes that were told of late scouts, and adds what those found.
-Doubts with_late_finds(Window& window, NodeSet nodes, Doubts doubts) {
+TapDoubts with_late_finds(Window& window, NodeSet nodes, TapDoubts doubts) {
   const auto concerns_it = [&](const batch::Notice& notice) {
     return is_of_late_scouts(notice) && seconds_of(notice).contains(window.second);
   };
@@ -66,18 +64,28 @@ Doubts with_late_finds(Window& window, NodeSet nodes, Doubts doubts) {
   return doubts;
 }
 
-Doubts doubts_about_taps(Window& window, Stage stage) {
+TapDoubts doubts_about_taps(Window& window, Stage stage) {
   const NodeSet nodes = window.route.stages[stage];
   return with_late_finds(window, nodes, doubts_about(window, nodes));
 }
 
-/// Waits for the far probes' reviews. A tap that could not be checked may as well miss packets.
-void add_reviews(Window& window, Doubts& doubts) {
-  for_each_node(window.route.stages[window.to], [&](Node node) {
-    const std::vector<TapDoubt> found = window.require_review(node);
-    for (const TapDoubt& doubt : found) doubts[doubt] |= only(node);
-    if (is_unchecked(window, node, found)) doubts[{Kind::seems_to_miss}] |= only(node);
-  });
+/// Whether the probe has none of the lane's packets, which go by its partners.
+bool stands_by(const Window& window, Stage stage, Node node) {
+  const std::span blocks = window.route.track->blocks(stage, window.slots);
+  return records_in(blocks) >= long_run &&
+         std::ranges::none_of(blocks, [&](const Block& block) { return block.node == node && !block.groups.empty(); });
+}
+
+/// Drops the probations that have ended, and those that no packet of the lane could end.
+void drop_idle_probations(const Window& window, Stage stage, TapDoubts& doubts) {
+  NodeSet cleared = 0;
+  for (const auto& [doubt, nodes] : doubts) cleared |= batch::is_a_clearance(doubt) ? nodes : 0;
+  for (auto& [doubt, nodes] : doubts) {
+    if (!batch::is_of_an_uncleared_tap(doubt)) continue;
+    for_each_node(nodes, [&](Node node) { cleared |= stands_by(window, stage, node) ? only(node) : 0; });
+    nodes &= ~cleared;
+  }
+  std::erase_if(doubts, [](const auto& entry) { return entry.second == 0 || batch::is_a_clearance(entry.first); });
 }
 
 /// Ordinary loss takes the last packets of flows no more often than the others.
@@ -93,13 +101,13 @@ bool loss_takes_whole_flows(const Ledger& ledger) {
 /// Says of each missing packet whether a doubt concerns it.
 class Hearing {
  public:
-  Hearing(const Window& window, Ledger& ledger, Doubts doubts)
+  Hearing(const Window& window, Ledger& ledger, TapDoubts doubts)
       : window_(window),
         ledger_(ledger),
         doubts_(std::move(doubts)),
         takes_whole_flows_(loss_takes_whole_flows(ledger)) {
     const double share_missing = ledger.share_missing(like_numbers);
-    const bool is_outage = ledger.last_match() < time_of(window.own_slots.begin) && ledger.missing().size() >= long_run;
+    const bool is_outage = is_in_an_outage(window, ledger);
     for (const auto& [doubt, nodes] : doubts_) {
       // A tap that once missed some packets would still see others.
       if (!is_of_misses(doubt) || (batch::is_of_an_uncleared_tap(doubt) && is_outage)) continue;
@@ -215,7 +223,7 @@ class Hearing {
 
   const Window& window_;
   Ledger& ledger_;
-  Doubts doubts_;
+  TapDoubts doubts_;
   bool takes_whole_flows_;
   NodeSet caught_ = 0;
   NodeSet suspected_ = 0;
@@ -253,8 +261,8 @@ NodeSet with_sources(const Window& window, const NodeSet& probes) {
 
 /// What is said against the probes' sources. For the `awaited` ones, the verdict waits for all that the second's own
 /// packets can give: for the review of a probe that was out of touch, and for the next batches of a live one.
-Doubts doubts_about_sources(Window& window, NodeSet probes, NodeSet awaited, Reach reach) {
-  Doubts doubts = doubts_about(window, probes, with_sources(window, awaited & probes));
+TapDoubts doubts_about_sources(Window& window, NodeSet probes, NodeSet awaited, Reach reach) {
+  TapDoubts doubts = doubts_about(window, probes, with_sources(window, awaited & probes));
   for (const auto& [node, slots] : await_new_notices(window, awaited & probes, reach)) {
     doubts = with_late_finds(window, only(node), std::move(doubts));
     for (const Held& held : window.route.taps[node].holdings->batches(slots)) {
@@ -270,7 +278,7 @@ Doubts doubts_about_sources(Window& window, NodeSet probes, NodeSet awaited, Rea
 }
 
 /// Of the probes whose own sites contradict them.
-NodeSet wrong_within_sites(const Doubts& doubts, Time least) {
+NodeSet wrong_within_sites(const TapDoubts& doubts, Time least) {
   NodeSet wrong = 0;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt);
@@ -279,7 +287,7 @@ NodeSet wrong_within_sites(const Doubts& doubts, Time least) {
   return wrong;
 }
 
-std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& probes) {
+std::vector<Contradiction> by_other_sites(const TapDoubts& doubts, const NodeSet& probes) {
   std::vector<Contradiction> found;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt);
@@ -291,7 +299,7 @@ std::vector<Contradiction> by_other_sites(const Doubts& doubts, const NodeSet& p
 }
 
 /// Those with other sites, over leads that a usual delay can hide.
-std::vector<Dispute> disputes_among(const Doubts& doubts) {
+std::vector<Dispute> disputes_among(const TapDoubts& doubts) {
   std::vector<Dispute> disputes;
   for (const auto& [doubt, nodes] : doubts) {
     const Contradiction what = Contradiction::in(doubt);
@@ -302,7 +310,7 @@ std::vector<Dispute> disputes_among(const Doubts& doubts) {
 }
 
 /// Those whose disputes the packets between the window's two stages do not end.
-NodeSet in_dispute_on_segment(const Window& window, const Doubts& doubts) {
+NodeSet in_dispute_on_segment(const Window& window, const TapDoubts& doubts) {
   const std::vector<Dispute> disputes = disputes_among(doubts);
   // A site's sources are accused together, and then still agree with each other.
   if (disputes.empty() || at_source(window.from) == at_source(window.to)) return 0;
@@ -316,7 +324,7 @@ NodeSet in_dispute_on_segment(const Window& window, const Doubts& doubts) {
   return still_in_dispute(window, disputes, steps);
 }
 
-NodeSet wrong_by(Window& window, const Doubts& doubts, Time least) {
+NodeSet wrong_by(Window& window, const TapDoubts& doubts, Time least) {
   const NodeSet near = window.route.stages[window.from];
   const NodeSet far = window.route.stages[window.to];
   NodeSet wrong = wrong_within_sites(doubts, least);
@@ -331,10 +339,10 @@ NodeSet wrong_by(Window& window, const Doubts& doubts, Time least) {
 }
 
 /// Those about the segment's probes, including the ones that have no batch in the window.
-Doubts doubts_about_captures(Window& window) {
+TapDoubts doubts_about_captures(Window& window) {
   const Route& route = window.route;
   const NodeSet probes = route.stages[window.from] | route.stages[window.to];
-  Doubts doubts = doubts_about(window, probes, 0);
+  TapDoubts doubts = doubts_about(window, probes, 0);
   // A probe with no batch cannot say that it read a file, but the lane's others can.
   bool is_backlog = false;
   for (const NodeSet& stage : route.stages)
@@ -347,7 +355,7 @@ Doubts doubts_about_captures(Window& window) {
 }
 
 /// The probes whose captures may truly have begun or ended at other times than their stamps say.
-NodeSet misplaced_captures(Window& window, const Doubts& doubts) {
+NodeSet misplaced_captures(Window& window, const TapDoubts& doubts) {
   const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
   const bool is_within_site = at_source(window.from) == at_source(window.to);
   return is_within_site && is_outvoted(window, by_other_sites(doubts, probes))
@@ -358,7 +366,7 @@ NodeSet misplaced_captures(Window& window, const Doubts& doubts) {
 /// Whether a lead beyond what scouts read may lie between the segment's ends.
 bool may_have_an_unknown_lead(Window& window) {
   const NodeSet probes = window.route.stages[window.from] | window.route.stages[window.to];
-  const Doubts doubts = doubts_about(window, probes, with_sources(window, probes));
+  const TapDoubts doubts = doubts_about(window, probes, with_sources(window, probes));
   return std::ranges::any_of(doubts | std::views::keys, is_of_unknown_lead) && may_be_far_apart(window);
 }
 
@@ -370,17 +378,17 @@ NodeSet wrong_sources(Window& window, Time least, NodeSet awaited) {
 }
 
 NodeSet wrong_lenders(Window& window, NodeSet lenders) {
-  const Doubts doubts = doubts_about_sources(window, lenders, lenders, reach_of(window));
+  const TapDoubts doubts = doubts_about_sources(window, lenders, lenders, reach_of(window));
   return wrong_within_sites(doubts, 0) | in_dispute_on_segment(window, doubts);
 }
 
 NodeSet in_dispute_on_steps(Window& window, NodeSet probes, std::span<const PlainPacket> steps) {
-  const Doubts doubts = doubts_about_sources(window, probes, probes, Reach::between_sites);
+  const TapDoubts doubts = doubts_about_sources(window, probes, probes, Reach::between_sites);
   return still_in_dispute(window, disputes_among(doubts), steps);
 }
 
 NodeSet wrong_sources_among(Window& window, NodeSet probes, Time least, NodeSet awaited) {
-  const Doubts doubts = doubts_about_sources(window, probes, awaited, reach_of(window));
+  const TapDoubts doubts = doubts_about_sources(window, probes, awaited, reach_of(window));
   NodeSet wrong = wrong_within_sites(doubts, least);
   for_each_node(probes, [&](Node node) {
     for (const Contradiction& one : by_other_sites(doubts, only(node)))
@@ -406,7 +414,7 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
       if (*is_any_far_off) reason = Reason::clock_uncertain;
     } else if (reason == Reason::not_capturing) {
       if (!misplaced) {
-        const Doubts doubts = doubts_about_captures(window);
+        const TapDoubts doubts = doubts_about_captures(window);
         misplaced = misplaced_captures(window, doubts);
         may_be_misplaced = at_source(window.from) != at_source(window.to) &&
                            std::ranges::any_of(doubts | std::views::keys, is_of_earlier_unknown_lead) &&
@@ -431,7 +439,9 @@ void blame_wrong_sources(Window& window, std::span<Blindness> blind, std::span<P
 
 std::vector<Blindness> noticed_leaks(Window& window, Stage stage) {
   std::vector<Blindness> leaks;
-  for (const auto& [doubt, nodes] : doubts_about_taps(window, stage)) {
+  TapDoubts doubts = doubts_about_taps(window, stage);
+  drop_idle_probations(window, stage, doubts);
+  for (const auto& [doubt, nodes] : doubts) {
     if (is_of_misses(doubt) && doubt.one_in_log2 <= blinding_one_in_log2)
       leaks.push_back({window.begin(), window.end(), Reason::inconclusive, nodes});
   }
@@ -449,8 +459,9 @@ std::vector<batch::TunnelUser> noticed_tunnel_users(Window& window) {
 void excuse_noticed(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
                     std::span<Packet> packets) {
   if (std::ranges::none_of(packets, is_missing)) return;
-  Doubts doubts = doubts_about_taps(window, window.to);
-  if (rests_on_other_lanes(window)) add_reviews(window, doubts);
+  TapDoubts doubts = doubts_about_taps(window, window.to);
+  add_checks_by_other_lanes(window, forth, doubts);
+  drop_idle_probations(window, window.to, doubts);
   if (back != nullptr) {
     const Stretch stretch = reverse_stretch(window, window.from, window.to);
     for (const TapDoubt& doubt : lacked_flows(window, stretch, *back, Audience::this_lane)) {

@@ -30,34 +30,28 @@ constexpr double least_share_of_singles = 0.25;
 /// Witnesses' times are rounded, so a probe this early may pass for being on time. Its last strangers have yet to
 /// leave.
 constexpr Time unnoticed_lead = copy_spacing + Time{3} * batch::witness_step_us;
-/// As long as a probe remembers a fault.
-constexpr Second longest_probation = 60;
 constexpr size_t records_of_a_busy_stage = 4096;
-
-/// A notice about some probes.
-struct Find {
-  NodeSet nodes = 0;
-  batch::Notice notice;
-};
 
 bool is_under_review(const Held& held) {
   return held.header->out_of_touch || std::ranges::any_of(held.header->notices, is_of_late_scouts);
 }
 
-void address(const Route& route, const Find& find, Scouting& found) {
+void address(const Route& route, const TapFind& find, Scouting& found) {
   for_each_node(find.nodes, [&](Node node) {
     const Tap& tap = route.taps[node];
     const Slot wait = in_micros(route.network->loss_wait) / slot_time + slots_per_second;
     const auto batches = tap.holdings->batches({find.notice.slots.begin - wait, find.notice.slots.end + wait});
     const bool others_rest_on_it =
         find.notice.kind <= Kind::lacks_flows && config::has_one_stage(*route.network, tap.probe->site);
-    found.notices.push_back(
-        {tap.probe->id, find.notice, others_rest_on_it || std::ranges::any_of(batches, is_under_review)});
+    // The review may hold a probation from a time when the probe was out of touch.
+    const bool is_for_review =
+        others_rest_on_it || batch::is_a_clearance(find.notice) || std::ranges::any_of(batches, is_under_review);
+    found.notices.push_back({tap.probe->id, find.notice, is_for_review});
   });
 }
 
 /// One for all of `misses`, which are in order and name the same probes.
-Find sum_up(const Window& window, const Ledger& ledger, std::span<const Blindness> misses) {
+TapFind sum_up(const Window& window, const Ledger& ledger, std::span<const Blindness> misses) {
   size_t passed = misses.size();
   for (const Account& account : ledger.accounts()) {
     if ((account.trail.nodes & misses[0].nodes) == 0) continue;
@@ -134,7 +128,18 @@ bool sees_only_some_arrivals(Window& window, const Stretch& stretch, Ledger& lea
   return lacks_most_packets(window, stretch, made_once, [&]() -> Ledger& { return leaving; });
 }
 
-std::vector<Find> inspect(Window& window, const Stretch& stretch) {
+/// Where nearly every packet is of a flow of its own, no miss speaks for other flows. But the lane's own verdicts heed
+/// these, so they too must outlast an outage.
+std::vector<Blindness> misses_of_lone_flows(Window& window, const Stretch& stretch, const Ledger& ledger) {
+  if (ledger.strangers().size() <= more_than_strays || ledger.matched() < long_run || !has_mostly_lone_flows(ledger))
+    return {};
+  const Ledger opposite(window, reverse_stretch(window, window.from, window.to), window.slack);
+  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0, &opposite);
+  std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
+  return misses.size() > more_than_strays ? misses : std::vector<Blindness>();
+}
+
+std::vector<TapFind> inspect(Window& window, const Stretch& stretch, Leak& leak) {
   const ClockAgreement agreement = agreement_of(window);
   // Where a clock lies, packets seem to come from nowhere.
   if (agreement.may_lie || has_a_clock_out_of_step(window) || agreement.doubted != 0 || shows_a_lie(window, stretch) ||
@@ -142,9 +147,13 @@ std::vector<Find> inspect(Window& window, const Stretch& stretch) {
     return {};
   Ledger ledger(window, stretch, std::max(window.slack, -agreement.delays.least));
   if (ledger.strangers().empty() || may_be_stamped_early(window, stretch, ledger.strangers())) return {};
-  std::vector<Find> finds;
-  const std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
+  std::vector<TapFind> finds;
+  std::vector<Blindness> misses = misses_for_other_lanes(window, stretch, ledger);
   if (!misses.empty()) finds.push_back(sum_up(window, ledger, misses));
+  // A tap that is given only arrivals may get one stray frame, and no later packet could clear it.
+  if (ledger.matched() > 1)
+    leak.misses = misses.empty() ? misses_of_lone_flows(window, stretch, ledger) : std::move(misses);
+  if (!leak.misses.empty()) leak.one_in_log2 = sum_up(window, ledger, leak.misses).notice.one_in_log2;
   // Earlier strangers were reported with their own second.
   if (between(ledger.strangers(), time_of(window.own_slots.begin), window.end()).empty()) return finds;
   const SlotRange slots{slot_holding(time_of(window.own_slots.begin) - doubt_before),
@@ -154,26 +163,6 @@ std::vector<Find> inspect(Window& window, const Stretch& stretch) {
   for (const TapDoubt& doubt : lacked_flows(window, stretch, ledger, Audience::other_lanes))
     finds.push_back({window.route.stages[window.from], {slots, doubt.kind, doubt.trait, doubt.one_in_log2}});
   return finds;
-}
-
-/// Begins a probation if the `finds` prove a leak on a busy lane. Otherwise returns the notice that carries an earlier
-/// one on, if the lane's packets are sent and next to none reach the stage that would show a miss.
-std::optional<Find> follow_probation(const Window& window, std::span<const Find> finds, Probation& probation) {
-  const auto is_busy_in = [&](SlotRange slots) {
-    return std::cmp_greater_equal(records_in(window.route.track->blocks(window.to, slots)) * slots_per_second,
-                                  long_run * (slots.end - slots.begin));
-  };
-  if (!finds.empty() && finds[0].notice.kind == Kind::misses && is_busy_in(window.slots)) {
-    probation = {finds[0].nodes, finds[0].notice.one_in_log2, window.second + longest_probation};
-    return std::nullopt;
-  }
-  if (window.second >= probation.until) return std::nullopt;
-  if (!has_traffic(window) || is_busy_in({window.slots.end - slots_per_second, window.slots.end})) {
-    probation = {};
-    return std::nullopt;
-  }
-  const SlotRange slots{window.own_slots.begin, slot_holding(time_of(window.own_slots.end) + distrust)};
-  return Find{probation.nodes, {slots, Kind::seems_to_miss, batch::uncleared_trait, probation.one_in_log2}};
 }
 
 NodeSet site_at(const Route& route, Stage stage) { return route.taps[first_of(route.stages[stage])].site; }
@@ -198,7 +187,7 @@ void note_lead(const Window& window, Time lead, Scouting& found) {
 }
 
 /// Saves what the seconds before an outage show of the far site's new tunnels, for as long as those stay new.
-std::vector<Find> clear_tunnels(Window& window, const Stretch& stretch) {
+std::vector<TapFind> clear_tunnels(Window& window, const Stretch& stretch) {
   // Each look reads far back, and one in an outage's first 12 s is enough.
   constexpr Second period = 4;
   constexpr size_t most_tunnels = 4;
@@ -206,7 +195,7 @@ std::vector<Find> clear_tunnels(Window& window, const Stretch& stretch) {
   if (window.second % period != 0 || window.slots.end < first_horizon(window.second) || has_records(window.to) ||
       !has_records(window.from) || tunnel_frames(window, stretch.track, window.to, window.slots).fresh.peak() == 0)
     return {};
-  std::vector<Find> finds;
+  std::vector<TapFind> finds;
   for (const batch::TunnelUser& user : find_tunnel_users(window, Ledger(window, stretch, window.slack))) {
     const SlotRange slots{window.own_slots.begin, window.own_slots.begin + 1min / slot_length};
     if (finds.size() < most_tunnels) finds.push_back({site_at(window.route, window.to), user.notice(slots)});
@@ -223,9 +212,10 @@ LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot h
   for (bool looks_far_back = false;;) {
     Window window(route, from, to, second, horizon);
     if (looks_far_back) window.memory = window.longest_memory();
-    std::vector<Find> finds;
-    std::vector<Find> clearances;
+    std::vector<TapFind> finds;
+    std::vector<TapFind> clearances;
     std::vector<Time> leads;
+    Leak leak;
     bool may_have_strangers = false;
     window.require(from);
     window.require(to);
@@ -237,7 +227,7 @@ LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot h
       may_have_strangers = Ledger::may_have_strangers(window, stretch, slots_to_audit(window, stretch), window.slack);
       if (may_have_strangers) {
         route.reverse->join(second, window.deep_slots(joined[1]));
-        finds = inspect(window, stretch);
+        finds = inspect(window, stretch, leak);
       }
     }
     for_each_node(window.lacking(), [&](Node node) {
@@ -245,10 +235,11 @@ LookCost look_at(const Route& route, Stage from, Stage to, Second second, Slot h
     });
     if (window.lacking() != 0) return LookCost::lacks_input;
     for (const size_t track : {0, 1}) joined[track] = std::max(joined[track], window.memory_required[track]);
-    if (window.must_join_deep || (!finds.empty() && !std::exchange(looks_far_back, true))) continue;
-    if (const std::optional<Find> lasting = follow_probation(window, finds, probation)) finds.push_back(*lasting);
-    for (const Find& find : finds) address(route, find, found);
-    for (const Find& find : clearances) address(route, find, found);
+    const bool doubts = !finds.empty() || !leak.misses.empty();
+    if (window.must_join_deep || (doubts && !std::exchange(looks_far_back, true))) continue;
+    if (const std::optional<TapFind> lasting = probation.follow(window, leak)) finds.push_back(*lasting);
+    for (const TapFind& find : finds) address(route, find, found);
+    for (const TapFind& find : clearances) address(route, find, found);
     for (const Time lead : leads) {
       if (lead > 0) note_lead(window, lead, found);
     }
@@ -295,7 +286,8 @@ void scout_taps(const Route& route, Second second, const Scouted& before, Scoute
     });
     const bool is_dear = ((before.dear | scouted.dear) >> stage & 1) != 0;
     if (horizon <= std::max(scouted.until[stage], whole.begin) || (is_dear && horizon < whole.end)) continue;
-    if (scouted.until[stage] == earliest_slot) scouted.probations[stage] = before.probations[stage];
+    // Each look at a second starts again from the one before.
+    scouted.probations[stage] = before.probations[stage];
     const LookCost look = look_at(route, stage, to, second, horizon, scouted.probations[stage], found);
     if (look != LookCost::lacks_input) scouted.until[stage] = horizon;
     if (look == LookCost::dear) scouted.dear |= 1U << stage;

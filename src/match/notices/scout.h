@@ -6,15 +6,9 @@
 
 #include "match/input/window.h"
 #include "match/matcher.h"
+#include "match/notices/probation.h"
 
 namespace sojourn::match {
-
-/// A tap that a lane has caught missing packets, until that lane is busy again and shows no more misses.
-struct Probation {
-  NodeSet nodes = 0;
-  uint8_t one_in_log2 = 0;                  ///< As in its notice.
-  Second until = second_of(earliest_slot);  ///< At the latest.
-};
 
 /// How far one direction has been scouted in one second, by the stage under inspection.
 struct Scouted {

@@ -1,14 +1,13 @@
-// A leak shows in the packets that a tap misses on their way out. A lane with no way back has none, so at a site with
-// a single stage only the tap's other lanes can show it. Such a lane's loss waits for the tap's review. A review that
+// A leak shows in the packets that a tap misses on their way out. Where a lane's own way back could not show it, and
+// the site has a single stage, only the tap's other lanes can. Such a loss waits for the tap's review. A review that
 // closes without some site's input says so, and the loss is then unknown (journal/vouching.md).
 #pragma once
 
-#include "match/fate/packet.h"
+#include <functional>
+
+#include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
-
-/// Whether nothing but other lanes can show that the far stage misses packets.
-[[nodiscard]] bool rests_on_other_lanes(const Window& window);
 
 /// For a review that lacks this site's input, or with 0 that of any site. It passes for a notice of a host that nobody
 /// has, so a release that does not know it ignores it.
@@ -17,7 +16,14 @@ namespace sojourn::match {
 }
 [[nodiscard]] constexpr bool is_of_unchecked_lanes(const TapDoubt& doubt) { return doubt == unchecked_by(doubt.trait); }
 
-/// Whether a far probe's review, which has these `doubts`, lacks the site to which it sent most.
-[[nodiscard]] bool is_unchecked(const Window& window, Node node, std::span<const TapDoubt> doubts);
+/// The probes that each is about.
+using TapDoubts = std::map<TapDoubt, NodeSet>;
+
+/// Nothing has crossed since before the second, though much was sent.
+[[nodiscard]] bool is_in_an_outage(const Window& window, const Ledger& forth);
+
+/// If the missing packets rest on the far tap's other lanes, waits for its review. Adds what that found, and what the
+/// sites that it lacks might have shown.
+void add_checks_by_other_lanes(Window& window, const std::function<Ledger&()>& forth, TapDoubts& doubts);
 
 }  // namespace sojourn::match

@@ -11,6 +11,8 @@ constexpr size_t most_entries = 256;
 constexpr Slot memory_slots = 60 * slots_per_second;
 /// Every verdict reads the batches of its own second, so a notice is written once in each.
 constexpr Slot repeat_slots = slots_per_second;
+/// Each notice of a probation reaches past the next.
+constexpr Slot probation_slots = 2 * repeat_slots;
 /// A batch carries one notice for so many bytes of its budget, and always two.
 constexpr size_t budget_per_notice = 256;
 /// Pongs come four times a second.
@@ -32,12 +34,17 @@ bool is_a_doubt(const batch::Notice& notice) { return !batch::TunnelUser::in(not
 }  // namespace
 
 void NoticePad::add(const batch::Notice& notice, Slot present) {
+  const bool ends_a_probation = batch::is_a_clearance(notice) && std::erase_if(entries_, [](const Entry& entry) {
+                                                                   return batch::is_of_an_uncleared_tap(entry.notice);
+                                                                 }) > 0;
+  // A clearance must outlast what the batches have said of the probation.
+  const Slot least_end = present + (ends_a_probation ? probation_slots : 1);
   const auto known = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return entry.notice.kind == notice.kind && entry.notice.trait == notice.trait &&
            entry.notice.one_in_log2 == notice.one_in_log2;
   });
   const SlotRange slots{std::clamp(notice.slots.begin, present - memory_slots, present),
-                        std::clamp(notice.slots.end, present + 1, present + memory_slots)};
+                        std::clamp(notice.slots.end, least_end, present + memory_slots)};
   if (known == entries_.end()) {
     const auto worth = [](const Entry& entry) { return std::pair(is_a_doubt(entry.notice), entry.last_told); };
     if (entries_.size() == most_entries && !is_a_doubt(notice)) return;
@@ -61,6 +68,12 @@ void NoticePad::write(batch::Header& header, size_t budget_bytes, Nanos steady_n
   header.out_of_touch = haste_ > most_haste || !last_trip_ ||
                         steady_now - last_trip_->received_steady > longest_silence ||
                         last_trip_->collector_wall - start_of(header.slot) > longest_lag;
+  // A probation ends only with a clearance, however long collectors are away.
+  for (Entry& entry : entries_) {
+    if (!batch::is_of_an_uncleared_tap(entry.notice)) continue;
+    entry.notice.slots.end = std::max(entry.notice.slots.end, header.slot + probation_slots);
+    entry.last_told = header.slot;
+  }
   std::erase_if(entries_, [&](const Entry& entry) { return std::abs(header.slot - entry.last_told) > memory_slots; });
   doubts_source_ =
       (doubts_source_ && header.out_of_touch) || std::ranges::any_of(entries_, [&](const Entry& entry) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "batch/tunnel_user.h"
+#include "batch/uncleared.h"
 
 namespace sojourn::probe {
 namespace {
@@ -33,6 +34,19 @@ TEST(NoticePad, DoubtsItsSourceUntilItIsInTouchAndTheNoticeHasEnded) {
   pad.observe({start_of(200), start_of(200), start_of(200)});
   sealed(pad, 200);
   EXPECT_FALSE(pad.doubts_source());
+}
+
+TEST(NoticePad, KeepsAProbationUntilItIsCleared) {
+  NoticePad pad;
+  pad.add({{96, 104}, batch::Notice::Kind::seems_to_miss, batch::uncleared_trait}, 100);
+  const Slot doubted = doubted_until(pad, {100, 10'000});
+  EXPECT_GE(doubted, 10'000);
+  pad.add({{9990, 9994}, batch::Notice::Kind::host_elsewhere, 0, batch::clearance_mark}, 10'000);
+  const std::vector<batch::Notice> notices = sealed(pad, 10'000).notices;
+  ASSERT_EQ(notices.size(), 1);
+  EXPECT_TRUE(batch::is_a_clearance(notices[0]));
+  EXPECT_GE(notices[0].slots.end, doubted);
+  EXPECT_EQ(doubted_until(pad, {10'001, 11'000}), notices[0].slots.end);
 }
 
 TEST(NoticePad, TunnelsThatAreClearedCrowdOutNoDoubt) {

@@ -66,13 +66,16 @@ std::vector<const Loose*> in_bursts(std::span<const LeakSigns::Sign> signs) {
   return caught;
 }
 
+size_t flows_that_matched(const Ledger& ledger) {
+  return std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+}
+
 /// Where nearly every packet is of a flow and host of its own, a leak cannot show in those that the tap sees. Its
 /// misses still come from the subnets that pass it, and are like in number to what goes missing the other way.
 std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<const Loose* const> strangers,
                                                NodeSet stage, const Ledger& opposite) {
-  const size_t flows =
-      std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
-  if (2 * flows <= ledger.matched()) return {};
+  if (!has_mostly_lone_flows(ledger)) return {};
+  const size_t flows = flows_that_matched(ledger);
   const Trails subnets(ledger, by_source_subnet);
   std::vector<Blindness> misses;
   for (const Loose* one : strangers) {
@@ -316,6 +319,8 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
   }
   return strangers;
 }
+
+bool has_mostly_lone_flows(const Ledger& ledger) { return 2 * flows_that_matched(ledger) > ledger.matched(); }
 
 bool is_ahead_of_its_site(Window& window) {
   const Stage sibling = sibling_of(window.to);

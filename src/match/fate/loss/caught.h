@@ -29,6 +29,9 @@ class Merging {
   bool merges_udp_ = false;
 };
 
+/// Whether most of the packets that matched are the only ones of their flows.
+[[nodiscard]] bool has_mostly_lone_flows(const Ledger& ledger);
+
 /// When the packets that the first stage of `stretch` seems to have missed passed it, in order. Lone misses count only
 /// if they could be like in number to `share_missing` of the packets. The reason is `offload` where the stage may have
 /// seen the packet merged into another. The `opposite` direction's ledger shows which hosts have moved.
