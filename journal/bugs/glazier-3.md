@@ -14,3 +14,5 @@ A model tester found it, and read the cause in the code.
 **Fix.** Each receiver's record carries the packets by which it exceeds those before it, so the counts add up to the largest.
 
 **Left.** Two receivers that had different parts of one step count as the larger part. Rows do not say which packets they share. The default step of a second leaves little room for that.
+
+**The rest.** An export of sums now reads the groups' seconds, and adds up their shares (`GroupSums`). Where only minutes or hours are left it warns. The tests are `GroupSums.*` and `test_an_export_of_sums_counts_a_group_whose_receivers_had_different_parts`.

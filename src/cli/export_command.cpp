@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json.hpp>
 #include <thread>
 
@@ -25,10 +26,40 @@ struct ExportOptions {
   int64_t retry_seconds = api::Redial::usual_interval / 1s;
 };
 
-/// Rows meant for a receiver must not go to a file of that name, unnoticed.
+/// Rows meant for a receiver must not go to a file of that name, nor IPFIX to a file that is named for another format.
 std::string check_destination(const std::string& text) {
-  if (text.find('/') != std::string::npos || !parse_endpoint(text)) return {};
-  return fmt::format("write tcp://{0} or udp://{0} for a receiver, or ./{0} for a file", text);
+  if (text.starts_with("tcp://") || text.starts_with("udp://")) return {};
+  if (const size_t scheme = text.find("://"); scheme != std::string::npos)
+    return fmt::format("cannot send to {}://; use tcp://HOST:PORT, udp://HOST:PORT or a file", text.substr(0, scheme));
+  if (text.find('/') == std::string::npos && parse_endpoint(text))
+    return fmt::format("write tcp://{0} or udp://{0} for a receiver, or ./{0} for a file", text);
+  const std::string extension = boost::to_lower_copy(std::filesystem::path(text).extension().string());
+  // A date or a serial number names no format.
+  if (extension == ".ipfix" || extension.find_first_not_of(".0123456789-_") == std::string::npos) return {};
+  return fmt::format(
+      "export writes only IPFIX, not {}; name the file *.ipfix, or use `--to -`. For CSV or JSON, use `sojourn flows "
+      "--format`",
+      extension);
+}
+
+/// As api::GroupSums::ReadParts.
+bool read_group_parts(const RowOptions& rows, SlotRange time, Second unit, std::string_view groups,
+                      const api::GroupSums::Visit& visit) {
+  constexpr size_t page_rows = 10'000;
+  ApiParameters parameters = rows.parameters;
+  parameters.erase("last");
+  parameters.try_emplace("dst", groups);
+  parameters["state"] = "final";
+  for (const auto& [name, value] : {std::pair("start", time.begin), {"end", time.end}, {"step", unit}})
+    parameters[name] = std::to_string(value);
+  for (Collectors collectors(rows.api, false);;) {
+    const api::Page page = collectors.get_page(target_of("/api/v1/flows", parameters), page_rows, false);
+    using enum results::Omission::Kind;
+    if (has_any(page.unavailable, {expired, unreadable, lacking, unreachable, unfinished, busy})) return false;
+    std::ranges::for_each(page.rows, visit);
+    if (!page.next) return true;
+    parameters["cursor"] = *page.next;
+  }
 }
 
 std::unique_ptr<api::IpfixExporter> reconnect(const api::IpfixSettings& settings, api::Redial& redial, Error why) {
@@ -115,6 +146,8 @@ void run(ExportOptions& options) {
   };
   read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path,
             {take, reconnects ? time_to_read : 0s, [&] { return reconnects ? exporter->silent_for() : Nanos(); }});
+  if (options.ipfix.group_sums->has_lacked_seconds())
+    spdlog::warn("some multicast seconds could not be read, so a group whose receivers changed may be counted short");
   // A window up to the present always has some.
   if (some_are_awaited && options.rows.parameters.contains("end"))
     throw std::runtime_error(fmt::format(
@@ -133,7 +166,7 @@ void run(ExportOptions& options) {
 void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<ExportOptions>();
   CLI::App& command = *app.add_subcommand("export", "Send final rows as IPFIX");
-  command.add_option("--to", options->ipfix.destination, "tcp://HOST:PORT, udp://HOST:PORT, a file, or -")
+  command.add_option("--to", options->ipfix.destination, "tcp://HOST:PORT, udp://HOST:PORT, FILE.ipfix, or -")
       ->required()
       ->check(check_destination);
   command.add_option("--rows", options->kind, "The kind of rows")
@@ -163,6 +196,8 @@ void add_export_command(CLI::App& app) {
     options->ipfix.append = !options->rows.cursor_file.empty();
     options->ipfix.template_interval = options->template_seconds * 1s;
     choose_segment(*options);
+    options->ipfix.group_sums =
+        std::make_shared<api::GroupSums>(std::bind_front(read_group_parts, std::cref(options->rows)));
     run(*options);
   });
 }

@@ -282,8 +282,21 @@ def test_tshark_reads_the_ipfix_export(cluster, tmp_path):
         assert numbers[:3] == [45, 5, 0]
         assert b" ".join(raw[3:7]).decode() == f"{NORTH} ops wan north-h1"
         assert numbers[8:13] == [DELAY_US, DELAY_US, DELAY_US, 50 * DELAY_US, 45]
+    assert {(int(one["cflow.inputint"]) > 0, one["cflow.sampling_interval"]) for one in records} == {(True, "1")}
     fields = ["-T", "fields", "-e", "cflow.template_ipfix_field_type"]
     assert b",530,531,532,533" in subprocess.check_output(["tshark", "-r", tmp_path / "flows.ipfix", *fields])
+
+
+def test_an_export_refuses_a_destination_that_names_another_format(cluster, tmp_path):
+    command = ("export", "--dir", cluster.dir, *SELECTION, "--to")
+    for name in "x.parquet", "x.CSV", "x.ipfix.gz":
+        refusal = sojourn(*command, tmp_path / name, check=False)
+        assert refusal.returncode != 0 and "writes only IPFIX" in refusal.stderr
+        assert not (tmp_path / name).exists()
+    assert "cannot send to file://" in sojourn(*command, f"file://{tmp_path}/x.ipfix", check=False).stderr
+    for name in "x.ipfix", "x", "x.ipfix.1", "flows.2026-01-31":
+        sojourn(*command, tmp_path / name)
+        assert (tmp_path / name).read_bytes().startswith(b"\0\x0a")
 
 
 def test_an_export_counts_each_packet_once_unless_all_segments_are_asked_for(cluster, tmp_path):

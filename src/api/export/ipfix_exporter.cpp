@@ -81,6 +81,9 @@ Shape shape_of(const results::Row& row) {
           row.overweight == results::Estimates(), row.traffic.has_value()};
 }
 
+/// An interface's index is positive, and fits in 31 bits.
+uint32_t interface_of(const std::string& probe) { return std::max(config::id_of(probe) & INT32_MAX, 1U); }
+
 /// Gives `field` each element's name and its value as libfixbuf takes it. Templates and records both come from here.
 template <typename Field>
 void describe(const results::Row& row, Shape shape, uint64_t packets, Field field) {
@@ -136,6 +139,9 @@ void describe(const results::Row& row, Shape shape, uint64_t packets, Field fiel
     field("countedPackets", traffic.packets);
     field("octetDeltaCount", traffic.bytes);
   }
+  // Some receivers, such as akvorado, drop a record that lacks either.
+  field("ingressInterface", interface_of(row.from));
+  field("samplingInterval", uint32_t{1});
 }
 
 /// On the wire, with the header of a set. Each field is taken to have an enterprise number.
@@ -264,6 +270,7 @@ struct IpfixExporter::State {
 
   std::string destination;
   std::shared_ptr<GroupCounts> group_counts;
+  std::shared_ptr<GroupSums> group_sums;
   Nanos template_interval{};
   size_t udp_message_bytes = 0;
   size_t message_bytes = header_bytes;  // At most, in the one being written.
@@ -282,6 +289,7 @@ Result<std::unique_ptr<IpfixExporter>> IpfixExporter::open(const IpfixSettings& 
   auto state = std::make_unique<State>();
   state->destination = settings.destination;
   state->group_counts = settings.group_counts;
+  state->group_sums = settings.group_sums;
   state->template_interval = settings.template_interval;
   state->udp_message_bytes = settings.udp_message_bytes;
   add_elements(state->model.get(), delay_elements, 0);
@@ -316,7 +324,8 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
   fBuf_t* buffer = state.buffer.get();
   for (const results::Row& row : rows) {
     Shape shape = shape_of(row);
-    const uint64_t packets = state.group_counts->share_of(row);
+    const std::optional<uint64_t> of_its_parts = state.group_sums ? state.group_sums->share_of(row) : std::nullopt;
+    const uint64_t packets = of_its_parts ? *of_its_parts : state.group_counts->share_of(row);
     shape.is_counted_elsewhere = packets == 0 && row.sent() > 0;
     // An export of flows seldom needs the other templates, so they go only when they are needed.
     if (!state.shapes.contains(shape.template_id())) {

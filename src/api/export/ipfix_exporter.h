@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "api/export/group_counts.h"
+#include "api/export/group_sums.h"
 
 namespace sojourn::api {
 
@@ -23,6 +23,7 @@ struct IpfixSettings {
   size_t udp_message_bytes = most_udp_message_bytes;
   /// Shared by the exporters of one export, which opens another after a broken connection.
   std::shared_ptr<GroupCounts> group_counts = std::make_shared<GroupCounts>();
+  std::shared_ptr<GroupSums> group_sums;  ///< Without it, a group's sums count as the largest receiver's.
 };
 
 class IpfixExporter {
