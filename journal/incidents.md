@@ -56,6 +56,8 @@ gives one of 12 sites 10% loss for ten minutes, and adds unrelated bursts of 3 s
 | 6 | 0 | 0 | 60% |
 | All 22 | 0 | 0 | 0 |
 
+Those paths were busy, and [now none joins](final-figures-that-stay.md#bursts-in-a-long-loss). The case remains on thin ones.
+
 **A thin path that turns busy and loses packets** may have lost as much all along. These are the surges listed out of 100, each of ten minutes at 200 samples a second:
 
 | Samples before it | The loss is new | It was steady at 5, 7, 10 or 20% |

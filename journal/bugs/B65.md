@@ -18,6 +18,6 @@ Model testers found it: see [incidents-in-flux](incidents-in-flux.md) and [fresh
 
 **Then.** An incident is `provisional` until its hour is final, and a blind spell after a path's last sample looks no further than that ([the journal](../incidents-that-say-what-they-lack.md)).
 
-**Left.** On thin paths that always lose 2%, a final incident can still change: 17 differences among 1,027. `tests/known/test_incident_grouping.py` is expected to fail.
+**Last.** On thin paths that always lose 2%, 17 differences among 1,027 final incidents remained. Bursts are now sought hour by hour, and an incident stays provisional while trouble that overlaps it does ([the journal](../final-figures-that-stay.md)). None of 7,347 changes.
 
-**Tests.** `tests/system/test_lasting_incidents.py`, and `Incidents.LaterLossOnANewPathLeavesAnEarlierBurstAsItWas`.
+**Tests.** `tests/system/test_lasting_incidents.py`, `Incidents.LaterLossOnANewPathLeavesAnEarlierBurstAsItWas` and `IncidentErrors.NorOnThinPathsThatAlwaysLoseTwoPercent`.

@@ -16,3 +16,5 @@ A model tester found it, on real processes. Two outages of 10 s, 50 minutes apar
 
 **Since 0.6.0.** A report's rows give the unavailable seconds themselves, which hold no break of any length, and `outage_minutes` adds up those. An incident still spans a short break.
 The test is `Timeline.AShortBreakLeavesOneIncidentButIsNoUnavailableTime`.
+
+**The short break** is a limit: a path that stays dead while its tap flaps gives the same rows as two outages. docs/incidents.md says which is listed, and `Timeline.AShortBreakLeavesOneIncidentButIsNoUnavailableTime` holds both figures.

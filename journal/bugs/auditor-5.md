@@ -18,3 +18,5 @@ The second also kept such bursts out of a carrier's incident, and passed. Of 24 
 **Test.** `Incidents.OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites`. What is left: `test_auditor_5_one_paths_long_loss_takes_in_no_small_bursts_of_other_paths`.
 
 **How it ended.** No rule separates the case that was left, so docs/incidents.md publishes its rate: 0 to 60% of unrelated bursts are taken in, by the number of paths. `IncidentErrors.NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished` holds it. A report's `outage_minutes` no longer depends on grouping.
+
+**The rest.** Those bursts were on busy paths, which would have shown the whole loss. They are now incidents of their own: none of 6,000 is taken in, from 375 ([the journal](../final-figures-that-stay.md)). The test is now `IncidentErrors.ALongLossTakesInNoBurstOfABusyPathThatWasOtherwiseClean`.

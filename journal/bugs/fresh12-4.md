@@ -13,3 +13,5 @@ A model tester found it, on real processes. It was a regression of [judge-7](jud
 **Test.** `Incidents.LossThatAnotherEdgeSentHidesNoOutageOfATunnel`.
 
 **How it ended.** Rows of `egress` now count unseen packets. Where an edge's unseen samples could be half of what an episode lost, the number lost in `wan` explains none of its trouble: `Incidents.LossOfTrafficThatPassesNoEdgeHidesNoOutageOfATunnel`. Asking for half of all the edge's packets still hid the outage of a tunnel that ran for a part of the hours read. The price is that judge-7's repeats can come back at an edge with a tunnel.
+
+**The repeats** at an edge with a tunnel are a limit, in docs/incidents.md. Both entries are true, and the rows cannot say whether they are of the same packets.

@@ -1,5 +1,4 @@
-// Chance bursts during a long loss look like its parts. This prints the rate of error in docs/incidents.md, and holds
-// it.
+// How often incidents are joined, missed or changed on made-up days (docs/incidents.md).
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -7,6 +6,7 @@
 #include <set>
 
 #include "reports/incidents/made_day_test.h"
+#include "reports/incidents/settling.h"
 
 namespace sojourn::reports {
 namespace {
@@ -35,17 +35,13 @@ ptrdiff_t bursts_taken_in(uint64_t long_paths, uint64_t bursts, std::mt19937_64&
                                [](const PathHit& path) { return path.from.starts_with("burst"); });
 }
 
-TEST(IncidentErrors, NoMoreUnrelatedBurstsAreTakenIntoALongLossThanPublished) {
+TEST(IncidentErrors, ALongLossTakesInNoBurstOfABusyPathThatWasOtherwiseClean) {
   std::mt19937_64 random(1);
-  for (const auto& [long_paths, most_taken] : {std::pair(2, 375), {6, 0}, {22, 0}}) {
-    ptrdiff_t all_taken = 0;
+  for (const int long_paths : {2, 6, 22}) {
     for (const int bursts : {1, 3, 6}) {
-      ptrdiff_t taken = 0;
-      for (int trial = 0; trial < trials; ++trial) taken += bursts_taken_in(long_paths, bursts, random);
-      fmt::print("{} long paths: {} of {} bursts taken in, {} at a time\n", long_paths, taken, trials * bursts, bursts);
-      all_taken += taken;
+      for (int trial = 0; trial < trials; ++trial)
+        ASSERT_EQ(bursts_taken_in(long_paths, bursts, random), 0) << long_paths << " " << bursts;
     }
-    EXPECT_LE(all_taken, most_taken);
   }
 }
 
@@ -65,7 +61,7 @@ std::set<std::string> settled_incidents(DayShape day, Second known, Second recor
   day.known_seconds = recorded;
   std::set<std::string> texts;
   for (const Incident& one : MadeDay(day).score().incidents) {
-    if (results::settled_by(one.end) <= MadeDay::midnight + known) texts.insert(json::serialize(json_of(one)));
+    if (settled_by(one) <= MadeDay::midnight + known) texts.insert(json::serialize(json_of(one)));
   }
   return texts;
 }
@@ -84,7 +80,7 @@ TEST(IncidentErrors, LaterSecondsChangeNoIncidentThatHasSettled) {
   expect_no_later_change(10, 0.005, 1);
 }
 
-TEST(IncidentErrors, DISABLED_B65NorOnThinPathsThatAlwaysLoseTwoPercent) { expect_no_later_change(10, 0.02, 25); }
+TEST(IncidentErrors, NorOnThinPathsThatAlwaysLoseTwoPercent) { expect_no_later_change(10, 0.02, 25); }
 
 }  // namespace
 }  // namespace sojourn::reports

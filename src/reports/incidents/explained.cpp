@@ -56,8 +56,9 @@ double packets_per_sample(const Row& row) {
 
 /// Whether it lost clearly more than all its path's `parts` did meanwhile, as where packets are dropped before they
 /// enter a tunnel. A tunnel may split or pack its packets, so the parts are allowed both as many and the same share.
-bool exceeds_its_parts(const Item& item, const Items& parts) {
+bool exceeds_its_parts(const Item& item, const Items& parts, bool allows_for_sampling) {
   const Episode& own = *item.episode;
+  if (own.trouble != Trouble::loss) return false;
   double as_many = 0;
   double same_share = 0;
   double squared_error = 0;  // Relative, from the parts' sampling.
@@ -67,7 +68,8 @@ bool exceeds_its_parts(const Item& item, const Items& parts) {
     const double weight = packets_per_sample(part->path());
     as_many += static_cast<double>(cause.lost) * weight / packets_per_sample(*item.row);
     same_share += std::max(share_lost(cause), cause.loss_share.value_or(0)) * static_cast<double>(own.sent);
-    squared_error = std::max(squared_error, (1 - 1 / weight) / std::max(static_cast<double>(cause.lost), 1.0));
+    if (allows_for_sampling)
+      squared_error = std::max(squared_error, (1 - 1 / weight) / std::max(static_cast<double>(cause.lost), 1.0));
   }
   const double due = std::max(as_many, same_share);
   const double excess = static_cast<double>(own.lost) - due;
@@ -87,6 +89,10 @@ bool lists_its_sites(std::span<const PathHit> paths, const Row& row) {
       paths, [&](const PathHit& path) { return path.src_site == row.src_site && path.dst_site == row.dst_site; });
 }
 
+bool may_exceed_its_parts(const Item& item, const Items& parts) {
+  return !item.is_faint() && exceeds_its_parts(item, parts, false);
+}
+
 void note_its_path(const Item& item, std::span<Incident> incidents) {
   Incident* host = nullptr;
   for (Incident& incident : incidents) {
@@ -100,7 +106,7 @@ void note_its_path(const Item& item, std::span<Incident> incidents) {
 bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts, const Items& edges,
                   uint64_t tunnelled) {
   const Episode& own = *item.episode;
-  if (own.trouble == Trouble::loss && exceeds_its_parts(item, parts)) return false;
+  if (exceeds_its_parts(item, parts, true)) return false;
   RangeSet seconds;
   for (const Incident& incident : incidents) {
     if (may_be_part_of(incident, item)) seconds |= time_of(incident);

@@ -13,6 +13,9 @@ namespace sojourn::reports {
 [[nodiscard]] bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {},
                                 const Items& edges = {}, uint64_t tunnelled = 0);
 
+/// Whether it lost clearly more than its `parts` seem to have, though their samples may be too few to be sure of that.
+[[nodiscard]] bool may_exceed_its_parts(const Item& item, const Items& parts);
+
 /// For an item of end_to_end that is left out as a repeat. With a blind hand-off, no other segment shows its path.
 void note_its_path(const Item& item, std::span<Incident> incidents);
 

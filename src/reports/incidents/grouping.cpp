@@ -17,6 +17,9 @@
 #include "reports/incidents/explained.h"
 #include "reports/incidents/incident.h"
 #include "reports/incidents/likeness.h"
+#include "reports/incidents/path_hits.h"
+#include "reports/incidents/probe_incidents.h"
+#include "reports/incidents/settling.h"
 #include "reports/incidents/spates.h"
 #include "reports/leg_sites.h"
 #include "results/episodes/find.h"
@@ -27,18 +30,6 @@ namespace {
 using results::Episode;
 using results::Row;
 using results::Segment;
-
-/// A tap's or a clock's episodes this close are one incident.
-constexpr Second longest_lull = 10;
-/// A path on one carrier says more about it than one that crosses two.
-bool is_stronger(const Item* a, const Item* b) {
-  const auto key = [](const Item* item) {
-    const Episode& episode = *item->episode;
-    return std::tuple(!episode.suspected, item->row->other_carriers.empty(), episode.lost, episode.sent,
-                      episode.end - episode.start);
-  };
-  return key(a) > key(b);
-}
 
 bool is_elsewhere(const Item& item, const Row& seed) {
   return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
@@ -111,14 +102,37 @@ ptrdiff_t count_at(const std::string& site, const Items& items) {
   return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
 }
 
-/// Whether a burst may be all that stood out of a longer loss. On a path that is busy enough, all of that would have.
-bool may_be_a_glimpse_of(const Episode& loss, const Episode& burst) {
+/// Whether a path that had these `bursts` is so busy that it would have shown far more of `loss`, had it shared that.
+bool would_have_shown_more_of(const Episode& loss, const Episode& bursts) {
   constexpr double plain_losses_a_second = 3;
-  const auto seconds = static_cast<double>(burst.end - burst.start);
-  const double due_each_second = share_lost(loss) * static_cast<double>(burst.sent) / seconds;
-  const bool is_far_longer = static_cast<double>(loss.end - loss.start) > widest_ratio * (seconds + 2 * slack);
-  return loss.trouble == Trouble::loss && burst.lost <= most_vague_losses &&
-         !(is_far_longer && due_each_second > plain_losses_a_second);
+  const auto seconds = static_cast<double>(bursts.end - bursts.start);
+  const double due_each_second = share_lost(loss) * static_cast<double>(bursts.sent) / seconds;
+  return static_cast<double>(loss.end - loss.start) > widest_ratio * (seconds + 2 * slack) &&
+         due_each_second > plain_losses_a_second;
+}
+
+/// Whether a burst may be all that stood out of a longer loss.
+bool may_be_a_glimpse_of(const Episode& loss, const Episode& burst) {
+  return loss.trouble == Trouble::loss && burst.lost <= most_vague_losses && !would_have_shown_more_of(loss, burst);
+}
+
+/// A busy path that was clean for most of a long loss did not share it, so its bursts are incidents of their own. One
+/// that lost a much smaller share may have, since only the worst of that stands out.
+void drop_bursts_of_clean_paths(const Item& seed, Items& items) {
+  const Episode& loss = *seed.episode;
+  if (loss.trouble != Trouble::loss) return;
+  std::map<const Row*, Episode> sums;  // As if each path's came one after another from second 0.
+  for (const Item* item : items) {
+    Episode& sum = sums[item->row];
+    sum.end += item->episode->end - item->episode->start;
+    sum.sent += item->episode->sent;
+    sum.lost += item->episode->lost;
+  }
+  std::erase_if(items, [&](const Item* item) {
+    const Episode& all = sums.at(item->row);
+    return !item->is_faint() && would_have_shown_more_of(loss, all) &&
+           widest_ratio * share_lost(all) >= share_lost(loss);
+  });
 }
 
 /// Those that are like the seed, or may be the parts of its loss that stood out on thin paths. Such parts come at times
@@ -192,27 +206,6 @@ std::string narrow_to_a_site(const Item& seed, Items& items) {
   return one_lane ? "" : site;
 }
 
-void add_paths(Incident& incident, Items items) {
-  std::ranges::stable_sort(items, is_stronger);
-  for (std::map<std::array<std::string_view, 3>, size_t> places; Item * item : items) {
-    item->taken = true;
-    const Row& row = item->path();
-    const auto [place, is_new] = places.try_emplace({row.src_site, row.dst_site, row.from}, incident.paths.size());
-    if (is_new) incident.paths.push_back({row.src_site, row.dst_site, row.from});
-    if (is_new && item->on_path != nullptr) incident.paths.back().step = {item->row->src_site, item->row->dst_site};
-    const Episode& own = *item->episode;
-    // Stray losses may have stretched it, and its samples cannot be divided by the second.
-    if (item != items.front() && !is_mostly_in(own, time_of(incident))) {
-      incident.paths[place->second].is_uncounted.value = true;
-    } else {
-      incident.count(own);
-    }
-    const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
-    const Second end = is_outage && item->quiet_until() >= incident.end ? std::max(own.end, incident.end) : own.end;
-    incident.paths[place->second].troubled |= SlotRange{own.start, end};
-  }
-}
-
 /// Senders may back off until long after an outage has ended, so the first to get through again tells its end.
 void set_times_of_an_outage(Incident& incident, const Items& items) {
   std::optional<Second> resumed;
@@ -236,6 +229,7 @@ Incident incident_of(const Item& seed, Items items, std::optional<SlotRange> tim
       .kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.path().segment};
   incident.suspected = episode.suspected && !seed.is_faint();
   incident.site = narrow_to_a_site(seed, items);
+  incident.suspected |= std::ranges::all_of(items, &Item::may_repeat_its_parts);
   incident.other_carriers = seed.row->other_carriers;
   if (incident.other_carriers.empty()) {
     incident.carrier = seed.row->carrier;
@@ -274,6 +268,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
       return item->episode->trouble == Trouble::outage && seed->episode->trouble == Trouble::loss &&
              !results::could_explain(*seed->episode, *item->episode, paths);
     });
+    drop_bursts_of_clean_paths(*seed, fellows);
     incidents.push_back(incident_of(*seed, std::move(fellows)));
   }
 }
@@ -396,6 +391,8 @@ std::vector<Incident> incidents_on_paths(const Items& items, std::span<const Row
   for (Item* item : end_to_end) {
     if (!is_repeated(*item)) {
       unexplained.push_back(item);
+    } else if (may_exceed_its_parts(*item, lossy[{item->row->src_site, item->row->dst_site}])) {
+      unexplained.emplace_back(item)->may_repeat_its_parts = true;
     } else if (!item->is_faint()) {
       note_its_path(*item, incidents);
     }
@@ -425,13 +422,8 @@ std::string name_of_watch(uint32_t id, const config::History& history) {
   return "(removed)";
 }
 
-using Probes = std::vector<std::string>;
 /// By the row of a leg or transit, and its two sites.
 using StepRows = std::map<std::tuple<const Row*, std::string, std::string>, Row>;
-
-const config::Probe* probe_at(Second time, const std::string& name, const config::History& history) {
-  return network_at(time, history).probe(config::id_of(name));
-}
 
 /// A leg is grouped like the `wan` between its own two sites, whose own traffic shares its fate.
 Row as_a_path_of_its_own(const Row& step, const LegSites& sites) {
@@ -483,98 +475,6 @@ std::vector<Item> items_of(std::span<const Row> rows, const config::History& his
   return items;
 }
 
-/// Those of the ends that its seconds name, or of both if they name none.
-Probes suspects_of(const Item& item) {
-  const std::string& named = item.episode->cause.probe;
-  if (named == item.row->from) return {named};
-  Probes probes = item.row->to;
-  if (named.empty()) probes.push_back(item.row->from);
-  std::ranges::sort(probes);
-  return probes;
-}
-
-/// Two ends that contradict each other are both distrusted on all their paths, and neither is to blame alone.
-bool is_a_dispute(const Item& item) {
-  return item.episode->cause.reason == Reason::clock_uncertain && item.episode->cause.probe.empty();
-}
-
-/// Among the suspects, a bad clock is the one with the most degraded paths. Without a source there is no fault.
-std::map<Probes, Items> blame_clocks(const Items& items, const config::History& history) {
-  std::map<std::string, Items> by_probe;
-  for (Item* item : items) {
-    for (const std::string& probe : suspects_of(*item)) by_probe[probe].push_back(item);
-  }
-  std::map<Probes, Items> blamed;
-  for (Item* item : items) {
-    const auto has_no_source = [&](const std::string& name) {
-      const config::Probe* probe = probe_at(item->episode->start, name, history);
-      return probe != nullptr && probe->clock.source == config::ClockSource::none;
-    };
-    if (has_no_source(item->row->from) || std::ranges::any_of(item->row->to, has_no_source)) continue;
-    // Such a dispute need not have degraded its own path.
-    if (item->episode->suspected) continue;
-    const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
-    const Item* dispute = is_a_dispute(*item) ? item : nullptr;
-    std::map<ptrdiff_t, Probes, std::greater<>> by_count;
-    for (const std::string& name : suspects_of(*item)) {
-      by_count[std::ranges::count_if(by_probe[name], is_meanwhile)].push_back(name);
-      for (const Item* other : by_probe[name]) {
-        if (dispute == nullptr && is_a_dispute(*other) &&
-            is_mostly_in(*item->episode, SlotRange{other->episode->start, other->episode->end}))
-          dispute = other;
-      }
-    }
-    blamed[dispute != nullptr ? suspects_of(*dispute) : by_count.begin()->second].push_back(item);
-  }
-  return blamed;
-}
-
-/// `items` are in order of their start.
-void add_probe_incidents(const Probes& probes, const Items& items, const config::History& history,
-                         std::vector<Incident>& incidents) {
-  for (auto first = items.begin(); first != items.end();) {
-    const Episode& opening = *(*first)->episode;
-    Incident incident{.kind = opening.trouble, .start = opening.start, .end = opening.end, .probes = probes};
-    auto last = first;
-    for (; last != items.end() && (*last)->episode->start <= incident.end + longest_lull; ++last)
-      incident.end = std::max(incident.end, (*last)->episode->end);
-    const Items own(std::exchange(first, last), last);
-    const Item& longest = **std::ranges::min_element(own, is_stronger);
-    if (incident.kind == Trouble::blind_tap) incident.reason = longest.episode->cause.reason;
-    if (const config::Probe* probe = probes.size() == 1 ? probe_at(incident.start, probes[0], history) : nullptr)
-      incident.site = network_at(incident.start, history).site(probe->site)->name;
-    add_paths(incident, own);
-    incidents.push_back(std::move(incident));
-  }
-}
-
-/// A tap falls silent when its carrier does, and for as long.
-bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incidents, const config::History& history) {
-  const Episode& own = *item.episode;
-  if (own.cause.reason != Reason::tap_silent) return false;
-  const config::Probe* tap = probe_at(own.start, own.cause.probe, history);
-  RangeSet seconds;
-  for (const Incident& incident : incidents) {
-    if (incident.kind != Trouble::outage || !incident.watch.empty() || !overlap(incident, own)) continue;
-    const bool is_anothers =
-        tap != nullptr && !tap->carrier.empty() && !incident.carrier.empty() && incident.carrier != tap->carrier;
-    if (!is_anothers &&
-        (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site)))
-      seconds |= time_of(incident);
-  }
-  return is_mostly_in(own, seconds);
-}
-
-/// Packets that a blind tap missed are held against its partner too, since either might have carried them.
-bool is_a_blind_partners_fault(const Item& item, const Items& blind) {
-  return item.episode->cause.reason == Reason::tap_missed_packets && std::ranges::any_of(blind, [&](const Item* other) {
-           const Episode& known = *other->episode;
-           return known.cause.reason != Reason::tap_missed_packets && known.start <= item.episode->start + slack &&
-                  item.episode->end <= known.end + slack && other->row->src_site == item.row->src_site &&
-                  other->row->dst_site == item.row->dst_site;
-         });
-}
-
 }  // namespace
 
 std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
@@ -605,16 +505,11 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
         network_at(incident.start, history).site(config::id_of(incident.site)) == nullptr)
       incident.site.clear();
   }
-  std::map<Probes, Items> blind;
-  const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });
-  for (Item* item : unseen) {
-    if (!is_silent_from_an_outage(*item, incidents, history) && !is_a_blind_partners_fault(*item, unseen))
-      blind[{item->episode->cause.probe}].push_back(item);
-  }
-  const Items degraded = those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; });
-  for (const auto& by_probes : {blind, blame_clocks(degraded, history)}) {
-    for (const auto& [probes, items] : by_probes) add_probe_incidents(probes, items, history, incidents);
-  }
+  add_blind_tap_incidents(those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; }), history,
+                          incidents);
+  add_bad_clock_incidents(those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; }), history,
+                          incidents);
+  note_what_they_rest_on(rows, incidents);
   std::ranges::stable_sort(incidents, std::greater(), &Incident::start);
   return incidents;
 }

@@ -31,7 +31,7 @@ struct Incident {
   Second start = 0;
   Second end = 0;
   bool ongoing = false;
-  bool suspected = false;                   ///< As in results::Episode.
+  bool suspected = false;                   ///< As in results::Episode. Of loss: it may only repeat its paths' parts.
   std::optional<results::Segment> segment;  ///< Unset for taps and clocks.
   std::string carrier;
   std::vector<std::string> other_carriers;  ///< As in a line of a report.
@@ -54,6 +54,7 @@ struct Incident {
   Since<3, bool> is_partial;      ///< Of a move: other traffic of its paths stayed.
   Since<3, bool> is_timed_end_to_end;  ///< Its own segment could tell only most of its time.
   Since<3, RangeSet> counted;          ///< The seconds of all that `sent` and `lost` count.
+  Since<3, Second> rests_until;        ///< The end of the latest trouble that may change it, if that outlasts it.
 
   /// Its own time, and the second on either side if that had some of its loss.
   [[nodiscard]] SlotRange with_edges() const { return {start - (lost_before ? 1 : 0), end + (lost_after ? 1 : 0)}; }

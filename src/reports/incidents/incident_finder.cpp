@@ -7,6 +7,7 @@
 #include "cluster/wan_spared.h"
 #include "reports/incidents/crossings.h"
 #include "reports/incidents/moves.h"
+#include "reports/incidents/settling.h"
 #include "reports/leg_sites.h"
 #include "results/episodes/find.h"
 
@@ -317,18 +318,22 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
                              .focus = ""};
   cluster_.query_all_pages(
       query, errand.part(0, rows_share),
-      [this, overview, errand, only = context.only, segment = query.segment,
-       done = std::move(done)](results::Answer answer) {
-        if (!segment || segment == wan) drop_rises_of_short_cuts(answer.rows, *overview->network);
+      [this, overview, errand, only = context.only, query, done = std::move(done)](results::Answer answer) {
+        if (!query.segment || query.segment == wan) drop_rises_of_short_cuts(answer.rows, *overview->network);
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from || (only.segment == leg && row.segment != leg);
         });
-        cluster_.history([this, overview, errand, done,
+        cluster_.history([=, this,
                           rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+          const auto list = [=, this](results::Answer all) {
+            make_list(std::make_shared<const results::Answer>(std::move(all)), history, overview, done);
+          };
           narrow_crossings(
               cluster_, *history, std::move(*rows), errand.part(rows_share, 1), [=, this](results::Answer narrowed) {
-                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
+                // One probe's rows cannot tell whether the circuit that it relieved kept any traffic.
+                only.from ? list(std::move(narrowed))
+                          : add_relieved_circuits(cluster_, query, std::move(narrowed), errand.part(1, 1), list);
               });
         });
       });
@@ -349,7 +354,7 @@ void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& row
     const Second settled = final_until(*overview, lately);
     for (Incident& incident : list.incidents) {
       incident.ongoing = incident.end >= lately || is_cut_short(incident, *overview);
-      incident.is_provisional.value = incident.ongoing || results::settled_by(incident.end) > settled;
+      incident.is_provisional.value = incident.ongoing || settled_by(incident) > settled;
     }
     return std::make_shared<const IncidentList>(std::move(list));
   };

@@ -94,16 +94,16 @@ std::string summary_of(const Incident& incident) {
                        left.empty() ? "" : fmt::format("from {} ", left),
                        incident.moved_to.empty() ? "another circuit" : incident.moved_to);
   }
-  const std::string what = incident.suspected                 ? "Suspected outage"
-                           : incident.kind == Trouble::outage ? "Outage"
+  const std::string what = incident.kind == Trouble::outage ? (incident.suspected ? "Suspected outage" : "Outage")
                            : incident.added_delay_ms ? fmt::format("Up to {:g} ms more delay", *incident.added_delay_ms)
                            : incident.loss_percent   ? fmt::format("{:.3g}% loss", *incident.loss_percent)
                                                      : "Loss";
   const std::string carriers = carriers_of(incident);
   const std::string whole = part_of(incident);
-  return fmt::format("{}{}{} {}{}{}{}", what, incident.watch.empty() ? "" : " of watch ", incident.watch,
+  return fmt::format("{}{}{} {}{}{}{}{}", what, incident.watch.empty() ? "" : " of watch ", incident.watch,
                      place_of(incident), whole.empty() ? "" : fmt::format(" ({})", whole),
-                     carriers.empty() ? "" : ", on ", carriers);
+                     carriers.empty() ? "" : ", on ", carriers,
+                     incident.suspected && incident.kind == Trouble::loss ? ", perhaps more than its parts lost" : "");
 }
 
 json::object json_of(const Incident& incident) {

@@ -483,17 +483,21 @@ TEST(Incidents, ACarrierAnswersForNoTimeThatOnlyEndToEndWasDown) {
 }
 
 TEST(Incidents, ACarriersLossHidesNoneBeforeItsTunnel) {
-  const auto count_with = [](uint64_t lost_inside, uint32_t outer_one_in) {
+  const auto suspected_with = [](uint64_t lost_inside, uint32_t outer_one_in) {
     std::array rows{
         row_with("wo", results::Segment::end_to_end, {.start = 100, .end = 125, .sent = 23'750, .lost = lost_inside}),
         row_with("wo", results::Segment::wan,
                  {.start = 100, .end = 125, .sent = 24'000U / outer_one_in, .lost = 480U / outer_one_in})};
     rows[1].one_in = outer_one_in;
-    return group_incidents(rows, blank_history()).size();
+    std::vector<bool> each;
+    for (const Incident& incident : group_incidents(rows, blank_history())) each.push_back(incident.suspected);
+    return each;
   };
-  EXPECT_EQ(count_with(475 + 229, 1), 2);
-  EXPECT_EQ(count_with(500, 1), 1);
-  EXPECT_EQ(count_with(475 + 229, 16), 1) << "30 samples of the carrier's loss could be of so many packets";
+  using testing::ElementsAre;
+  EXPECT_THAT(suspected_with(475 + 229, 1), ElementsAre(false, false));
+  for (const uint32_t outer_one_in : {1, 16}) EXPECT_THAT(suspected_with(500, outer_one_in), ElementsAre(false));
+  EXPECT_THAT(suspected_with(475 + 229, 16), ElementsAre(false, true))
+      << "30 samples of the carrier's loss could be of so many packets";
 }
 
 TEST(Incidents, NameTheWholePathsWhereALegsSitesDoNot) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "reports/incidents/likeness.h"
 #include "reports/incidents/spates.h"
@@ -19,6 +20,7 @@ struct Move {
   const results::Row* left = nullptr;   ///< Null if that circuit kept other traffic of the path.
   const results::Row* taken = nullptr;  ///< Null if that circuit had other traffic of the path already.
   SlotRange time;
+  bool is_back = true;
 };
 
 /// If `leaving` ends a spell in which its circuit stood in for one that was never left silent, this is that spell. Then
@@ -34,6 +36,35 @@ const Item* partial_relief_before(const Item& leaving, const Items& items) {
            is_near(other->episode->start, (*relief)->episode->start);
   };
   return std::ranges::any_of(items, came_from) ? nullptr : *relief;
+}
+
+/// Whether it is a relief by a circuit that had been idle, and is too long for a stray packet.
+bool outlasts_chance(const results::Episode& episode) {
+  return episode.trouble == Trouble::relief && !episode.suspected &&
+         episode.end > std::max(episode.quiet_until, episode.start + results::longest_steady_silence);
+}
+
+/// Whether `relief` took some flows of a circuit that kept others, and has not given them back. Such flows were on the
+/// other circuit for a while before, where one that is sprayed from its start has both in use at once.
+bool is_a_lasting_partial_relief(const Item& relief, const Items& items, std::span<const results::Row* const> rows) {
+  const results::Episode& own = *relief.episode;
+  if (!outlasts_chance(own)) return false;
+  // A whole move to it, its own return from one, or the end of its spell.
+  const auto is_a_move_of_its_own = [&](const Item* other) {
+    const results::Episode& move = *other->episode;
+    return move.trouble == Trouble::moved && (is_near(move.start, own.start) || is_near(move.end, own.start) ||
+                                              (other->row->from == relief.row->from && is_near(move.start, own.end)));
+  };
+  const auto is_its_leg = [&](const Item* other) {
+    return relief.row->segment == results::Segment::wan && other->row->segment == results::Segment::leg &&
+           other->row->from == relief.row->from && is_near(other->episode->start, own.start);
+  };
+  const auto was_in_use_before = [&](const results::Row* other) {
+    return other->segment == relief.row->segment && other->from != relief.row->from &&
+           other->active_seconds > relief.row->active_seconds + results::longest_steady_silence;
+  };
+  return std::ranges::none_of(items, is_a_move_of_its_own) && std::ranges::none_of(items, is_its_leg) &&
+         std::ranges::any_of(rows, was_in_use_before);
 }
 
 /// `items` are one direction's, in order of their start.
@@ -75,7 +106,8 @@ void add_moves(const Items& items, Second heard_until, std::vector<Move>& moves)
         own.quiet_until - own.start > results::longest_steady_silence)
       continue;
     const Second end = own.end != results::not_back_yet ? own.end : is_relieved ? (*relief)->episode->end : heard_until;
-    if (end > own.quiet_until) moves.push_back({item->row, is_relieved ? (*relief)->row : nullptr, {own.start, end}});
+    if (end > own.quiet_until)
+      moves.push_back({item->row, is_relieved ? (*relief)->row : nullptr, {own.start, end}, end == own.end});
   }
 }
 
@@ -121,6 +153,7 @@ void add_to_an_incident(const Move& move, const config::History& history, std::v
     incident = incidents.rbegin();
   }
   incident->is_partial.value |= is_partial;
+  if (!move.is_back) incident->rests_until.value = results::not_back_yet;
   incident->end = std::max(incident->end, move.time.end);
   incident->paths.push_back({row.src_site, row.dst_site, row.from, move.time});
   if (move.taken != nullptr && incident->moved_to.empty()) {
@@ -143,12 +176,46 @@ std::vector<Incident> group_moves(std::span<const results::Row> rows, const conf
   std::map<std::pair<std::string, std::string>, Items> by_direction;
   for (Item& item : all) by_direction[{item.row->src_site, item.row->dst_site}].push_back(&item);
   std::vector<Move> moves;
-  for (const auto& [sites, items] : by_direction) add_moves(items, heard_until(sites.first), moves);
+  std::map<std::pair<std::string, std::string>, std::vector<const results::Row*>> circuits;
+  for (const results::Row& row : rows) {
+    if (by_direction.contains({row.src_site, row.dst_site})) circuits[{row.src_site, row.dst_site}].push_back(&row);
+  }
+  for (const auto& [sites, items] : by_direction) {
+    add_moves(items, heard_until(sites.first), moves);
+    for (const Item* item : items) {
+      if (is_a_lasting_partial_relief(*item, items, circuits[sites]))
+        moves.push_back({nullptr, item->row, {item->episode->start, item->episode->end}, false});
+    }
+  }
   std::ranges::stable_sort(moves, {}, [](const Move& move) { return move.time.begin; });
   std::vector<Incident> incidents;
   for (const Move& move : moves) add_to_an_incident(move, history, incidents);
   for (Incident& incident : incidents) incident.site = shared_site(incident.paths);
   return incidents;
+}
+
+void add_relieved_circuits(Source& cluster, const results::Query& period, results::Answer answer, const Errand& errand,
+                           Source::Answered done) {
+  std::set<results::SitePair> directions;
+  for (const results::Row& row : answer.rows) {
+    if (std::ranges::any_of(row.episodes, outlasts_chance))
+      directions.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
+  }
+  if (directions.empty()) return done(std::move(answer));
+  const results::Query query{.start = period.start,
+                             .end = period.end,
+                             .step = 0,
+                             .segment = results::Segment::wan,
+                             .limit = results::no_limit,
+                             .directions = std::vector(directions.begin(), directions.end()),
+                             .with_legs = true};
+  cluster.query_all_pages(
+      query, errand, [all = std::move(answer), done = std::move(done)](results::Answer sums) mutable {
+        if (has_any(sums.unavailable, {results::Omission::Kind::unreachable, results::Omission::Kind::unreadable}))
+          add_omissions(all.unavailable, std::move(sums.unavailable));
+        std::ranges::move(sums.rows, std::back_inserter(all.rows));
+        done(std::move(all));
+      });
 }
 
 }  // namespace sojourn::reports

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "reports/incidents/settling.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::reports {
@@ -28,8 +29,10 @@ std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
   std::vector<results::Row> rows;
   for (const auto& [carrier, uses] : {std::pair("Red", red), std::pair("Green", green)}) {
     results::Timeline timeline;
+    uint32_t active_seconds = 0;
     for (Second time = 1; time < 600; ++time) {
       const uint64_t sent = uses(time) ? 1 : 0;
+      active_seconds += sent;
       const Uses& other = carrier == std::string_view("Red") ? green : red;
       timeline.add(time, {.sent = sent,
                           .delivered = sent,
@@ -41,6 +44,7 @@ std::vector<Incident> moves_of(const Uses& red, const Uses& green) {
       rows.push_back({.src_site = src,
                       .dst_site = dst,
                       .from = fmt::format("{}-{}", src, carrier[0] == 'R' ? "red" : "green"),
+                      .active_seconds = active_seconds,
                       .carrier = carrier});
       rows.back().episodes = results::find_episodes({}, timeline);
     }
@@ -64,6 +68,19 @@ TEST(Moves, AFailoverOfSomeFlowsIsNotListedAsItsWayBack) {
   ASSERT_EQ(moves.size(), 1);
   EXPECT_EQ(summary_of(moves[0]), "Some traffic both ways between north and ops moved from Red to Green");
   EXPECT_EQ(std::pair(moves[0].start, moves[0].end), std::pair(Second{100}, Second{120}));
+}
+
+TEST(Moves, AFailoverOfSomeFlowsIsListedWhileItLasts) {
+  const std::vector<Incident> moves = moves_of([](Second) { return true; }, [](Second time) { return time >= 100; });
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(summary_of(moves[0]), "Some traffic both ways between north and ops moved from Red to Green");
+  EXPECT_EQ(std::pair(moves[0].start, moves[0].end), std::pair(Second{100}, Second{600}));
+  EXPECT_GT(settled_by(moves[0]), 86'400) << "its return would change it";
+}
+
+TEST(Moves, AFlowThatIsSpreadOverTwoCarriersFromItsStartHasNone) {
+  EXPECT_THAT(moves_of([](Second time) { return time >= 99; }, [](Second time) { return time >= 100; }),
+              testing::IsEmpty());
 }
 
 TEST(Moves, AStrayPacketOnAStandbyIsNone) {

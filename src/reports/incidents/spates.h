@@ -14,7 +14,8 @@ struct Item {
   bool taken = false;
   /// For a leg or a transit, `row` is a copy that has the step's own two sites, and this has the path's.
   const results::Row* on_path = nullptr;
-  bool is_timed_end_to_end = false;  ///< `episode` is that of the whole path.
+  bool is_timed_end_to_end = false;   ///< `episode` is that of the whole path.
+  bool may_repeat_its_parts = false;  ///< They are sampled too thinly to tell.
 
   [[nodiscard]] const results::Row& path() const { return on_path != nullptr ? *on_path : *row; }
   [[nodiscard]] bool touches(const std::string& site) const { return row->src_site == site || row->dst_site == site; }

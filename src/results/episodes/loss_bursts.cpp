@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "base/range_set.h"
 #include "results/episodes/find.h"
@@ -57,10 +58,12 @@ double calmest_by_time(std::span<const Trace::Loss> losses, const Volumes& volum
   return least;
 }
 
-/// The time from which an hour's usual loss is learnt.
+/// The time from which an hour's usual loss is learnt. It ends with the hour's last sample, whatever follows.
 SlotRange lesson_for(Second hour, const Volumes& volumes) {
-  return {std::max(hour - usual_span, volumes.minutes().front().begin),
-          std::min(hour + 3600, volumes.minutes().back().end)};
+  const std::span<const Trace::Volume> minutes = volumes.minutes();
+  const auto later =
+      std::ranges::lower_bound(minutes.begin() + 1, minutes.end(), hour + 3600, {}, &Trace::Volume::begin);
+  return {std::max(hour - usual_span, minutes.front().begin), std::min(hour + 3600, std::prev(later)->end)};
 }
 
 /// Twice the share lost in one of the calmer cells of about a thousand samples, with the seconds that are not listed.
@@ -235,13 +238,14 @@ Stretch trimmed(Stretch stretch) {
   return stretch;
 }
 
-}  // namespace
-
-std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {
-  if (losses.empty() || volumes.minutes().empty()) return {};
-  const std::vector<Step> all = steps_of(losses, volumes, trace);
+/// Each by its first step.
+struct Found {
   std::map<const Step*, Steps> bursts;
   std::map<const Step*, Steps> suspected;
+  std::set<const Step*> continued;  ///< A burst that begins here is the rest of the one before.
+};
+
+void search(Steps all, Found& found) {
   for (std::vector<Steps> left{all}; !left.empty();) {
     const Steps steps = left.back();
     left.pop_back();
@@ -252,17 +256,65 @@ std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const
       if (const std::vector<Steps> parts = split_at_pauses(done); parts.size() > 1) {
         left.insert(left.end(), parts.begin(), parts.end());
       } else if (const Stretch burst = trimmed(rough); burst.evidence >= least_evidence) {
-        done = bursts[burst.steps.data()] = burst.steps;
+        done = found.bursts[burst.steps.data()] = burst.steps;
         left.emplace_back(run.begin(), done.begin());
       } else if (burst.evidence >= least_to_suspect) {
-        suspected[burst.steps.data()] = burst.steps;
+        found.suspected[burst.steps.data()] = burst.steps;
       }
       left.emplace_back(done.end(), run.end());
     });
   }
+}
+
+/// Takes back what reaches `open`, and returns the first step of it all.
+const Step* reopen(const Step* open, Found& found) {
+  for (const Step* before = nullptr; std::exchange(before, open) != open;) {
+    for (auto* some : {&found.bursts, &found.suspected}) {
+      while (!some->empty() && &some->rbegin()->second.back() >= open)
+        open = std::min(open, some->extract(std::prev(some->end())).key());
+    }
+  }
+  return open;
+}
+
+/// Evidence can gather over hours on a thin path, and would then make a burst of time that had settled. So the search
+/// goes hour by hour, and looks again only at the last minutes of the hour before, and at bursts that reach them.
+Found search_by_the_hour(Steps all) {
+  constexpr Second reach = longest_stretching / 2;
+  const auto first_from = [all](Second time) {
+    return std::to_address(std::ranges::lower_bound(all, time, {}, [](const Step& step) { return step.loss.time; }));
+  };
+  Found found;
+  for (const Step* next = all.data(); next != std::to_address(all.end());) {
+    const Second hour = hour_of(next->loss.time);
+    const Step* const last_minutes = first_from(hour - reach);
+    // One that has lasted for hours is not searched from its start again and again.
+    if (const Step* const recent = first_from(hour - usual_span); !found.bursts.empty()) {
+      Steps& last = found.bursts.rbegin()->second;
+      if (last.data() < recent && &last.back() >= last_minutes) {
+        const Steps rest(recent, std::to_address(last.end()));
+        last = Steps(last.data(), recent);
+        found.bursts[recent] = rest;
+        found.continued.insert(recent);
+      }
+    }
+    const Step* const open = reopen(last_minutes, found);
+    next = first_from(hour + 3600);
+    search({open, next}, found);
+  }
+  return found;
+}
+
+}  // namespace
+
+std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {
+  if (losses.empty() || volumes.minutes().empty()) return {};
+  const std::vector<Step> all = steps_of(losses, volumes, trace);
+  const auto [bursts, suspected, continued] = search_by_the_hour(all);
   std::vector<Episode> episodes;
   for (Steps joined; const auto& [first, steps] : bursts) {
-    const bool follows = !joined.empty() && steps.front().loss.time - joined.back().loss.time <= least_pause;
+    const bool follows = !joined.empty() && (continued.contains(first) ||
+                                             steps.front().loss.time - joined.back().loss.time <= least_pause);
     joined = follows ? Steps(joined.data(), steps.data() + steps.size()) : steps;
     (follows ? episodes.back() : episodes.emplace_back()) = episode_of(joined);
   }

@@ -49,7 +49,7 @@ std::vector<Episode> find_moves(const SecondStates& seconds) {
         const bool relieves = health == Health::good && (run.proven & bit) != 0;
         if (relieves && time - silent_since > longest_chance_silence(minutes, index)) {
           end_relief();
-          relief = {Trouble::relief, time};
+          relief = {Trouble::relief, time, time, time + longest_chance_silence(minutes, index)};
         } else if (relieves && stops_after(time, minutes.subspan(index)) &&
                    longest_chance_silence(minutes, index) <= longest_steady_silence) {
           episodes.push_back({.trouble = Trouble::relief, .start = time, .end = time + 1, .suspected = true});
