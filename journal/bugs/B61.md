@@ -1,6 +1,6 @@
 # B61: one run logged 917 of `stream_skipped`
 
-State: open, and not seen again.
+State: closed, since it could not be made to happen.
 
 The project's own run of `kill` on an overloaded host logged it: see [idle figures](../idle-figures.md).
 
@@ -9,3 +9,5 @@ The project's own run of `kill` on an overloaded host logged it: see [idle figur
 **Done.** The judge now says of each such row whether the stream had more to come, or had run dry without it. Either still fails the run. No run of `tests/finds/chaos/load.py` has had a stream skip a row.
 
 **Test.** `test_the_judge_tells_a_stream_that_ended_behind_from_one_that_skipped`. No test shows the bug, so none is expected to fail.
+
+**How it ended.** Neither reading the stream's code nor following it through faults in the simulated world found a way to skip a row ([the journal](../final-figures-that-stay.md)). `ClusterReaders.AStreamGivesEveryRowOnce*` holds that. The likely cause is the judge's word for a stream that was behind, which is not proved.

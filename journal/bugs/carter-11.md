@@ -9,6 +9,7 @@ A model tester's check of the clients' record, `tests/finds/carter/record.py --s
 - **Shows:** a final line from a hub's hand-off had no `other_carriers`, and later answers gave it two.
 - **Cause:** not traced. A line with no delivered packet takes its carriers from rows outside its period (`crossings`, src/reports/sla/report_job.cpp), and those may have been out of reach.
 
-**Test.** `test_carter_11_*` in `tests/known/test_records.py`. It shows by chance, takes minutes, and runs only with `REHEARSE=1`. It has not been run as a test.
-
 **How it ended.** Reading the code showed three ways in which a dead line was final though the rows behind its carriers were lacking: only the far site's other carriers counted, so a leg into a hub had none; awaited seconds were not out of reach; and nor were pending packets. `ReportFinality.ADeadLegIsNotFinalWhileTheRowsThatNameItsCarriersAreLacking` builds the first two. The original run was not repeated, so it is not shown that one of these was its cause.
+
+**A fourth cause.** If the time around had one delivered packet, the path was taken as known before the answer was checked for lacking rows. So a part of its carriers passed for all. That is mended, and the same unit test now builds all four.
+`ClusterReaders.ATotalThat*` compares final lines across six simulated collectors under faults, though on a network with no hub. These replace the test that needed an idle machine and showed the bug only by chance. `record.py --seed 627268 --round three` is still there, and was not run again.

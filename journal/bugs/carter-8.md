@@ -14,3 +14,5 @@ A model tester's record of clients found it.
 **Test.** `tests/finds/carter/carter-8.py`.
 
 **How it ended.** A report whose period has ended, and has no holdup, asks for the status again for up to 750 ms before it says provisional. The script passes, as does `ReportFinality.ATotalWaitsForTheOtherCollectorsNextWord`. A digest that is later than that still gives the fault, and such a provisional report takes that much longer.
+
+**The rest.** The status now says since when all its words from other collectors date, and a total waits for newer ones ([the journal](../final-figures-that-stay.md)). After 3 s the report names the doubt. The tests are `ReportFinality.NorDoesAWordThatIsLate*`, `ATotalSaysThatItsStateIsNotKnown*` and `ClusterReaders.ATotalThat*`.

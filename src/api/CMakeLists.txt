@@ -6,3 +6,4 @@ sojourn_module(api USES reports console io Boost::url OpenSSL::SSL PkgConfig::fi
                CUTS http/ long
                TEST_CUTS metrics/)
 target_include_directories(api PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_sources(api_test PRIVATE ../cluster/rig_test.cpp)

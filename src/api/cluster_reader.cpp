@@ -19,8 +19,10 @@ constexpr Nanos relay_period = 250ms;
 /// After this a query lets the next one start, so that a few long ones keep nobody waiting for minutes.
 constexpr Nanos longest_turn = 10s;
 constexpr size_t most_lingering = 4;
-/// Each collector sends the others its digest twice a second.
-constexpr Nanos next_digests_within = 750ms;
+/// A shard's third replica gets a block a moment after it is final.
+constexpr Nanos replicas_level_within = 750ms;
+/// They come twice a second.
+constexpr Nanos longest_wait_for_digests = 3s;
 constexpr Nanos finality_poll = 150ms;
 
 size_t rows_of(const results::Query& query) { return query.limit == results::no_limit ? rows_of_a_sum : query.limit; }
@@ -71,11 +73,8 @@ ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& s
 }
 
 void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done) {
-  const auto finish = back_here<Overview>([this, done = std::move(done)](Overview overview) {
-    multicast_.note(overview.status);
-    overview.multicast_seconds = multicast_.seconds();
-    done(std::make_shared<const Overview>(std::move(overview)));
-  });
+  const auto finish = back_here<Overview>(
+      [done = std::move(done)](Overview overview) { done(std::make_shared<const Overview>(std::move(overview))); });
   service_loop_.post([this, finish] {
     service_.status([this, finish](cluster::Status status) {
       finish({std::move(status), service_.self(), service_.network(), service_loop_.steady_now()});
@@ -84,18 +83,24 @@ void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Over
 }
 
 void ClusterReader::overview_on_finality(Second end, std::function<void(reports::OverviewPtr)> done) {
-  await_finality(end, deadline(next_digests_within), std::move(done));
+  await_finality(end, loop_.steady_now(), std::move(done));
 }
 
-void ClusterReader::await_finality(Second end, Nanos until, std::function<void(reports::OverviewPtr)> done) {
+void ClusterReader::await_finality(Second end, Nanos asked_at, std::function<void(reports::OverviewPtr)> done) {
   fresh_overview([=, this](const reports::OverviewPtr& overview) {
     const cluster::Status& status = overview->status;
-    const bool may_be_final_elsewhere =
-        status.collectors.size() > 1 && end <= status.now / 1s &&
-        std::ranges::none_of(status.holdups, [end](const cluster::Holdup& one) { return one.since < end - 1; });
-    if (status.oldest_unfinished.value_or(end) >= end || !may_be_final_elsewhere || is_past(until))
+    if (status.oldest_unfinished.value_or(end) >= end || status.collectors.size() <= 1 || end > status.now / 1s)
       return done(overview);
-    loop_.schedule(finality_poll, [=, this] { await_finality(end, until, done); });
+    const bool has_heard_all = status.others_heard_after >= asked_at;
+    const bool is_held_up =
+        std::ranges::any_of(status.holdups, [end](const cluster::Holdup& one) { return one.since < end - 1; });
+    const Nanos waited = loop_.steady_now() - asked_at;
+    if (has_heard_all && (is_held_up || waited >= replicas_level_within)) return done(overview);
+    if (waited < longest_wait_for_digests)
+      return loop_.schedule(finality_poll, [=, this] { await_finality(end, asked_at, done); });
+    Overview in_doubt = *overview;
+    in_doubt.may_be_final_elsewhere = true;
+    done(std::make_shared<const Overview>(std::move(in_doubt)));
   });
 }
 

@@ -7,7 +7,6 @@
 
 #include "api/http/message.h"
 #include "base/shared_answer.h"
-#include "reports/multicast_sightings.h"
 #include "reports/source.h"
 
 namespace sojourn::api {
@@ -82,7 +81,7 @@ class ClusterReader final : public reports::Source {
 
   /// Passes progress one way and the wish to stop the other, until the query is answered.
   void relay(const std::weak_ptr<Errand>& errand, const cluster::ProgressPtr& progress);
-  void await_finality(Second end, Nanos until, std::function<void(reports::OverviewPtr)> done);
+  void await_finality(Second end, Nanos asked_at, std::function<void(reports::OverviewPtr)> done);
   static void jump_the_queue(std::list<Waiting>& queue, Waiting waiting);
   void start_queued(Queue& queue);
   void start(Queue& queue, Waiting waiting);
@@ -98,7 +97,6 @@ class ClusterReader final : public reports::Source {
   std::array<Queue, 3> queues_{{{8}, {8}, {2}}};
   /// A turn may end as the loop's unfinished work is destroyed, after this reader.
   std::shared_ptr<ClusterReader*> alive_ = std::make_shared<ClusterReader*>(this);
-  reports::MulticastSightings multicast_;
   SharedAnswer<HistoryPtr> history_;
   SharedAnswer<std::shared_ptr<const Overview>> overview_;
 };

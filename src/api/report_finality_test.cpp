@@ -35,6 +35,24 @@ TEST_F(ReportFinality, ATotalWaitsForTheOtherCollectorsNextWord) {
   EXPECT_EQ(state_at("/total/state"), "final");
 }
 
+TEST_F(ReportFinality, NorDoesAWordThatIsLateOrListsAHoldupMakeItProvisional) {
+  service.state.collectors = {{.name = "c1"}, {.name = "c2"}};
+  service.state.oldest_unfinished = 800;
+  service.state.holdups = {{"north", "ops", 800}};
+  service.state.others_heard_after = host.steady_now() - 1s;
+  const auto late_word = host.after(2s, [this] { service.state = {.now = 2000s}; });
+  EXPECT_EQ(state_at("/total/state"), "final");
+}
+
+TEST_F(ReportFinality, ATotalSaysThatItsStateIsNotKnownIfAWordNeverComes) {
+  service.state.collectors = {{.name = "c1"}, {.name = "c2"}};
+  service.state.oldest_unfinished = 899;
+  EXPECT_THAT(serialize(state_at("/unavailable")), testing::Not(testing::HasSubstr("whether the total is final")));
+  service.state.others_heard_after = host.steady_now() - 1s;
+  world.run_for(5s);
+  EXPECT_THAT(serialize(state_at("/unavailable")), testing::HasSubstr("whether the total is final"));
+}
+
 TEST_F(ReportFinality, ADeadLegIsNotFinalWhileTheRowsThatNameItsCarriersAreLacking) {
   service.use(or_throw(config::parse_network(R"(
 site = [{name = "north", prefixes = "10.2.0.0/16", via = ["hub"]}, {name = "ops", prefixes = "10.1.0.0/16"},
@@ -58,6 +76,18 @@ probe = [{name = "north-h1", site = "north", position = "handoff", carrier = "Bl
   EXPECT_EQ(state_at("/lines/0/state"), "provisional");
   earlier = {};
   earlier.silences[{config::id_of("north"), config::id_of("ops")}].awaited = SlotRange{540, 600};
+  EXPECT_EQ(state_at("/lines/0/state"), "provisional");
+
+  // Some packets arrived, and others may yet turn out to have crossed another carrier.
+  results::Row alive = dead;
+  alive.delivered = std::exchange(alive.lost, 0);
+  earlier.rows = {alive};
+  EXPECT_EQ(state_at("/lines/0/state"), "provisional");
+  earlier = {.rows = {alive}, .unavailable = {{"out of reach", results::Omission::Kind::unreachable}}};
+  EXPECT_EQ(state_at("/lines/0/state"), "provisional");
+  earlier = {{alive}};
+  EXPECT_EQ(state_at("/lines/0/state"), "final");
+  earlier.rows[0].pending = 1;
   EXPECT_EQ(state_at("/lines/0/state"), "provisional");
 }
 

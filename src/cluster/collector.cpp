@@ -70,7 +70,7 @@ class Node final : public Collector {
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_, succession_},
                   opened.recalled.memory.generation > 0),
         steward_(loop, scheduler_, *agreement_, peers_, intake_, ledger_, roll_, chains_, recovery_),
-        overview_({loop, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
+        overview_({loop, disk, scheduler_, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_,
                    proposer_, roles_, upkeep_, succession_}),
         gateway_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop, settings.levels,
                  {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),

@@ -65,11 +65,13 @@ void add_waits_for_floors(Status& status, const Atlas& atlas) {
 
 Overview::Overview(const Parts& parts)
     : the_(parts), early_digest_(parts.loop, digest_period / 2, [this] { the_.peers.broadcast(digest()); }) {
-  the_.peers.greet_with([this](Peer& peer) { the_.peers.send(peer, digest()); });
+  the_.peers.greet_with([this](Peer& peer) { the_.peers.send(peer, digest(multicast_.seconds())); });
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
     for (Hearing& hearing : digest.hearings) hearing.age += time_held_up(peer, the_.loop.steady_now());
     the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
-    note_progress(digest.shards, digest.oldest_unfinished);
+    multicast_.merge(std::exchange(digest.multicast_seconds.value, {}));
+    note_progress(digest.shards, digest.oldest_unfinished, peer.heard_through);
+    digests_sent_after_[peer.name] = peer.heard_through;
     const Digest& before = digests_[peer.name];
     const bool has_committed = digest.view.blocks_committed != before.view.blocks_committed;
     for (const Shard shard : each(has_committed ? digest.shards | before.shards : 0))
@@ -83,13 +85,14 @@ Overview::Overview(const Parts& parts)
   the_.roles.dispatcher().on_older_seconds().listen([this] { early_digest_.request(); });
   repeat(the_.loop, digest_period, [this] {
     count_copies();
-    the_.peers.broadcast(digest());
+    the_.peers.broadcast(digest(multicast_.take_news()));
     ask_about_undescribed();
   });
 }
 
-void Overview::note_progress(ShardSet shards, std::optional<Second> oldest_open) {
-  for (const Shard shard : each(shards)) finished_before_[shard] = oldest_open.value_or(the_.peers.wall_now() / 1s);
+void Overview::note_progress(ShardSet shards, std::optional<Second> oldest_open, Nanos said_after) {
+  for (const Shard shard : each(shards))
+    last_words_[shard] = {oldest_open.value_or(the_.peers.wall_now() / 1s), said_after};
 }
 
 void Overview::ask_about_undescribed() {
@@ -100,9 +103,11 @@ void Overview::ask_about_undescribed() {
     if (shards == 0) continue;
     undescribed &= ~shards;
     the_.peers.call(*peer, FindUnfinished{shards}, digest_period,
-                    [this, shards, name = peer->name](const std::optional<FindUnfinished::Reply>& reply) {
+                    [this, shards, name = peer->name,
+                     asked_at = the_.loop.steady_now()](const std::optional<FindUnfinished::Reply>& reply) {
                       const Peer* replica = the_.peers.find(name);
-                      if (reply && replica != nullptr) note_progress(shards & replica->condition.able, reply->oldest);
+                      if (reply && replica != nullptr)
+                        note_progress(shards & replica->condition.able, reply->oldest, asked_at);
                     });
   }
 }
@@ -163,7 +168,7 @@ CollectorView Overview::self() const {
       .levels = the_.agreement.levels()};
 }
 
-Digest Overview::digest() const {
+Digest Overview::digest(RangeSet multicast_seconds) const {
   // A collector that missed what another hears would take a live probe for silent.
   std::vector<std::string> hearers{the_.agreement.self()};
   for (const Peer* peer : the_.peers.all()) {
@@ -175,7 +180,8 @@ Digest Overview::digest() const {
   Digest digest{.view = self(),
                 .hearings = the_.roll.hearings_by(hearers),
                 .newest_row = the_.archive.newest_row(),
-                .problems = the_.upkeep.problems()};
+                .problems = the_.upkeep.problems(),
+                .multicast_seconds = {std::move(multicast_seconds)}};
   for (Shard shard = 0; shard < shard_count; ++shard) the_.roles.worker(shard).describe(digest);
   digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
@@ -277,7 +283,21 @@ Status Overview::status(std::optional<Second> oldest_elsewhere) {
   margin_.describe(status);
   status.thinning = the_.scheduler.allowance().thinning;
   Fleet(the_.agreement, the_.peers, the_.roll).describe(status);
+  status.others_heard_after = others_heard_after(all_shards & ~described & ~the_.peers.condition().able);
+  multicast_.note(status);
+  status.multicast_seconds = multicast_.seconds();
   return status;
+}
+
+Nanos Overview::others_heard_after(ShardSet undescribed) const {
+  Nanos earliest = Nanos::max();
+  for (const Peer* peer : the_.peers.all()) {
+    const auto sent = digests_sent_after_.find(peer->name);
+    if (peer->reachable) earliest = std::min(earliest, sent != digests_sent_after_.end() ? sent->second : 0ns);
+  }
+  for (const Shard shard : each(undescribed))
+    earliest = std::min(earliest, last_words_.contains(shard) ? last_words_.at(shard).said_after : 0ns);
+  return earliest;
 }
 
 /// A digest may be from before a replay that has since been acknowledged, and a shard that is changing hands is in
@@ -301,9 +321,9 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
   const auto reported_by = [&](config::SiteId site) -> const RangeSet& { return reported.at(site); };
   for (const Shard shard : each(shards)) {
     RangeSet seconds = open_seconds(atlas, shard, *the_.chains.tip(shard).final, reported_by).any;
-    if (const auto word = finished_before_.find(shard);
-        word != finished_before_.end() && !has(the_.peers.condition().able, shard))
-      seconds -= SlotRange{earliest_slot, word->second};
+    if (const auto word = last_words_.find(shard);
+        word != last_words_.end() && !has(the_.peers.condition().able, shard))
+      seconds -= SlotRange{earliest_slot, word->second.finished_before};
     open |= seconds;
   }
   return open.empty() ? known : open.hull().begin;

@@ -105,6 +105,9 @@ struct Status {
   bool is_out_of_touch = false;
   /// Another collector may have committed to these in the last two minutes.
   std::set<results::Shard> shards_lately_led_elsewhere;
+  /// On the steady clock. All that it has from other collectors was said after this.
+  Nanos others_heard_after = Nanos::max();
+  RangeSet multicast_seconds;  ///< In which some probe warned of multicast that is not measured.
 };
 
 /// Whether it sums or ranks a long period, all in one page. That may take any time.

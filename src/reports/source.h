@@ -18,8 +18,9 @@ struct Overview {
   cluster::Status status;
   cluster::CollectorView self;
   config::NetworkPtr network;
-  Nanos made_at{};             ///< On the steady clock.
-  RangeSet multicast_seconds;  ///< As MulticastSightings has them.
+  Nanos made_at{};  ///< On the steady clock.
+  /// From overview_on_finality(): a collector that has not been heard in time may know that the period is final.
+  bool may_be_final_elsewhere = false;
 
   /// The end of the newest second that is, or should by now be, final on every path. It follows the probes' time, not
   /// this machine's, so it also suits captures that are played back.
@@ -46,7 +47,8 @@ class Source {
   /// Made after this call, where overview() may give one from a moment ago.
   virtual void fresh_overview(std::function<void(OverviewPtr)> done) = 0;
   /// Like that, for one who asks whether the seconds before `end` are final everywhere. A status rests on the other
-  /// collectors' last word, which may be older than what one of them has since told a reader. So it may wait a moment.
+  /// collectors' last word, which may be older than what one of them has since told a reader. So it may wait for the
+  /// next.
   virtual void overview_on_finality(Second /*end*/, std::function<void(OverviewPtr)> done) {
     fresh_overview(std::move(done));
   }

@@ -1,13 +1,16 @@
 """What exports and reports say of multicast outlasts a restart of the export, and the end of the group."""
 
 import json
+import shutil
 from dataclasses import replace
+from pathlib import Path
 
 from harness import SOJOURN, sojourn, wait_for
 from known_traffic import START
 from players import final_rows, replay
 from taps import MS, S, World
 from test_api import decode_ipfix
+from test_report import apply
 
 
 def group_and_unicast(sites, begin, end, has_a_group=True):
@@ -45,9 +48,9 @@ def test_an_export_that_is_started_again_counts_a_late_receivers_group_once(star
     assert counted == 50
 
 
-def cluster_with_an_undeclared_group(start_cluster):
+def cluster_with_an_undeclared_group(start_cluster, collectors=1):
     world = group_and_unicast("ab", 0, 10)
-    cluster = start_cluster(world.network(), 1)
+    cluster = start_cluster(world.network(), collectors)
     replay(cluster, world)
     final_rows(cluster, START * S, (START + 10) * S)
     return cluster, wait_for(lambda: (one := cluster.get("report", start=START, end=START + 10))["unmeasured"] and one)
@@ -66,3 +69,32 @@ def test_a_report_names_an_undeclared_group_that_has_since_stopped(start_cluster
     replay(cluster, group_and_unicast("ab", 20, 30, has_a_group=False))
     final_rows(cluster, (START + 20) * S, (START + 30) * S)
     assert cluster.get("report", start=START, end=START + 10)["unmeasured"] == report["unmeasured"]
+
+
+def test_a_report_names_an_undeclared_group_after_a_restart_and_on_a_new_disk(start_cluster):
+    cluster, _ = cluster_with_an_undeclared_group(start_cluster, 3)
+    folders = [Path(collector["data_dir"]) for collector in cluster.collectors]
+    wait_for(lambda: all((folder / "multicast").exists() for folder in folders))
+    cluster.stop()
+    shutil.rmtree(folders[1])
+    folders[1].mkdir()
+    cluster.start()
+    for collector in 0, 1:
+        wait_for(lambda: cluster.get("report", collector, start=START, end=START + 10)["unmeasured"] == ["multicast"])
+        assert cluster.get("report", collector, start=START + 100, end=START + 110)["unmeasured"] == []
+
+
+def test_an_export_of_sums_counts_a_group_whose_receivers_had_different_parts(start_cluster, tmp_path):
+    def network(receiver):
+        table = f'[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["{receiver}"]\n'
+        return group_and_unicast("abc", 0, 0).network() + table
+
+    cluster = start_cluster(network("b"), 1)
+    for receiver, begin, end in ("b", 0, 3), ("c", 60, 62):
+        apply(cluster, network(receiver))
+        replay(cluster, group_and_unicast("abc", begin, end))
+        final_rows(cluster, (START + begin) * S, (START + end) * S)
+    ask = ["--dst", "239.1.1.1", "--start", START, "--end", START + 62, "--step", "all"]
+    done = sojourn("export", "--dir", cluster.dir, *ask, "--to", tmp_path / "sums.ipfix", check=False)
+    assert "no probe of either site was capturing" in done.stderr and "counted short" not in done.stderr
+    assert [record["cflow.packets"] for record in decode_ipfix(tmp_path / "sums.ipfix")] == ["30", "20"]

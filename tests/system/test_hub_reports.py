@@ -1,5 +1,6 @@
 """Reports and incidents take a leg to run between its own two sites, on its own carrier."""
 
+import json
 from dataclasses import replace
 
 import pytest
@@ -119,3 +120,19 @@ def test_a_carriers_outage_is_not_listed_again_for_the_watch_that_it_carried(sta
             send(world, tick / 20, "a-e1 a-h-red z-h-red z-e1".split(), 2 if 400 <= tick < 600 else None, port=7001)
     (outage,) = play(start_cluster, world, []).get("incidents", kind="outage", **MINUTE)["incidents"]
     assert outage["carrier"] == "Red"
+
+
+def test_a_healthy_carriers_line_names_the_dead_hand_off_beside_it(start_cluster):
+    world = World({"a": "e h-blue h-red", "z": "h-blue h-red"}, wait_ms=500)
+    for tick in range(600):
+        send(world, tick / 10, ["a-e", "a-h-blue", "z-h-blue"])
+        send(world, tick / 10 + 0.05, ["a-e", "a-h-red", "z-h-red"], port=7001)
+    world.chatter((START - 3) * S, (START + 66) * S)
+    dying = world.taps["a-h-red"]
+    dying.frames = [one for one in dying.frames if one[0] < (START + 20) * S]
+    cluster = start_cluster(network_of(world, []), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 60) * S)
+    report = cluster.get("report", carrier="Blue", src_site="a", **MINUTE)
+    assert report["lines"][0]["not_covered"] == "some packets' carrier is not known for lack of a-h-red"
+    sojourn("verify", "-", "--dir", cluster.dir, input=json.dumps(report))

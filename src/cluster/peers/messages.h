@@ -112,6 +112,7 @@ struct Digest {
   uint64_t unlisted_holdups = 0;
   uint64_t unlisted_degraded = 0;
   std::vector<std::string> problems;
+  Since<3, RangeSet> multicast_seconds;  ///< All of Status's in a greeting, and after that the new ones.
 };
 
 // Requests, each with its reply.

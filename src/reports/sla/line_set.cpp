@@ -83,6 +83,11 @@ results::Missed LineSet::unseen_of(const LineKey& key) const {
   return {hidden, hidden};
 }
 
+Rows LineSet::exits_of(const results::Direction& direction) const {
+  const auto exits = exits_.find(direction);
+  return exits == exits_.end() ? Rows() : exits->second;
+}
+
 Rows LineSet::open_egress_of(const LineKey& key) const {
   const auto edges = open_egress_.find({key.src_site, key.dst_site});
   return edges == open_egress_.end() ? Rows() : edges->second;
@@ -115,6 +120,7 @@ void LineSet::add_rows(const results::Answer& answer, const std::string& watch) 
     if (row.segment != query_.segment && row.segment == results::Segment::egress &&
         row.state == results::State::provisional)
       open_egress_[{row.src_site, row.dst_site}].push_back(&row);
+    if (watch.empty() && row.segment == results::Segment::wan) exits_[{row.src_site, row.dst_site}].push_back(&row);
     if (!has_a_line(row) || query_.from.value_or(row.from) != row.from) continue;
     // Doubtful time goes on the line of the rest, whichever carriers it crossed.
     const auto rest = row.is_in_doubt ? counted.find(crossing_key(row)) : counted.end();

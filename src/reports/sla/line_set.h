@@ -36,6 +36,8 @@ class LineSet {
   [[nodiscard]] const std::map<LineKey, Rows>& all() const { return groups_; }
   /// The packets of the line's path or watch that `wan` did not see.
   [[nodiscard]] results::Missed unseen_of(const LineKey& key) const;
+  /// The rows of all the hand-offs by which the path leaves its source, whichever lines the report has.
+  [[nodiscard]] Rows exits_of(const results::Direction& direction) const;
   /// The provisional rows of `egress` that unseen_of() rests on.
   [[nodiscard]] Rows open_egress_of(const LineKey& key) const;
   [[nodiscard]] bool wants_sites(const LineKey& key) const;
@@ -69,6 +71,7 @@ class LineSet {
   Names destinations_;
   std::map<std::string, std::map<results::Direction, results::Missed>> unseen_;  ///< By watch.
   std::map<results::Direction, Rows> open_egress_;  ///< The provisional rows that `unseen_` rests on.
+  std::map<results::Direction, Rows> exits_;
   std::map<LineKey, Rows> groups_;
 };
 

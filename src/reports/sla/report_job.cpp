@@ -4,11 +4,11 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/input/multicast_sightings.h"
 #include "config/history.h"
 #include "config/routes.h"
 #include "reports/coverage/gaps.h"
 #include "reports/incidents/crossings.h"
-#include "reports/multicast_sightings.h"
 #include "reports/sla/hub_windows.h"
 #include "reports/sla/maintenance.h"
 #include "reports/sla/report_queries.h"
@@ -66,18 +66,22 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_status() {
-    cluster_.overview_on_finality(request_.query.end, [self = shared_from_this()](const auto& overview) {
+    const auto go_on = [self = shared_from_this()](const OverviewPtr& overview) {
       const cluster::Status& status = overview->status;
       ReportInput& input = self->input_;
       const results::Query& query = self->request_.query;
       input.has_unfinished_seconds = status.oldest_unfinished.value_or(INT64_MAX) < query.end;
+      self->request_.may_be_final_elsewhere = overview->may_be_final_elsewhere;
       self->request_.unreported = unreported_in(status);
       // What passes now probably did then too, but evidence must not hold that against a report that was made earlier.
-      input.sees_multicast |= overview->multicast_seconds.overlaps({query.start, query.end}) ||
-                              (!query.sums && std::ranges::any_of(status.probes, warns_of_multicast));
+      input.sees_multicast |= status.multicast_seconds.overlaps({query.start, query.end}) ||
+                              (!query.sums && std::ranges::any_of(status.probes, cluster::warns_of_multicast));
       self->ask_for_incidents();
       self->ask_for_paths();
-    });
+    };
+    // Only a total and evidence say whether every path is final.
+    request_.carrier || request_.query.sums ? cluster_.overview_on_finality(request_.query.end, go_on)
+                                            : cluster_.fresh_overview(go_on);
   }
 
  private:
@@ -209,16 +213,17 @@ class Job : public std::enable_shared_from_this<Job> {
                                .by_carrier = true,
                                .with_legs = true};
     auto note = [self = shared_from_this(), paths = std::move(paths), reach](const results::Answer& answer) mutable {
+      // Packets that arrived do not name the carriers of those whose rows are lacking.
+      for (const auto& path : paths) {
+        const auto silence = answer.silences.find(directions_of(Paths{path}).front());
+        if (is_out_of_reach(answer) || (silence != answer.silences.end() && !silence->second.awaited.empty()))
+          self->note_unknown_ways({path});
+      }
       for (const results::Row& row : answer.rows) {
         if ((!row.waiting_for.empty() || row.pending > 0) && paths.contains(crossing_key(row)))
           self->note_unknown_ways({crossing_key(row)});
         if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0 && !row.other_carriers.empty())
           self->request_.crossings[crossing_key(row)] = row.other_carriers;
-      }
-      for (const auto& path : paths) {
-        const auto silence = answer.silences.find(directions_of(Paths{path}).front());
-        if (is_out_of_reach(answer) || (silence != answer.silences.end() && !silence->second.awaited.empty()))
-          self->note_unknown_ways({path});
       }
       self->look_around(std::move(paths), 4 * reach);
     };

@@ -103,6 +103,10 @@ class Reporter {
            "is no longer kept",
            results::Omission::Kind::forgotten});
     }
+    if (request_.may_be_final_elsewhere) {
+      report.unavailable.push_back(
+          {"whether the total is final: another collector's word is overdue", results::Omission::Kind::unreachable});
+    }
     if (request_.carrier) report.total = total_of(report.lines, shared, all);
     if (request_.carrier) add_outage_time(report, all, shared_rows);
     add_incidents(report, input_, sure_exclusions_);
@@ -179,7 +183,25 @@ class Reporter {
       if (row->unknown + row->pending > 0)
         line.gap.add_reason(row->pending > 0 ? not_yet : not_known, why_undecided(*row));
     }
-    if (lines_.unseen_of(key).all > 0) line.gap.add_reason(not_known, "no hand-off saw some packets");
+    add_reasons_for_unseen(line, key);
+  }
+
+  /// Packets that a blind hand-off missed are in every line's range, since a tunnel could have taken them past any
+  /// other. That is no fault of this line's own tap.
+  void add_reasons_for_unseen(ReportLine& line, const LineKey& key) const {
+    const results::Missed unseen = lines_.unseen_of(key);
+    if (unseen.all == 0) return;
+    std::set<std::string_view> blind;
+    for (const results::Row* row : lines_.exits_of({key.src_site, key.dst_site})) {
+      if (row->blind_seconds > 0 || waits_for_its_entry(*row)) blind.insert(row->from);
+    }
+    const bool is_for_blindness = !blind.empty() && unseen.all > unseen.bypassing;
+    if (is_for_blindness) {
+      line.gap.add_reason(results::Fullness::not_known,
+                          fmt::format("some packets' carrier is not known for lack of {}", fmt::join(blind, ", ")));
+    }
+    if (!is_for_blindness || unseen.bypassing > 0)
+      line.gap.add_reason(results::Fullness::not_known, "no hand-off saw some packets");
   }
 
   /// Whole lines may be missing, so each lane that the answer leaves out counts as one.

@@ -102,6 +102,7 @@ struct ReportRequest {
   std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
   Rules rules = Rules::newest;
   std::map<std::string, RangeSet> unreported;  ///< As unreported_in() gave it, before the rows were read.
+  bool may_be_final_elsewhere = false;         ///< As in Overview.
 };
 
 struct SummedReading {
@@ -109,6 +110,7 @@ struct SummedReading {
   results::Sums sums;
 };
 
+/// Evidence stores it field by field, so a new one must be a `Since`.
 struct ReportInput {
   results::Answer paths;
   std::map<std::string, results::Answer> watches;

@@ -350,6 +350,22 @@ TEST(SlaReport, WhatABlindHandOffMissedIsUnknownButNoTunnel) {
   EXPECT_GT(sum(old, 5).unseen_share(), 0.98);
 }
 
+TEST(SlaReport, AHealthyCarriersLineNamesTheDeadHandOffThatLeavesItInDoubt) {
+  results::Row egress = untimed_egress("north-e1");
+  egress.extras = {.missed = 50'000};
+  results::Row dead = blue_row();
+  dead.from = "north-h2";
+  dead.carrier = "Red";
+  dead.delivered = 0;
+  dead.blind_seconds = 1000;
+  const auto why = [&] {
+    return make_report(request_for("Blue"), {{{egress, blue_row(), dead}}}).lines.at(0).gap.why();
+  };
+  EXPECT_EQ(why(), "some packets' carrier is not known for lack of north-h2");
+  egress.extras.unseen = 100;
+  EXPECT_THAT(why(), HasSubstr("north-h2; no hand-off saw some packets"));
+}
+
 results::Row troubled(const std::string& site, results::Episode episode) {
   results::Row row = blue_row();
   row.src_site = site;
