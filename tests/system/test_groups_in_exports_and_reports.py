@@ -2,12 +2,14 @@
 
 import json
 import shutil
+import time
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
 from harness import SOJOURN, sojourn, wait_for
 from known_traffic import START
-from players import final_rows, replay
+from players import final_rows, replay, stream_all
 from taps import MS, S, World
 from test_api import decode_ipfix
 from test_report import apply
@@ -81,20 +83,31 @@ def test_a_report_names_an_undeclared_group_after_a_restart_and_on_a_new_disk(st
     cluster.start()
     for collector in 0, 1:
         wait_for(lambda: cluster.get("report", collector, start=START, end=START + 10)["unmeasured"] == ["multicast"])
-        assert cluster.get("report", collector, start=START + 100, end=START + 110)["unmeasured"] == []
+        assert cluster.get("report", collector, start=START + 100, end=START + 120)["unmeasured"] == []
 
 
 def test_an_export_of_sums_counts_a_group_whose_receivers_had_different_parts(start_cluster, tmp_path):
-    def network(receiver):
-        table = f'[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = ["{receiver}"]\n'
-        return group_and_unicast("abc", 0, 0).network() + table
-
-    cluster = start_cluster(network("b"), 1)
-    for receiver, begin, end in ("b", 0, 3), ("c", 60, 62):
-        apply(cluster, network(receiver))
-        replay(cluster, group_and_unicast("abc", begin, end))
-        final_rows(cluster, (START + begin) * S, (START + end) * S)
-    ask = ["--dst", "239.1.1.1", "--start", START, "--end", START + 62, "--step", "all"]
-    done = sojourn("export", "--dir", cluster.dir, *ask, "--to", tmp_path / "sums.ipfix", check=False)
-    assert "no probe of either site was capturing" in done.stderr and "counted short" not in done.stderr
-    assert [record["cflow.packets"] for record in decode_ipfix(tmp_path / "sums.ipfix")] == ["30", "20"]
+    """The group runs live, and its receiver changes from b to c."""
+    world = World({site: "h1" for site in "abc"}, wait_ms=500)
+    network = world.network() + '[[multicast]]\ngroups = ["239.1.0.0/16"]\nreceivers = '
+    cluster = start_cluster(network + '["b"]\n', 1)
+    start = int(time.time()) + 4
+    for tick in range(200):
+        packet = replace(world.packet("a", "b", src_port=7000), dst="239.1.1.1")
+        for tap in world.taps.values():
+            tap.hear(start * S + (tick * 100 + 1 + 10 * (tap.site != "a")) * MS, tap.wire(packet))
+    world.chatter((start - 4) * S, (start + 23) * S)
+    streams = stream_all(cluster, world)
+    ask = {"start": start, "end": start + 20, "segment": "end_to_end"}
+    wait_for(lambda: any(row["sent"] for row in cluster.rows("flows", **ask)))
+    apply(cluster, network + '["c"]\n')
+    for stream in streams.values():
+        stream.finish()
+    final_rows(cluster, start * S, (start + 20) * S)
+    sent = Counter()
+    for row in cluster.rows("flows", **ask):
+        sent[row["time"]] = max(sent[row["time"]], row["sent"])
+    assert max(row["sent"] for row in cluster.rows("flows", **ask, step="all")) < sent.total()
+    period = ["--start", start, "--end", start + 20, "--step", "all"]
+    sojourn("export", "--dir", cluster.dir, *period, "--to", tmp_path / "sums.ipfix")
+    assert sum(int(record.get("cflow.packets", 0)) for record in decode_ipfix(tmp_path / "sums.ipfix")) == sent.total()
