@@ -14,7 +14,7 @@ from taps import MS, S, T0
 CHECKED_SEEDS = [*range(12), 15, 151, 170, 219, 223, 264, 315, 322, 381, 506, 3001, 3143, 50015]
 CHECKED_SEEDS += [50330, 50357, 50483, 50498, 50539, 50688, 60017, 70044, 70079, 70104, 70236, 70420, 70471, 70494]
 CHECKED_SEEDS += [900612, 900742, 900873, 901659, 920147, 1100777, 2300733, 2300025, 2300597, 2300984, 2301949]
-CHECKED_SEEDS += [901647, 1100218]
+CHECKED_SEEDS += [901647, 1100218, 10911497]
 TWO_HUBS = "a-red:1 g-red1:1 g-red2:2 b-red:2 a-blue:3 h-blue1:3 h-blue2:4 b-blue:4"
 
 
@@ -73,6 +73,9 @@ def test_a_paths_counts_owe_nothing_to_other_receivers_and_are_those_of_unicast(
         (60034, "blind-tap"),
         (8200040, "blind-tap"),
         (9500036, "no-pim"),
+        (10910146, "no-pim"),
+        (10910300, "no-pim"),
+        (10910190, "low-ttl"),
         (8200083, "restart"),
         (8200149, "restart"),
         (910354, "1-in-16"),

@@ -189,7 +189,9 @@ Burst Itinerary::gather(const Group* at_ends, const Group* passing) {
 /// A receiver that is a hub sees the group go out again, and the hubs beyond have it from there.
 void Itinerary::drop_copies_beyond(Burst& burst) const {
   const NodeSet first = first_to_see(ends_window_, *burst.group);
-  const auto goes_on = [&](const Visit& one) { return !first.contains(one.node()); };
+  const auto goes_on = [&](const Visit& one) {
+    return !first.contains(one.node()) || is_a_second_frame(ends_window_, *burst.group, *one.seen);
+  };
   burst.arrived.erase(std::remove_if(burst.arrived.begin(), burst.arrived.end(), goes_on), burst.arrived.end());
   const int limit = hop_limit_on_arrival(ends_window_, *burst.group);
   const auto is_beyond = [&](const Visit& one) { return one.hop_limit < limit; };

@@ -145,7 +145,7 @@ const std::pair<std::optional<Signs>, Signs>& GroupWays::senders_signs(FlowId fl
 
 NodeSet GroupWays::deserted_entries(FlowId flow, Passed passed) {
   const Takers& takers = receivers_takers(flow, (passed.came & route_->arrivals()) == 0);
-  if (is_single(takers.took) || !takers.is_sure || (takers.took & route_->on_circuits) == 0) return 0;
+  if (is_single(takers.took) || !takers.is_sure) return 0;
   Time newest = 0;
   for_each_node(takers.took, [&](Node tap) {
     if (const std::optional<Signs>& signs = senders_signs(flow, tap).first)
@@ -155,7 +155,7 @@ NodeSet GroupWays::deserted_entries(FlowId flow, Passed passed) {
   for_each_node(takers.took & ~passed.came, [&](Node tap) {
     const std::optional<Signs>& signs = senders_signs(flow, tap).first;
     if (signs && signs->last_arrival() > 0 && signs->last_arrival() + slot_time < newest &&
-        takers.signs.at(tap).joins.empty() && has_two_ends(*route_, tap))
+        takers.signs.at(tap).joins.empty())
       deserted |= only(tap);
   });
   if (deserted == 0 || !has_other_receivers(*route_, flow)) return 0;
@@ -171,17 +171,21 @@ NodeSet GroupWays::deserted_entries(FlowId flow, Passed passed) {
 /// the group still enters, while every hub beyond it stopped getting the group when the receiver did.
 bool GroupWays::is_cut_off(FlowId flow, Node entry, Time stopped, NodeSet went) {
   for (NodeSet entries = only(entry), hubs = 0; entries != 0;) {
-    const NodeSet exits = feeders(flow, std::exchange(entries, 0)) & ~hubs;
-    bool is_entered = (exits & went & route_->departures()) != 0;
+    NodeSet exits = 0;
+    for_each_node(std::exchange(entries, 0), [&](Node end) {
+      // On a shared circuit, the group may go on for other receivers.
+      exits |= has_two_ends(*route_, end) ? feeders(flow, only(end)) & ~hubs : 0;
+    });
+    NodeSet entered = exits & went & route_->departures();
     for_each_node(exits & route_->on_the_way, [&](Node exit) {
       const NodeSet hub = route_->taps[exit].site & route_->on_the_way;
       const SignsByTap& signs = takers_among(flow, hub).signs;
       const NodeSet going_on = taps_where(signs, hub, [&](const Signs& own) { return own.last_arrival() > stopped; });
-      is_entered |= going_on.contains(exit);
+      entered |= going_on & only(exit);
       hubs |= hub;
       if (going_on == 0) entries |= taps_where(signs, hub, &has_had_arrivals) & ~only(exit);
     });
-    if (is_entered) return true;
+    if (entered != 0) return true;
   }
   return false;
 }

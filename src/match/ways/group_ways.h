@@ -30,7 +30,7 @@ class GroupWays {
   [[nodiscard]] NodeSet entries(FlowId flow, Passed passed);
   /// The others at which it may have been due, since they had just joined or were about to leave.
   [[nodiscard]] NodeSet doubtful_entries(FlowId flow, Passed passed);
-  /// The ends of two-ended circuits that the receiver has left with no join or prune heard: another hand-off had gone
+  /// The hand-offs that the receiver has left with no join or prune heard: another hand-off had gone
   /// on getting the sender when this packet left, and no circuit on their way is seen to lose it. None is among
   /// entries().
   [[nodiscard]] NodeSet deserted_entries(FlowId flow, Passed passed);

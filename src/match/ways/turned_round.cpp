@@ -54,6 +54,18 @@ void add_dips(std::vector<HopsAtATap>& packets, uint8_t remembered, std::set<con
 
 }  // namespace
 
+bool is_a_second_frame(const Window& window, const Group& group, const Sighting& seen) {
+  const auto limit_of = [&](const Sighting& one) {
+    const Remark* remark =
+        remark_on(window.route.track->blocks(destination_handoffs, {one.slot, one.slot + 1}), group, one);
+    return remark != nullptr ? remark->hop_limit : 0;
+  };
+  return std::ranges::any_of(group.within(destination_handoffs, window.slots), [&](const Sighting& first) {
+    return &first != &seen && first.node == seen.node && first.at() <= seen.at() &&
+           seen.at() - first.at() <= in_micros(batch::fold_window) && limit_of(first) > limit_of(seen);
+  });
+}
+
 std::set<const Sighting*> find_turned_round(const Window& window) {
   const auto blocks = window.route.track->blocks(destination_handoffs, window.slots);
   const NodeSet mixed = with_mixed_hop_limits(window, blocks);

@@ -16,4 +16,8 @@ inline constexpr ptrdiff_t more_than_a_leak = 4;
 /// looks the same.
 [[nodiscard]] std::set<const Sighting*> find_turned_round(const Window& window);
 
+/// Whether the same hand-off of the destination had just seen the packet with a higher hop limit. A probe reports such
+/// a second frame if the limit is so low that it may be a traceroute's.
+[[nodiscard]] bool is_a_second_frame(const Window& window, const Group& group, const Sighting& seen);
+
 }  // namespace sojourn::match

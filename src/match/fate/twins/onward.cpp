@@ -184,10 +184,12 @@ bool OnwardCopies::ends_at_a_hub(const Window& window) {
 }
 
 const Group* OnwardCopies::with_only(const Window& window, const Group& group, Stage stage, NodeSet nodes) {
-  if ((nodes_sighted(group.within(stage, window.slots)) & ~nodes) == 0) return &group;
+  const auto is_kept = [&](const Sighting& seen) {
+    return nodes.contains(seen.node) && (stage != handoffs || !is_a_second_frame(window, group, seen));
+  };
+  if (std::ranges::all_of(group.within(stage, window.slots), is_kept)) return &group;
   auto& [trimmed, crowd] = trimmed_.emplace_back(group, Crowd());
-  std::ranges::copy_if(group.within(stage, window.deep_slots()), std::back_inserter(crowd),
-                       [&](const Sighting& seen) { return nodes.contains(seen.node); });
+  std::ranges::copy_if(group.within(stage, window.deep_slots()), std::back_inserter(crowd), is_kept);
   trimmed.cells[stage].crowd = &crowd;
   return &trimmed;
 }
@@ -250,10 +252,15 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
   if (passed.came != 0 && is_single(passed.went)) return group;
   const NodeSet shown = ways_in(window, group->flow).value_or(0);
   NodeSet entries = group_ways_->entries(group->flow, passed);
+  NodeSet doubtful = is_wan && shown == 0 ? group_ways_->doubtful_entries(group->flow, passed) : 0;
   if ((shown & entries) != 0) {
     entries = passed.came | (shown & entries);
+  } else if (shown != 0 && passed.came == 0) {
+    entries = shown;
   } else if (shown != 0) {
-    entries = passed.came | (shown & ~(passed.came != 0 ? group_ways_->pruned_entries(group->flow, passed) : 0));
+    // The window's other packets may show a way in that had only just been joined when this one left.
+    doubtful = is_wan ? shown & group_ways_->doubtful_entries(group->flow, passed) : 0;
+    entries = passed.came | (shown & ~doubtful & ~group_ways_->pruned_entries(group->flow, passed));
   }
   // A hand-off whose probe is off lists no sign, and may have brought the copy that arrived.
   if (!is_wan && passed.came == 0) entries |= absent_among(window, route.arrivals());
@@ -273,7 +280,7 @@ const Group* OnwardCopies::trim(Window& window, const Group& whole) {
       std::ssize(group->within(route.arrival_stage(), window.slots)) <= size_of(entries)) {
     if (const NodeSet chosen = one_copy_for_each(route, *group_ways_, group->flow, entries, passed)) owed = chosen;
   }
-  if (const NodeSet doubtful = is_wan && shown == 0 ? group_ways_->doubtful_entries(group->flow, passed) : 0) {
+  if (doubtful != 0) {
     const NodeSet exits = feeders_of(route, doubtful) & passed.went & ~owed;
     if (passed.came == 0) {
       doubt_copies(window, *group, exits);
